@@ -1,0 +1,150 @@
+//! A batch with its data, as members serve it and the ledger keeps it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{
+    CertifiedHeader, Digest, Domain, Error, Hasher, Header, Position, Preconfirmation, Transaction,
+    TxId,
+    codec::Codec,
+    merkle::{self, Tree},
+};
+
+const SIGNATURES_DOMAIN: Domain = Domain::new("larkspur/signatures/v1");
+const CARRY_DOMAIN: Domain = Domain::new("larkspur/carry/v1");
+
+/// Transactions in their order, and the tree over them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entries {
+    transactions: Vec<Transaction>,
+    voids: Vec<u32>,
+    tree: Tree,
+}
+
+impl Entries {
+    /// `voids` lists, in rising order, the slots whose transaction has an earlier position.
+    pub fn new(transactions: Vec<Transaction>, voids: Vec<u32>) -> Self {
+        let tree = Self::tree_of(transactions.iter().map(Transaction::id), &voids);
+        Self { transactions, voids, tree }
+    }
+
+    /// The tree of a batch, from its ids alone.
+    pub fn tree_of<'a>(ids: impl Iterator<Item = &'a TxId>, voids: &[u32]) -> Tree {
+        let leaf = |(id, entry)| match voids.binary_search(&entry) {
+            Ok(_) => merkle::void_leaf(id),
+            Err(_) => merkle::entry_leaf(id),
+        };
+        Tree::new(ids.zip(0..).map(leaf).collect())
+    }
+
+    /// One transaction for each slot, void or not.
+    pub fn transactions(&self) -> &[Transaction] {
+        &self.transactions
+    }
+
+    /// The void slots, in rising order.
+    pub fn voids(&self) -> &[u32] {
+        &self.voids
+    }
+
+    /// Whether slot `entry` is void.
+    pub fn is_void(&self, entry: u32) -> bool {
+        self.voids.binary_search(&entry).is_ok()
+    }
+
+    /// The slots that are not void, each with its number.
+    pub fn live(&self) -> impl Iterator<Item = (u32, &Transaction)> {
+        (0..).zip(&self.transactions).filter(|&(entry, _)| !self.is_void(entry))
+    }
+
+    /// The Merkle tree.
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
+    /// A hash of all the signatures, in order.
+    pub fn signatures(&self) -> Digest {
+        let mut hasher = Hasher::new(SIGNATURES_DOMAIN);
+        self.transactions.iter().for_each(|transaction| hasher.update(&transaction.signature().0));
+        hasher.finish()
+    }
+}
+
+/// A header with its data. Decoding checks the data against the header, but not the certificate:
+/// that takes a committee, and [`CertifiedHeader::verify`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// The header and its certificate.
+    pub certified: Arc<CertifiedHeader>,
+    /// What a member needs to carry on from this batch. Others need not read it.
+    pub carry: Bytes,
+    /// The entries.
+    pub entries: Arc<Entries>,
+}
+
+impl Batch {
+    /// No batch's encoding is longer.
+    pub const MAX_BYTES: usize = 16 << 20;
+
+    /// What a header's `carry` must be for these bytes.
+    pub fn carry_digest(carry: &[u8]) -> Digest {
+        CARRY_DOMAIN.hash(carry)
+    }
+
+    /// The header.
+    pub fn header(&self) -> &Header {
+        &self.certified.header
+    }
+
+    /// Every transaction that has its position in this batch.
+    pub fn positions(&self) -> impl Iterator<Item = (Position, &Transaction)> {
+        let first = self.header().first;
+        self.entries.live().map(move |(entry, transaction)| (first.plus(entry), transaction))
+    }
+
+    /// The pre-confirmation of slot `entry`, without its transaction. `None` if void or absent.
+    pub fn preconfirmation(&self, entry: u32) -> Option<Preconfirmation> {
+        let transaction = self.entries.transactions.get(entry as usize)?;
+        (!self.entries.is_void(entry)).then(|| Preconfirmation {
+            certified: self.certified.clone(),
+            id: *transaction.id(),
+            entry,
+            path: self.entries.tree.path(entry as usize),
+            transaction: None,
+        })
+    }
+}
+
+impl Codec for Batch {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.certified.write(out);
+        self.carry.write(out);
+        self.entries.voids.write(out);
+        out.reserve(self.entries.transactions.iter().map(|tx| tx.bytes().len()).sum());
+        self.entries.transactions.iter().for_each(|transaction| transaction.write(out));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        let before = input.len();
+        let certified = Arc::<CertifiedHeader>::read(input)?;
+        let header = &certified.header;
+        let carry = Bytes::read(input)?;
+        let voids = Vec::<u32>::read(input)?;
+        if !voids.is_sorted_by(|a, b| a < b) || voids.last().is_some_and(|&v| v >= header.forced) {
+            return Err(Error::Malformed("void slots must be forced ones, in rising order"));
+        }
+        let transactions = (0..header.count).map(|_| Transaction::read(input));
+        let entries = Entries::new(transactions.collect::<Result<_, _>>()?, voids);
+        if before - input.len() > Self::MAX_BYTES {
+            return Err(Error::Malformed("the batch is too large"));
+        }
+        if entries.tree.root() != header.entries_root || entries.signatures() != header.signatures {
+            return Err(Error::Mismatch("the batch's data"));
+        }
+        if Self::carry_digest(&carry) != header.carry {
+            return Err(Error::Mismatch("the batch's carry"));
+        }
+        Ok(Self { certified, carry, entries: Arc::new(entries) })
+    }
+}

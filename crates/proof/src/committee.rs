@@ -1,0 +1,213 @@
+//! The committee file: the one thing that a verifier must get from a source it trusts.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CertifyingKey, Digest, Domain, Error, MemberId, MemberSet, MultiSignature, NetworkId,
+    PublicKey, codec::Codec, codec_of_fields, keys::ProvenKey,
+};
+
+const FINGERPRINT_DOMAIN: Domain = Domain::new("larkspur/committee/v1");
+
+/// The committee file as written, in JSON. [`Committee::new`] checks it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommitteeFile {
+    /// The format's version: [`CommitteeFile::VERSION`].
+    pub version: u8,
+    /// The network's identity.
+    pub network: NetworkId,
+    /// Which of the network's committees this is.
+    pub epoch: u64,
+    /// Limits that everyone must agree on.
+    pub parameters: Parameters,
+    /// The base ledger.
+    pub ledger: LedgerEntry,
+    /// The members. A member's number is its place in this list.
+    pub members: Vec<MemberEntry>,
+}
+
+impl CommitteeFile {
+    /// The version that this build reads and writes.
+    pub const VERSION: u8 = 1;
+}
+
+/// Limits that members, the ledger and verifiers must agree on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// The largest payload.
+    pub max_payload_bytes: u32,
+    /// How far ahead of log time a transaction's expiry may be.
+    pub max_lifetime_ms: u32,
+    /// The most positions in one segment, forced ones included.
+    pub max_segment_length: u32,
+    /// The most transactions that the ledger accepts in one round.
+    pub max_forced_per_round: u32,
+}
+
+codec_of_fields!(Parameters {
+    max_payload_bytes,
+    max_lifetime_ms,
+    max_segment_length,
+    max_forced_per_round
+});
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            max_payload_bytes: 64 << 10,
+            max_lifetime_ms: 300_000,
+            max_segment_length: 1 << 28,
+            max_forced_per_round: 1 << 14,
+        }
+    }
+}
+
+/// The base ledger's entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerEntry {
+    /// Signs final rounds and forced receipts.
+    pub key: PublicKey,
+    /// Where its API is.
+    pub url: String,
+}
+
+/// What one operator publishes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberEntry {
+    /// For people only.
+    pub name: String,
+    /// Authenticates the member's links, bundles and votes.
+    pub identity_key: PublicKey,
+    /// Signs headers.
+    pub certifying_key: CertifyingKey,
+    /// Proves that the member knows the secret of `certifying_key`.
+    pub possession: MultiSignature,
+    /// Where other members connect: `host:port`.
+    pub peer_address: String,
+    /// Where clients connect.
+    pub url: String,
+}
+
+/// A committee file that has been checked, every proof of possession included.
+#[derive(Clone, Debug)]
+pub struct Committee {
+    file: CommitteeFile,
+    keys: Vec<ProvenKey>,
+}
+
+impl Committee {
+    /// Parses and checks a committee file.
+    pub fn from_json(json: &str) -> Result<Self, Error> {
+        Self::new(serde_json::from_str(json).map_err(|error| Error::Committee(error.to_string()))?)
+    }
+
+    /// Checks a committee file.
+    pub fn new(file: CommitteeFile) -> Result<Self, Error> {
+        let expected = CommitteeFile::VERSION;
+        if file.version != expected {
+            let format = "the committee file";
+            return Err(Error::Version { format, found: file.version, expected });
+        }
+        let (members, limits) = (&file.members, &file.parameters);
+        let identities: BTreeSet<_> = members.iter().map(|member| member.identity_key).collect();
+        let certifiers: BTreeSet<_> = members.iter().map(|member| member.certifying_key).collect();
+        let forced_limit = limits.max_segment_length.min(1 << 14);
+        let rules = [
+            ((4..=100).contains(&members.len()), "it needs 4 to 100 members"),
+            (identities.len() == members.len(), "two members share an identity key"),
+            (certifiers.len() == members.len(), "two members share a certifying key"),
+            (limits.max_payload_bytes <= 128 << 10, "max_payload_bytes is over 131072"),
+            (limits.max_segment_length <= 1 << 31, "max_segment_length is over 2^31"),
+            (
+                (1..=forced_limit).contains(&limits.max_forced_per_round),
+                "max_forced_per_round must be from 1 to 16384, and fit in a segment",
+            ),
+        ];
+        if let Some((_, broken)) = rules.iter().find(|(holds, _)| !holds) {
+            return Err(Error::Committee((*broken).to_owned()));
+        }
+        let prove = |member: &MemberEntry| {
+            ProvenKey::new(&member.certifying_key, &member.possession).ok_or_else(|| {
+                Error::Committee(format!("the proof of possession of {} is wrong", member.name))
+            })
+        };
+        Ok(Self { keys: members.iter().map(prove).collect::<Result<_, _>>()?, file })
+    }
+
+    /// The file as written.
+    pub fn file(&self) -> &CommitteeFile {
+        &self.file
+    }
+
+    /// The network's identity.
+    pub fn network(&self) -> NetworkId {
+        self.file.network
+    }
+
+    /// The committee's epoch.
+    pub fn epoch(&self) -> u64 {
+        self.file.epoch
+    }
+
+    /// The network's limits.
+    pub fn parameters(&self) -> &Parameters {
+        &self.file.parameters
+    }
+
+    /// n: how many members there are.
+    pub fn size(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// f: how many may be faulty.
+    pub fn max_faulty(&self) -> usize {
+        (self.size() - 1) / 3
+    }
+
+    /// The least number such that any two sets of it share f+1 members: 2f+1 when n = 3f+1.
+    pub fn quorum(&self) -> usize {
+        (self.size() + self.max_faulty()) / 2 + 1
+    }
+
+    /// Every member's number.
+    pub fn ids(&self) -> impl Iterator<Item = MemberId> + use<> {
+        (0..self.size() as u8).map(MemberId)
+    }
+
+    /// A member's entry, if there is such a member.
+    pub fn member(&self, id: MemberId) -> Option<&MemberEntry> {
+        self.file.members.get(id.index())
+    }
+
+    /// A hash of all that verification depends on, which leaves out names and addresses.
+    pub fn fingerprint(&self) -> Digest {
+        let mut bytes = self.file.network.to_bytes();
+        self.file.epoch.write(&mut bytes);
+        self.file.parameters.write(&mut bytes);
+        self.file.ledger.key.write(&mut bytes);
+        for member in &self.file.members {
+            member.identity_key.write(&mut bytes);
+            member.certifying_key.write(&mut bytes);
+        }
+        FINGERPRINT_DOMAIN.hash(&bytes)
+    }
+
+    /// Whether `signature` is the sum of the shares of exactly `signers` over a header's digest.
+    /// It does not ask for a quorum: see [`crate::Certificate::verify`].
+    #[must_use]
+    pub fn signed(&self, signers: MemberSet, header: &Digest, signature: &MultiSignature) -> bool {
+        let keys: Option<Vec<_>> = signers.iter().map(|id| self.keys.get(id.index())).collect();
+        keys.is_some_and(|keys| signature.verify(&keys, header))
+    }
+
+    pub(crate) fn check_network(&self, found: NetworkId) -> Result<(), Error> {
+        let expected = self.network();
+        if found == expected { Ok(()) } else { Err(Error::WrongNetwork { found, expected }) }
+    }
+}

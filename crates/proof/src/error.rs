@@ -1,0 +1,60 @@
+use crate::NetworkId;
+
+/// Why bytes were rejected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The bytes do not follow the format.
+    #[error("malformed: {0}")]
+    Malformed(&'static str),
+    /// The format's version is not one that this build knows.
+    #[error("{format} has version {found}, but this build reads version {expected}")]
+    Version {
+        /// Which format.
+        format: &'static str,
+        /// The version in the bytes.
+        found: u8,
+        /// The version that this build reads.
+        expected: u8,
+    },
+    /// The bytes belong to another network.
+    #[error("made for network {found}, not for {expected}")]
+    WrongNetwork {
+        /// The network in the bytes.
+        found: NetworkId,
+        /// The committee's network.
+        expected: NetworkId,
+    },
+    /// The bytes belong to another committee of this network.
+    #[error("made in epoch {found}, but the committee file is for epoch {expected}")]
+    WrongEpoch {
+        /// The epoch in the bytes.
+        found: u64,
+        /// The committee's epoch.
+        expected: u64,
+    },
+    /// A transaction's payload is over the network's limit.
+    #[error("the payload has {bytes} bytes, and the limit is {limit}")]
+    Oversized {
+        /// The payload's size.
+        bytes: usize,
+        /// The network's limit.
+        limit: usize,
+    },
+    /// A certificate has fewer signers than a quorum.
+    #[error("{signers} members signed, and a certificate needs {quorum}")]
+    TooFewSigners {
+        /// How many signed.
+        signers: usize,
+        /// How many must.
+        quorum: usize,
+    },
+    /// A signature does not verify.
+    #[error("the signature of the {0} does not verify")]
+    BadSignature(&'static str),
+    /// Data is not what a signed root or digest commits to.
+    #[error("{0} does not match what was signed")]
+    Mismatch(&'static str),
+    /// The committee file cannot be used.
+    #[error("bad committee file: {0}")]
+    Committee(String),
+}

@@ -1,0 +1,147 @@
+//! A committee whose keys are all known, and logs certified by it. For tests only.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{merkle::History, *};
+
+/// A committee, with every secret.
+#[derive(Clone)]
+pub struct Fixture {
+    /// The public side.
+    pub committee: Arc<Committee>,
+    /// Each member's identity key.
+    pub identities: Vec<SecretKey>,
+    /// Each member's certifying key.
+    pub certifiers: Vec<CertifyingSecret>,
+    /// The ledger's key.
+    pub ledger: SecretKey,
+    /// A sender's key.
+    pub sender: SecretKey,
+}
+
+impl Fixture {
+    /// A committee of `size` with the default parameters.
+    pub fn new(size: usize) -> Self {
+        Self::with(size, NetworkId(*b"fixture1"), Parameters::default())
+    }
+
+    /// The seed of one of member `member`'s keys, or of the ledger's for member 255.
+    pub fn seed(member: u8) -> [u8; 32] {
+        [member; 32]
+    }
+
+    /// The keys depend only on the members' numbers, so two networks can share them.
+    pub fn with(size: usize, network: NetworkId, parameters: Parameters) -> Self {
+        let seeds = || (0..size as u8).map(Self::seed);
+        let identities: Vec<_> = seeds().map(|seed| SecretKey::from_seed(&seed)).collect();
+        let certifiers: Vec<_> = seeds().map(|seed| CertifyingSecret::from_seed(&seed)).collect();
+        let ledger = SecretKey::from_seed(&Self::seed(255));
+        let entry = |member: usize| MemberEntry {
+            name: format!("member-{member}"),
+            identity_key: identities[member].public(),
+            certifying_key: certifiers[member].public(),
+            possession: certifiers[member].prove_possession(),
+            peer_address: format!("127.0.0.1:{}", 7100 + member),
+            url: format!("http://127.0.0.1:{}", 7200 + member),
+        };
+        let file = CommitteeFile {
+            version: CommitteeFile::VERSION,
+            network,
+            epoch: 1,
+            parameters,
+            ledger: LedgerEntry { key: ledger.public(), url: "http://127.0.0.1:7000".into() },
+            members: (0..size).map(entry).collect(),
+        };
+        let committee = Arc::new(Committee::new(file).expect("the fixture is valid"));
+        let sender = SecretKey::from_seed(&Self::seed(254));
+        Self { committee, identities, certifiers, ledger, sender }
+    }
+
+    /// A correctly signed transaction, different for each `salt`.
+    pub fn transaction(&self, salt: u64, expiry_ms: u64) -> Transaction {
+        let network = self.committee.network();
+        TransactionDraft { network, ledger_only: false, expiry_ms, salt, payload: b"pay 5 to Bo" }
+            .sign(&self.sender)
+    }
+
+    /// The sum of these members' shares, whether or not they are a quorum.
+    pub fn certificate(&self, header: &Header, signers: impl Iterator<Item = u8>) -> Certificate {
+        let signers: Vec<_> = signers.map(MemberId).collect();
+        let share = |member: &MemberId| self.certifiers[member.index()].share(&header.digest());
+        let shares: Vec<_> = signers.iter().map(share).collect();
+        let signature = MultiSignature::sum(&shares).expect("somebody signs");
+        Certificate { signers: signers.into_iter().collect(), signature }
+    }
+
+    /// An empty log, which the first quorum of members will certify.
+    pub fn log(&self) -> Log {
+        Log {
+            signers: (0..self.committee.quorum() as u8).collect(),
+            last: Header::genesis(&self.committee),
+            history: History::default(),
+            fixture: self.clone(),
+        }
+    }
+}
+
+/// Certifies whatever it is given, one batch after another. Clone it to fork.
+#[derive(Clone)]
+pub struct Log {
+    /// Who signs the next batch.
+    pub signers: Vec<u8>,
+    /// The last header.
+    pub last: Header,
+    /// All headers so far.
+    pub history: History,
+    fixture: Fixture,
+}
+
+impl Log {
+    /// The next batch of the same segment.
+    pub fn append(&mut self, log_time_ms: u64, transactions: Vec<Transaction>) -> Batch {
+        self.append_with(log_time_ms, Entries::new(transactions, Vec::new()), |_| ())
+    }
+
+    /// The first batch of the segment that `inbox` opens.
+    pub fn absorb(&mut self, log_time_ms: u64, inbox: &Inbox, voids: Vec<u32>) -> Batch {
+        let round = &inbox.round.header;
+        let entries = Entries::new(inbox.entries.transactions().to_vec(), voids);
+        self.append_with(log_time_ms, entries, |header| {
+            header.first = Position { round: round.round, offset: 0 };
+            header.forced = round.forced;
+            header.inbox = round.digest();
+        })
+    }
+
+    /// The next batch, with its header changed by `edit` before it is signed.
+    pub fn append_with(
+        &mut self,
+        log_time_ms: u64,
+        entries: Entries,
+        edit: impl FnOnce(&mut Header),
+    ) -> Batch {
+        let carry = Bytes::from_static(b"fixture");
+        let mut header = Header {
+            height: self.last.height.next(),
+            log_time_ms,
+            first: self.last.end(),
+            count: codec::length(entries.transactions().len()),
+            forced: 0,
+            first_index: self.last.end_index(),
+            parent: self.last.digest(),
+            entries_root: entries.tree().root(),
+            signatures: entries.signatures(),
+            history_root: self.history.root(),
+            carry: Batch::carry_digest(&carry),
+            ..self.last.clone()
+        };
+        edit(&mut header);
+        self.history.push(&header.digest());
+        self.last = header.clone();
+        let certificate = self.fixture.certificate(&header, self.signers.iter().copied());
+        let certified = Arc::new(CertifiedHeader { header, voucher: None, certificate });
+        Batch { certified, carry, entries: Arc::new(entries) }
+    }
+}

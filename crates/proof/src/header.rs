@@ -1,0 +1,165 @@
+//! A batch's header: the only thing that members sign for the outside world.
+
+use bytes::Bytes;
+
+use crate::{
+    Committee, Digest, Domain, Error, Height, NetworkId, Position, Round,
+    codec::{self, Codec},
+    merkle::{self, Path},
+};
+
+const VERSION: u8 = 1;
+const DOMAIN: Domain = Domain::new("larkspur/header/v1");
+
+/// Fixes a batch's entries, their positions, and everything before them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// The network.
+    pub network: NetworkId,
+    /// The committee's epoch.
+    pub epoch: u64,
+    /// The batch's number, from 1.
+    pub height: Height,
+    /// Unix milliseconds, rising with height. Expiry is judged by it.
+    pub log_time_ms: u64,
+    /// The position of the first entry, or where it would be if the batch is empty.
+    pub first: Position,
+    /// How many entries the batch has.
+    pub count: u32,
+    /// How many of them, at the front, the ledger forced. Only a segment's first batch has any.
+    pub forced: u32,
+    /// How many entries all earlier batches have.
+    pub first_index: u64,
+    /// The digest of the header before.
+    pub parent: Digest,
+    /// The Merkle root of the entries.
+    pub entries_root: Digest,
+    /// A hash of the entries' signatures, which their ids leave out.
+    pub signatures: Digest,
+    /// The Merkle root of all earlier headers.
+    pub history_root: Digest,
+    /// The digest of the ledger's round that opened this segment; zero for round 0.
+    pub inbox: Digest,
+    /// A hash of what a member needs, beside the log, to carry on from here.
+    pub carry: Digest,
+}
+
+impl Header {
+    /// What stands before the first batch. Nobody signs it, and its digest counts as zero.
+    pub fn genesis(committee: &Committee) -> Self {
+        Self {
+            network: committee.network(),
+            epoch: committee.epoch(),
+            height: Height(0),
+            log_time_ms: 0,
+            first: Position::default(),
+            count: 0,
+            forced: 0,
+            first_index: 0,
+            parent: Digest::ZERO,
+            entries_root: Digest::ZERO,
+            signatures: Digest::ZERO,
+            history_root: Digest::ZERO,
+            inbox: Digest::ZERO,
+            carry: Digest::ZERO,
+        }
+    }
+
+    /// What members sign.
+    pub fn digest(&self) -> Digest {
+        if self.height == Height(0) { Digest::ZERO } else { DOMAIN.hash(&self.to_bytes()) }
+    }
+
+    /// The segment that the batch is in.
+    pub fn round(&self) -> Round {
+        self.first.round
+    }
+
+    /// The position after the last entry.
+    pub fn end(&self) -> Position {
+        self.first.plus(self.count)
+    }
+
+    /// How many entries this batch and all earlier ones have.
+    pub fn end_index(&self) -> u64 {
+        self.first_index.saturating_add(self.count.into())
+    }
+
+    /// Checks all that can be checked without signatures or other headers.
+    pub fn check(&self, committee: &Committee) -> Result<(), Error> {
+        committee.check_network(self.network)?;
+        if self.epoch != committee.epoch() {
+            return Err(Error::WrongEpoch { found: self.epoch, expected: committee.epoch() });
+        }
+        if self.height == Height(0) {
+            return Err(Error::Malformed("no batch has height 0"));
+        }
+        if self.end().offset > committee.parameters().max_segment_length {
+            return Err(Error::Malformed("the batch runs past the end of its segment"));
+        }
+        if self.forced > self.count || (self.forced > 0 && self.first.offset > 0) {
+            return Err(Error::Malformed("forced entries must open their segment"));
+        }
+        Ok(())
+    }
+
+    /// Whether this header comes straight after `previous`, with no gap and no overlap.
+    #[must_use]
+    pub fn follows(&self, previous: &Self) -> bool {
+        let same_segment =
+            self.first == previous.end() && self.inbox == previous.inbox && self.forced == 0;
+        let next_segment = self.first == Position { round: previous.round().next(), offset: 0 };
+        self.height == previous.height.next()
+            && self.parent == previous.digest()
+            && self.log_time_ms > previous.log_time_ms
+            && self.first_index == previous.end_index()
+            && (same_segment || next_segment)
+    }
+
+    /// Whether `path` puts this header in the tree of the first `len` headers under `root`.
+    #[must_use]
+    pub fn is_in_history(&self, path: &Path, len: u64, root: &Digest) -> bool {
+        let leaf = merkle::header_leaf(&self.digest());
+        self.height.0.checked_sub(1).is_some_and(|index| path.proves(leaf, index, len, root))
+    }
+}
+
+impl Codec for Header {
+    fn write(&self, out: &mut Vec<u8>) {
+        VERSION.write(out);
+        self.network.write(out);
+        self.epoch.write(out);
+        self.height.write(out);
+        self.log_time_ms.write(out);
+        self.first.write(out);
+        self.count.write(out);
+        self.forced.write(out);
+        self.first_index.write(out);
+        self.parent.write(out);
+        self.entries_root.write(out);
+        self.signatures.write(out);
+        self.history_root.write(out);
+        self.inbox.write(out);
+        self.carry.write(out);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        codec::expect_version(input, "the header", VERSION)?;
+        Ok(Self {
+            network: Codec::read(input)?,
+            epoch: Codec::read(input)?,
+            height: Codec::read(input)?,
+            log_time_ms: Codec::read(input)?,
+            first: Codec::read(input)?,
+            count: Codec::read(input)?,
+            forced: Codec::read(input)?,
+            first_index: Codec::read(input)?,
+            parent: Codec::read(input)?,
+            entries_root: Codec::read(input)?,
+            signatures: Codec::read(input)?,
+            history_root: Codec::read(input)?,
+            inbox: Codec::read(input)?,
+            carry: Codec::read(input)?,
+        })
+    }
+}

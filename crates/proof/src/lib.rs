@@ -1,0 +1,35 @@
+//! What a merchant must trust: Larkspur's formats, and how to check them offline.
+//!
+//! Nothing here does I/O or reads a clock. To audit a pre-confirmation's verification, read
+//! `preconfirmation.rs`, `certificate.rs`, `header.rs` and `merkle.rs`, in that order. The byte
+//! layouts are specified in `docs/spec/formats.md`.
+
+mod batch;
+mod certificate;
+pub mod codec;
+mod committee;
+mod error;
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
+mod hash;
+mod header;
+mod keys;
+pub mod merkle;
+mod names;
+mod preconfirmation;
+mod round;
+mod transaction;
+
+pub use batch::{Batch, Entries};
+pub use certificate::{Certificate, CertifiedHeader, Voucher};
+pub use committee::{Committee, CommitteeFile, LedgerEntry, MemberEntry, Parameters};
+pub use error::Error;
+pub use hash::{Digest, Domain, Hasher};
+pub use header::Header;
+pub use keys::{
+    CertifyingKey, CertifyingSecret, MultiSignature, PublicKey, SecretKey, Share, Signature,
+};
+pub use names::{Height, MemberId, MemberSet, NetworkId, Position, Round};
+pub use preconfirmation::{Preconfirmation, Verifier};
+pub use round::{FinalRound, ForcedProof, ForcedReceipt, Inbox, RoundHeader, SettlementProof};
+pub use transaction::{Transaction, TransactionDraft, TxId};

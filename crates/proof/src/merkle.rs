@@ -1,0 +1,151 @@
+//! Merkle trees of RFC 6962's shape: nodes pair up from the left, and an odd last node rises
+//! unchanged. One tag byte keeps each kind of leaf apart from the others and from inner nodes.
+
+use bytes::Bytes;
+use sha2::{Digest as _, Sha256};
+
+use crate::{Digest, Error, TxId, codec::Codec};
+
+fn tagged<const N: usize>(tag: u8, first: &[u8], second: &[u8]) -> Digest {
+    let mut message = [tag; N];
+    message[1..=first.len()].copy_from_slice(first);
+    message[1 + first.len()..].copy_from_slice(second);
+    Digest(Sha256::digest(message).into())
+}
+
+/// The leaf of a transaction that has this position.
+pub fn entry_leaf(id: &TxId) -> Digest {
+    tagged::<41>(0, &id.0, &[])
+}
+
+/// An inner node.
+pub fn node(left: &Digest, right: &Digest) -> Digest {
+    tagged::<65>(1, &left.0, &right.0)
+}
+
+/// The leaf of a forced slot whose transaction already had an earlier position.
+pub fn void_leaf(id: &TxId) -> Digest {
+    tagged::<41>(2, &id.0, &[])
+}
+
+/// The leaf of a header, by its digest, in the tree of all headers.
+pub fn header_leaf(header: &Digest) -> Digest {
+    tagged::<33>(3, &header.0, &[])
+}
+
+/// The siblings on the way from a leaf to the root, lowest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Path(pub Vec<Digest>);
+
+impl Path {
+    /// Whether `leaf` is leaf number `index` of the `count` leaves under `root`.
+    #[must_use]
+    pub fn proves(&self, leaf: Digest, mut index: u64, mut count: u64, root: &Digest) -> bool {
+        if index >= count {
+            return false;
+        }
+        let (mut hash, mut siblings) = (leaf, self.0.iter());
+        while count > 1 {
+            if index ^ 1 < count {
+                let Some(sibling) = siblings.next() else { return false };
+                hash = if index & 1 == 1 { node(sibling, &hash) } else { node(&hash, sibling) };
+            }
+            (index, count) = (index / 2, count.div_ceil(2));
+        }
+        siblings.next().is_none() && hash == *root
+    }
+}
+
+impl Codec for Path {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.push(u8::try_from(self.0.len()).expect("no tree is that deep"));
+        self.0.iter().for_each(|sibling| sibling.write(out));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        (0..u8::read(input)?).map(|_| Digest::read(input)).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+/// A whole tree, for whoever hands out paths.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tree {
+    levels: Vec<Vec<Digest>>,
+}
+
+impl Tree {
+    /// Builds the tree over `leaves`.
+    pub fn new(leaves: Vec<Digest>) -> Self {
+        let mut levels = vec![leaves];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            let join = |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
+            levels.push(level.chunks(2).map(join).collect());
+        }
+        Self { levels }
+    }
+
+    /// The root, or zero for no leaves.
+    pub fn root(&self) -> Digest {
+        self.levels.last().and_then(|top| top.first()).copied().unwrap_or_default()
+    }
+
+    /// The path of leaf number `index`.
+    pub fn path(&self, index: usize) -> Path {
+        let siblings = self.levels.iter().enumerate();
+        Path(siblings.filter_map(|(up, level)| level.get((index >> up) ^ 1).copied()).collect())
+    }
+}
+
+/// The right edge of the tree of all headers: enough to append to it and to know its root.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct History {
+    len: u64,
+    /// The roots of the full subtrees, largest first: one for each bit set in `len`.
+    peaks: Vec<Digest>,
+}
+
+impl History {
+    /// Appends a header, by its digest.
+    pub fn push(&mut self, header: &Digest) {
+        let merged = self.peaks.split_off(self.peaks.len() - self.len.trailing_ones() as usize);
+        self.peaks.push(merged.iter().rfold(header_leaf(header), |right, left| node(left, &right)));
+        self.len += 1;
+    }
+
+    /// The root, or zero before the first header.
+    pub fn root(&self) -> Digest {
+        let peaks = self.peaks.iter().rev().copied();
+        peaks.reduce(|right, left| node(&left, &right)).unwrap_or_default()
+    }
+
+    /// The path of the next header to be pushed, in the tree that also holds the `later` ones.
+    pub fn path_of_next(&self, mut later: &[Digest]) -> Path {
+        let (mut path, mut peaks) = (Vec::new(), self.peaks.iter().rev());
+        for level in 0..u64::BITS {
+            if self.len >> level & 1 == 1 {
+                path.extend(peaks.next());
+            } else if !later.is_empty() {
+                let (sibling, rest) = later.split_at(later.len().min(1 << level));
+                path.push(Tree::new(sibling.iter().map(header_leaf).collect()).root());
+                later = rest;
+            }
+        }
+        Path(path)
+    }
+}
+
+impl Codec for History {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.len.write(out);
+        self.peaks.iter().for_each(|peak| peak.write(out));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        let len = u64::read(input)?;
+        if len == u64::MAX {
+            return Err(Error::Malformed("a history that cannot grow"));
+        }
+        let peaks = (0..len.count_ones()).map(|_| Digest::read(input)).collect::<Result<_, _>>()?;
+        Ok(Self { len, peaks })
+    }
+}

@@ -1,0 +1,103 @@
+//! A pre-confirmation, and its verification against a committee file and nothing else.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use crate::{
+    CertifiedHeader, Committee, Error, Position, Transaction, TxId,
+    codec::file_of_fields,
+    merkle::{self, Path},
+};
+
+/// A certificate, and a Merkle proof that a transaction sits at a position in its batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Preconfirmation {
+    /// The batch's header and certificate, shared among the batch's pre-confirmations.
+    pub certified: Arc<CertifiedHeader>,
+    /// The transaction's id.
+    pub id: TxId,
+    /// The transaction's place in the batch, from 0.
+    pub entry: u32,
+    /// From the transaction's leaf to the header's `entries_root`.
+    pub path: Path,
+    /// The transaction itself, for a reader who does not already have it.
+    pub transaction: Option<Transaction>,
+}
+
+impl Preconfirmation {
+    /// The position that it claims. Trust it only after [`Self::verify`].
+    pub fn position(&self) -> Position {
+        self.certified.header.first.plus(self.entry)
+    }
+
+    /// Checks everything, and returns the transaction's position.
+    pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
+        self.certified.verify(committee)?;
+        self.verify_entry(committee)
+    }
+
+    /// Checks everything but the certificate.
+    fn verify_entry(&self, committee: &Committee) -> Result<Position, Error> {
+        if let Some(transaction) = &self.transaction {
+            if *transaction.id() != self.id {
+                return Err(Error::Mismatch("the transaction"));
+            }
+            transaction.verify(committee)?;
+        }
+        let (header, leaf) = (&self.certified.header, merkle::entry_leaf(&self.id));
+        if !self.path.proves(leaf, self.entry.into(), header.count.into(), &header.entries_root) {
+            return Err(Error::Mismatch("the transaction's place in its batch"));
+        }
+        Ok(self.position())
+    }
+}
+
+file_of_fields!(Preconfirmation, b"LKPC", "a pre-confirmation", {
+    certified, id, entry, path, transaction
+});
+
+/// Verifies many pre-confirmations, paying for each recent certificate only once.
+#[derive(Clone, Debug)]
+pub struct Verifier {
+    committee: Arc<Committee>,
+    /// Newest first. The oldest is forgotten, and would merely be checked again.
+    known: VecDeque<Arc<CertifiedHeader>>,
+}
+
+impl Verifier {
+    const REMEMBERED: usize = 512;
+
+    /// A verifier that knows no certificate yet.
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self { committee, known: VecDeque::new() }
+    }
+
+    /// Accepts exactly what [`Preconfirmation::verify`] accepts.
+    pub fn verify(&mut self, preconfirmation: &Preconfirmation) -> Result<Position, Error> {
+        self.verify_header(&preconfirmation.certified)?;
+        preconfirmation.verify_entry(&self.committee)
+    }
+
+    /// Accepts exactly what [`CertifiedHeader::verify`] accepts.
+    pub fn verify_header(&mut self, certified: &Arc<CertifiedHeader>) -> Result<(), Error> {
+        if !self.known.contains(certified) {
+            certified.verify(&self.committee)?;
+            self.known.truncate(Self::REMEMBERED - 1);
+            self.known.push_front(certified.clone());
+        }
+        Ok(())
+    }
+
+    /// A verified certificate for the same header as `claimed`: one already known if there is
+    /// one, or else `claimed`. Members add up different quorums for one header, so a client that
+    /// hears from many of them saves all checks but the first by keeping what this returns.
+    pub fn adopt(&mut self, claimed: Arc<CertifiedHeader>) -> Result<Arc<CertifiedHeader>, Error> {
+        let as_good = |known: &&Arc<CertifiedHeader>| {
+            known.header == claimed.header && (known.voucher.is_none() || claimed.voucher.is_some())
+        };
+        if let Some(known) = self.known.iter().find(as_good) {
+            return Ok(known.clone());
+        }
+        self.verify_header(&claimed)?;
+        Ok(claimed)
+    }
+}

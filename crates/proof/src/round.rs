@@ -1,0 +1,220 @@
+//! What the base ledger signs: final rounds and forced receipts, and the proofs that hang on them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{
+    Committee, Digest, Domain, Entries, Error, Header, Height, NetworkId, Position, Round,
+    SecretKey, Signature, Transaction, TxId,
+    codec::{self, Codec},
+    codec_of_fields,
+    merkle::{self, Path},
+};
+
+const ROUND_DOMAIN: Domain = Domain::new("larkspur/round/v1");
+const RECEIPT_DOMAIN: Domain = Domain::new("larkspur/receipt/v1");
+
+/// All that one round of the ledger makes final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RoundHeader {
+    /// The network.
+    pub network: NetworkId,
+    /// The round's number, from 1.
+    pub round: Round,
+    /// When it closed, in Unix milliseconds. Whatever is forced later expires later than this.
+    pub closed_ms: u64,
+    /// The digest of the round before; zero for round 1.
+    pub parent: Digest,
+    /// How many transactions it forced, at `round.0`, `round.1`, ...
+    pub forced: u32,
+    /// Their Merkle root, with no slot void.
+    pub forced_root: Digest,
+    /// A hash of their signatures.
+    pub forced_signatures: Digest,
+    /// The last batch that is settled.
+    pub settled_height: Height,
+    /// The position after that batch. The settled log has no gap before it.
+    pub settled_head: Position,
+    /// The Merkle root of all settled headers.
+    pub settled_root: Digest,
+}
+
+codec_of_fields!(RoundHeader {
+    network,
+    round,
+    closed_ms,
+    parent,
+    forced,
+    forced_root,
+    forced_signatures,
+    settled_height,
+    settled_head,
+    settled_root
+});
+
+impl RoundHeader {
+    /// What the ledger signs, and what the headers of this round's segment name as their inbox.
+    pub fn digest(&self) -> Digest {
+        ROUND_DOMAIN.hash(&self.to_bytes())
+    }
+
+    /// Makes the round final.
+    pub fn sign(self, ledger: &SecretKey) -> FinalRound {
+        FinalRound { signature: ledger.sign(ROUND_DOMAIN, &self.digest().0), header: self }
+    }
+}
+
+/// A round with the ledger's proof of finality.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalRound {
+    /// The round.
+    pub header: RoundHeader,
+    /// The ledger's signature.
+    pub signature: Signature,
+}
+
+codec_of_fields!(FinalRound { header, signature });
+
+impl FinalRound {
+    /// Checks that the committee's ledger finalized this round.
+    pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
+        committee.check_network(self.header.network)?;
+        let ledger = committee.file().ledger.key;
+        let good = ledger.verify(ROUND_DOMAIN, &self.header.digest().0, &self.signature);
+        if good { Ok(()) } else { Err(Error::BadSignature("round")) }
+    }
+}
+
+/// A final round with its forced transactions. Decoding checks them against the round's header.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Inbox {
+    /// The round.
+    pub round: FinalRound,
+    /// The forced transactions. No slot is void here: only the segment's first batch can tell.
+    pub entries: Arc<Entries>,
+}
+
+impl Inbox {
+    /// The most bytes of transactions that one round may force.
+    pub const MAX_BYTES: usize = 6 << 20;
+}
+
+impl Codec for Inbox {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.round.write(out);
+        self.entries.transactions().iter().for_each(|transaction| transaction.write(out));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        let round = FinalRound::read(input)?;
+        let (header, before) = (&round.header, input.len());
+        let transactions = (0..header.forced).map(|_| Transaction::read(input));
+        let entries = Entries::new(transactions.collect::<Result<_, _>>()?, Vec::new());
+        if before - input.len() > Self::MAX_BYTES {
+            return Err(Error::Malformed("the round forces too many bytes"));
+        }
+        if entries.tree().root() != header.forced_root
+            || entries.signatures() != header.forced_signatures
+        {
+            return Err(Error::Mismatch("the round's forced transactions"));
+        }
+        Ok(Self { round, entries: Arc::new(entries) })
+    }
+}
+
+/// The ledger's word, given before the round closes, that a transaction settles at a position
+/// or earlier. For a ledger-only transaction there is no "earlier".
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ForcedReceipt {
+    /// The transaction.
+    pub id: TxId,
+    /// Its forced slot.
+    pub position: Position,
+    /// The ledger's signature.
+    pub signature: Signature,
+}
+
+impl ForcedReceipt {
+    /// Issues a receipt.
+    pub fn sign(network: NetworkId, id: TxId, position: Position, ledger: &SecretKey) -> Self {
+        let signature = ledger.sign(RECEIPT_DOMAIN, &Self::message(network, &id, position));
+        Self { id, position, signature }
+    }
+
+    /// Checks that the committee's ledger issued it, and returns the forced slot.
+    pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
+        let message = Self::message(committee.network(), &self.id, self.position);
+        let good = committee.file().ledger.key.verify(RECEIPT_DOMAIN, &message, &self.signature);
+        if good { Ok(self.position) } else { Err(Error::BadSignature("receipt")) }
+    }
+
+    fn message(network: NetworkId, id: &TxId, position: Position) -> Vec<u8> {
+        [&network.0[..], &id.0, &position.to_bytes()].concat()
+    }
+}
+
+/// Proves that a final round forced a transaction: it is settled at that slot or earlier.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ForcedProof {
+    /// The round that forced it.
+    pub round: FinalRound,
+    /// The transaction.
+    pub id: TxId,
+    /// Its offset in the round's segment.
+    pub entry: u32,
+    /// From its leaf to the round's `forced_root`.
+    pub path: Path,
+}
+
+impl ForcedProof {
+    /// Checks everything, and returns the forced slot.
+    pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
+        self.round.verify(committee)?;
+        let (round, leaf) = (&self.round.header, merkle::entry_leaf(&self.id));
+        if !self.path.proves(leaf, self.entry.into(), round.forced.into(), &round.forced_root) {
+            return Err(Error::Mismatch("the transaction's place in its round"));
+        }
+        Ok(Position { round: round.round, offset: self.entry })
+    }
+}
+
+/// Proves that a transaction is settled at exactly one position, behind the settled head.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SettlementProof {
+    /// Any round in which the batch is settled.
+    pub round: FinalRound,
+    /// The batch's header.
+    pub header: Header,
+    /// From the header to the round's `settled_root`.
+    pub header_path: Path,
+    /// The transaction.
+    pub id: TxId,
+    /// Its place in the batch.
+    pub entry: u32,
+    /// From its leaf to the header's `entries_root`.
+    pub path: Path,
+}
+
+impl SettlementProof {
+    /// Checks everything, and returns the settled position.
+    pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
+        self.round.verify(committee)?;
+        let (round, header) = (&self.round.header, &self.header);
+        header.check(committee)?;
+        if !header.is_in_history(&self.header_path, round.settled_height.0, &round.settled_root) {
+            return Err(Error::Mismatch("the header's place among the settled ones"));
+        }
+        let leaf = merkle::entry_leaf(&self.id);
+        if !self.path.proves(leaf, self.entry.into(), header.count.into(), &header.entries_root) {
+            return Err(Error::Mismatch("the transaction's place in its batch"));
+        }
+        Ok(header.first.plus(self.entry))
+    }
+}
+
+codec::file_of_fields!(ForcedReceipt, b"LKFR", "a forced receipt", { id, position, signature });
+codec::file_of_fields!(ForcedProof, b"LKFP", "a forced proof", { round, id, entry, path });
+codec::file_of_fields!(SettlementProof, b"LKSP", "a settlement proof", {
+    round, header, header_path, id, entry, path
+});

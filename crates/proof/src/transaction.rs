@@ -1,0 +1,179 @@
+//! A signed, opaque payload, and the id that names it.
+
+use bytes::Bytes;
+
+use crate::{
+    Committee, Digest, Domain, Error, NetworkId, PublicKey, SecretKey, Signature,
+    codec::{self, Codec, byte_string},
+};
+
+const VERSION: u8 = 1;
+const ID_DOMAIN: Domain = Domain::new("larkspur/id/v1");
+
+// Where the fields start, after the version.
+const LEDGER_ONLY_AT: usize = 1;
+const NETWORK_AT: usize = 2;
+const EXPIRY_AT: usize = 10;
+const SENDER_AT: usize = 18;
+const PAYLOAD_LEN_AT: usize = 58;
+const PAYLOAD_AT: usize = 62;
+const SIGNATURE_BYTES: usize = 64;
+
+byte_string!(
+    /// A transaction's expiry, then the hash of everything in it but the signature.
+    TxId,
+    40
+);
+
+impl TxId {
+    /// The last moment, in Unix milliseconds of log time, at which the committee may sequence it.
+    pub fn expiry_ms(&self) -> u64 {
+        u64::from_be_bytes(field(&self.0, 0))
+    }
+
+    /// The part that the sender signs.
+    pub fn hash(&self) -> Digest {
+        Digest(field(&self.0, 8))
+    }
+
+    /// The id of the transaction whose bytes before the signature are `body`.
+    fn of_body(body: &[u8]) -> Self {
+        let mut id = [0; 40];
+        id[..8].copy_from_slice(&field::<8>(body, EXPIRY_AT));
+        id[8..].copy_from_slice(&ID_DOMAIN.hash(body).0);
+        Self(id)
+    }
+}
+
+/// A transaction before it is signed.
+#[derive(Clone, Copy, Debug)]
+pub struct TransactionDraft<'a> {
+    /// The network that it is for.
+    pub network: NetworkId,
+    /// The committee never takes such a transaction, so its forced position is exact at once.
+    pub ledger_only: bool,
+    /// Unix milliseconds.
+    pub expiry_ms: u64,
+    /// Tells otherwise equal transactions apart.
+    pub salt: u64,
+    /// Never read by the sequencer.
+    pub payload: &'a [u8],
+}
+
+impl TransactionDraft<'_> {
+    /// Signs with a key held in memory.
+    pub fn sign(self, key: &SecretKey) -> Transaction {
+        self.sign_with(key.public(), |hash| key.sign(Transaction::DOMAIN, &hash.0))
+    }
+
+    /// Signs with a key held elsewhere. `sign` must sign the hash under [`Transaction::DOMAIN`].
+    pub fn sign_with(
+        self,
+        sender: PublicKey,
+        sign: impl FnOnce(Digest) -> Signature,
+    ) -> Transaction {
+        let mut bytes = Vec::with_capacity(Transaction::OVERHEAD_BYTES + self.payload.len());
+        VERSION.write(&mut bytes);
+        self.ledger_only.write(&mut bytes);
+        self.network.write(&mut bytes);
+        self.expiry_ms.write(&mut bytes);
+        sender.write(&mut bytes);
+        self.salt.write(&mut bytes);
+        codec::length(self.payload.len()).write(&mut bytes);
+        bytes.extend_from_slice(self.payload);
+        let id = TxId::of_body(&bytes);
+        sign(id.hash()).write(&mut bytes);
+        Transaction { bytes: bytes.into(), id }
+    }
+}
+
+/// A well-formed transaction. Its signature may still be wrong: see [`Transaction::verify`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transaction {
+    bytes: Bytes,
+    id: TxId,
+}
+
+impl Transaction {
+    /// The tag under which senders sign.
+    pub const DOMAIN: Domain = Domain::new("larkspur/tx/v1");
+    /// A transaction's size without its payload.
+    pub const OVERHEAD_BYTES: usize = PAYLOAD_AT + SIGNATURE_BYTES;
+
+    /// The id.
+    pub fn id(&self) -> &TxId {
+        &self.id
+    }
+
+    /// The whole encoding.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The network that it was signed for.
+    pub fn network(&self) -> NetworkId {
+        NetworkId(field(&self.bytes, NETWORK_AT))
+    }
+
+    /// Whether only the ledger may take it.
+    pub fn is_ledger_only(&self) -> bool {
+        self.bytes[LEDGER_ONLY_AT] == 1
+    }
+
+    /// Who claims to have signed it.
+    pub fn sender(&self) -> PublicKey {
+        PublicKey(field(&self.bytes, SENDER_AT))
+    }
+
+    /// The payload.
+    pub fn payload(&self) -> &[u8] {
+        &self.bytes[PAYLOAD_AT..self.bytes.len() - SIGNATURE_BYTES]
+    }
+
+    /// The signature.
+    pub fn signature(&self) -> Signature {
+        Signature(field(&self.bytes, self.bytes.len() - SIGNATURE_BYTES))
+    }
+
+    /// Checks the network and the size, which is cheap.
+    pub fn check_fits(&self, committee: &Committee) -> Result<(), Error> {
+        committee.check_network(self.network())?;
+        let bytes = self.payload().len();
+        let limit = committee.parameters().max_payload_bytes as usize;
+        if bytes > limit { Err(Error::Oversized { bytes, limit }) } else { Ok(()) }
+    }
+
+    /// Checks the network, the size and the signature: all but the expiry, which needs a clock.
+    pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
+        self.check_fits(committee)?;
+        let good = self.sender().verify(Self::DOMAIN, &self.id.hash().0, &self.signature());
+        if good { Ok(()) } else { Err(Error::BadSignature("transaction")) }
+    }
+}
+
+impl Codec for Transaction {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.bytes);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        let Some(head) = input.first_chunk::<PAYLOAD_AT>() else {
+            return Err(Error::Malformed("too short for a transaction"));
+        };
+        if head[0] != VERSION {
+            let format = "the transaction";
+            return Err(Error::Version { format, found: head[0], expected: VERSION });
+        }
+        if head[LEDGER_ONLY_AT] > 1 {
+            return Err(Error::Malformed("unknown transaction flags"));
+        }
+        let payload_len = u32::from_be_bytes(field(head, PAYLOAD_LEN_AT)) as usize;
+        let bytes = codec::take(input, payload_len.saturating_add(Self::OVERHEAD_BYTES))?;
+        Ok(Self { id: TxId::of_body(&bytes[..PAYLOAD_AT + payload_len]), bytes })
+    }
+}
+
+/// A field of bytes whose length has been checked.
+fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    *bytes[at..].first_chunk().expect("the length was checked")
+}
