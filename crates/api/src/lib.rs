@@ -1,0 +1,1 @@
+//! The wire contract between clients, members and the ledger.

@@ -1,0 +1,1 @@
+//! Local clusters, load, faults, and the checker of promises.

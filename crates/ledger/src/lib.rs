@@ -1,0 +1,1 @@
+//! What Larkspur needs from a base ledger, and the stand-in service.

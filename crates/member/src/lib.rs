@@ -1,0 +1,1 @@
+//! One member's process: peers, disk, client API, posting.

@@ -1,0 +1,42 @@
+//! Checking many Ed25519 signatures at once. ZIP-215 makes the answer equal that of single checks.
+
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
+use larkspur_proof::{Digest, Domain, PublicKey, Signature, Transaction};
+use rand_chacha::rand_core::CryptoRng;
+
+/// Whether every transaction's signature is good. Senders must be unable to predict `rng`.
+pub fn transactions<'a>(
+    transactions: impl IntoIterator<Item = &'a Transaction>,
+    rng: &mut impl CryptoRng,
+) -> bool {
+    let signed = transactions.into_iter().map(|tx| (tx.sender(), tx.id().hash(), tx.signature()));
+    signatures(Transaction::DOMAIN, signed, rng)
+}
+
+/// Whether each key signed its digest under `domain`.
+pub fn signatures(
+    domain: Domain,
+    signed: impl Iterator<Item = (PublicKey, Digest, Signature)>,
+    rng: &mut impl CryptoRng,
+) -> bool {
+    let decode = |(key, digest, signature): (PublicKey, Digest, Signature)| {
+        let key = signing::VerifyingKey::decode(Copying(&key.0[..])).ok()?;
+        Some((key, digest, signing::Signature::decode(Copying(&signature.0[..])).ok()?))
+    };
+    let Some(signed) = signed.map(decode).collect::<Option<Vec<_>>>() else { return false };
+    signed.is_empty()
+        || signing::VerifyingKey::verify_batch(
+            rng,
+            &signed,
+            |_, (public_key, digest, signature)| BatchEntry {
+                namespace: domain.name(),
+                message: &digest.0,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
+}

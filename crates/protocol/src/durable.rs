@@ -1,0 +1,86 @@
+//! What the protocol asks of a disk, and what it gets back after a restart.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use larkspur_proof::{Batch, CertifiedHeader, Digest, Entries, Header, Height, TxId};
+
+/// All that one sync must make durable.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// To append, in this order. After a crash, either all of them are there or none is.
+    pub records: Vec<Record>,
+    /// What this member has promised, replacing what it promised before. At most 16 KiB.
+    pub promises: Bytes,
+}
+
+/// One addition to the durable log.
+#[derive(Clone, Debug)]
+pub enum Record {
+    /// A block with its bundles, written before the vote for it.
+    Body(Body),
+    /// The next batch. Heights are consecutive, from any height on an empty disk.
+    Batch(Draft, Source),
+    /// The certificate of the oldest batch that has none yet.
+    Certificate(Arc<CertifiedHeader>),
+}
+
+/// Bytes that a later batch may refer to, so that transactions are written only once.
+#[derive(Clone, Debug)]
+pub struct Body {
+    /// Once the log has a batch at this height, the body matters only if that batch refers to it.
+    pub height: Height,
+    /// Names the body. The same key may be written twice, with the same bytes.
+    pub key: Digest,
+    /// The body is these, one after another. How it is cut into parts has no meaning.
+    pub parts: Vec<Bytes>,
+}
+
+/// A batch that has no certificate yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Draft {
+    /// The header.
+    pub header: Header,
+    /// See [`Batch::carry`].
+    pub carry: Bytes,
+    /// The entries.
+    pub entries: Arc<Entries>,
+}
+
+/// Where the bytes of a batch's transactions are.
+#[derive(Clone, Debug)]
+pub enum Source {
+    /// Not on disk yet: write them with the batch.
+    Inline,
+    /// They are these ranges, one after another, of an earlier body of the same height.
+    Body(Digest, Vec<Range<usize>>),
+}
+
+/// What a disk held when its member started.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// The newest promises, which may be newer than the records. `None` on an empty disk.
+    pub promises: Option<Bytes>,
+    /// The newest batch that has a certificate.
+    pub certified: Option<Batch>,
+    /// The batches after it, oldest first.
+    pub drafts: Vec<Draft>,
+    /// The bodies higher than every batch, in the order they were written.
+    pub bodies: Vec<Body>,
+}
+
+/// The ids that have a position. After a restart it knows exactly those of the batches on disk,
+/// less any that it was told it may forget.
+pub trait IdIndex {
+    /// Gives `id` the running `index` and returns true, unless it already has one.
+    /// An id whose expiry is behind log time is claimed only when the ledger forced it.
+    fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure>;
+
+    /// No id that expires before `expiry_ms` will be claimed again.
+    fn may_forget_before(&mut self, expiry_ms: u64);
+}
+
+/// The index could not be read. The member must stop, as it can no longer tell duplicates.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the index of ids failed: {0}")]
+pub struct IndexFailure(pub String);
