@@ -1,23 +1,51 @@
-//! The `larkspur` binary.
+//! The `larkspur` binary. Each command is one file here; what they share is in `frame`.
+
+mod completions;
+mod frame;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+use crate::frame::{Exit, LogFormat, Output};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Larkspur's sequencer: a signed transaction in, a verified pre-confirmation out.
 #[derive(Parser)]
-#[command(name = "larkspur", version)]
+#[command(name = "larkspur", version, after_long_help = Exit::HELP)]
 struct Cli {
+    /// Print results and errors as JSON, one object a line
+    #[arg(long, global = true, help_heading = "Output")]
+    json: bool,
+    /// How to write logs to stderr. LARKSPUR_LOG chooses which, as in LARKSPUR_LOG=debug
+    #[arg(long, global = true, help_heading = "Output", value_name = "FORMAT")]
+    #[arg(env = "LARKSPUR_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
     #[command(subcommand)]
     command: Command,
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    // For merchants and market makers.
+    Completions(completions::Args),
+    // For operators.
+
+    // For trying and testing.
+}
 
 fn main() -> ExitCode {
-    match Cli::try_parse() {
-        Ok(cli) => match cli.command {},
-        Err(error) => error.exit(),
-    }
+    let cli = Cli::parse();
+    cli.log_format.install();
+    let output = Output { json: cli.json };
+    let result = match cli.command {
+        // For merchants and market makers.
+        Command::Completions(args) => completions::run(args),
+        // For operators.
+
+        // For trying and testing.
+    };
+    result.map_or_else(|failure| failure.report(output), |()| ExitCode::SUCCESS)
 }

@@ -1,0 +1,30 @@
+use std::{fs, path::PathBuf, sync::Arc};
+
+use anyhow::Context;
+use larkspur_proof::Committee;
+
+use super::{Advise, Result};
+
+/// Where a command finds the committee file.
+#[derive(clap::Args)]
+pub struct CommitteeArg {
+    /// The committee file. Get it from a source that you trust: all else is checked against it
+    #[arg(long = "committee", value_name = "FILE", env = "LARKSPUR_COMMITTEE")]
+    #[arg(id = "committee", default_value = "larkspur-dev/committee.json")]
+    pub path: PathBuf,
+}
+
+impl CommitteeArg {
+    /// Reads and checks the file.
+    pub fn load(&self) -> Result<Arc<Committee>> {
+        let path = self.path.display();
+        let json = fs::read_to_string(&self.path)
+            .with_context(|| format!("cannot read the committee file {path}"))
+            .advise("pass --committee FILE, or start a local committee with `larkspur dev`")?;
+        let committee =
+            Committee::from_json(&json)
+                .with_context(|| format!("cannot use {path}"))
+                .advise("get a fresh copy of the committee file from the network's operators")?;
+        Ok(Arc::new(committee))
+    }
+}

@@ -1,0 +1,59 @@
+use std::{
+    fmt::Display,
+    io::{self, IsTerminal, Write},
+};
+
+use serde::Serialize;
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+
+use super::Result;
+
+/// Where results go: to stdout, for people or as JSON. Logs, progress and errors go to stderr.
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+/// Whoever read stdout has closed it.
+#[derive(Debug, thiserror::Error)]
+#[error("stdout is closed")]
+pub struct ReaderGone;
+
+impl Output {
+    /// Prints one result: `value` as a line of JSON, or else `text`.
+    pub fn print(self, value: &impl Serialize, text: impl Display) -> Result {
+        let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        match writeln!(io::stdout(), "{line}") {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(ReaderGone.into()),
+            written => Ok(written?),
+        }
+    }
+
+    /// Tells a person what is going on. A program that asked for JSON is told nothing.
+    pub fn progress(self, text: impl Display) {
+        if !self.json {
+            let _ = writeln!(io::stderr(), "{text}");
+        }
+    }
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl LogFormat {
+    /// Sends the process's logs to stderr.
+    pub fn install(self) {
+        let filter = EnvFilter::builder()
+            .with_env_var("LARKSPUR_LOG")
+            .with_default_directive(LevelFilter::INFO.into())
+            .from_env_lossy();
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        match self {
+            Self::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
+            Self::Json => logs.json().flatten_event(true).init(),
+        }
+    }
+}
