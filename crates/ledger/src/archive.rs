@@ -1,0 +1,52 @@
+//! The part of the ledger's memory that grows with the log, and so lives outside the book.
+
+use std::collections::BTreeMap;
+
+use larkspur_proof::{Batch, Digest, Height, TxId};
+use larkspur_protocol::IndexFailure;
+
+/// The batches that a [`Book`](crate::Book) has accepted. It forgets nothing.
+pub trait Archive {
+    /// The running index of the entry that gives `id` its position, if there is one.
+    fn index_of(&self, id: &TxId) -> Result<Option<u64>, IndexFailure>;
+
+    /// The digest of the header at `height`, which has been appended.
+    fn digest_at(&self, height: Height) -> Result<Digest, IndexFailure>;
+
+    /// Adds the next batch, which has passed every check.
+    fn append(&mut self, batch: &Batch) -> Result<(), IndexFailure>;
+}
+
+/// An archive for simulations and tests.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryArchive {
+    batches: Vec<Batch>,
+    indexes: BTreeMap<TxId, u64>,
+}
+
+impl MemoryArchive {
+    /// Every batch, from height 1.
+    pub fn batches(&self) -> &[Batch] {
+        &self.batches
+    }
+}
+
+impl Archive for MemoryArchive {
+    fn index_of(&self, id: &TxId) -> Result<Option<u64>, IndexFailure> {
+        Ok(self.indexes.get(id).copied())
+    }
+
+    fn digest_at(&self, height: Height) -> Result<Digest, IndexFailure> {
+        let batch = height.0.checked_sub(1).and_then(|at| self.batches.get(at as usize));
+        let digest = batch.map(|batch| batch.header().digest());
+        digest.ok_or_else(|| IndexFailure(format!("no batch has height {height}")))
+    }
+
+    fn append(&mut self, batch: &Batch) -> Result<(), IndexFailure> {
+        let first = batch.header().first_index;
+        let live = batch.entries.live().map(|(entry, tx)| (*tx.id(), first + u64::from(entry)));
+        self.indexes.extend(live);
+        self.batches.push(batch.clone());
+        Ok(())
+    }
+}

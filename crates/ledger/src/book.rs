@@ -1,0 +1,249 @@
+//! The ledger's rules, with no I/O and no clock. G1, G2 ... are in `docs/spec/ledger.md`.
+
+use std::{
+    collections::{BTreeMap, HashSet, VecDeque},
+    sync::Arc,
+};
+
+use larkspur_proof::{
+    Batch, Committee, Digest, Entries, Header, Inbox, Position, Round, RoundHeader, SecretKey,
+    Transaction, TxId, codec::length, merkle::History,
+};
+
+use crate::{Archive, Rejection};
+
+/// What became of a batch that broke no rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Accepted {
+    /// It extends the posted log.
+    New,
+    /// The posted log already had it.
+    Repeat,
+}
+
+/// What became of a forced transaction that broke no rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Forced {
+    /// It takes this slot of the open round.
+    New(Position),
+    /// It was given this slot before.
+    Repeat(Position),
+    /// It is settled, at this running index, and takes no slot.
+    Settled(u64),
+}
+
+/// The state of the ledger, apart from its [`Archive`].
+///
+/// The caller checks certificates and senders' signatures first (G1, G7): they cost the most and
+/// need no state. It also makes each change durable before telling anyone of it (G12).
+#[derive(Clone, Debug)]
+pub struct Book {
+    committee: Arc<Committee>,
+    /// The newest header accepted, and the tree of all up to it.
+    posted: Header,
+    history: History,
+    /// How many entries are settled.
+    settled_entries: u64,
+    last_round: Option<RoundHeader>,
+    /// The final rounds after the settled head's segment. Grows by one header a round while the
+    /// committee is silent; it has no bound, as forcing must go on however long that lasts.
+    ahead: VecDeque<RoundHeader>,
+    /// The open round's transactions, and their size.
+    open: Vec<Transaction>,
+    open_bytes: usize,
+    /// The slots of forced transactions that G8 would admit again: one lifetime's inboxes at most.
+    slots: BTreeMap<TxId, Position>,
+}
+
+impl Book {
+    /// A ledger with no batch and no final round.
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self {
+            posted: Header::genesis(&committee),
+            history: History::default(),
+            settled_entries: 0,
+            last_round: None,
+            ahead: VecDeque::new(),
+            open: Vec::new(),
+            open_bytes: 0,
+            slots: BTreeMap::new(),
+            committee,
+        }
+    }
+
+    /// The newest header accepted, or the genesis.
+    pub fn posted(&self) -> &Header {
+        &self.posted
+    }
+
+    /// The newest final round.
+    pub fn last_round(&self) -> Option<&RoundHeader> {
+        self.last_round.as_ref()
+    }
+
+    /// The round that takes forced transactions now.
+    pub fn open_round(&self) -> Round {
+        self.last_round.as_ref().map_or(Round(1), |last| last.round.next())
+    }
+
+    /// How many forced transactions are final, and ahead of the settled head.
+    pub fn settled_ahead(&self) -> u64 {
+        self.ahead.iter().map(|round| u64::from(round.forced)).sum()
+    }
+
+    /// Takes a batch whose certificate is good. G6: nothing changes until every check has passed.
+    pub fn accept(
+        &mut self,
+        batch: &Batch,
+        archive: &mut impl Archive,
+    ) -> Result<Accepted, Rejection> {
+        let header = batch.header();
+        header.check(&self.committee)?;
+        // G2: a repeat is harmless, and nothing else may take a posted height or skip one.
+        if header.height <= self.posted.height {
+            let same = archive.digest_at(header.height)? == header.digest();
+            return if same { Ok(Accepted::Repeat) } else { Err(Rejection::Fork(header.height)) };
+        }
+        if header.height > self.posted.height.next() {
+            return Err(Rejection::Gap { found: header.height, posted: self.posted.height });
+        }
+        // G3: it extends the posted log, position by position.
+        if !header.follows(&self.posted) || header.history_root != self.history.root() {
+            return Err(Rejection::Fork(header.height));
+        }
+        if header.round() > self.posted.round() {
+            self.check_absorbs(batch)?;
+        }
+        check_entries(batch, archive)?;
+        archive.append(batch)?;
+        self.history.push(&header.digest());
+        self.posted = header.clone();
+        Ok(Accepted::New)
+    }
+
+    /// G4: a segment's first batch names a final round, and opens with exactly what it forced.
+    fn check_absorbs(&self, batch: &Batch) -> Result<(), Rejection> {
+        let header = batch.header();
+        let found = self.ahead.binary_search_by_key(&header.round(), |round| round.round);
+        let round = &self.ahead[found.map_err(|_| Rejection::RoundNotFinal(header.round()))?];
+        let forced = batch.entries.transactions().iter().take(header.forced as usize);
+        let forced = Entries::new(forced.cloned().collect(), Vec::new());
+        let same = header.inbox == round.digest()
+            && header.forced == round.forced
+            && forced.tree().root() == round.forced_root
+            && forced.signatures() == round.forced_signatures;
+        if same { Ok(()) } else { Err(Rejection::WrongInbox(round.round)) }
+    }
+
+    /// Takes a transaction whose signature is good, straight from its sender.
+    pub fn force(
+        &mut self,
+        transaction: &Transaction,
+        now_ms: u64,
+        archive: &impl Archive,
+    ) -> Result<Forced, Rejection> {
+        transaction.check_fits(&self.committee)?;
+        let (id, limits) = (transaction.id(), self.committee.parameters());
+        // G9: no transaction takes two slots, and a settled one takes none.
+        if let Some(index) = archive.index_of(id)?.filter(|&index| index < self.settled_entries) {
+            return Ok(Forced::Settled(index));
+        }
+        if let Some(slot) = self.slot_of(id) {
+            return Ok(Forced::Repeat(slot));
+        }
+        // G8: members still know the id when they absorb this round, so they can tell a void.
+        let now_ms = self.time_ms(now_ms);
+        if id.expiry_ms() < now_ms {
+            return Err(Rejection::Expired);
+        }
+        if id.expiry_ms() - now_ms > limits.max_lifetime_ms.into() {
+            return Err(Rejection::ExpiryTooFar(limits.max_lifetime_ms));
+        }
+        // G10: a round always fits in its segment's first batch.
+        if self.open.len() >= limits.max_forced_per_round as usize
+            || self.open_bytes + transaction.bytes().len() > Inbox::MAX_BYTES
+        {
+            return Err(Rejection::InboxFull(self.open_round()));
+        }
+        Ok(Forced::New(self.add_forced(transaction.clone())))
+    }
+
+    /// The slot of a forced transaction, unless it expired before the last round closed.
+    pub fn slot_of(&self, id: &TxId) -> Option<Position> {
+        self.slots.get(id).copied()
+    }
+
+    /// G11: closes the open round, which settles every batch accepted so far.
+    pub fn close(&mut self, now_ms: u64, key: &SecretKey) -> Inbox {
+        // Should the clock have stepped back, G8's upper bound must hold all the same.
+        let latest_expiry_ms = self.open.iter().map(|tx| tx.id().expiry_ms()).max().unwrap_or(0);
+        let lifetime_ms = self.committee.parameters().max_lifetime_ms.into();
+        let entries = Entries::new(self.open.clone(), Vec::new());
+        let header = RoundHeader {
+            network: self.committee.network(),
+            round: self.open_round(),
+            closed_ms: self.time_ms(now_ms).max(latest_expiry_ms.saturating_sub(lifetime_ms)),
+            parent: self.last_round.as_ref().map_or(Digest::ZERO, RoundHeader::digest),
+            forced: length(self.open.len()),
+            forced_root: entries.tree().root(),
+            forced_signatures: entries.signatures(),
+            settled_height: self.posted.height,
+            settled_head: self.posted.end(),
+            settled_root: self.history.root(),
+        };
+        self.settled_entries = self.posted.end_index();
+        self.add_round(header.clone());
+        Inbox { round: header.sign(key), entries: Arc::new(entries) }
+    }
+
+    /// The clock, held after the close of the last round.
+    fn time_ms(&self, now_ms: u64) -> u64 {
+        self.last_round.as_ref().map_or(now_ms, |last| now_ms.max(last.closed_ms + 1))
+    }
+
+    /// Gives the next slot of the open round to a transaction that has been judged.
+    pub(crate) fn add_forced(&mut self, transaction: Transaction) -> Position {
+        let slot = Position { round: self.open_round(), offset: length(self.open.len()) };
+        self.slots.insert(*transaction.id(), slot);
+        self.open_bytes += transaction.bytes().len();
+        self.open.push(transaction);
+        slot
+    }
+
+    /// Moves on to the round after `closed`.
+    pub(crate) fn add_round(&mut self, closed: RoundHeader) {
+        self.open.clear();
+        self.open_bytes = 0;
+        // Ids sort by expiry.
+        while self.slots.first_key_value().is_some_and(|(id, _)| id.expiry_ms() <= closed.closed_ms)
+        {
+            self.slots.pop_first();
+        }
+        while self.ahead.front().is_some_and(|round| round.round <= closed.settled_head.round) {
+            self.ahead.pop_front();
+        }
+        self.ahead.push_back(closed.clone());
+        self.last_round = Some(closed);
+    }
+}
+
+/// G5: a slot is void if and only if its transaction has an earlier position, and the committee
+/// adds nothing that is ledger-only or expired.
+fn check_entries(batch: &Batch, archive: &impl Archive) -> Result<(), Rejection> {
+    let (header, transactions) = (batch.header(), batch.entries.transactions());
+    let mut seen = HashSet::with_capacity(transactions.len());
+    for (entry, transaction) in (0..).zip(transactions) {
+        let (id, position) = (transaction.id(), header.first.plus(entry));
+        let forbidden = transaction.is_ledger_only() || id.expiry_ms() < header.log_time_ms;
+        if entry >= header.forced && forbidden {
+            return Err(Rejection::NotSequenceable(position));
+        }
+        let earlier = !seen.insert(id) || archive.index_of(id)?.is_some();
+        match (batch.entries.is_void(entry), earlier) {
+            (true, false) => return Err(Rejection::FalseVoid(position)),
+            (false, true) => return Err(Rejection::Duplicate(position)),
+            _ => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! Why the book turns a batch or a transaction away.
+
+use larkspur_proof::{Height, Position, Round};
+use larkspur_protocol::IndexFailure;
+
+/// Why the book turns a batch or a transaction away. All but the last leave the book unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    /// Earlier batches are missing.
+    #[error("batch {found} cannot follow batch {posted}: post the ones between first")]
+    Gap {
+        /// The batch's height.
+        found: Height,
+        /// The last height accepted.
+        posted: Height,
+    },
+    /// The batch belongs to another history than the accepted one.
+    #[error("batch {0} conflicts with the posted log")]
+    Fork(Height),
+    /// The batch opens a segment whose round is not final.
+    #[error("the batch absorbs round {0}, which is not final")]
+    RoundNotFinal(Round),
+    /// The batch opens a segment with something else than its round made final.
+    #[error("the batch does not carry round {0} as the ledger finalized it")]
+    WrongInbox(Round),
+    /// A slot is void although its transaction has no earlier position.
+    #[error("slot {0} is void, but its transaction has no earlier position")]
+    FalseVoid(Position),
+    /// A slot would give its transaction a second position.
+    #[error("the transaction at {0} already has a position")]
+    Duplicate(Position),
+    /// The committee sequenced a transaction that it had no right to.
+    #[error("the transaction at {0} is ledger-only or had expired")]
+    NotSequenceable(Position),
+    /// The forced transaction is not for this network, too large, or wrongly signed.
+    #[error(transparent)]
+    Invalid(#[from] larkspur_proof::Error),
+    /// The forced transaction's expiry has passed.
+    #[error("the transaction has expired")]
+    Expired,
+    /// The forced transaction's expiry is further off than the network allows.
+    #[error("the transaction's expiry is more than {0} ms ahead")]
+    ExpiryTooFar(u32),
+    /// The open round takes no more.
+    #[error("round {0} is full: force the transaction again in the next")]
+    InboxFull(Round),
+    /// The archive could not be read or written. The ledger must stop.
+    #[error(transparent)]
+    Archive(#[from] IndexFailure),
+}
