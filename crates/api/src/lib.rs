@@ -1,1 +1,37 @@
-//! The wire contract between clients, members and the ledger.
+//! The wire contract between clients, members and the ledger: the messages, the error codes, and
+//! the transport that both ends are tuned for.
+
+mod channel;
+mod code;
+mod refusal;
+pub mod server;
+
+pub use channel::{ChannelError, channel, ledger_client, member_client};
+pub use code::{Code, Retry};
+pub use refusal::{ErrorBody, Refusal};
+
+use larkspur_proof::{Batch, Position, Round};
+
+/// The code generated from `proto/larkspur/v1`.
+#[allow(missing_docs, clippy::doc_markdown)]
+pub mod v1 {
+    tonic::include_proto!("larkspur.v1");
+}
+
+/// The largest message that a member reads. A client splits its `SubmitRequest`s to fit.
+pub const MAX_SUBMIT_BYTES: usize = 1 << 20;
+
+/// The largest of all other messages: the largest batch, with room to spare for its framing.
+pub const MAX_MESSAGE_BYTES: usize = Batch::MAX_BYTES + (1 << 20);
+
+impl From<Position> for v1::Position {
+    fn from(position: Position) -> Self {
+        Self { round: position.round.0, offset: position.offset }
+    }
+}
+
+impl From<v1::Position> for Position {
+    fn from(position: v1::Position) -> Self {
+        Self { round: Round(position.round), offset: position.offset }
+    }
+}

@@ -1,0 +1,186 @@
+//! The one table of error codes. Names never change; `docs/integrate/errors.md` is made from it.
+
+use std::fmt;
+
+use axum::http::StatusCode;
+
+/// Whether sending the same request again can help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
+    /// Every honest server would give the same answer.
+    Never,
+    /// Another member may well take it now.
+    Elsewhere,
+    /// The answer may change with time.
+    Later,
+}
+
+impl Retry {
+    /// The name in JSON and in the docs.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Never => "never",
+            Self::Elsewhere => "elsewhere",
+            Self::Later => "later",
+        }
+    }
+}
+
+struct Row {
+    name: &'static str,
+    http: u16,
+    grpc: tonic::Code,
+    retry: Retry,
+    meaning: &'static str,
+    advice: &'static str,
+}
+
+macro_rules! codes {
+    ($($code:ident $name:literal $http:literal $grpc:ident $retry:ident
+       $meaning:literal $advice:literal;)*) => {
+        /// Why a member or the ledger did not do what it was asked.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum Code {
+            $(#[doc = $meaning] $code,)*
+        }
+
+        impl Code {
+            /// Every code.
+            pub const ALL: &[Self] = &[$(Self::$code),*];
+
+            fn row(self) -> &'static Row {
+                match self {
+                    $(Self::$code => &Row {
+                        name: $name,
+                        http: $http,
+                        grpc: tonic::Code::$grpc,
+                        retry: Retry::$retry,
+                        meaning: $meaning,
+                        advice: $advice,
+                    },)*
+                }
+            }
+        }
+    };
+}
+
+codes! {
+    Malformed "malformed" 400 InvalidArgument Never
+        "The request does not follow the format."
+        "Fix the encoding. The message names the fault.";
+    Oversized "oversized" 413 InvalidArgument Never
+        "The payload or the request is over its limit."
+        "Keep payloads within the committee file's `max_payload_bytes`, and split long requests.";
+    BadSignature "bad_signature" 400 InvalidArgument Never
+        "The transaction's signature does not verify."
+        "Sign the transaction's hash with the key that it names as its sender.";
+    WrongNetwork "wrong_network" 400 InvalidArgument Never
+        "It was made for another network, or for another committee of this one."
+        "Use this network's current committee file.";
+    Expired "expired" 410 FailedPrecondition Never
+        "The transaction's expiry has passed, and this server knows no position for it."
+        "Look the id up once certified log time is past the expiry, before signing a replacement.";
+    LifetimeTooLong "lifetime_too_long" 400 InvalidArgument Never
+        "The transaction's expiry is further ahead than the network allows."
+        "Check your clock, and stay within the committee file's `max_lifetime_ms`.";
+    LedgerOnly "ledger_only" 400 InvalidArgument Never
+        "The transaction is signed as ledger-only, so no member takes it."
+        "Force it through the ledger.";
+    Overloaded "overloaded" 429 ResourceExhausted Elsewhere
+        "The server is full, or this connection has used its share."
+        "Send the same bytes to another member, and slow down.";
+    CatchingUp "catching_up" 503 Unavailable Elsewhere
+        "The member is behind the committee."
+        "Ask another member.";
+    Stalled "stalled" 503 Unavailable Elsewhere
+        "The server sees no progress: it is cut off, or too many members are down."
+        "Ask another member. If all say so, force the transaction through the ledger.";
+    DiskFull "disk_full" 507 Unavailable Elsewhere
+        "The server is short of disk."
+        "Ask another member, and tell this one's operator.";
+    SegmentFull "segment_full" 503 Unavailable Later
+        "The open segment has reached its greatest length."
+        "Send the same bytes again after the ledger's next round.";
+    ShuttingDown "shutting_down" 503 Unavailable Elsewhere
+        "The server is stopping."
+        "Ask another member. What this one had already taken may still be sequenced.";
+    Unreachable "unreachable" 502 Unavailable Elsewhere
+        "The call broke before any answer came. Only a client makes this code."
+        "The outcome is unknown. Send the same bytes to another member.";
+    NotFound "not_found" 404 NotFound Later
+        "The server knows of no such transaction or position yet."
+        "Ask again. An id can gain a position until certified log time is past its expiry.";
+    Pruned "pruned" 410 OutOfRange Elsewhere
+        "The server no longer keeps that part of the log."
+        "Ask the ledger, or a member with longer retention.";
+    Void "void" 410 FailedPrecondition Never
+        "The slot is void: the transaction forced there already had an earlier position."
+        "Look the transaction up by its id.";
+    InboxFull "inbox_full" 429 ResourceExhausted Later
+        "The ledger's open round takes no more forced transactions."
+        "Force it again in the next round.";
+    BadCertificate "bad_certificate" 400 InvalidArgument Never
+        "A posted batch is not certified by a quorum of the committee."
+        "Verify batches before posting them.";
+    Gap "gap" 409 FailedPrecondition Later
+        "A posted batch is not the next one."
+        "Read the ledger's status, and post from the height after `posted_height`.";
+    Fork "fork" 409 FailedPrecondition Never
+        "A posted batch conflicts with one that the ledger already has."
+        "More than f members are faulty. Keep both certificates: they are the evidence.";
+    BadData "bad_data" 400 InvalidArgument Never
+        "The data is not what its header commits to, or breaks a rule of the log."
+        "Fetch the batch from another member.";
+    WrongInbox "wrong_inbox" 400 InvalidArgument Never
+        "A posted batch does not open its segment with what the ledger forced."
+        "More than f members are faulty, or they follow another ledger. Raise the alarm.";
+    BadVoid "bad_void" 400 InvalidArgument Never
+        "A posted batch voids a slot whose transaction has no earlier position."
+        "More than f members are faulty. Raise the alarm.";
+    Internal "internal" 500 Internal Elsewhere
+        "The server failed, or answered with a code that this build does not know."
+        "Ask another member, and tell this one's operator.";
+}
+
+impl Code {
+    /// The stable name, such as `overloaded`.
+    pub fn name(self) -> &'static str {
+        self.row().name
+    }
+
+    /// The code of that name.
+    pub fn from_name(name: &str) -> Option<Self> {
+        Self::ALL.iter().copied().find(|code| code.name() == name)
+    }
+
+    /// The status of an HTTP answer with this code.
+    pub fn http_status(self) -> StatusCode {
+        StatusCode::from_u16(self.row().http).expect("the table holds valid statuses")
+    }
+
+    /// The status of a gRPC call that fails with this code.
+    pub fn grpc_code(self) -> tonic::Code {
+        self.row().grpc
+    }
+
+    /// Whether trying again can help.
+    pub fn retry(self) -> Retry {
+        self.row().retry
+    }
+
+    /// What happened, in a sentence.
+    pub fn meaning(self) -> &'static str {
+        self.row().meaning
+    }
+
+    /// What to do about it, in a sentence or two.
+    pub fn advice(self) -> &'static str {
+        self.row().advice
+    }
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
