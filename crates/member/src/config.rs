@@ -1,0 +1,172 @@
+//! A member's configuration file.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    net::SocketAddr,
+    num::NonZero,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+/// A member's settings, in TOML. An unknown key is an error, so that a misspelt one is noticed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The committee file.
+    pub committee: PathBuf,
+    /// This member's key file.
+    pub key: PathBuf,
+    /// The directory of its log.
+    pub data: PathBuf,
+    /// Where other members connect.
+    pub peer_listen: SocketAddr,
+    /// Where clients connect.
+    pub api_listen: SocketAddr,
+    /// Where health checks and metrics are served. Keep it off the public network.
+    pub admin_listen: SocketAddr,
+    /// Replaces the ledger's URL in the committee file.
+    pub ledger_url: Option<String>,
+    /// How long to keep batches. Those that are not settled are kept regardless.
+    #[serde(default = "default_retention_seconds")]
+    pub retention_seconds: u64,
+    /// With less disk free than this, the member refuses transactions.
+    #[serde(default = "default_min_free_disk_mib")]
+    pub min_free_disk_mib: u64,
+    /// By member number, addresses that replace those in the committee file.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub dial: BTreeMap<u8, String>,
+    /// Serves clients over TLS.
+    pub tls: Option<TlsFiles>,
+    /// What clients may use.
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+fn default_retention_seconds() -> u64 {
+    3_600
+}
+
+fn default_min_free_disk_mib() -> u64 {
+    1_024
+}
+
+/// The client API's certificate. Links between members need none: they use identity keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// A chain of certificates in PEM, the server's own first.
+    pub certificate: PathBuf,
+    /// Its private key in PEM.
+    pub key: PathBuf,
+}
+
+/// What clients may use of this member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Threads that serve connections.
+    pub io_threads: NonZero<usize>,
+    /// Threads that check signatures.
+    pub checker_threads: NonZero<usize>,
+    /// At this many, a new connection displaces the quietest one of the address that has most.
+    pub max_connections: NonZero<usize>,
+    /// Feeds beyond this many are refused.
+    pub max_feeds: usize,
+    /// A connection on which nothing moves for this long is closed.
+    pub idle_timeout_seconds: NonZero<u32>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            io_threads: NonZero::<usize>::MIN,
+            checker_threads: NonZero::<usize>::MIN,
+            max_connections: const { NonZero::new(512).unwrap() },
+            max_feeds: 64,
+            idle_timeout_seconds: const { NonZero::new(60).unwrap() },
+        }
+    }
+}
+
+/// Why a configuration file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// It cannot be read.
+    #[error("cannot read the configuration file {0}")]
+    Read(PathBuf, #[source] io::Error),
+    /// It has an unknown key, a missing one, or a bad value.
+    #[error("the configuration file {0} is wrong")]
+    Parse(PathBuf, #[source] Box<toml::de::Error>),
+}
+
+impl Config {
+    /// The defaults, with `committee.json`, `member.key` and `data` beside the file.
+    pub fn new(peer_listen: SocketAddr, api_listen: SocketAddr, admin_listen: SocketAddr) -> Self {
+        Self {
+            committee: "committee.json".into(),
+            key: "member.key".into(),
+            data: "data".into(),
+            peer_listen,
+            api_listen,
+            admin_listen,
+            ledger_url: None,
+            retention_seconds: default_retention_seconds(),
+            min_free_disk_mib: default_min_free_disk_mib(),
+            dial: BTreeMap::new(),
+            tls: None,
+            limits: Limits::default(),
+        }
+    }
+
+    /// Reads a file. Relative paths in it are taken from the file's directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text =
+            fs::read_to_string(path).map_err(|error| ConfigError::Read(path.to_owned(), error))?;
+        let mut config: Self = toml::from_str(&text)
+            .map_err(|error| ConfigError::Parse(path.to_owned(), Box::new(error)))?;
+        let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for named in tls.chain([&mut config.committee, &mut config.key, &mut config.data]) {
+            *named = path.parent().unwrap_or(path).join(&named);
+        }
+        Ok(config)
+    }
+
+    /// The file's text.
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load(text: &str) -> (PathBuf, Result<Config, ConfigError>) {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("member.toml");
+        fs::write(&path, text).unwrap();
+        (dir.path().to_owned(), Config::load(&path))
+    }
+
+    fn example() -> Config {
+        let address = "127.0.0.1:1".parse().unwrap();
+        let dial = BTreeMap::from([(12, "proxy:7".to_owned())]);
+        Config { dial, key: "/keys/member.key".into(), ..Config::new(address, address, address) }
+    }
+
+    #[test]
+    fn what_is_written_loads_with_paths_taken_from_the_file() {
+        let (dir, loaded) = load(&example().to_toml().unwrap());
+        let (committee, data) = (dir.join("committee.json"), dir.join("data"));
+        assert_eq!(loaded.unwrap(), Config { committee, data, ..example() });
+    }
+
+    #[test]
+    fn a_misspelt_key_is_named() {
+        let (_, loaded) = load(&example().to_toml().unwrap().replace("max_feeds", "max_feed"));
+        let Err(ConfigError::Parse(_, error)) = loaded else { panic!("it loaded") };
+        assert!(error.to_string().contains("unknown field `max_feed`"), "{error}");
+    }
+}
