@@ -1,0 +1,177 @@
+//! All that members ask of a base ledger. `docs/spec/ledger.md` says how a contract would do it.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
+use larkspur_api::{
+    ChannelError, Code, Refusal, ledger_client,
+    v1::{self, follow_request, follow_response::Item, ledger_client::LedgerClient},
+};
+use larkspur_proof::{Batch, Committee, FinalRound, Height, Inbox, Round, codec::Codec};
+use tokio::{task::spawn_blocking, time::sleep};
+use tonic::{Streaming, transport::Channel};
+
+/// The most batches in one post. Each costs the ledger a certificate's check, however small it is.
+pub const MAX_POST_BATCHES: usize = 256;
+
+/// With Linux's default buffers, one connection carries at most 4 MiB in a round trip.
+const UPLOAD_CONNECTIONS: usize = 4;
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
+
+/// How far the ledger is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The last batch that it has checked and stored. This is only its word: prune by the next.
+    pub posted_height: Height,
+    /// The newest final round, verified.
+    pub final_round: Option<FinalRound>,
+    /// How long a round lasts.
+    pub round_length: Duration,
+}
+
+/// The answer to a post.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Posted {
+    /// The ledger, with the post in it.
+    pub status: Status,
+    /// How many of the batches it already had.
+    pub repeats: u32,
+}
+
+/// A handle on the base ledger. Every round and batch that it returns has been verified.
+#[derive(Clone, Debug)]
+pub struct BaseLedger {
+    committee: Arc<Committee>,
+    client: LedgerClient<Channel>,
+    /// Apart from `client`, so that no question waits behind an upload.
+    uploads: Arc<[LedgerClient<Channel>]>,
+    posts: Arc<AtomicUsize>,
+}
+
+impl BaseLedger {
+    /// Connects on first use, and again after a break. Call it inside a tokio runtime.
+    pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, ChannelError> {
+        let uploads = (0..UPLOAD_CONNECTIONS).map(|_| ledger_client(url));
+        let uploads = uploads.collect::<Result<_, _>>()?;
+        Ok(Self { committee, client: ledger_client(url)?, uploads, posts: Arc::default() })
+    }
+
+    pub(crate) fn committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    /// Posts encoded batches of consecutive heights. Posts may overlap in time: one that arrives
+    /// early waits a little for those before it.
+    pub async fn post(&self, batches: Vec<Bytes>) -> Result<Posted, Refusal> {
+        let connection = self.posts.fetch_add(1, Ordering::Relaxed) % UPLOAD_CONNECTIONS;
+        let mut client = self.uploads[connection].clone();
+        let v1::PostResponse { status, repeats } =
+            answer(client.post(v1::PostRequest { batches })).await?;
+        Ok(Posted { status: self.verify_status(status.unwrap_or_default())?, repeats })
+    }
+
+    /// How far the ledger is.
+    pub async fn status(&self) -> Result<Status, Refusal> {
+        self.verify_status(answer(self.client.clone().status(v1::LedgerStatusRequest {})).await?)
+    }
+
+    /// The last posted batch whose log time is before `log_time_ms`; 0 if there is none.
+    pub async fn find_height(&self, log_time_ms: u64) -> Result<Height, Refusal> {
+        let request = v1::FindHeightRequest { before_log_time_ms: log_time_ms };
+        Ok(Height(answer(self.client.clone().find_height(request)).await?.height))
+    }
+
+    /// Every final round from `from` on, in order. It never ends: it outwaits any failure.
+    pub fn rounds(&self, from: Round) -> impl Stream<Item = Inbox> + Send + Unpin + use<> {
+        let start = (self.clone(), from.max(Round(1)), None);
+        Box::pin(stream::unfold(start, |(ledger, round, mut call)| async move {
+            loop {
+                match ledger.receive_round(round, &mut call).await {
+                    Ok(inbox) => return Some((inbox, (ledger, round.next(), call))),
+                    Err(refusal) => tracing::debug!(%round, %refusal, "cannot read the ledger"),
+                }
+                call = None;
+                sleep(RECONNECT_PAUSE).await;
+            }
+        }))
+    }
+
+    /// The settled batches from `from` on, in order, waiting for those not settled yet. After an
+    /// error, ask again from the next height wanted.
+    pub fn batches(
+        &self,
+        from: Height,
+    ) -> impl Stream<Item = Result<Batch, Refusal>> + Send + Unpin + use<> {
+        let (mut client, committee) = (self.client.clone(), self.committee.clone());
+        let from = Some(follow_request::From::Height(from.0));
+        let request = v1::FollowRequest { from, headers_only: false };
+        let call = async move { Ok(answer(client.follow(request)).await?.map_err(Refusal::from)) };
+        let encodings = call.try_flatten_stream().try_filter_map(|response| {
+            future::ok(if let Some(Item::Batch(bytes)) = response.item {
+                Some(bytes)
+            } else {
+                None
+            })
+        });
+        let verify = move |bytes: Bytes| {
+            let committee = committee.clone();
+            off_thread(move || {
+                let batch = Batch::from_bytes(bytes)?;
+                batch.certified.verify(&committee)?;
+                Ok(batch)
+            })
+        };
+        encodings.map_ok(verify).try_buffered(4).boxed()
+    }
+
+    async fn receive_round(
+        &self,
+        round: Round,
+        call: &mut Option<Streaming<v1::RoundsResponse>>,
+    ) -> Result<Inbox, Refusal> {
+        let call = match call {
+            Some(call) => call,
+            None => {
+                let request = v1::RoundsRequest { from_round: round.0 };
+                call.insert(answer(self.client.clone().rounds(request)).await?)
+            }
+        };
+        let bytes = call.message().await?.ok_or(Code::Unreachable)?.inbox;
+        let inbox = off_thread(|| Ok(Inbox::from_bytes(bytes)?)).await?;
+        inbox.round.verify(&self.committee)?;
+        if inbox.round.header.round != round {
+            return Err(Refusal::new(Code::BadData, "the ledger sent another round"));
+        }
+        Ok(inbox)
+    }
+
+    fn verify_status(&self, status: v1::LedgerStatus) -> Result<Status, Refusal> {
+        let final_round = Some(status.final_round).filter(|bytes| !bytes.is_empty());
+        let final_round = final_round.map(FinalRound::from_bytes).transpose()?;
+        final_round.iter().try_for_each(|round| round.verify(&self.committee))?;
+        let round_length = Duration::from_millis(status.round_ms);
+        Ok(Status { posted_height: Height(status.posted_height), final_round, round_length })
+    }
+}
+
+async fn answer<T>(
+    call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
+) -> Result<T, Refusal> {
+    let answered = tokio::time::timeout(CALL_TIMEOUT, call).await.map_err(|_| Code::Unreachable)?;
+    Ok(answered?.into_inner())
+}
+
+/// Runs hashing or reading away from the threads that serve sockets.
+pub(crate) async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+) -> Result<T, Refusal> {
+    spawn_blocking(work).await.map_err(|_| Code::ShuttingDown)?
+}

@@ -1,0 +1,169 @@
+//! Gets certified batches onto the ledger, one poster at a time, with no agreement on who.
+//!
+//! Members look at the ledger in rotation (G14). One that finds it behind starts posting, and goes
+//! on until its turn is up or the ledger shows that somebody else is posting too (G15). Nobody's
+//! word counts: only the ledger's posted height, against the batches that the poster has itself.
+
+mod schedule;
+
+use std::{
+    convert::Infallible,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use larkspur_api::{Code, Refusal};
+use larkspur_proof::{Height, MemberId};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+use self::schedule::Schedule;
+use crate::{BaseLedger, MAX_POST_BATCHES, Status, base_ledger::off_thread};
+
+/// A post is this large at most, unless it is one batch.
+const POST_BYTES: usize = 4 << 20;
+/// No post is begun with this much unanswered.
+const WINDOW_BYTES: usize = 32 << 20;
+const WINDOW_POSTS: usize = 16;
+/// A turn ends with the first round that closes after this long. The ledger then lags while the
+/// next member steps in, which costs nothing so early in a round.
+const TURN: Duration = Duration::from_secs(60);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
+
+/// Certified batches, by height.
+pub trait Source: Send + Sync + 'static {
+    /// The height of the newest; 0 if there is none. It must not block.
+    fn newest(&self) -> Height;
+
+    /// A batch's encoding, if it is kept. It may block.
+    fn batch_bytes(&self, height: Height) -> io::Result<Option<Bytes>>;
+}
+
+/// Who is posting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seat {
+    /// A member, which takes turns with the others.
+    Member(MemberId),
+    /// Anyone else, who steps in only when no member does.
+    Outsider,
+}
+
+/// Keeps the ledger supplied with `source`'s batches until it is dropped. It keeps no state, and
+/// outlasts any failure of the ledger or of the source.
+pub async fn run(ledger: BaseLedger, source: impl Source, seat: Seat) -> Infallible {
+    let status = loop {
+        match ledger.status().await {
+            Ok(status) => break status,
+            Err(refusal) => tracing::debug!(%refusal, "cannot reach the ledger"),
+        }
+        sleep(RECONNECT_PAUSE).await;
+    };
+    let mut poster = Poster { ledger, source: Arc::new(source), seat, status };
+    loop {
+        match poster.look().await {
+            Ok(()) => {}
+            Err(refusal @ Refusal { code: Code::Unreachable | Code::ShuttingDown, .. }) => {
+                tracing::debug!(%refusal, "cannot reach the ledger");
+            }
+            Err(refusal) => tracing::warn!(%refusal, "cannot post"),
+        }
+    }
+}
+
+struct Poster<S> {
+    ledger: BaseLedger,
+    source: Arc<S>,
+    seat: Seat,
+    /// The ledger's latest answer.
+    status: Status,
+}
+
+impl<S: Source> Poster<S> {
+    /// G14: waits for this poster's time, and takes a turn if the ledger is behind.
+    async fn look(&mut self) -> Result<(), Refusal> {
+        let schedule = Schedule::new(self.ledger.committee(), self.seat, self.status.round_length);
+        sleep(schedule.until_look(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())).await;
+        let due = self.source.newest();
+        sleep(schedule.patience).await;
+        self.status = self.ledger.status().await?;
+        if self.status.posted_height >= due {
+            return Ok(());
+        }
+        // G15: one post alone, so that little is wasted if the ledger is merely catching up.
+        let from = self.status.posted_height.next();
+        let challenge = self.read(from, schedule.challenge_bytes.min(POST_BYTES)).await?;
+        if challenge.is_empty() {
+            return Ok(());
+        }
+        let posted = self.ledger.post(challenge).await?;
+        self.status = posted.status;
+        if posted.repeats == 0 {
+            tracing::info!(%from, "taking a turn at posting");
+            self.take_turn(schedule.interval).await?;
+        }
+        Ok(())
+    }
+
+    /// G15: posts batches as they come, without waiting for answers, until the turn is over.
+    async fn take_turn(&mut self, interval: Duration) -> Result<(), Refusal> {
+        let (started, mut next) = (Instant::now(), self.status.posted_height.next());
+        let (mut posts, mut unanswered_bytes) = (JoinSet::new(), 0);
+        let (mut ticks, mut due) = (tokio::time::interval(interval), self.source.newest());
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            while next <= due && unanswered_bytes < WINDOW_BYTES && posts.len() < WINDOW_POSTS {
+                let (ledger, batches) = (self.ledger.clone(), self.read(next, POST_BYTES).await?);
+                if batches.is_empty() {
+                    return Ok(());
+                }
+                let bytes: usize = batches.iter().map(Bytes::len).sum();
+                (next, unanswered_bytes) =
+                    (next.plus(batches.len() as u64), unanswered_bytes + bytes);
+                posts.spawn(async move { (bytes, ledger.post(batches).await) });
+            }
+            tokio::select! {
+                _ = ticks.tick() => due = self.source.newest(),
+                Some(Ok((bytes, posted))) = posts.join_next() => {
+                    let posted = posted?;
+                    let new_round = posted.status.final_round != self.status.final_round;
+                    unanswered_bytes -= bytes;
+                    self.status = posted.status;
+                    if posted.repeats > 0 || (new_round && started.elapsed() >= TURN) {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+    }
+
+    /// The batches from `from` that fit in `limit_bytes`, but at least one if the source has it.
+    async fn read(&self, from: Height, limit_bytes: usize) -> Result<Vec<Bytes>, Refusal> {
+        let source = self.source.clone();
+        off_thread(move || {
+            let (mut batches, mut bytes) = (Vec::new(), 0);
+            for height in (from.0..=source.newest().0).take(MAX_POST_BATCHES) {
+                let failed =
+                    |error| Refusal::new(Code::Internal, format!("batch {height}: {error}"));
+                let Some(batch) = source.batch_bytes(Height(height)).map_err(failed)? else {
+                    break;
+                };
+                bytes += batch.len();
+                if bytes > limit_bytes && !batches.is_empty() {
+                    break;
+                }
+                let another_fits = bytes + batch.len() <= limit_bytes;
+                batches.push(batch);
+                // Spares reading a batch twice, as neighbours are mostly of one size.
+                if !another_fits {
+                    break;
+                }
+            }
+            Ok(batches)
+        })
+        .await
+    }
+}

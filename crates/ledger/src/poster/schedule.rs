@@ -1,0 +1,76 @@
+//! When a poster looks at the ledger. All its times scale with the ledger's round.
+
+use std::time::Duration;
+
+use larkspur_proof::Committee;
+
+use super::Seat;
+
+/// What the committee as a whole may upload in vain each second while the ledger is behind, and so
+/// the least pace at which a liar must post to keep honest members from taking over.
+const CHALLENGE_BYTES_PER_S: f64 = 32e6;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Schedule {
+    /// The poster looks once a cycle, at this phase of it.
+    cycle: Duration,
+    phase: Duration,
+    /// How long a batch may go unposted before the poster steps in.
+    pub(super) patience: Duration,
+    /// The size of its first post, which shows whether somebody else is at work.
+    pub(super) challenge_bytes: usize,
+    /// How long it lets batches gather while it is the one posting.
+    pub(super) interval: Duration,
+}
+
+impl Schedule {
+    /// G14: any f+1 members' looks take a third of a round at most, and patience a quarter.
+    pub(super) fn new(committee: &Committee, seat: Seat, round: Duration) -> Self {
+        let round = round.clamp(Duration::from_millis(100), Duration::from_secs(3600));
+        let step = round / (3 * (committee.max_faulty() as u32 + 1));
+        let step = step.min(Duration::from_millis(250));
+        let cycle = step * committee.size() as u32;
+        let (phase, patience) = match seat {
+            // Half a cycle at most, so that no look makes it miss the next.
+            Seat::Member(member) => (step * member.0.into(), (round / 4).min(cycle / 2)),
+            // Long enough for the members to have taken over from each other.
+            Seat::Outsider => (cycle.mul_f64(rand::random()), (round * 2 / 3).min(cycle * 2)),
+        };
+        let challenge_bytes = (CHALLENGE_BYTES_PER_S * step.as_secs_f64()) as usize;
+        let interval = (round / 20).min(Duration::from_millis(100));
+        Self { cycle, phase, patience, challenge_bytes, interval }
+    }
+
+    /// How long after `unix_time` the next look is. Wrong clocks only shuffle the members' order.
+    pub(super) fn until_look(&self, unix_time: Duration) -> Duration {
+        let cycle_ns = self.cycle.as_nanos();
+        let since_ns = (unix_time + self.cycle - self.phase).as_nanos() % cycle_ns;
+        Duration::from_nanos_u128(cycle_ns - since_ns)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn whichever_f_members_fail_another_steps_in_within_two_thirds_of_a_round() {
+        for size in [4, 7, 31] {
+            let committee = Fixture::new(size).committee;
+            for round in [1, 2, 60, 720].map(Duration::from_secs) {
+                for now in (0..8_000).step_by(37).map(Duration::from_millis) {
+                    let steps_in = |member| {
+                        let schedule = Schedule::new(&committee, Seat::Member(member), round);
+                        schedule.until_look(now) + schedule.patience
+                    };
+                    let mut waits: Vec<_> = committee.ids().map(steps_in).collect();
+                    waits.sort();
+                    assert!(waits.is_sorted_by(|a, b| a < b), "no two step in together");
+                    assert!(waits[committee.max_faulty()] < round * 2 / 3);
+                }
+            }
+        }
+    }
+}
