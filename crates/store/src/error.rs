@@ -1,0 +1,114 @@
+//! What can go wrong with a disk.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use larkspur_proof::Digest;
+
+/// Bytes that were once synced are wrong or gone. Nothing on this disk should be trusted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the data is damaged: {}: {what}", path.display())]
+pub struct Damage {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it.
+    pub what: String,
+}
+
+/// Why an open store could not read or write.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// See [`Damage`].
+    #[error(transparent)]
+    Damaged(#[from] Damage),
+    /// There is no room for a write.
+    #[error("the disk is full: cannot write {}", .0.display())]
+    Full(PathBuf),
+    /// The operating system refused.
+    #[error("cannot use {}: {cause}", path.display())]
+    Io {
+        /// The file.
+        path: PathBuf,
+        /// What the operating system said.
+        cause: Arc<io::Error>,
+    },
+    /// The caller broke a rule of [`larkspur_protocol::Write`].
+    #[error("the write does not fit the log: {0}")]
+    Misfit(&'static str),
+}
+
+/// Why a data directory could not be created or opened.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum OpenError {
+    /// See [`Damage`], and [`crate::Store::set_aside`] for the way out.
+    #[error(transparent)]
+    Damaged(Damage),
+    /// The directory is already open.
+    #[error("{} is in use by another process: stop that one first", .0.display())]
+    Locked(PathBuf),
+    /// A new store was asked for where there is something already.
+    #[error("{} is not empty", .0.display())]
+    NotEmpty(PathBuf),
+    /// The data was written in a format that this build does not know.
+    #[error("the data has format version {found}, but this build reads version {expected}")]
+    Version {
+        /// The version on disk.
+        found: u8,
+        /// The version that this build reads.
+        expected: u8,
+    },
+    /// The data was written under another committee file.
+    #[error("the data belongs to committee {found}, but the committee file describes {expected}")]
+    Committee {
+        /// The fingerprint on disk.
+        found: Digest,
+        /// The fingerprint of the committee file.
+        expected: Digest,
+    },
+    /// The disk failed or is full. Never [`Error::Damaged`].
+    #[error(transparent)]
+    Disk(Error),
+}
+
+impl From<Error> for OpenError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Damaged(damage) => Self::Damaged(damage),
+            other => Self::Disk(other),
+        }
+    }
+}
+
+impl Error {
+    pub(crate) fn damaged(path: &Path, what: impl ToString) -> Self {
+        Self::Damaged(Damage { path: path.into(), what: what.to_string() })
+    }
+}
+
+/// Names the file in an error of the operating system.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+
+    /// The same, for a file that must exist.
+    fn at_needed(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|cause| match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::Full(path.into()),
+            _ => Error::Io { path: path.into(), cause: Arc::new(cause) },
+        })
+    }
+
+    fn at_needed(self, path: &Path) -> Result<T, Error> {
+        match self.as_ref().map_err(io::Error::kind) {
+            Err(io::ErrorKind::NotFound) => Err(Error::damaged(path, "the file is missing")),
+            Err(io::ErrorKind::UnexpectedEof) => Err(Error::damaged(path, "the file is too short")),
+            _ => self.at(path),
+        }
+    }
+}

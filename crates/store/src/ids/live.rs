@@ -1,0 +1,125 @@
+//! The ids in memory: one small hash table for each shard and each second of expiry.
+//!
+//! A table stops its caller while it grows. Shards keep that short even if every id has the same
+//! expiry, and they let look-ups pass claims without waiting.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, MutexGuard},
+};
+
+use hashbrown::{HashTable, hash_table::Entry};
+
+use super::{Frontier, ShortId};
+use crate::reader::NO_PANIC;
+
+pub const BUCKET_MS: u64 = 1000;
+const SHARD_BITS: u32 = 6;
+
+/// Keys sort by shard first, so a run can be written one shard at a time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    /// The id's hash times a secret odd number, which loses nothing and hides the high bits from
+    /// senders. Two words, as a `u128` would pad each entry from 24 bytes to 32.
+    pub scrambled: [u64; 2],
+    /// The second in which the id expires.
+    pub bucket: u64,
+}
+
+/// An id, and its running index.
+#[derive(Clone, Copy)]
+pub struct Slot {
+    pub key: Key,
+    pub index: u64,
+}
+
+pub struct Live {
+    multiplier: u128,
+    shards: Vec<Padded>,
+}
+
+/// A cache line to itself, so that threads in different shards do not slow each other.
+#[derive(Default)]
+#[repr(align(64))]
+struct Padded(Mutex<Shard>);
+
+impl Live {
+    pub fn new(seed: u128) -> Self {
+        let shards = (0..1 << SHARD_BITS).map(|_| Padded::default()).collect();
+        Self { multiplier: seed | 1, shards }
+    }
+
+    pub fn key(&self, id: ShortId) -> Key {
+        let product = id.hash.wrapping_mul(self.multiplier);
+        Key {
+            scrambled: [(product >> 64) as u64, product as u64],
+            bucket: id.expiry_ms / BUCKET_MS,
+        }
+    }
+
+    pub fn shard(&self, key: Key) -> MutexGuard<'_, Shard> {
+        self.shards[(key.scrambled[0] >> (u64::BITS - SHARD_BITS)) as usize]
+            .0
+            .lock()
+            .expect(NO_PANIC)
+    }
+
+    /// Locks each shard in turn, in the order of their keys.
+    pub fn shards(&self) -> impl Iterator<Item = MutexGuard<'_, Shard>> {
+        self.shards.iter().map(|shard| shard.0.lock().expect(NO_PANIC))
+    }
+}
+
+#[derive(Default)]
+pub struct Shard {
+    buckets: BTreeMap<u64, HashTable<([u64; 2], u64)>>,
+}
+
+/// The bits below those that chose the shard.
+fn table_hash([high, low]: [u64; 2]) -> u64 {
+    high << SHARD_BITS | low >> (u64::BITS - SHARD_BITS)
+}
+
+impl Shard {
+    pub fn get(&self, Key { scrambled, bucket }: Key) -> Option<u64> {
+        let table = self.buckets.get(&bucket)?;
+        table.find(table_hash(scrambled), |entry| entry.0 == scrambled).map(|entry| entry.1)
+    }
+
+    /// Says whether the key was new.
+    pub fn insert(&mut self, Key { scrambled, bucket }: Key, index: u64) -> bool {
+        let table = self.buckets.entry(bucket).or_default();
+        let same = |entry: &([u64; 2], u64)| entry.0 == scrambled;
+        let Entry::Vacant(vacant) =
+            table.entry(table_hash(scrambled), same, |entry| table_hash(entry.0))
+        else {
+            return false;
+        };
+        vacant.insert((scrambled, index));
+        true
+    }
+
+    /// How many ids expire before the frontier, whatever their index.
+    pub fn expired(&self, frontier: Frontier) -> usize {
+        self.buckets.range(..frontier.end_bucket()).map(|(_, table)| table.len()).sum()
+    }
+
+    pub fn covered(&self, frontier: Frontier) -> Vec<Slot> {
+        let slots = self.buckets.range(..frontier.end_bucket()).flat_map(|(&bucket, table)| {
+            table
+                .iter()
+                .map(move |&(scrambled, index)| Slot { key: Key { scrambled, bucket }, index })
+        });
+        slots.filter(|slot| slot.index < frontier.end_index).collect()
+    }
+
+    /// Removes exactly what [`Shard::covered`] returns.
+    pub fn evict(&mut self, frontier: Frontier) {
+        self.buckets.retain(|&bucket, table| {
+            if bucket < frontier.end_bucket() {
+                table.retain(|entry| entry.1 >= frontier.end_index);
+            }
+            !table.is_empty()
+        });
+    }
+}

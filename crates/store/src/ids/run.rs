@@ -1,0 +1,138 @@
+//! A run: a file of ids, sorted by key, in pages that each have a checksum. It never changes.
+
+use std::{
+    fs::File,
+    io::{BufWriter, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use larkspur_proof::codec_of_fields;
+
+use super::live::{Key, Slot};
+use crate::{
+    Error,
+    directory::{Directory, Kind},
+    error::At,
+    frame,
+};
+
+const SLOT_BYTES: usize = 32;
+const PAGE_SLOTS: usize = 127;
+/// The slots, the run's and the page's number, zeros, and the checksum.
+const PAGE_BYTES: usize = 4096;
+const LABEL_AT: usize = PAGE_SLOTS * SLOT_BYTES;
+const CHECKSUM_AT: usize = PAGE_BYTES - 4;
+const WRITE_BYTES: usize = 64 * PAGE_BYTES;
+
+/// What the manifest says about a run.
+#[derive(Clone, Copy)]
+pub struct Run {
+    pub number: u64,
+    slots: u64,
+    first_bucket: u64,
+    pub last_bucket: u64,
+    pub last_index: u64,
+}
+
+codec_of_fields!(Run { number, slots, first_bucket, last_bucket, last_index });
+
+impl Run {
+    pub fn may_have(&self, key: Key) -> bool {
+        (self.first_bucket..=self.last_bucket).contains(&key.bucket)
+    }
+
+    /// The index of `key`, by binary search over the pages.
+    pub fn find(&self, directory: &Directory, key: Key) -> Result<Option<u64>, Error> {
+        let path = directory.numbered(Kind::Run, self.number);
+        let file = File::open(&path).at_needed(&path)?;
+        let mut pages = 0..self.slots.div_ceil(PAGE_SLOTS as u64);
+        while !pages.is_empty() {
+            let middle = pages.start.midpoint(pages.end);
+            let slots = self.read_page(&file, &path, middle)?;
+            match slots.binary_search_by_key(&key, |slot| slot.key) {
+                Ok(at) => return Ok(Some(slots[at].index)),
+                Err(0) => pages.end = middle,
+                Err(at) if at == slots.len() => pages.start = middle + 1,
+                Err(_) => break,
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_page(&self, file: &File, path: &Path, number: u64) -> Result<Vec<Slot>, Error> {
+        let mut page = [0; PAGE_BYTES];
+        file.read_exact_at(&mut page, number * PAGE_BYTES as u64).at_needed(path)?;
+        if frame::unseal(&page).is_none() || !page[LABEL_AT..].starts_with(&self.label(number)) {
+            return Err(Error::damaged(path, format!("bad checksum in page {number}")));
+        }
+        let count = (self.slots - number * PAGE_SLOTS as u64).min(PAGE_SLOTS as u64) as usize;
+        Ok(page.as_chunks().0[..count].iter().map(decode).collect())
+    }
+
+    /// Tells an intact page in the wrong place from the right one.
+    fn label(&self, page: u64) -> [u8; 16] {
+        (u128::from(self.number) << 64 | u128::from(page)).to_be_bytes()
+    }
+}
+
+fn encode(Slot { key, index }: Slot) -> [[u8; 8]; 4] {
+    [key.scrambled[0], key.scrambled[1], key.bucket, index].map(u64::to_be_bytes)
+}
+
+fn decode(bytes: &[u8; SLOT_BYTES]) -> Slot {
+    let [high, low, bucket, index] =
+        std::array::from_fn(|word| u64::from_be_bytes(bytes.as_chunks().0[word]));
+    Slot { key: Key { scrambled: [high, low], bucket }, index }
+}
+
+pub struct RunWriter<'a> {
+    directory: &'a Directory,
+    path: PathBuf,
+    file: BufWriter<File>,
+    run: Run,
+    page: Vec<u8>,
+}
+
+impl<'a> RunWriter<'a> {
+    pub fn create(directory: &'a Directory, number: u64) -> Result<Self, Error> {
+        let path = directory.numbered(Kind::Run, number);
+        let file = BufWriter::with_capacity(WRITE_BYTES, File::create(&path).at(&path)?);
+        let run = Run { number, slots: 0, first_bucket: u64::MAX, last_bucket: 0, last_index: 0 };
+        Ok(Self { directory, path, file, run, page: Vec::new() })
+    }
+
+    /// Keys must rise.
+    pub fn push(&mut self, slot: Slot) -> Result<(), Error> {
+        let run = &mut self.run;
+        run.slots += 1;
+        run.first_bucket = run.first_bucket.min(slot.key.bucket);
+        run.last_bucket = run.last_bucket.max(slot.key.bucket);
+        run.last_index = run.last_index.max(slot.index);
+        self.page.extend_from_slice(encode(slot).as_flattened());
+        if self.page.len() == LABEL_AT { self.end_page() } else { Ok(()) }
+    }
+
+    fn end_page(&mut self) -> Result<(), Error> {
+        self.page.resize(LABEL_AT, 0);
+        self.page.extend(self.run.label((self.run.slots - 1) / PAGE_SLOTS as u64));
+        self.page.resize(CHECKSUM_AT, 0);
+        self.page = frame::seal(std::mem::take(&mut self.page));
+        self.file.write_all(&self.page).at(&self.path)?;
+        self.page.clear();
+        Ok(())
+    }
+
+    /// Syncs the run. If it is empty, removes it instead.
+    pub fn finish(mut self) -> Result<Option<Run>, Error> {
+        if self.run.slots == 0 {
+            return self.directory.remove(Kind::Run, self.run.number).map(|()| None);
+        }
+        if !self.page.is_empty() {
+            self.end_page()?;
+        }
+        self.file.flush().and_then(|()| self.file.get_ref().sync_all()).at(&self.path)?;
+        self.directory.sync()?;
+        Ok(Some(self.run))
+    }
+}
