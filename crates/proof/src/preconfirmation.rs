@@ -91,13 +91,18 @@ impl Verifier {
     /// one, or else `claimed`. Members add up different quorums for one header, so a client that
     /// hears from many of them saves all checks but the first by keeping what this returns.
     pub fn adopt(&mut self, claimed: Arc<CertifiedHeader>) -> Result<Arc<CertifiedHeader>, Error> {
-        let as_good = |known: &&Arc<CertifiedHeader>| {
-            known.header == claimed.header && (known.voucher.is_none() || claimed.voucher.is_some())
-        };
-        if let Some(known) = self.known.iter().find(as_good) {
-            return Ok(known.clone());
+        if let Some(known) = self.recall(&claimed) {
+            return Ok(known);
         }
         self.verify_header(&claimed)?;
         Ok(claimed)
+    }
+
+    /// What [`Self::adopt`] would return, if it could do so without checking a signature.
+    pub fn recall(&self, claimed: &CertifiedHeader) -> Option<Arc<CertifiedHeader>> {
+        let as_good = |known: &&Arc<CertifiedHeader>| {
+            known.header == claimed.header && (known.voucher.is_none() || claimed.voucher.is_some())
+        };
+        self.known.iter().find(as_good).cloned()
     }
 }

@@ -1,0 +1,60 @@
+//! Pays for each header's certificate once, however many members and tasks bring it.
+
+use std::sync::Arc;
+
+use larkspur_proof::{CertifiedHeader, Committee, Digest, Error, Verifier};
+use tokio::sync::{Mutex, watch};
+
+/// The recent certificates that have been verified. Clones share them.
+#[derive(Clone, Debug)]
+pub struct Certificates {
+    fingerprint: Digest,
+    /// Held through a check, so that those who bring the same header wait instead of repeating it.
+    checking: Arc<Mutex<Verifier>>,
+    /// A copy of `checking`, so that a known header never waits behind the check of a new one.
+    known: watch::Sender<Verifier>,
+}
+
+impl Certificates {
+    /// Knows none yet.
+    pub fn new(committee: Arc<Committee>) -> Self {
+        let (fingerprint, verifier) = (committee.fingerprint(), Verifier::new(committee));
+        let known = watch::Sender::new(verifier.clone());
+        Self { fingerprint, known, checking: Arc::new(verifier.into()) }
+    }
+
+    pub(crate) fn are_of(&self, committee: &Committee) -> bool {
+        self.fingerprint == committee.fingerprint()
+    }
+
+    /// A verified certificate for the header of `claimed`, as by [`Verifier::adopt`].
+    pub(crate) async fn adopt(
+        &self,
+        claimed: Arc<CertifiedHeader>,
+    ) -> Result<Arc<CertifiedHeader>, Error> {
+        if let Some(known) = self.known.borrow().recall(&claimed) {
+            return Ok(known);
+        }
+        let mut verifier = self.checking.clone().lock_owned().await;
+        if let Some(known) = verifier.recall(&claimed) {
+            return Ok(known);
+        }
+        let known = self.known.clone();
+        off_thread(move || {
+            let adopted = verifier.adopt(claimed)?;
+            known.send_replace(verifier.clone());
+            Ok(adopted)
+        })
+        .await
+    }
+}
+
+/// Runs work of a millisecond or more where it holds up no other task.
+pub(crate) async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,89 @@
+//! A submission that has not ended, and what may be said of it if it ends now.
+
+use std::time::Instant;
+
+use larkspur_api::Code;
+use larkspur_proof::{MemberId, MemberSet, Transaction};
+
+use super::{Outcome, Route};
+
+/// Numbers submissions in the order of their arrival, and so of their deadlines.
+pub type Ticket = u64;
+
+/// `T` is the caller's, and comes back with the outcome.
+pub struct Pending<T> {
+    pub tag: T,
+    pub transaction: Transaction,
+    pub route: Route,
+    pub submitted_at: Instant,
+    /// When it was last sent, not counting spares.
+    pub placed_at: Instant,
+    /// Since when it has been looking for a member that takes it.
+    pub homeless_since: Option<Instant>,
+    /// The members that have it and have not answered.
+    pub holders: MemberSet,
+    /// The members that refused it in this pass over the committee.
+    pub refusers: MemberSet,
+    /// Some member may have taken it, and will never tell us.
+    pub in_doubt: bool,
+    pub last_refusal: Option<Code>,
+    /// Who has said that it can never be taken, and why: at most one item for each member.
+    verdicts: Vec<(MemberId, Code)>,
+}
+
+impl<T> Pending<T> {
+    pub fn new(transaction: Transaction, route: Route, tag: T, now: Instant) -> Self {
+        Self {
+            tag,
+            transaction,
+            route,
+            submitted_at: now,
+            placed_at: now,
+            homeless_since: None,
+            holders: MemberSet::default(),
+            refusers: MemberSet::default(),
+            in_doubt: false,
+            last_refusal: None,
+            verdicts: Vec::new(),
+        }
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        matches!(self.route, Route::Pinned(_))
+    }
+
+    /// The members that there is no point in sending it to.
+    pub fn tried(&self) -> MemberSet {
+        MemberSet(self.holders.0 | self.refusers.0)
+    }
+
+    pub fn may_be_sequenced(&self) -> bool {
+        self.in_doubt || !self.holders.is_empty()
+    }
+
+    /// Records a member's word that it can never be taken.
+    pub fn condemn(&mut self, member: MemberId, code: Code) {
+        if !self.condemners().any(|earlier| earlier == member) {
+            self.verdicts.push((member, code));
+        }
+    }
+
+    pub fn condemners(&self) -> impl Iterator<Item = MemberId> {
+        self.verdicts.iter().map(|&(member, _)| member)
+    }
+
+    /// The permanent refusal that more than `max_faulty` members agree on, and so an honest one.
+    pub fn verdict(&self, max_faulty: usize) -> Option<Code> {
+        let codes = || self.verdicts.iter().map(|&(_, code)| code);
+        codes().find(|&code| codes().filter(|&other| other == code).count() > max_faulty)
+    }
+
+    /// The outcome, if we give up now. `code` is why no member takes it.
+    pub fn given_up(&self, code: Code) -> Outcome {
+        if self.may_be_sequenced() {
+            Outcome::Unknown { last_refusal: self.last_refusal }
+        } else {
+            Outcome::Refused(code.into())
+        }
+    }
+}

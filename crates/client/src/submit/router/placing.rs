@@ -1,0 +1,129 @@
+//! Chooses a member for each waiting transaction, or refuses it when there is none.
+
+use std::time::{Duration, Instant};
+
+use larkspur_api::Code;
+use larkspur_proof::{MemberId, MemberSet};
+
+use super::Router;
+use crate::submit::{
+    link::{Link, State},
+    pending::Ticket,
+};
+
+/// Members whose round trips are within this of the shortest count as equally near.
+const EQUALLY_NEAR: Duration = Duration::from_millis(5);
+/// Each transaction that a member holds makes it this much farther. So load spreads evenly over
+/// the nearest, and a heavy client spills to a region 20 ms away at 1,000 a member.
+const DISTANCE_PER_TRANSACTION: Duration = Duration::from_micros(20);
+/// This many in a row go to one member, because a message costs more than its bytes.
+const RUN: usize = 128;
+/// The pause between two passes of one transaction over the committee.
+const PARK_FOR: Duration = Duration::from_millis(250);
+
+impl<T> Router<T> {
+    /// Sends all that is waiting, as far as members have room.
+    pub fn place(&mut self, now: Instant) {
+        let (mut link, mut run_left) = (0, 0);
+        while let Some(&ticket) = self.waiting.front() {
+            let Some(pending) = self.pending.get(&ticket) else {
+                self.waiting.pop_front();
+                continue;
+            };
+            let tried = pending.tried();
+            // More than f, so that liars alone cannot use up its time.
+            let hopeless = pending.refusers.len() > self.max_faulty && self.is_spent(ticket, now);
+            if run_left == 0 || !self.suits(&self.links[link], tried, now) {
+                (link, run_left) = self.choose(tried, now).map_or((0, 0), |link| (link, RUN));
+            }
+            if run_left > 0 && !hopeless {
+                self.waiting.pop_front();
+                self.send(link, ticket, false, now);
+                run_left -= 1;
+            } else if self.is_spent(ticket, now) {
+                self.waiting.pop_front();
+                self.give_up(ticket);
+            } else if !self.set_aside(ticket, now) {
+                return;
+            }
+        }
+    }
+
+    /// Sends a transaction to its one member, or refuses it at once.
+    pub(super) fn place_pinned(&mut self, ticket: Ticket, member: MemberId, now: Instant) {
+        let index = self.size + member.index();
+        let refusal = self.links.get_mut(index).map_or(Some(Code::Unreachable), |link| {
+            link.reopen(now);
+            match link.state {
+                State::Closed { .. } => Some(Code::Unreachable),
+                _ => link.is_full().then_some(Code::Overloaded),
+            }
+        });
+        match refusal {
+            Some(code) => self.end(ticket, |pending| pending.given_up(code)),
+            None => self.send(index, ticket, false, now),
+        }
+    }
+
+    /// Whether a caller's choice of this member can be honoured.
+    pub(super) fn is_usable(&self, member: MemberId, now: Instant) -> bool {
+        let link = self.routed().get(member.index());
+        link.is_some_and(|link| !link.is_shunned() && link.has_room(now))
+    }
+
+    /// The links that transactions are routed over.
+    pub fn routed(&self) -> &[Link] {
+        &self.links[..self.size]
+    }
+
+    fn suits(&self, link: &Link, tried: MemberSet, now: Instant) -> bool {
+        link.is_available(now) && !tried.contains(link.member)
+    }
+
+    /// The link of the best member with room. A shunned one is the last resort.
+    fn choose(&mut self, tried: MemberSet, now: Instant) -> Option<usize> {
+        let suitable = || self.in_turn().filter(|link| self.suits(link, tried, now));
+        let trusted = suitable().filter(|link| !link.is_shunned());
+        let nearest = trusted.map(|link| link.round_trip).min().unwrap_or_default();
+        let distance = |link: &Link| {
+            let backlog = DISTANCE_PER_TRANSACTION * link.attempts.len() as u32;
+            link.round_trip.saturating_sub(nearest + EQUALLY_NEAR) + backlog
+        };
+        let best = suitable().min_by_key(|link| (link.is_shunned(), distance(link)))?;
+        self.turn = best.member.index();
+        Some(self.turn)
+    }
+
+    /// Every routed link, starting after the one last chosen.
+    pub(super) fn in_turn(&self) -> impl Iterator<Item = &Link> {
+        let (before, after) = self.routed().split_at((self.turn + 1) % self.size);
+        after.iter().chain(before)
+    }
+
+    /// Whether a transaction has looked for a member for long enough, and can safely be refused.
+    fn is_spent(&self, ticket: Ticket, now: Instant) -> bool {
+        let pending = &self.pending[&ticket];
+        let since = pending.homeless_since.unwrap_or(pending.submitted_at);
+        now - since >= self.refuse_after && !pending.may_be_sequenced() && !self.is_connecting()
+    }
+
+    /// Whether it is too early to tell if any member can be reached.
+    fn is_connecting(&self) -> bool {
+        self.routed().iter().all(|link| link.state != State::Open)
+            && self.routed().iter().any(Link::is_untried)
+    }
+
+    /// Parks the front transaction, which has no member to go to, if it would hold up the others:
+    /// they may have a member, or be due a refusal that it cannot be given.
+    fn set_aside(&mut self, ticket: Ticket, now: Instant) -> bool {
+        let room_for_others = self.routed().iter().any(|link| link.is_available(now));
+        let Some(pending) = self.pending.get_mut(&ticket) else { return false };
+        let in_the_way = room_for_others || pending.may_be_sequenced();
+        if in_the_way {
+            pending.refusers = MemberSet::default();
+            self.waiting.pop_front();
+            self.parked.push_back((now + PARK_FOR, ticket));
+        }
+        in_the_way
+    }
+}

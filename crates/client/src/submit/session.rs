@@ -1,0 +1,243 @@
+//! One stream of submissions to one member. Nothing that the member says leaves here unverified.
+
+use std::{
+    convert::Infallible,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use hashbrown::HashMap;
+use larkspur_api::{
+    Code, MAX_SUBMIT_BYTES, Refusal,
+    v1::{self, member_client::MemberClient},
+};
+use larkspur_proof::{
+    CertifiedHeader, Committee, Error, Preconfirmation, Transaction,
+    codec::Codec,
+    merkle::{self, Path},
+};
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::transport::Channel;
+
+use crate::client::Network;
+
+/// The most that protobuf adds to a transaction in a request.
+const FRAMING_BYTES: usize = 4;
+/// The largest transaction that fits in a request.
+pub const MAX_TRANSACTION_BYTES: usize = MAX_SUBMIT_BYTES - FRAMING_BYTES;
+const PING_EVERY: Duration = Duration::from_secs(2);
+/// The round trip is the least of this many pings, since queues only ever add to it.
+const PINGS_KEPT: usize = 16;
+
+/// What a session tells the router. Transactions are numbered from 0, in the order sent.
+pub enum Event {
+    /// The member answered a ping. No transaction is sent before the first of these.
+    Pong { round_trip: Duration, refusing: Option<Refusal> },
+    /// Verified pre-confirmations, all of one batch.
+    Confirmed(Vec<(u64, Preconfirmation)>),
+    /// The member's word that it did not take these.
+    Refused { numbers: Vec<u64>, refusal: Refusal },
+    /// The member refused this one, and we have seen for ourselves that it is invalid.
+    Invalid { number: u64, refusal: Refusal },
+    /// The session is over.
+    Ended(Fault),
+}
+
+/// Why a session ended.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error("its stream broke ({0})")]
+    Broken(Refusal),
+    #[error("it sent a false proof ({0})")]
+    FalseProof(#[from] Error),
+    #[error("it {0}")]
+    Lied(&'static str),
+    #[error("it runs with another committee file")]
+    OtherCommittee,
+    #[error("it stopped confirming")]
+    Silent,
+}
+
+impl From<tonic::Status> for Fault {
+    fn from(status: tonic::Status) -> Self {
+        Self::Broken(status.into())
+    }
+}
+
+/// An event, with the link and the session that it belongs to.
+pub struct Report {
+    pub link: usize,
+    pub session: u64,
+    pub event: Event,
+}
+
+pub struct Session {
+    pub network: Arc<Network>,
+    pub member: MemberClient<Channel>,
+    pub link: usize,
+    pub number: u64,
+    pub reports: mpsc::Sender<Report>,
+    /// Bounded by the link's window.
+    pub unanswered: Mutex<HashMap<u64, Transaction>>,
+}
+
+impl Session {
+    /// Sends what comes from `outbox`, until the member fails.
+    pub async fn run(self, outbox: mpsc::Receiver<Vec<Transaction>>) {
+        let Err(fault) = self.converse(outbox).await;
+        self.report(Event::Ended(fault)).await;
+    }
+
+    async fn converse(
+        &self,
+        outbox: mpsc::Receiver<Vec<Transaction>>,
+    ) -> Result<Infallible, Fault> {
+        // The first call also pays for connecting, so it says nothing about the round trip.
+        self.status().await?;
+        let mut round_trips = [Duration::MAX; PINGS_KEPT];
+        self.ping(&mut round_trips).await?;
+        let (requests, stream) = mpsc::channel(16);
+        tokio::select! {
+            ended = self.write(outbox, requests) => ended,
+            ended = self.read(stream) => ended,
+            ended = self.keep_pinging(round_trips) => ended,
+        }
+    }
+
+    async fn status(&self) -> Result<v1::MemberStatus, Fault> {
+        let status = self.member.clone().status(v1::StatusRequest {}).await?.into_inner();
+        let ours = status.fingerprint == self.network.committee.fingerprint().0[..];
+        if ours { Ok(status) } else { Err(Fault::OtherCommittee) }
+    }
+
+    async fn ping(&self, round_trips: &mut [Duration]) -> Result<(), Fault> {
+        let started = Instant::now();
+        let refusing = self.status().await?.refusing.map(Refusal::from);
+        round_trips.rotate_right(1);
+        round_trips[0] = started.elapsed();
+        let round_trip = round_trips.iter().copied().fold(Duration::MAX, Duration::min);
+        self.report(Event::Pong { round_trip, refusing }).await;
+        Ok(())
+    }
+
+    async fn keep_pinging(&self, mut kept: [Duration; PINGS_KEPT]) -> Result<Infallible, Fault> {
+        // The first pings come quickly, since one alone may have met a busy moment.
+        let mut pause = PING_EVERY / 64;
+        loop {
+            tokio::time::sleep(pause).await;
+            pause = PING_EVERY.min(pause * 2);
+            self.ping(&mut kept).await?;
+        }
+    }
+
+    async fn write(
+        &self,
+        mut outbox: mpsc::Receiver<Vec<Transaction>>,
+        requests: mpsc::Sender<v1::SubmitRequest>,
+    ) -> Result<Infallible, Fault> {
+        let mut next_number = 0;
+        while let Some(transactions) = outbox.recv().await {
+            let (packed, count) = (pack(&transactions), transactions.len() as u64);
+            self.unanswered().extend((next_number..).zip(transactions));
+            next_number += count;
+            for request in packed {
+                // If the stream is gone, the reader is about to learn why.
+                _ = requests.send(request).await;
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn read(&self, requests: mpsc::Receiver<v1::SubmitRequest>) -> Result<Infallible, Fault> {
+        let call = self.member.clone().submit(ReceiverStream::new(requests)).await;
+        let mut responses = call?.into_inner();
+        while let Some(response) = responses.message().await? {
+            for batch in response.confirmed {
+                self.confirmed(batch).await?;
+            }
+            for refused in response.refused {
+                self.refused(refused).await?;
+            }
+        }
+        Err(Fault::Broken(Code::ShuttingDown.into()))
+    }
+
+    async fn confirmed(&self, batch: v1::ConfirmedInBatch) -> Result<(), Fault> {
+        // Otherwise a member could have us check certificates without end.
+        if batch.entries.is_empty() {
+            return Err(Fault::Lied("sent a certificate that confirms nothing"));
+        }
+        let claimed = Arc::<CertifiedHeader>::from_bytes(batch.certified_header)?;
+        let certified = self.network.certificates.adopt(claimed).await?;
+        let (count, root) = (certified.header.count.into(), certified.header.entries_root);
+        let verify = |v1::Confirmed { number, entry, path }| {
+            let (id, path) = (*self.answered(number)?.id(), Path::from_bytes(path)?);
+            if !path.proves(merkle::entry_leaf(&id), entry.into(), count, &root) {
+                return Err(Error::Mismatch("the transaction's place in its batch").into());
+            }
+            let certified = certified.clone();
+            Ok((number, Preconfirmation { certified, id, entry, path, transaction: None }))
+        };
+        let confirmed = batch.entries.into_iter().map(verify).collect::<Result<_, Fault>>()?;
+        self.report(Event::Confirmed(confirmed)).await;
+        Ok(())
+    }
+
+    async fn refused(&self, v1::Refused { numbers, refusal }: v1::Refused) -> Result<(), Fault> {
+        let refusal = refusal.map_or(Code::Internal.into(), Refusal::from);
+        if !CHECKABLE.contains(&refusal.code) {
+            numbers.iter().try_for_each(|&number| self.answered(number).map(drop))?;
+            self.report(Event::Refused { numbers, refusal }).await;
+            return Ok(());
+        }
+        for number in numbers {
+            let (transaction, committee) = (self.answered(number)?, &self.network.committee);
+            let flaw = plain_flaw(&transaction, committee)
+                .or_else(|| transaction.verify(committee).err().map(Refusal::from));
+            let refusal = flaw.ok_or(Fault::Lied("called a valid transaction invalid"))?;
+            self.report(Event::Invalid { number, refusal }).await;
+        }
+        Ok(())
+    }
+
+    fn answered(&self, number: u64) -> Result<Transaction, Fault> {
+        self.unanswered().remove(&number).ok_or(Fault::Lied("answered what it was not asked"))
+    }
+
+    fn unanswered(&self) -> MutexGuard<'_, HashMap<u64, Transaction>> {
+        self.unanswered.lock().expect("only this session's task takes the lock")
+    }
+
+    async fn report(&self, event: Event) {
+        // If the driver is gone, it has aborted this task.
+        _ = self.reports.send(Report { link: self.link, session: self.number, event }).await;
+    }
+}
+
+/// The refusals whose truth a client can see for itself.
+const CHECKABLE: [Code; 4] =
+    [Code::BadSignature, Code::Oversized, Code::WrongNetwork, Code::LedgerOnly];
+
+/// Why no member would take this transaction, as far as can be seen without checking a signature.
+pub fn plain_flaw(transaction: &Transaction, committee: &Committee) -> Option<Refusal> {
+    let unfit = transaction.check_fits(committee).err().map(Refusal::from);
+    unfit.or_else(|| transaction.is_ledger_only().then(|| Code::LedgerOnly.into()))
+}
+
+/// As few requests as will hold these transactions, in order.
+fn pack(transactions: &[Transaction]) -> Vec<v1::SubmitRequest> {
+    let (mut requests, mut room) = (Vec::<v1::SubmitRequest>::new(), 0);
+    for bytes in transactions.iter().map(Transaction::bytes) {
+        let needed = bytes.len() + FRAMING_BYTES;
+        match requests.last_mut() {
+            Some(request) if needed <= room => request.transactions.push(bytes.clone()),
+            _ => {
+                requests.push(v1::SubmitRequest { transactions: vec![bytes.clone()] });
+                room = MAX_SUBMIT_BYTES;
+            }
+        }
+        room = room.saturating_sub(needed);
+    }
+    requests
+}
