@@ -71,6 +71,17 @@ impl Book {
         }
     }
 
+    /// A ledger with these batches. Its recent rounds are then replayed, oldest first, through
+    /// [`Self::add_forced`] and [`Self::add_round`].
+    pub(crate) fn with_batches(
+        committee: Arc<Committee>,
+        posted: Header,
+        history: History,
+        settled_entries: u64,
+    ) -> Self {
+        Self { posted, history, settled_entries, ..Self::new(committee) }
+    }
+
     /// The newest header accepted, or the genesis.
     pub fn posted(&self) -> &Header {
         &self.posted

@@ -3,12 +3,16 @@
 mod archive;
 mod base_ledger;
 mod book;
+mod disk;
 mod key;
 pub mod poster;
 mod rejection;
+mod service;
 
 pub use archive::{Archive, MemoryArchive};
 pub use base_ledger::{BaseLedger, MAX_POST_BATCHES, Posted, Status};
 pub use book::{Accepted, Book, Forced};
+pub use disk::DiskError;
 pub use key::{KeyError, generate_key, load_key};
 pub use rejection::Rejection;
+pub use service::{Config, Service, ServiceError};

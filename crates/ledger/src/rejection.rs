@@ -1,5 +1,6 @@
 //! Why the book turns a batch or a transaction away.
 
+use larkspur_api::{Code, Refusal};
 use larkspur_proof::{Height, Position, Round};
 use larkspur_protocol::IndexFailure;
 
@@ -47,4 +48,22 @@ pub enum Rejection {
     /// The archive could not be read or written. The ledger must stop.
     #[error(transparent)]
     Archive(#[from] IndexFailure),
+}
+
+impl From<Rejection> for Refusal {
+    fn from(rejection: Rejection) -> Self {
+        let code = match rejection {
+            Rejection::Invalid(error) => return error.into(),
+            Rejection::Gap { .. } => Code::Gap,
+            Rejection::Fork(_) => Code::Fork,
+            Rejection::RoundNotFinal(_) | Rejection::WrongInbox(_) => Code::WrongInbox,
+            Rejection::FalseVoid(_) => Code::BadVoid,
+            Rejection::Duplicate(_) | Rejection::NotSequenceable(_) => Code::BadData,
+            Rejection::Expired => Code::Expired,
+            Rejection::ExpiryTooFar(_) => Code::LifetimeTooLong,
+            Rejection::InboxFull(_) => Code::InboxFull,
+            Rejection::Archive(_) => Code::Internal,
+        };
+        Self::new(code, rejection.to_string())
+    }
 }

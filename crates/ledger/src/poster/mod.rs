@@ -16,6 +16,7 @@ use std::{
 use bytes::Bytes;
 use larkspur_api::{Code, Refusal};
 use larkspur_proof::{Height, MemberId};
+use larkspur_store::Reader;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
@@ -41,6 +42,16 @@ pub trait Source: Send + Sync + 'static {
 
     /// A batch's encoding, if it is kept. It may block.
     fn batch_bytes(&self, height: Height) -> io::Result<Option<Bytes>>;
+}
+
+impl Source for Reader {
+    fn newest(&self) -> Height {
+        self.heights().map_or(Height(0), |heights| *heights.end())
+    }
+
+    fn batch_bytes(&self, height: Height) -> io::Result<Option<Bytes>> {
+        Reader::batch_bytes(self, height).map_err(io::Error::other)
+    }
 }
 
 /// Who is posting.

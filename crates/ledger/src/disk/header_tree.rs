@@ -1,0 +1,111 @@
+//! The Merkle tree of all posted headers, on disk, for the paths in settlement proofs.
+//!
+//! The file holds every full subtree's root in the order in which they become full, so it only
+//! grows. It needs no checksums: whatever is read from it must lead to a signed root.
+
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use larkspur_proof::{
+    Digest, Header, Height,
+    codec::Codec,
+    merkle::{self, History},
+};
+
+use super::{At, DiskError};
+
+const NODE_BYTES: u64 = size_of::<Digest>() as u64;
+
+#[derive(Debug)]
+pub(super) struct HeaderTree {
+    file: File,
+    path: PathBuf,
+}
+
+impl HeaderTree {
+    pub(super) fn open(path: &Path) -> Result<Self, DiskError> {
+        Ok(Self { file: super::open_file(path)?, path: path.to_owned() })
+    }
+
+    /// Writes the header's leaf and the nodes that it completes. Earlier ones must be there.
+    pub(super) fn put(&self, header: &Header) -> Result<(), DiskError> {
+        let before = header.height.0 - 1;
+        let mut node = merkle::header_leaf(&header.digest());
+        let mut nodes = node.to_bytes();
+        for level in 0..before.trailing_ones() {
+            node = merkle::node(&self.node(header.height.0 - (1 << level), level)?, &node);
+            node.write(&mut nodes);
+        }
+        self.file.write_all_at(&nodes, bytes_of_tree(before)).at(&self.path)
+    }
+
+    pub(super) fn sync(&self) -> Result<(), DiskError> {
+        self.file.sync_data().at(&self.path)
+    }
+
+    /// The right edge of the tree of the headers up to `height`.
+    pub(super) fn history(&self, height: Height) -> Result<History, DiskError> {
+        let mut encoding = height.to_bytes();
+        self.peaks(0, height.0)?.iter().for_each(|peak| peak.write(&mut encoding));
+        Ok(History::from_bytes(encoding)?)
+    }
+
+    /// The path of the header at `height` in the tree of the headers up to `last`.
+    pub(super) fn path(&self, height: Height, last: Height) -> Result<merkle::Path, DiskError> {
+        let mut siblings = Vec::new();
+        for level in 0..last.0.next_power_of_two().trailing_zeros() {
+            let start = ((height.0 - 1) >> level ^ 1) << level;
+            let leaves = last.0.saturating_sub(start).min(1 << level);
+            let peaks = self.peaks(start, leaves)?.into_iter().rev();
+            siblings.extend(peaks.reduce(|right, left| merkle::node(&left, &right)));
+        }
+        Ok(merkle::Path(siblings))
+    }
+
+    /// The roots of the full subtrees that make up `leaves` leaves from `start`, largest first.
+    fn peaks(&self, start: u64, leaves: u64) -> Result<Vec<Digest>, DiskError> {
+        let levels = (0..u64::BITS).rev().filter(|level| leaves >> level & 1 == 1);
+        levels.map(|level| self.node(start + (leaves >> level << level), level)).collect()
+    }
+
+    /// The root of the 2^`level` leaves that end with the header at height `last`.
+    fn node(&self, last: u64, level: u32) -> Result<Digest, DiskError> {
+        let mut node = Digest::ZERO;
+        let offset = bytes_of_tree(last - 1) + u64::from(level) * NODE_BYTES;
+        self.file.read_exact_at(&mut node.0, offset).at(&self.path)?;
+        Ok(node)
+    }
+}
+
+fn bytes_of_tree(leaves: u64) -> u64 {
+    (2 * leaves - u64::from(leaves.count_ones())) * NODE_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn every_path_in_every_prefix_leads_to_the_history_root() {
+        let dir = tempfile::tempdir().unwrap();
+        let tree = HeaderTree::open(&dir.path().join("tree")).unwrap();
+        let genesis = Header::genesis(&Fixture::new(4).committee);
+        let header = |height| Header { height: Height(height), ..genesis.clone() };
+        (1..=70).for_each(|height| tree.put(&header(height)).unwrap());
+
+        let mut history = History::default();
+        for last in 1..=70 {
+            history.push(&header(last).digest());
+            assert_eq!(tree.history(Height(last)).unwrap(), history);
+            for height in 1..=last {
+                let path = tree.path(Height(height), Height(last)).unwrap();
+                assert!(header(height).is_in_history(&path, last, &history.root()));
+            }
+        }
+    }
+}

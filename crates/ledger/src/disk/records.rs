@@ -1,0 +1,99 @@
+//! An append-only file of checksummed records, each synced before the next is begun.
+
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use larkspur_proof::codec::{Codec, length, take};
+
+use super::{At, DiskError};
+
+/// A record starts with its payload's length and a checksum, of four bytes each.
+pub(super) const FRAME_BYTES: u64 = 8;
+
+/// The file. Its one writer keeps track of where it ends.
+#[derive(Debug)]
+pub(super) struct Records {
+    file: File,
+    path: PathBuf,
+}
+
+impl Records {
+    pub(super) fn open(path: &Path) -> Result<Self, DiskError> {
+        Ok(Self { file: super::open_file(path)?, path: path.to_owned() })
+    }
+
+    pub(super) fn len_bytes(&self) -> Result<u64, DiskError> {
+        Ok(self.file.metadata().at(&self.path)?.len())
+    }
+
+    /// Writes a record at `end`, syncs it, and returns the new end.
+    pub(super) fn append(&self, end: u64, payload: &[u8]) -> Result<u64, DiskError> {
+        let (len, sum) = (length(payload.len()), checksum(end, payload));
+        let record = [&len.to_be_bytes()[..], &sum.to_be_bytes(), payload].concat();
+        self.file.write_all_at(&record, end).and_then(|()| self.file.sync_data()).at(&self.path)?;
+        Ok(end + record.len() as u64)
+    }
+
+    /// The payloads of the records from `start` to `end`, all of which were synced.
+    pub(super) fn read(&self, start: u64, end: u64) -> Result<Vec<Bytes>, DiskError> {
+        let mut rest = self.bytes(start, end)?;
+        let payloads = take_records(&mut rest, end);
+        if rest.is_empty() { Ok(payloads) } else { Err(self.damaged(end - rest.len() as u64)) }
+    }
+
+    /// Cuts off a torn record after `start`, makes the rest durable, and returns the file's end.
+    pub(super) fn repair_from(&self, start: u64) -> Result<u64, DiskError> {
+        let len = self.len_bytes()?;
+        let mut rest = self.bytes(start, len)?;
+        take_records(&mut rest, len);
+        let end = len - rest.len() as u64;
+        // Only the last record can be torn. One with a successor was synced, and answered for.
+        if take_frame(&mut rest).is_some() && !take_records(&mut rest, len).is_empty() {
+            return Err(self.damaged(end));
+        }
+        self.file.set_len(end).and_then(|()| self.file.sync_all()).at(&self.path)?;
+        Ok(end)
+    }
+
+    fn damaged(&self, offset: u64) -> DiskError {
+        DiskError::Damaged(format!("{} is wrong at byte {offset}", self.path.display()))
+    }
+
+    fn bytes(&self, start: u64, end: u64) -> Result<Bytes, DiskError> {
+        let len = end.checked_sub(start).ok_or_else(|| self.damaged(end))?;
+        let mut bytes = vec![0; len as usize];
+        self.file.read_exact_at(&mut bytes, start).at(&self.path)?;
+        Ok(bytes.into())
+    }
+}
+
+/// Covers the record's place too, so that neither zeros nor a stray copy can pass for a record.
+fn checksum(offset: u64, payload: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&offset.to_be_bytes());
+    hasher.update(payload);
+    hasher.finalize()
+}
+
+/// Takes a record's claimed checksum and its payload off the front.
+fn take_frame(bytes: &mut Bytes) -> Option<(u32, Bytes)> {
+    let (len, sum) = (u32::read(bytes).ok()?, u32::read(bytes).ok()?);
+    Some((sum, take(bytes, len as usize).ok()?))
+}
+
+/// Takes good records off the front of `rest`, which reaches to the offset `end`.
+fn take_records(rest: &mut Bytes, end: u64) -> Vec<Bytes> {
+    let mut payloads = Vec::new();
+    loop {
+        let (offset, mut after) = (end - rest.len() as u64, rest.clone());
+        match take_frame(&mut after) {
+            Some((sum, payload)) if sum == checksum(offset, &payload) => payloads.push(payload),
+            _ => return payloads,
+        }
+        *rest = after;
+    }
+}

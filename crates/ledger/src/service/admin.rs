@@ -1,0 +1,81 @@
+//! The operator's port: health, metrics, and stalling. It has no authentication: keep it private.
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    extract::State,
+    http::header::CONTENT_TYPE,
+    response::IntoResponse,
+    routing::{get, post},
+};
+use larkspur_api::{Code, Refusal};
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{counter::Counter, gauge::ConstGauge},
+    registry::Registry,
+};
+
+use super::{Ledger, clerk::Request};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What is counted since the start. All else is read from the tip when asked for.
+#[derive(Default)]
+pub(super) struct Metrics {
+    pub(super) post_bytes: Counter,
+    pub(super) repeated_batches: Counter,
+    pub(super) refused_posts: Counter,
+    pub(super) forced: Counter,
+}
+
+pub(super) fn router(ledger: Arc<Ledger>) -> Router {
+    Router::new()
+        .route("/livez", get(async || "alive\n"))
+        .route("/readyz", get(ready))
+        .route("/metrics", get(metrics))
+        .route("/stall", post(|ledger| stall(ledger, true)))
+        .route("/resume", post(|ledger| stall(ledger, false)))
+        .with_state(ledger)
+}
+
+/// A stalled ledger is ready: it still takes posts and forced transactions.
+async fn ready(State(ledger): State<Arc<Ledger>>) -> Result<&'static str, Refusal> {
+    if ledger.requests.is_closed() { Err(Code::ShuttingDown.into()) } else { Ok("ready\n") }
+}
+
+/// Once a stall is answered no round closes. Once a resume is answered, one has.
+async fn stall(State(ledger): State<Arc<Ledger>>, stalled: bool) -> Result<&'static str, Refusal> {
+    ledger.ask(|to| Request::Stall(stalled, to)).await?;
+    tracing::warn!(stalled, "the operator has stalled or resumed the ledger");
+    Ok(if stalled { "stalled\n" } else { "running\n" })
+}
+
+async fn metrics(State(ledger): State<Arc<Ledger>>) -> Result<impl IntoResponse, Refusal> {
+    let mut registry = Registry::with_prefix("larkspur_ledger");
+    let (tip, counted) = (ledger.tip.borrow().clone(), &ledger.metrics);
+    for (name, help, counter) in [
+        ("post_bytes", "Bytes of batches received, repeats included", &counted.post_bytes),
+        ("repeated_batches", "Batches posted that it already had", &counted.repeated_batches),
+        ("refused_posts", "Posts that were refused", &counted.refused_posts),
+        ("forced", "Transactions given a forced slot", &counted.forced),
+    ] {
+        registry.register(name, help, counter.clone());
+    }
+    let closed_ms = tip.final_round.as_ref().map_or(0, |round| round.header.closed_ms);
+    for (name, help, value) in [
+        ("round", "The last final round", tip.round().0),
+        ("round_closed_timestamp_seconds", "When it closed", closed_ms / 1_000),
+        ("posted_height", "The last batch posted", tip.posted.height.0),
+        ("posted_entries", "Entries in all posted batches", tip.posted.end_index()),
+        ("settled_height", "The last batch settled", tip.settled_height().0),
+        ("settled_ahead", "Final forced transactions ahead of the head", tip.settled_ahead),
+        ("stalled", "1 while the operator has stalled it", tip.stalled.into()),
+        ("free_disk_bytes", "Room left on its disk", ledger.batches.free_bytes()?),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).map_err(|_| Code::Internal)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
+}

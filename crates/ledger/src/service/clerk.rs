@@ -1,0 +1,172 @@
+//! The one thread that changes the ledger. It takes what is waiting, syncs once, then answers.
+
+use std::time::SystemTime;
+
+use larkspur_proof::{
+    Batch, FinalRound, Header, Height, Position, Round, SecretKey, Transaction, TxId,
+};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::{
+    Accepted, Book, Forced, Rejection,
+    disk::{Disk, DiskError},
+};
+
+/// Callers wait for room. The quotas bound how many can be waiting, and what they hold.
+pub(super) const QUEUE_LEN: usize = 4096;
+
+pub(super) enum Request {
+    /// Batches whose certificates are good. Answered with how many were repeats.
+    Post(Vec<Batch>, oneshot::Sender<Result<u32, Rejection>>),
+    /// A transaction whose signature is good.
+    Force(Transaction, oneshot::Sender<Result<Forced, Rejection>>),
+    /// See [`Book::slot_of`].
+    Slot(TxId, oneshot::Sender<Option<Position>>),
+    /// The open round's time is up.
+    Close(oneshot::Sender<()>),
+    /// Stalls, or resumes.
+    Stall(bool, oneshot::Sender<()>),
+    Stop,
+}
+
+/// The ledger as of its last sync. Readers show nothing beyond it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Tip {
+    pub(super) posted: Header,
+    pub(super) final_round: Option<FinalRound>,
+    pub(super) settled_ahead: u64,
+    pub(super) stalled: bool,
+}
+
+impl Tip {
+    /// The last final round; 0 before the first.
+    pub(super) fn round(&self) -> Round {
+        self.final_round.as_ref().map_or(Round(0), |round| round.header.round)
+    }
+
+    pub(super) fn settled_height(&self) -> Height {
+        self.final_round.as_ref().map_or(Height(0), |round| round.header.settled_height)
+    }
+
+    pub(super) fn settled_head(&self) -> Position {
+        self.final_round.as_ref().map(|round| round.header.settled_head).unwrap_or_default()
+    }
+}
+
+pub(super) struct Clerk {
+    book: Book,
+    disk: Disk,
+    key: SecretKey,
+    tip: watch::Sender<Tip>,
+    /// G12: answers wait here for the sync.
+    answers: Vec<Box<dyn FnOnce() + Send>>,
+}
+
+impl Clerk {
+    pub(super) fn new(book: Book, disk: Disk, key: SecretKey) -> Result<Self, DiskError> {
+        let tip = watch::Sender::new(Tip {
+            posted: book.posted().clone(),
+            final_round: disk.last_round()?,
+            settled_ahead: book.settled_ahead(),
+            stalled: false,
+        });
+        Ok(Self { book, disk, key, tip, answers: Vec::new() })
+    }
+
+    pub(super) fn tip(&self) -> watch::Receiver<Tip> {
+        self.tip.subscribe()
+    }
+
+    /// Runs until told to stop. After a failure the disk's state is unknown, so it never goes on.
+    pub(super) fn run(mut self, mut requests: mpsc::Receiver<Request>) -> Result<(), DiskError> {
+        let mut waiting = Vec::new();
+        while requests.blocking_recv_many(&mut waiting, QUEUE_LEN) > 0 {
+            for request in waiting.drain(..) {
+                match request {
+                    Request::Post(batches, to) => {
+                        let repeats = self.post(&batches);
+                        self.answer(to, unless_failed(repeats)?);
+                    }
+                    Request::Force(transaction, to) => {
+                        let forced = self.force(transaction);
+                        self.answer(to, unless_failed(forced)?);
+                    }
+                    Request::Slot(id, to) => self.answer(to, self.book.slot_of(&id)),
+                    Request::Close(to) => {
+self.close()?;
+self.answer(to, ());
+}
+                    Request::Stall(stalled, to) => {
+                        self.stall(stalled)?;
+                        self.answer(to, ());
+                    }
+                    Request::Stop => return self.sync(),
+                }
+            }
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    fn post(&mut self, batches: &[Batch]) -> Result<u32, Rejection> {
+        batches.iter().try_fold(0, |repeats, batch| {
+            let accepted = self.book.accept(batch, &mut self.disk.batches)?;
+            Ok(repeats + u32::from(accepted == Accepted::Repeat))
+        })
+    }
+
+    fn force(&mut self, transaction: Transaction) -> Result<Forced, Rejection> {
+        let forced = self.book.force(&transaction, now_ms(), &self.disk.batches)?;
+        if let Forced::New(_) = forced {
+            self.disk.force(transaction);
+        }
+        Ok(forced)
+    }
+
+    fn close(&mut self) -> Result<(), DiskError> {
+        if self.tip.borrow().stalled {
+            return Ok(());
+        }
+        let round = self.book.close(now_ms(), &self.key).round;
+        self.disk.close(round.clone())?;
+        let (forced, head) = (round.header.forced, round.header.settled_head);
+        tracing::info!(round = %round.header.round, forced, settled_head = %head, "closed a round");
+        self.tip.send_modify(|tip| {
+            tip.posted = self.book.posted().clone();
+            tip.final_round = Some(round);
+            tip.settled_ahead = self.book.settled_ahead();
+        });
+        Ok(())
+    }
+
+    fn stall(&mut self, stalled: bool) -> Result<(), DiskError> {
+        let changed =
+            self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.stalled, stalled) != stalled);
+        if changed && !stalled { self.close() } else { Ok(()) }
+    }
+
+    fn answer<T: Send + 'static>(&mut self, to: oneshot::Sender<T>, answer: T) {
+        self.answers.push(Box::new(move || _ = to.send(answer)));
+    }
+
+    fn sync(&mut self) -> Result<(), DiskError> {
+        self.disk.sync()?;
+        if self.tip.borrow().posted != *self.book.posted() {
+            self.tip.send_modify(|tip| tip.posted = self.book.posted().clone());
+        }
+        self.answers.drain(..).for_each(|send| send());
+        Ok(())
+    }
+}
+
+/// Tells the archive's failure, which stops the ledger, from a rejection, which is an answer.
+fn unless_failed<T>(result: Result<T, Rejection>) -> Result<Result<T, Rejection>, DiskError> {
+    match result {
+        Err(Rejection::Archive(failure)) => Err(failure.into()),
+        result => Ok(result),
+    }
+}
+
+pub(super) fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,148 @@
+//! The ledger's gRPC face: `ledger.proto`, turned into calls on [`Ledger`].
+
+use std::{net::IpAddr, sync::Arc};
+
+use axum::Router;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream::BoxStream};
+use larkspur_api::{
+    Code, MAX_MESSAGE_BYTES, Refusal,
+    server::Connection,
+    v1::{
+        self, follow_request, follow_response, force_response::Outcome, ledger_server,
+        lookup_request::By, standing::Proof,
+    },
+};
+use larkspur_proof::{Height, Round, TxId, codec::Codec};
+use tonic::{Request, Response, Result, service::Routes};
+
+use super::{
+    Ledger,
+    feeds::{Item, Start},
+    quota::Portion,
+    standing::{ForceAnswer, Standing},
+};
+
+pub(super) fn router(ledger: Arc<Ledger>) -> Router {
+    let server = ledger_server::LedgerServer::new(Grpc(ledger));
+    Routes::new(server.max_decoding_message_size(MAX_MESSAGE_BYTES)).into_axum_router()
+}
+
+struct Grpc(Arc<Ledger>);
+
+impl Grpc {
+    fn ledger_status(&self) -> v1::LedgerStatus {
+        let tip = self.0.tip.borrow();
+        v1::LedgerStatus {
+            posted_height: tip.posted.height.0,
+            final_round: tip.final_round.as_ref().map(encode).unwrap_or_default(),
+            settled_ahead: tip.settled_ahead,
+            round_ms: self.0.round_length.as_millis() as u64,
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl ledger_server::Ledger for Grpc {
+    type RoundsStream = BoxStream<'static, Result<v1::RoundsResponse>>;
+    type FollowStream = BoxStream<'static, Result<v1::FollowResponse>>;
+
+    async fn post(&self, request: Request<v1::PostRequest>) -> Result<Response<v1::PostResponse>> {
+        let posted = self.0.post(request.into_inner().batches).await;
+        let repeats = posted.inspect_err(|_| _ = self.0.metrics.refused_posts.inc())?;
+        Ok(Response::new(v1::PostResponse { status: Some(self.ledger_status()), repeats }))
+    }
+
+    async fn force(
+        &self,
+        request: Request<v1::ForceRequest>,
+    ) -> Result<Response<v1::ForceResponse>> {
+        let outcome = match self.0.force(&request.get_ref().transaction).await? {
+            ForceAnswer::Receipt(receipt) => Outcome::Receipt(encode(&receipt)),
+            ForceAnswer::Settled(proof) => Outcome::SettlementProof(encode(&*proof)),
+        };
+        Ok(Response::new(v1::ForceResponse { outcome: Some(outcome) }))
+    }
+
+    async fn rounds(
+        &self,
+        request: Request<v1::RoundsRequest>,
+    ) -> Result<Response<Self::RoundsStream>> {
+        let seat = self.0.round_feeds.take(address(&request)?, 1)?;
+        let inboxes = self.0.inboxes(Round(request.get_ref().from_round));
+        Ok(feed(seat, inboxes, |inbox| v1::RoundsResponse { inbox: encode(&inbox) }))
+    }
+
+    async fn follow(
+        &self,
+        request: Request<v1::FollowRequest>,
+    ) -> Result<Response<Self::FollowStream>> {
+        let seat = self.0.log_feeds.take(address(&request)?, 1)?;
+        let v1::FollowRequest { from, headers_only } = request.into_inner();
+        let start = match from {
+            Some(follow_request::From::Height(height)) => Start::Height(Height(height)),
+            Some(follow_request::From::Position(position)) => Start::Position(position.into()),
+            None => Start::Height(self.0.tip.borrow().settled_height()),
+        };
+        Ok(feed(seat, self.0.follow(start, headers_only), |item| v1::FollowResponse {
+            item: Some(match item {
+                Item::Round(round) => follow_response::Item::FinalRound(encode(&*round)),
+                Item::Batch(bytes) => follow_response::Item::Batch(bytes),
+                Item::Header(bytes) => follow_response::Item::CertifiedHeader(bytes),
+            }),
+        }))
+    }
+
+    async fn find_height(
+        &self,
+        request: Request<v1::FindHeightRequest>,
+    ) -> Result<Response<v1::FindHeightResponse>> {
+        let log_time_ms = request.get_ref().before_log_time_ms;
+        let find = move |ledger: &Ledger| Ok(ledger.batches.last_before(log_time_ms)?);
+        let Height(height) = self.0.blocking(&self.0.feeders, find).await?;
+        Ok(Response::new(v1::FindHeightResponse { height }))
+    }
+
+    async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
+        let standing = match request.into_inner().by {
+            Some(By::Id(id)) => self.0.look_up_id(TxId::from_bytes(id).map_err(Refusal::from)?).await,
+            Some(By::Position(position)) => self.0.look_up_position(position.into()).await,
+            None => Err(Refusal::new(Code::Malformed, "give an id or a position")),
+        };
+        let proof = match standing? {
+            Standing::Settled(proof) => Proof::SettlementProof(encode(&*proof)),
+            Standing::SettledAhead(proof) => Proof::ForcedProof(encode(&*proof)),
+            Standing::Accepted(receipt) => Proof::Receipt(encode(&receipt)),
+            Standing::Posted(preconfirmation) => Proof::Preconfirmation(encode(&preconfirmation)),
+        };
+        Ok(Response::new(v1::Standing { proof: Some(proof) }))
+    }
+
+    async fn status(
+        &self,
+        _: Request<v1::LedgerStatusRequest>,
+    ) -> Result<Response<v1::LedgerStatus>> {
+        Ok(Response::new(self.ledger_status()))
+    }
+}
+
+fn encode(value: &impl Codec) -> Bytes {
+    value.to_bytes().into()
+}
+
+fn address<T>(request: &Request<T>) -> Result<IpAddr> {
+    Ok(request.extensions().get::<Connection>().ok_or(Code::Internal)?.address.ip())
+}
+
+/// An answer that keeps its `seat` for as long as it is read.
+fn feed<T: 'static, M: 'static>(
+    seat: Portion,
+    items: impl Stream<Item = Result<T, Refusal>> + Send + 'static,
+    message: fn(T) -> M,
+) -> Response<BoxStream<'static, Result<M>>> {
+    let messages = items.map(move |item| {
+        let _seat = &seat;
+        Ok(message(item?))
+    });
+    Response::new(messages.boxed())
+}

@@ -1,0 +1,218 @@
+//! The stand-in ledger as a process: one clerk thread that writes, and handlers that check and read.
+
+mod admin;
+mod clerk;
+mod feeds;
+mod grpc;
+mod intake;
+mod posting;
+mod quota;
+mod standing;
+
+use std::{num::NonZero, path::PathBuf, sync::Arc, thread, time::Duration};
+
+use futures::FutureExt;
+use larkspur_api::{
+    Code, Refusal,
+    server::{self, Tls},
+};
+use larkspur_proof::{Committee, Height, SecretKey};
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, mpsc, oneshot, watch},
+    task::{JoinError, spawn_blocking},
+    time::{Instant, MissedTickBehavior, interval_at},
+};
+
+use self::{
+    admin::Metrics,
+    clerk::{Clerk, Request, Tip},
+    quota::Quota,
+};
+use crate::{
+    base_ledger::off_thread,
+    disk::{Batches, Disk, DiskError, Rounds},
+};
+
+/// The most feeds of each kind. A follower beyond them is refused as `overloaded`.
+const MAX_LOG_FEEDS: usize = 128;
+const MAX_ROUND_FEEDS: usize = 512;
+
+/// How a ledger is set up.
+pub struct Config {
+    /// The committee whose batches it settles.
+    pub committee: Arc<Committee>,
+    /// The secret of the committee file's ledger key.
+    pub key: SecretKey,
+    /// Its directory, made if missing.
+    pub data: PathBuf,
+    /// How long a round lasts.
+    pub round_length: Duration,
+    /// Posts are refused with less room than this, which is left to forcing and rounds.
+    pub min_free_disk_bytes: u64,
+    /// Serve the API over TLS.
+    pub tls: Option<Tls>,
+}
+
+/// Why the ledger cannot start, or has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum ServiceError {
+    /// Nobody would believe what it signs.
+    #[error("the key is not the one that the committee file names for the ledger")]
+    WrongKey,
+    /// Time is kept in milliseconds.
+    #[error("a round must last from a millisecond to a day")]
+    RoundLength,
+    /// See [`DiskError`].
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    /// The thread that writes has panicked.
+    #[error("the ledger's writer has failed")]
+    Writer(#[from] JoinError),
+}
+
+/// A ledger that has recovered its directory, and is ready to serve.
+pub struct Service {
+    ledger: Arc<Ledger>,
+    clerk: Clerk,
+    requests: mpsc::Receiver<Request>,
+    tls: Option<Tls>,
+}
+
+impl Service {
+    /// Opens or creates the directory. It blocks.
+    pub fn open(config: Config) -> Result<Self, ServiceError> {
+        let Config { committee, key, data, round_length, min_free_disk_bytes, tls } = config;
+        if key.public() != committee.file().ledger.key {
+            return Err(ServiceError::WrongKey);
+        }
+        if !(1..=86_400_000).contains(&round_length.as_millis()) {
+            return Err(ServiceError::RoundLength);
+        }
+        let (disk, book) = Disk::open(&data, &committee)?;
+        let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
+        let queued = watch::Sender::new(book.posted().height);
+        let clerk = Clerk::new(book, disk, key.clone())?;
+        let (sender, requests) = mpsc::channel(clerk::QUEUE_LEN);
+        let threads = || {
+            let cores = thread::available_parallelism().map_or(1, NonZero::get);
+            Arc::new(Semaphore::new(cores.min(4)))
+        };
+        let ledger = Ledger {
+            committee,
+            key,
+            round_length,
+            min_free_disk_bytes,
+            batches,
+            rounds,
+            tip: clerk.tip(),
+            requests: sender,
+            queued,
+            checkers: threads(),
+            provers: threads(),
+            feeders: threads(),
+            log_feeds: Quota::new(MAX_LOG_FEEDS),
+            round_feeds: Quota::new(MAX_ROUND_FEEDS),
+            metrics: Metrics::default(),
+        };
+        Ok(Self { ledger: Arc::new(ledger), clerk, requests, tls })
+    }
+
+    /// Serves and closes rounds until `stop` resolves, or a write fails.
+    pub async fn serve(
+        self,
+        api: TcpListener,
+        admin: Option<TcpListener>,
+        stop: impl Future<Output = ()>,
+    ) -> Result<(), ServiceError> {
+        let Self { ledger, clerk, requests, tls } = self;
+        let clerk = spawn_blocking(move || clerk.run(requests));
+        let stopped = async {
+            tokio::select! {
+                () = stop => drop(ledger.requests.send(Request::Stop).await),
+                () = ledger.close_rounds() => {}
+                () = ledger.requests.closed() => {}
+            }
+        }
+        .shared();
+        let router = intake::bound(grpc::router(ledger.clone()));
+        let api = server::serve(api, router, server::Options { tls, ..Default::default() }, stopped.clone());
+        let admin = async {
+            let Some(listener) = admin else { return };
+            let options = server::Options { max_connections: 32, ..Default::default() };
+            server::serve(listener, admin::router(ledger.clone()), options, stopped).await;
+        };
+        tokio::join!(api, admin);
+        Ok(clerk.await??)
+    }
+}
+
+/// What all handlers share.
+struct Ledger {
+    committee: Arc<Committee>,
+    key: SecretKey,
+    round_length: Duration,
+    min_free_disk_bytes: u64,
+    batches: Batches,
+    rounds: Arc<Rounds>,
+    tip: watch::Receiver<Tip>,
+    requests: mpsc::Sender<Request>,
+    /// The greatest height that has been handed to the clerk.
+    queued: watch::Sender<Height>,
+    /// Threads for posts, for proofs and for feeds: apart, so that no flood starves another kind.
+    checkers: Arc<Semaphore>,
+    provers: Arc<Semaphore>,
+    feeders: Arc<Semaphore>,
+    log_feeds: Quota,
+    round_feeds: Quota,
+    metrics: Metrics,
+}
+
+impl Ledger {
+    /// Puts a request to the clerk. The answer comes after its next sync.
+    async fn ask<T>(
+        &self,
+        request: impl FnOnce(oneshot::Sender<T>) -> Request,
+    ) -> Result<T, Refusal> {
+        let (to, answer) = oneshot::channel();
+        self.requests.send(request(to)).await.map_err(|_| Code::ShuttingDown)?;
+        Ok(answer.await.map_err(|_| Code::ShuttingDown)?)
+    }
+
+    /// Runs `work` on one of `threads`, which it keeps even if the caller goes away.
+    async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        threads: &Arc<Semaphore>,
+        work: impl FnOnce(&Self) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (ledger, permit) = (self.clone(), threads.clone().acquire_owned().await);
+        off_thread(move || {
+            let _permit = permit;
+            work(&ledger)
+        })
+        .await
+    }
+
+    /// A restart does not put the open round's close off, or enough of them could starve forcing.
+    async fn close_rounds(&self) {
+        let last_closed_ms = self.tip.borrow().final_round.as_ref().map(|last| last.header.closed_ms);
+        let open_ms = last_closed_ms.map_or(0, |closed_ms| clerk::now_ms().saturating_sub(closed_ms));
+        let left = self.round_length.saturating_sub(Duration::from_millis(open_ms));
+        let mut ticks = interval_at(Instant::now() + left, self.round_length);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            if self.ask(Request::Close).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+/// The cause goes to the operator's log, as it names paths that are no business of a client's.
+impl From<DiskError> for Refusal {
+    fn from(error: DiskError) -> Self {
+        tracing::error!(%error, "cannot read the disk");
+        Code::Internal.into()
+    }
+}

@@ -1,0 +1,80 @@
+//! The checks of a post that need no turn at the book, cheapest first.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use larkspur_api::{Code, Refusal};
+use larkspur_proof::{
+    Batch, CertifiedHeader, Height,
+    codec::{Codec, length},
+};
+use tokio::{sync::oneshot, time::timeout};
+
+use super::{Ledger, clerk::Request};
+use crate::{MAX_POST_BATCHES, Rejection};
+
+/// How long a post that has overtaken earlier ones waits for them, unless a round is shorter.
+const GAP_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Ledger {
+    /// Takes encoded batches from anyone, and says how many it already had.
+    pub(super) async fn post(self: &Arc<Self>, encodings: Vec<Bytes>) -> Result<u32, Refusal> {
+        if encodings.len() > MAX_POST_BATCHES {
+            let message = format!("a post holds at most {MAX_POST_BATCHES} batches");
+            return Err(Refusal::new(Code::Oversized, message));
+        }
+        self.metrics.post_bytes.inc_by(encodings.iter().map(|bytes| bytes.len() as u64).sum());
+        let count = encodings.len();
+        let batches = self.blocking(&self.checkers, |ledger| ledger.check(encodings)).await?;
+        let repeats = length(count - batches.len()) + self.hand_in(batches).await?;
+        self.metrics.repeated_batches.inc_by(repeats.into());
+        Ok(repeats)
+    }
+
+    /// G1: the batches that the ledger does not have, with their certificates and data checked.
+    fn check(&self, encodings: Vec<Bytes>) -> Result<Vec<Batch>, Refusal> {
+        let posted = self.tip.borrow().posted.height;
+        let (mut batches, mut expected) = (Vec::new(), None);
+        for encoding in encodings {
+            let certified = CertifiedHeader::read(&mut encoding.clone())?;
+            let height = certified.header.height;
+            if expected.replace(height.next()).is_some_and(|expected| height != expected) {
+                return Err(Refusal::new(Code::Gap, "the post's heights are not consecutive"));
+            }
+            // G2: a repeat costs one read, and no hashing.
+            if (Height(1)..=posted).contains(&height)
+                && self.batches.certified_header(height)?.header == certified.header
+            {
+                continue;
+            }
+            certified.verify(&self.committee)?;
+            batches.push(Batch::from_bytes(encoding)?);
+        }
+        // The rest of the disk is kept for forced transactions and rounds.
+        if !batches.is_empty() && self.batches.free_bytes()? < self.min_free_disk_bytes {
+            return Err(Code::DiskFull.into());
+        }
+        Ok(batches)
+    }
+
+    /// Queues checked batches behind those before them, and waits for the book's answer.
+    async fn hand_in(&self, batches: Vec<Batch>) -> Result<u32, Refusal> {
+        let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(0) };
+        let (first, last) = (first.header().height, last.header().height);
+        let mut queued = self.queued.subscribe();
+        let in_order = async { queued.wait_for(|queued| queued.next() >= first).await.is_ok() };
+        if timeout(GAP_PATIENCE.min(self.round_length), in_order).await.is_err() {
+            let posted = self.tip.borrow().posted.height;
+            return Err(Rejection::Gap { found: first, posted }.into());
+        }
+        let (to, answer) = oneshot::channel();
+        self.requests.send(Request::Post(batches, to)).await.map_err(|_| Code::ShuttingDown)?;
+        self.queued.send_modify(|queued| *queued = last.max(*queued));
+        let answer = answer.await.map_err(|_| Code::ShuttingDown)?;
+        if let Err(rejection) = &answer {
+            // Short of a poster's race, this takes more than f faulty members.
+            tracing::error!(%rejection, "rejected a certified batch");
+        }
+        Ok(answer?)
+    }
+}

@@ -1,0 +1,142 @@
+//! Forcing, and the proofs of where a transaction stands.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_api::{Code, Refusal};
+use larkspur_proof::{
+    Batch, ForcedProof, ForcedReceipt, Inbox, Position, Preconfirmation, Round, SettlementProof,
+    Transaction, TxId,
+    codec::{Codec, length},
+};
+
+use super::{
+    Ledger,
+    clerk::{Request, Tip},
+};
+use crate::{Forced, Rejection};
+
+/// What the ledger can prove of a transaction, strongest first.
+pub(super) enum Standing {
+    Settled(Box<SettlementProof>),
+    SettledAhead(Box<ForcedProof>),
+    Accepted(ForcedReceipt),
+    Posted(Preconfirmation),
+}
+
+/// The answer to a forced transaction.
+pub(super) enum ForceAnswer {
+    Receipt(ForcedReceipt),
+    Settled(Box<SettlementProof>),
+}
+
+impl Ledger {
+    pub(super) async fn force(self: &Arc<Self>, encoding: &[u8]) -> Result<ForceAnswer, Refusal> {
+        // A copy, as the book keeps it for a round and must not pin the socket's buffer.
+        let transaction = Transaction::from_bytes(Bytes::copy_from_slice(encoding))?;
+        // G7
+        transaction.verify(&self.committee)?;
+        let id = *transaction.id();
+        let slot = match self.ask(|to| Request::Force(transaction, to)).await? {
+            Ok(Forced::New(slot)) => {
+                self.metrics.forced.inc();
+                slot
+            }
+            Ok(Forced::Repeat(slot)) => slot,
+            // G9: the book forgets expired slots, but the answer must not change.
+            Ok(Forced::Settled(_)) | Err(Rejection::Expired) => {
+                match self.blocking(&self.provers, move |ledger| ledger.of_id(id, None)).await? {
+                    Some(Standing::Settled(proof)) => return Ok(ForceAnswer::Settled(proof)),
+                    Some(Standing::SettledAhead(proof)) => slot_of(&proof),
+                    _ => return Err(Rejection::Expired.into()),
+                }
+            }
+            Err(rejection) => return Err(rejection.into()),
+        };
+        Ok(ForceAnswer::Receipt(self.receipt(id, slot)))
+    }
+
+    pub(super) async fn look_up_id(self: &Arc<Self>, id: TxId) -> Result<Standing, Refusal> {
+        // The slot first: if the book has forgotten it, the tip that is read next has its round.
+        let slot = self.ask(|to| Request::Slot(id, to)).await?;
+        let standing = self.blocking(&self.provers, move |ledger| ledger.of_id(id, slot)).await?;
+        Ok(standing.ok_or(Code::NotFound)?)
+    }
+
+    pub(super) async fn look_up_position(self: &Arc<Self>, position: Position) -> Result<Standing, Refusal> {
+        let standing = self.blocking(&self.provers, move |ledger| ledger.at(position)).await?;
+        Ok(standing.ok_or(Code::NotFound)?)
+    }
+
+    fn of_id(&self, id: TxId, slot: Option<Position>) -> Result<Option<Standing>, Refusal> {
+        let tip = self.tip.borrow().clone();
+        let posted = self.batches.with_id(&id, &tip.posted)?;
+        let posted = posted.map(|(batch, entry)| self.in_batch(&tip, &batch, entry)).transpose()?;
+        let forced = match slot {
+            _ if matches!(posted, Some(Standing::Settled(_))) => None,
+            Some(slot) if slot.round > tip.round() => {
+                Some(Standing::Accepted(self.receipt(id, slot)))
+            }
+            Some(slot) => in_inbox(&self.rounds.inbox(slot.round)?, slot.offset),
+            None => self.search_expired(&tip, &id)?,
+        };
+        Ok(forced.or(posted))
+    }
+
+    fn at(&self, position: Position) -> Result<Option<Standing>, Refusal> {
+        let tip = self.tip.borrow().clone();
+        let posted = self.batches.at(position, &tip.posted)?;
+        let posted = posted.map(|(batch, entry)| self.in_batch(&tip, &batch, entry)).transpose()?;
+        let is_ahead = position.round > tip.settled_head().round && position.round <= tip.round();
+        if is_ahead && position.offset < self.rounds.get(position.round)?.header.forced {
+            return Ok(in_inbox(&self.rounds.inbox(position.round)?, position.offset));
+        }
+        Ok(posted)
+    }
+
+    fn in_batch(&self, tip: &Tip, batch: &Batch, entry: u32) -> Result<Standing, Refusal> {
+        let (preconfirmation, header) = (batch.preconfirmation(entry).ok_or(Code::Void)?, batch.header());
+        let Some(round) = tip.final_round.clone().filter(|_| header.height <= tip.settled_height())
+        else {
+            return Ok(Standing::Posted(preconfirmation));
+        };
+        let Preconfirmation { id, path, .. } = preconfirmation;
+        let header_path = self.batches.header_path(header, &round.header)?;
+        let proof = SettlementProof { round, header: header.clone(), header_path, id, entry, path };
+        Ok(Standing::Settled(Box::new(proof)))
+    }
+
+    /// Looks on disk, in the few rounds ahead of the head that G8 allowed to take this id.
+    fn search_expired(&self, tip: &Tip, id: &TxId) -> Result<Option<Standing>, Refusal> {
+        if tip.final_round.as_ref().is_none_or(|last| id.expiry_ms() > last.header.closed_ms) {
+            return Ok(None);
+        }
+        let lifetime_ms = self.committee.parameters().max_lifetime_ms.into();
+        let closed_from = |time_ms| self.rounds.first_closed_from(time_ms, tip.round());
+        let first = closed_from(id.expiry_ms().saturating_sub(lifetime_ms))?;
+        let first = first.max(tip.settled_head().round.next());
+        for round in first.0..=closed_from(id.expiry_ms())?.0 {
+            let inbox = self.rounds.inbox(Round(round))?;
+            if let Some(entry) = inbox.entries.transactions().iter().position(|tx| tx.id() == id) {
+                return Ok(in_inbox(&inbox, length(entry)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Ed25519 signs alike every time, so receipts need not be kept.
+    fn receipt(&self, id: TxId, slot: Position) -> ForcedReceipt {
+        ForcedReceipt::sign(self.committee.network(), id, slot, &self.key)
+    }
+}
+
+pub(super) fn slot_of(proof: &ForcedProof) -> Position {
+    Position { round: proof.round.header.round, offset: proof.entry }
+}
+
+fn in_inbox(inbox: &Inbox, entry: u32) -> Option<Standing> {
+    let id = *inbox.entries.transactions().get(entry as usize)?.id();
+    let path = inbox.entries.tree().path(entry as usize);
+    let proof = ForcedProof { round: inbox.round.clone(), id, entry, path };
+    Some(Standing::SettledAhead(Box::new(proof)))
+}
