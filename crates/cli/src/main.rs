@@ -2,6 +2,7 @@
 
 mod completions;
 mod frame;
+mod ledger;
 
 use std::process::ExitCode;
 
@@ -32,7 +33,7 @@ enum Command {
     // For merchants and market makers.
     Completions(completions::Args),
     // For operators.
-
+    Ledger(ledger::Args),
     // For trying and testing.
 }
 
@@ -44,7 +45,7 @@ fn main() -> ExitCode {
         // For merchants and market makers.
         Command::Completions(args) => completions::run(args),
         // For operators.
-
+        Command::Ledger(args) => ledger::run(args),
         // For trying and testing.
     };
     result.map_or_else(|failure| failure.report(output), |()| ExitCode::SUCCESS)

@@ -49,7 +49,8 @@ impl Batches {
         let batch = self.batch(present(self.reader.height_of_index(index)?, last.height)?)?;
         let entry = index - batch.header().first_index;
         // The index compares only a part of the id, and this one may have been made up.
-        let found = batch.entries.transactions().get(entry as usize).is_some_and(|tx| tx.id() == id);
+        let found =
+            batch.entries.transactions().get(entry as usize).is_some_and(|tx| tx.id() == id);
         Ok(found.then_some((batch, entry as u32)))
     }
 

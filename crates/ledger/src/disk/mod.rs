@@ -108,7 +108,10 @@ impl Disk {
 }
 
 /// The first number from 1 that `holds`, or else `last`. It must hold for all later ones too.
-fn first_where(last: u64, holds: impl Fn(u64) -> Result<bool, DiskError>) -> Result<u64, DiskError> {
+fn first_where(
+    last: u64,
+    holds: impl Fn(u64) -> Result<bool, DiskError>,
+) -> Result<u64, DiskError> {
     let (mut low, mut high) = (1, last);
     while low < high {
         let middle = low.midpoint(high);

@@ -99,7 +99,8 @@ impl RoundWriter {
     }
 
     pub(super) fn close(&mut self, round: FinalRound) -> Result<(), DiskError> {
-        let record = RoundRecord { round, forced_start: self.open_start, forced_end: self.open_end };
+        let record =
+            RoundRecord { round, forced_start: self.open_start, forced_end: self.open_end };
         let end = self.files.rounds.append(self.last.0 * RECORD_BYTES, &record.to_bytes())?;
         self.last = record.round.header.round;
         self.open_start = self.open_end;

@@ -93,9 +93,9 @@ impl Clerk {
                     }
                     Request::Slot(id, to) => self.answer(to, self.book.slot_of(&id)),
                     Request::Close(to) => {
-self.close()?;
-self.answer(to, ());
-}
+                        self.close()?;
+                        self.answer(to, ());
+                    }
                     Request::Stall(stalled, to) => {
                         self.stall(stalled)?;
                         self.answer(to, ());
@@ -140,8 +140,9 @@ self.answer(to, ());
     }
 
     fn stall(&mut self, stalled: bool) -> Result<(), DiskError> {
-        let changed =
-            self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.stalled, stalled) != stalled);
+        let changed = self
+            .tip
+            .send_if_modified(|tip| std::mem::replace(&mut tip.stalled, stalled) != stalled);
         if changed && !stalled { self.close() } else { Ok(()) }
     }
 

@@ -37,7 +37,10 @@ struct Follower {
 
 impl Ledger {
     /// Every final round from `from` on.
-    pub(super) fn inboxes(self: &Arc<Self>, from: Round) -> impl Stream<Item = Result<Inbox, Refusal>> + use<> {
+    pub(super) fn inboxes(
+        self: &Arc<Self>,
+        from: Round,
+    ) -> impl Stream<Item = Result<Inbox, Refusal>> + use<> {
         stream::try_unfold((self.clone(), from.max(Round(1))), |(ledger, round)| async move {
             ledger.tip_when(|tip| tip.round() >= round).await?;
             let read = move |ledger: &Self| Ok(ledger.rounds.inbox(round)?);
@@ -57,12 +60,16 @@ impl Ledger {
             start => start,
         };
         let follower = Follower { next, round: Round(0), headers_only };
-        let pieces = stream::try_unfold((self.clone(), follower), |(ledger, follower)| async move {
-            let tip = ledger.tip_when(|tip| follower.has_news(tip)).await?;
-            let read = move |ledger: &Self| follower.read_piece(ledger, tip);
-            let (piece, follower) = ledger.blocking(&ledger.feeders, read).await?;
-            Ok::<_, Refusal>(Some((stream::iter(piece.into_iter().map(Ok)), (ledger, follower))))
-        });
+        let pieces =
+            stream::try_unfold((self.clone(), follower), |(ledger, follower)| async move {
+                let tip = ledger.tip_when(|tip| follower.has_news(tip)).await?;
+                let read = move |ledger: &Self| follower.read_piece(ledger, tip);
+                let (piece, follower) = ledger.blocking(&ledger.feeders, read).await?;
+                Ok::<_, Refusal>(Some((
+                    stream::iter(piece.into_iter().map(Ok)),
+                    (ledger, follower),
+                )))
+            });
         pieces.try_flatten()
     }
 
@@ -97,7 +104,11 @@ impl Follower {
                 false => ledger.batches.batch_bytes(height)?,
             };
             bytes += encoding.len();
-            piece.push(if self.headers_only { Item::Header(encoding) } else { Item::Batch(encoding) });
+            piece.push(if self.headers_only {
+                Item::Header(encoding)
+            } else {
+                Item::Batch(encoding)
+            });
             self.next = Start::Height(height.next());
         }
         Ok((piece, self))

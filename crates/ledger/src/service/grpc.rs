@@ -105,7 +105,9 @@ impl ledger_server::Ledger for Grpc {
 
     async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
         let standing = match request.into_inner().by {
-            Some(By::Id(id)) => self.0.look_up_id(TxId::from_bytes(id).map_err(Refusal::from)?).await,
+            Some(By::Id(id)) => {
+                self.0.look_up_id(TxId::from_bytes(id).map_err(Refusal::from)?).await
+            }
             Some(By::Position(position)) => self.0.look_up_position(position.into()).await,
             None => Err(Refusal::new(Code::Malformed, "give an id or a position")),
         };

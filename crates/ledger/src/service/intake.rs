@@ -44,7 +44,8 @@ async fn admit(
     next: Next,
 ) -> Response {
     let content_type = request.headers().get("content-type");
-    let is_grpc = content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
+    let is_grpc =
+        content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
     match run_charged(&quotas, connection, request, next).await {
         Ok(response) => response,
         Err(refusal) if is_grpc => Status::from(refusal).into_http(),
@@ -77,7 +78,8 @@ async fn run_charged(
             Ok::<_, axum::Error>(chunk)
         }))
     });
-    let response = timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(|_| Code::Overloaded)?;
+    let response =
+        timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(|_| Code::Overloaded)?;
     // The handler saw only a body that broke off, and would not say why.
     let refused = charge.lock().unwrap_or_else(PoisonError::into_inner).1.take();
     refused.map_or(Ok(response), Err)

@@ -136,7 +136,12 @@ impl Service {
         }
         .shared();
         let router = intake::bound(grpc::router(ledger.clone()));
-        let api = server::serve(api, router, server::Options { tls, ..Default::default() }, stopped.clone());
+        let api = server::serve(
+            api,
+            router,
+            server::Options { tls, ..Default::default() },
+            stopped.clone(),
+        );
         let admin = async {
             let Some(listener) = admin else { return };
             let options = server::Options { max_connections: 32, ..Default::default() };
@@ -195,8 +200,10 @@ impl Ledger {
 
     /// A restart does not put the open round's close off, or enough of them could starve forcing.
     async fn close_rounds(&self) {
-        let last_closed_ms = self.tip.borrow().final_round.as_ref().map(|last| last.header.closed_ms);
-        let open_ms = last_closed_ms.map_or(0, |closed_ms| clerk::now_ms().saturating_sub(closed_ms));
+        let last_closed_ms =
+            self.tip.borrow().final_round.as_ref().map(|last| last.header.closed_ms);
+        let open_ms =
+            last_closed_ms.map_or(0, |closed_ms| clerk::now_ms().saturating_sub(closed_ms));
         let left = self.round_length.saturating_sub(Duration::from_millis(open_ms));
         let mut ticks = interval_at(Instant::now() + left, self.round_length);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -63,7 +63,10 @@ impl Ledger {
         Ok(standing.ok_or(Code::NotFound)?)
     }
 
-    pub(super) async fn look_up_position(self: &Arc<Self>, position: Position) -> Result<Standing, Refusal> {
+    pub(super) async fn look_up_position(
+        self: &Arc<Self>,
+        position: Position,
+    ) -> Result<Standing, Refusal> {
         let standing = self.blocking(&self.provers, move |ledger| ledger.at(position)).await?;
         Ok(standing.ok_or(Code::NotFound)?)
     }
@@ -95,7 +98,8 @@ impl Ledger {
     }
 
     fn in_batch(&self, tip: &Tip, batch: &Batch, entry: u32) -> Result<Standing, Refusal> {
-        let (preconfirmation, header) = (batch.preconfirmation(entry).ok_or(Code::Void)?, batch.header());
+        let (preconfirmation, header) =
+            (batch.preconfirmation(entry).ok_or(Code::Void)?, batch.header());
         let Some(round) = tip.final_round.clone().filter(|_| header.height <= tip.settled_height())
         else {
             return Ok(Standing::Posted(preconfirmation));
