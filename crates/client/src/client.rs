@@ -3,14 +3,14 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use larkspur_api::{
     ChannelError,
     v1::{ledger_client::LedgerClient, member_client::MemberClient},
 };
-use larkspur_proof::{Committee, MemberId};
+use larkspur_proof::{Committee, MemberId, SecretKey, Transaction, TransactionDraft};
 use tokio::runtime::Handle;
 use tonic::transport::Channel;
 
@@ -60,7 +60,7 @@ pub struct Client {
     pub(crate) network: Arc<Network>,
     /// Started by the first submission, so that a client that only reads opens no stream.
     driver: Arc<OnceLock<Driver>>,
-    runtime: Handle,
+    pub(crate) runtime: Handle,
 }
 
 /// Whom a client talks to, and what it checks their answers with.
@@ -74,6 +74,8 @@ pub(crate) struct Network {
 }
 
 impl Client {
+    const LIFETIME: Duration = Duration::from_secs(60);
+
     /// A client that connects when it is first used.
     ///
     /// # Panics
@@ -96,6 +98,20 @@ impl Client {
     /// What it checks everything against.
     pub fn committee(&self) -> &Arc<Committee> {
         &self.network.committee
+    }
+
+    /// Signs `payload` for this network, with a random salt, to expire in a minute.
+    pub fn sign(&self, payload: &[u8], key: &SecretKey) -> Transaction {
+        self.draft(payload, Self::LIFETIME).sign(key)
+    }
+
+    /// A transaction for this network with a random salt, to expire after `lifetime` by this
+    /// machine's clock. Change what you need, and sign it.
+    pub fn draft<'a>(&self, payload: &'a [u8], lifetime: Duration) -> TransactionDraft<'a> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let expiry_ms = now.saturating_add(lifetime).as_millis().try_into().unwrap_or(u64::MAX);
+        let network = self.committee().network();
+        TransactionDraft { network, ledger_only: false, expiry_ms, salt: rand::random(), payload }
     }
 
     pub(crate) fn driver(&self) -> &Driver {

@@ -1,11 +1,22 @@
-//! The Rust SDK. It trusts the committee file and nothing else: whatever it returns, it has
-//! verified, and a member that lies or falls silent costs only time.
+#![doc = include_str!("../../../docs/integrate/rust.md")]
 
 mod certificates;
 mod client;
+mod error;
+mod feed;
+mod ledger;
+mod members;
+mod standing;
 mod submit;
 
 pub use certificates::Certificates;
 pub use client::{Client, Options};
+pub use error::{Contradiction, Error};
+pub use feed::{Feed, Start, Update};
 pub use larkspur_api::{ChannelError, Code, Refusal, Retry};
+/// The formats, and their offline verification.
+pub use larkspur_proof as proof;
+pub use ledger::{Forced, LedgerStatus};
+pub use members::MemberStatus;
+pub use standing::{Key, Standing};
 pub use submit::{Answer, Answers, Outcome, Route, Submission, Submitter};

@@ -35,8 +35,8 @@ impl Preconfirmation {
         self.verify_entry(committee)
     }
 
-    /// Checks everything but the certificate.
-    fn verify_entry(&self, committee: &Committee) -> Result<Position, Error> {
+    /// Checks everything but the certificate, without which it proves nothing.
+    pub fn verify_entry(&self, committee: &Committee) -> Result<Position, Error> {
         if let Some(transaction) = &self.transaction {
             if *transaction.id() != self.id {
                 return Err(Error::Mismatch("the transaction"));

@@ -168,6 +168,11 @@ pub struct ForcedProof {
 }
 
 impl ForcedProof {
+    /// The forced slot that it claims. Trust it only after [`Self::verify`].
+    pub fn position(&self) -> Position {
+        Position { round: self.round.header.round, offset: self.entry }
+    }
+
     /// Checks everything, and returns the forced slot.
     pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
         self.round.verify(committee)?;
@@ -175,7 +180,7 @@ impl ForcedProof {
         if !self.path.proves(leaf, self.entry.into(), round.forced.into(), &round.forced_root) {
             return Err(Error::Mismatch("the transaction's place in its round"));
         }
-        Ok(Position { round: round.round, offset: self.entry })
+        Ok(self.position())
     }
 }
 
@@ -197,6 +202,11 @@ pub struct SettlementProof {
 }
 
 impl SettlementProof {
+    /// The position that it claims. Trust it only after [`Self::verify`].
+    pub fn position(&self) -> Position {
+        self.header.first.plus(self.entry)
+    }
+
     /// Checks everything, and returns the settled position.
     pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
         self.round.verify(committee)?;
@@ -209,7 +219,7 @@ impl SettlementProof {
         if !self.path.proves(leaf, self.entry.into(), header.count.into(), &header.entries_root) {
             return Err(Error::Mismatch("the transaction's place in its batch"));
         }
-        Ok(header.first.plus(self.entry))
+        Ok(self.position())
     }
 }
 

@@ -1,0 +1,95 @@
+use std::{sync::Arc, time::Duration};
+
+use larkspur_api::{Code, Refusal};
+use larkspur_proof::{CertifiedHeader, FinalRound, Preconfirmation};
+
+use crate::Standing;
+
+/// Why a question has no verified answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The server declined, or could not be reached.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// A proof does not verify, or proves something other than what was asked.
+    #[error("a proof is false: {0}")]
+    FalseProof(#[from] larkspur_proof::Error),
+    /// Two proofs verify, and cannot both be true. Keep them, stop, and raise the alarm.
+    #[error("CONTRADICTION, more than f members are faulty: {0}")]
+    Contradiction(Box<Contradiction>),
+}
+
+/// What must never happen while at most f members are faulty.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Contradiction {
+    /// The ledger has the transaction at another position, another transaction at the position,
+    /// or another batch around it.
+    #[error(
+        "{} was certified at {}, but the ledger has {} at {}, in another log",
+        certified.id, certified.position(), ledger.id(), ledger.position()
+    )]
+    Displaced {
+        /// What the committee promised.
+        certified: Preconfirmation,
+        /// What the ledger holds.
+        ledger: Box<Standing>,
+    },
+    /// The settled log has passed the position, and has no transaction there.
+    #[error(
+        "{} was certified at {}, but the log is settled up to {} without it",
+        certified.id, certified.position(), round.header.settled_head
+    )]
+    Skipped {
+        /// What the committee promised.
+        certified: Preconfirmation,
+        /// A round whose settled head is past the position.
+        round: Box<FinalRound>,
+    },
+    /// A certified batch does not follow the certified batch of the height before.
+    #[error("the log forks: batch {} does not follow batch {}", later.header.height, earlier.header.height)]
+    Fork {
+        /// The batch that the feed gave last.
+        earlier: Arc<CertifiedHeader>,
+        /// The next height, of another log.
+        later: Arc<CertifiedHeader>,
+    },
+}
+
+impl From<Contradiction> for Error {
+    fn from(contradiction: Contradiction) -> Self {
+        Self::Contradiction(Box::new(contradiction))
+    }
+}
+
+impl From<tonic::Status> for Error {
+    fn from(status: tonic::Status) -> Self {
+        Self::Refused(status.into())
+    }
+}
+
+impl Error {
+    /// The stable code, if a server declined or could not be reached.
+    pub fn code(&self) -> Option<Code> {
+        if let Self::Refused(refusal) = self { Some(refusal.code) } else { None }
+    }
+
+    /// For a true proof of something other than what was asked.
+    pub(crate) const BESIDE_THE_POINT: Self =
+        Self::FalseProof(larkspur_proof::Error::Malformed("it answers another question"));
+
+    pub(crate) fn hung_up() -> Self {
+        Refusal::new(Code::Unreachable, "the stream has ended").into()
+    }
+
+    pub(crate) fn timed_out() -> Self {
+        Refusal::new(Code::Unreachable, "no answer came in time").into()
+    }
+}
+
+/// The answer to a call, if it comes within `limit`.
+pub(crate) async fn answer<T>(
+    limit: Duration,
+    call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
+) -> Result<T, Error> {
+    Ok(tokio::time::timeout(limit, call).await.map_err(|_| Error::timed_out())??.into_inner())
+}

@@ -1,0 +1,78 @@
+//! Following the log. `reader` finds a source and leaves it when it fails; `cursor` decides what
+//! may come next.
+
+mod cursor;
+mod reader;
+
+use std::sync::Arc;
+
+use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Position};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::reader::{Item, Reach, Reader};
+use crate::{Client, Error};
+
+/// How many updates are read ahead of the caller. Beyond it, the source is made to wait.
+const READ_AHEAD: usize = 4;
+
+/// Where a feed starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// At the newest batch that the first source has.
+    Newest,
+    /// At this height. To resume, give the one after the last that you handled.
+    Height(Height),
+    /// At the batch that holds this position, or else the first one after it.
+    Position(Position),
+}
+
+/// What a feed gives. All of it has been verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Update<T> {
+    /// The batch straight after the one before.
+    Batch(T),
+    /// A newer round than any before, with the settled head.
+    Settled(Box<FinalRound>),
+}
+
+/// The log, with no gap and no repeat, however often its source has to change.
+pub struct Feed<T> {
+    updates: mpsc::Receiver<Result<Update<T>, Error>>,
+    failure: Option<Error>,
+    _reader: AbortOnDropHandle<()>,
+}
+
+impl<T> Feed<T> {
+    /// The next update. It waits for as long as no source has one, and cancelling it loses
+    /// nothing. The only error is a [`Contradiction`](crate::Contradiction), which ends the feed.
+    pub async fn next(&mut self) -> Result<Update<T>, Error> {
+        match self.updates.recv().await {
+            Some(update) => update.inspect_err(|error| self.failure = Some(error.clone())),
+            None => Err(self.failure.clone().unwrap_or_else(Error::hung_up)),
+        }
+    }
+}
+
+impl Client {
+    /// The certified log, from a near member. What members have pruned comes from the ledger.
+    pub fn follow(&self, start: Start) -> Feed<Batch> {
+        self.feed(start, Reach::Certified)
+    }
+
+    /// [`Self::follow`], without the transactions.
+    pub fn follow_headers(&self, start: Start) -> Feed<Arc<CertifiedHeader>> {
+        self.feed(start, Reach::Certified)
+    }
+
+    /// The settled log, from the ledger alone. A batch comes after the round that settles it.
+    pub fn follow_settled(&self, start: Start) -> Feed<Batch> {
+        self.feed(start, Reach::Settled)
+    }
+
+    fn feed<T: Item>(&self, start: Start, reach: Reach) -> Feed<T> {
+        let (sender, updates) = mpsc::channel(READ_AHEAD);
+        let reader = self.runtime.spawn(Reader::new(self.clone(), start, reach, sender).run());
+        Feed { updates, failure: None, _reader: AbortOnDropHandle::new(reader) }
+    }
+}

@@ -1,0 +1,118 @@
+//! Questions to the ledger, and the way past the committee.
+
+use std::time::Duration;
+
+use futures::{Stream, stream};
+use larkspur_api::v1::{self, force_response};
+use larkspur_proof::{
+    FinalRound, ForcedReceipt, Height, Inbox, Position, Round, SettlementProof, Transaction,
+    codec::Codec,
+};
+use tonic::Streaming;
+
+use crate::{Client, Error, certificates::off_thread, error::answer, members::verified_round};
+
+pub(crate) const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Between two questions about something that has not happened yet.
+pub(crate) const POLL_EVERY: Duration = Duration::from_millis(250);
+
+/// The ledger's verified answer to a forced transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Forced {
+    /// It settles at the receipt's position when that round closes, or has an earlier position.
+    Accepted(ForcedReceipt),
+    /// It was already settled, and takes no slot.
+    Settled(Box<SettlementProof>),
+}
+
+impl Forced {
+    /// The latest position that the transaction can have.
+    pub fn position(&self) -> Position {
+        match self {
+            Self::Accepted(receipt) => receipt.position,
+            Self::Settled(proof) => proof.position(),
+        }
+    }
+}
+
+/// How far the ledger is. Only `final_round` is more than its word.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LedgerStatus {
+    /// The last batch that it has checked and stored.
+    pub posted_height: Height,
+    /// The newest final round, verified. It holds the settled head.
+    pub final_round: Option<FinalRound>,
+    /// Forced transactions that are final, and ahead of the settled head.
+    pub settled_ahead: u64,
+    /// How long a round lasts.
+    pub round_length: Duration,
+}
+
+impl Client {
+    /// Sends a transaction straight to the ledger. It needs no member. After
+    /// [`Code::Unreachable`](crate::Code::Unreachable), force the same bytes again.
+    pub async fn force(&self, transaction: &Transaction) -> Result<Forced, Error> {
+        let request = v1::ForceRequest { transaction: transaction.bytes().clone() };
+        let response = answer(LEDGER_TIMEOUT, self.network.ledger.clone().force(request)).await?;
+        let (id, forced) = match response.outcome.ok_or(Error::BESIDE_THE_POINT)? {
+            force_response::Outcome::Receipt(bytes) => {
+                let receipt = ForcedReceipt::from_bytes(bytes)?;
+                receipt.verify(self.committee())?;
+                (receipt.id, Forced::Accepted(receipt))
+            }
+            force_response::Outcome::SettlementProof(bytes) => {
+                let proof = SettlementProof::from_bytes(bytes)?;
+                proof.verify(self.committee())?;
+                (proof.id, Forced::Settled(Box::new(proof)))
+            }
+        };
+        if id == *transaction.id() { Ok(forced) } else { Err(Error::BESIDE_THE_POINT) }
+    }
+
+    /// Asks the ledger how far it is.
+    pub async fn ledger_status(&self) -> Result<LedgerStatus, Error> {
+        let mut ledger = self.network.ledger.clone();
+        let status = answer(LEDGER_TIMEOUT, ledger.status(v1::LedgerStatusRequest {})).await?;
+        Ok(LedgerStatus {
+            posted_height: Height(status.posted_height),
+            final_round: verified_round(status.final_round, self.committee())?,
+            settled_ahead: status.settled_ahead,
+            round_length: Duration::from_millis(status.round_ms),
+        })
+    }
+
+    /// Every final round from `from` on, in order, with what it forced. The stream never ends: it
+    /// outwaits any failure of the ledger.
+    pub fn rounds(&self, from: Round) -> impl Stream<Item = Inbox> + Send + Unpin + use<> {
+        let start = (self.clone(), from.max(Round(1)), None);
+        Box::pin(stream::unfold(start, |(client, round, mut call)| async move {
+            loop {
+                match client.read_round(round, call.take()).await {
+                    Ok((inbox, call)) => return Some((inbox, (client, round.next(), Some(call)))),
+                    Err(error) => tracing::debug!(%round, %error, "cannot read the ledger"),
+                }
+                tokio::time::sleep(POLL_EVERY).await;
+            }
+        }))
+    }
+
+    async fn read_round(
+        &self,
+        round: Round,
+        call: Option<Streaming<v1::RoundsResponse>>,
+    ) -> Result<(Inbox, Streaming<v1::RoundsResponse>), Error> {
+        let request = v1::RoundsRequest { from_round: round.0 };
+        let mut call = match call {
+            Some(call) => call,
+            None => answer(LEDGER_TIMEOUT, self.network.ledger.clone().rounds(request)).await?,
+        };
+        let bytes = call.message().await?.ok_or_else(Error::hung_up)?.inbox;
+        let inbox = off_thread(|| Inbox::from_bytes(bytes)).await?;
+        inbox.round.verify(self.committee())?;
+        if inbox.round.header.round == round {
+            Ok((inbox, call))
+        } else {
+            Err(Error::BESIDE_THE_POINT)
+        }
+    }
+}

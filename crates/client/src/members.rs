@@ -1,0 +1,145 @@
+//! Questions to members.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use larkspur_api::{Code, Refusal, v1};
+use larkspur_proof::{
+    CertifiedHeader, Committee, FinalRound, Height, MemberId, MemberSet, Preconfirmation,
+    codec::Codec,
+};
+use tokio::time::{Instant, timeout};
+
+use crate::{Client, Error, Key, error::answer};
+
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What a member says of itself. Only `certified` and `final_round` are more than its word.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberStatus {
+    /// How long the question took, connecting included.
+    pub answered_in: Duration,
+    /// Why it takes no transactions, if it takes none.
+    pub refusing: Option<Refusal>,
+    /// False while it catches up, or recovers from a lost disk.
+    pub voting: bool,
+    /// The view that it is in.
+    pub view: u64,
+    /// Who leads that view.
+    pub leader: MemberId,
+    /// Its newest header, verified.
+    pub certified: Option<Arc<CertifiedHeader>>,
+    /// The newest round that it knows, verified.
+    pub final_round: Option<FinalRound>,
+    /// The lowest height that it still serves.
+    pub oldest_height: Height,
+    /// Transactions that it has accepted and not yet answered.
+    pub in_flight: u64,
+    /// The members that it has a link to.
+    pub connected: MemberSet,
+}
+
+impl Client {
+    /// Asks one member how it is.
+    pub async fn member_status(&self, member: MemberId) -> Result<MemberStatus, Error> {
+        let (committee, asked_at) = (self.committee(), Instant::now());
+        let status = self.unverified_status(member).await?;
+        let answered_in = asked_at.elapsed();
+        let certified = match decode_optional(status.certified_header)? {
+            Some(claimed) => Some(self.network.certificates.adopt(claimed).await?),
+            None => None,
+        };
+        let is_connected = |member: &MemberId| status.connected.contains(&member.0.into());
+        Ok(MemberStatus {
+            answered_in,
+            voting: status.voting,
+            view: status.view,
+            leader: MemberId(status.leader.try_into().unwrap_or(u8::MAX)),
+            certified,
+            oldest_height: Height(status.oldest_height),
+            in_flight: status.in_flight,
+            connected: committee.ids().filter(is_connected).collect(),
+            final_round: verified_round(status.final_round, committee)?,
+            refusing: status.refusing.map(Refusal::from),
+        })
+    }
+
+    /// Finds a transaction's pre-confirmation, with the transaction in it.
+    ///
+    /// `None` means that more than f members, and so an honest one, know of none, and that no
+    /// other produced one. It proves nothing: the transaction may yet be certified.
+    pub async fn lookup(&self, key: Key) -> Result<Option<Preconfirmation>, Error> {
+        let committee = self.committee();
+        // One member is usually enough.
+        let anyone = MemberId(rand::random_range(0..committee.size() as u8));
+        let patience = self.network.options.hedge_after;
+        if let Ok(Ok(found)) = timeout(patience, self.lookup_at(anyone, key)).await {
+            return Ok(Some(found));
+        }
+        let ask = |member| self.lookup_at(member, key);
+        let mut answers: FuturesUnordered<_> = committee.ids().map(ask).collect();
+        let mut counts = BTreeMap::<Code, usize>::new();
+        while counts.get(&Code::NotFound) < Some(&committee.quorum())
+            && let Some(answer) = answers.next().await
+        {
+            match answer {
+                Ok(found) => return Ok(Some(found)),
+                Err(error) => error.code().into_iter().for_each(|code| {
+                    *counts.entry(code).or_default() += 1;
+                }),
+            }
+        }
+        counts.retain(|&code, count| code != Code::Unreachable && *count > committee.max_faulty());
+        match counts.into_iter().max_by_key(|&(_, count)| count) {
+            Some((Code::NotFound, _)) => Ok(None),
+            Some((code, _)) => Err(Refusal::from(code).into()),
+            None => Err(Refusal::new(Code::Unreachable, "too few members answered").into()),
+        }
+    }
+
+    async fn lookup_at(&self, member: MemberId, key: Key) -> Result<Preconfirmation, Error> {
+        let mut member = self.network.members[member.index()].clone();
+        let response = answer(MEMBER_TIMEOUT, member.lookup(v1::LookupRequest::from(key))).await?;
+        let claimed = Preconfirmation::from_bytes(response.preconfirmation)?;
+        if !key.matches(&claimed.id, claimed.position()) || claimed.transaction.is_none() {
+            return Err(Error::BESIDE_THE_POINT);
+        }
+        self.verify(claimed).await
+    }
+
+    /// `claimed`, verified, though perhaps with another certificate for the same header.
+    pub(crate) async fn verify(&self, claimed: Preconfirmation) -> Result<Preconfirmation, Error> {
+        claimed.verify_entry(self.committee())?;
+        let certified = self.network.certificates.adopt(claimed.certified.clone()).await?;
+        Ok(Preconfirmation { certified, ..claimed })
+    }
+
+    pub(crate) async fn unverified_status(
+        &self,
+        member: MemberId,
+    ) -> Result<v1::MemberStatus, Error> {
+        let unknown = Refusal::new(Code::Unreachable, "the committee has no such member");
+        let mut member = self.network.members.get(member.index()).ok_or(unknown)?.clone();
+        let status = answer(MEMBER_TIMEOUT, member.status(v1::StatusRequest {})).await?;
+        if status.fingerprint != self.committee().fingerprint().0[..] {
+            let message = "the member runs with another committee file";
+            return Err(Refusal::new(Code::WrongNetwork, message).into());
+        }
+        Ok(status)
+    }
+}
+
+/// The round in a field that is empty before the first.
+pub(crate) fn verified_round(
+    bytes: Bytes,
+    committee: &Committee,
+) -> Result<Option<FinalRound>, Error> {
+    let round = decode_optional::<FinalRound>(bytes)?;
+    round.iter().try_for_each(|round| round.verify(committee))?;
+    Ok(round)
+}
+
+fn decode_optional<T: Codec>(bytes: Bytes) -> Result<Option<T>, Error> {
+    Ok((!bytes.is_empty()).then(|| T::from_bytes(bytes)).transpose()?)
+}

@@ -1,0 +1,221 @@
+//! Where a transaction stands, from certified to settled.
+
+use larkspur_api::{
+    Code, Retry,
+    v1::{self, lookup_request::By, standing::Proof},
+};
+use larkspur_proof::{
+    ForcedProof, ForcedReceipt, Header, Position, Preconfirmation, SettlementProof, TxId,
+    codec::Codec,
+};
+
+use crate::{
+    Client, Contradiction, Error,
+    error::answer,
+    ledger::{LEDGER_TIMEOUT, POLL_EVERY},
+};
+
+/// A way to name a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Key {
+    /// By its id.
+    Id(TxId),
+    /// Whichever is at this position.
+    Position(Position),
+}
+
+impl Key {
+    pub(crate) fn matches(self, id: &TxId, position: Position) -> bool {
+        self == Self::Id(*id) || self == Self::Position(position)
+    }
+}
+
+impl From<Key> for v1::LookupRequest {
+    fn from(key: Key) -> Self {
+        let by = match key {
+            Key::Id(id) => By::Id(id.to_bytes().into()),
+            Key::Position(position) => By::Position(position.into()),
+        };
+        Self { by: Some(by) }
+    }
+}
+
+/// The strongest thing that can be proved of a transaction. Every proof has been verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "callers hold one at a time")]
+pub enum Standing {
+    /// The committee has fixed its position.
+    Certified(Preconfirmation),
+    /// The ledger has its batch too, and settles it when the open round closes.
+    Posted(Preconfirmation),
+    /// It is forced into the open round, at this slot or earlier.
+    Accepted(ForcedReceipt),
+    /// It is final at its forced slot or earlier, but ahead of the settled head.
+    SettledAhead(ForcedProof),
+    /// It is final at exactly this position, and the settled log has no gap before it.
+    Settled(SettlementProof),
+}
+
+impl Standing {
+    /// The transaction's id.
+    pub fn id(&self) -> &TxId {
+        match self {
+            Self::Certified(proof) | Self::Posted(proof) => &proof.id,
+            Self::Accepted(receipt) => &receipt.id,
+            Self::SettledAhead(proof) => &proof.id,
+            Self::Settled(proof) => &proof.id,
+        }
+    }
+
+    /// Its position, or its forced slot.
+    pub fn position(&self) -> Position {
+        match self {
+            Self::Certified(proof) | Self::Posted(proof) => proof.position(),
+            Self::Accepted(receipt) => receipt.position,
+            Self::SettledAhead(proof) => proof.position(),
+            Self::Settled(proof) => proof.position(),
+        }
+    }
+
+    /// The header of its batch. `None` for a forced slot, which may yet turn out to be void.
+    pub fn header(&self) -> Option<&Header> {
+        match self {
+            Self::Certified(proof) | Self::Posted(proof) => Some(&proof.certified.header),
+            Self::Accepted(_) | Self::SettledAhead(_) => None,
+            Self::Settled(proof) => Some(&proof.header),
+        }
+    }
+
+    /// Whether this and `certified`, which share an id or a position, can both be true.
+    fn agrees_with(&self, certified: &Preconfirmation) -> bool {
+        *self.id() == certified.id
+            && match self.header() {
+                Some(header) => {
+                    *header == certified.certified.header && self.position() == certified.position()
+                }
+                None => certified.position() <= self.position(),
+            }
+    }
+}
+
+impl Client {
+    /// Where a transaction stands, by the ledger and the members. `None` if neither knows it.
+    /// While one of the two cannot be reached, this is what the other can prove.
+    pub async fn standing(&self, key: Key) -> Result<Option<Standing>, Error> {
+        let ledger = self.ledger_standing(key).await;
+        if matches!(&ledger, Ok(Some(standing)) if standing.header().is_some()) {
+            return ledger;
+        }
+        match (ledger, self.lookup(key).await) {
+            // The slot is going to be void.
+            (Ok(Some(slot)), Ok(Some(certified))) if certified.position() < slot.position() => {
+                Ok(Some(Standing::Certified(certified)))
+            }
+            (Ok(Some(slot)), _) => Ok(Some(slot)),
+            (_, Ok(Some(certified))) => Ok(Some(Standing::Certified(certified))),
+            (Ok(None), Ok(None)) => Ok(None),
+            (Err(error), _) | (_, Err(error)) => Err(error),
+        }
+    }
+
+    /// Verifies a pre-confirmation, and checks it against the ledger. It needs no member.
+    /// If the ledger has anything else in its place, the error is [`Error::Contradiction`].
+    pub async fn check(&self, preconfirmation: &Preconfirmation) -> Result<Standing, Error> {
+        let certified = self.verify(preconfirmation.clone()).await?;
+        // Asked first, so that the look-ups see at least what this round settled.
+        let round = self.ledger_status().await?.final_round;
+        let mut standing = None;
+        for key in [Key::Position(certified.position()), Key::Id(certified.id)] {
+            let found = match self.ledger_standing(key).await {
+                Err(error) if error.code() == Some(Code::Void) => None,
+                found => found?,
+            };
+            match found {
+                Some(ledger) if !ledger.agrees_with(&certified) => {
+                    return Err(
+                        Contradiction::Displaced { certified, ledger: ledger.into() }.into()
+                    );
+                }
+                found => standing = standing.or(found.filter(|found| found.header().is_some())),
+            }
+        }
+        match (standing, round) {
+            (Some(standing), _) => Ok(standing),
+            (None, Some(round)) if round.header.settled_head > certified.position() => {
+                Err(Contradiction::Skipped { certified, round: round.into() }.into())
+            }
+            (None, _) => Ok(Standing::Certified(certified)),
+        }
+    }
+
+    /// [`Self::check`]s a pre-confirmation until it has settled. Like the other waits, it outlasts
+    /// an unreachable ledger and has no deadline of its own.
+    pub async fn wait_honoured(
+        &self,
+        preconfirmation: &Preconfirmation,
+    ) -> Result<SettlementProof, Error> {
+        poll(|| async { Ok(settled(self.check(preconfirmation).await?)) }).await
+    }
+
+    /// Waits until the transaction is behind the settled head.
+    pub async fn wait_settled(&self, key: Key) -> Result<SettlementProof, Error> {
+        poll(|| async { Ok(self.ledger_standing(key).await?.and_then(settled)) }).await
+    }
+
+    /// Waits until the transaction is settled, behind the head or ahead of it. A forced
+    /// transaction gets that far even while the whole committee is silent.
+    pub async fn wait_final(&self, key: Key) -> Result<Standing, Error> {
+        let is_final = |standing: &Standing| {
+            matches!(standing, Standing::Settled(_) | Standing::SettledAhead(_))
+        };
+        poll(|| async { Ok(self.ledger_standing(key).await?.filter(is_final)) }).await
+    }
+
+    /// Where a transaction stands, by the ledger alone.
+    pub async fn ledger_standing(&self, key: Key) -> Result<Option<Standing>, Error> {
+        let mut ledger = self.network.ledger.clone();
+        let response =
+            match answer(LEDGER_TIMEOUT, ledger.lookup(v1::LookupRequest::from(key))).await {
+                Err(error) if error.code() == Some(Code::NotFound) => return Ok(None),
+                response => response?,
+            };
+        let standing = match response.proof.ok_or(Error::BESIDE_THE_POINT)? {
+            Proof::SettlementProof(bytes) => Standing::Settled(Codec::from_bytes(bytes)?),
+            Proof::ForcedProof(bytes) => Standing::SettledAhead(Codec::from_bytes(bytes)?),
+            Proof::Receipt(bytes) => Standing::Accepted(Codec::from_bytes(bytes)?),
+            Proof::Preconfirmation(bytes) => {
+                Standing::Posted(self.verify(Codec::from_bytes(bytes)?).await?)
+            }
+        };
+        let position = match &standing {
+            Standing::Settled(proof) => proof.verify(self.committee())?,
+            Standing::SettledAhead(proof) => proof.verify(self.committee())?,
+            Standing::Accepted(receipt) => receipt.verify(self.committee())?,
+            Standing::Certified(verified) | Standing::Posted(verified) => verified.position(),
+        };
+        if key.matches(standing.id(), position) {
+            Ok(Some(standing))
+        } else {
+            Err(Error::BESIDE_THE_POINT)
+        }
+    }
+}
+
+fn settled(standing: Standing) -> Option<SettlementProof> {
+    if let Standing::Settled(proof) = standing { Some(proof) } else { None }
+}
+
+/// Asks until there is an answer, or an error that time will not cure.
+async fn poll<T, F: Future<Output = Result<Option<T>, Error>>>(
+    ask: impl Fn() -> F,
+) -> Result<T, Error> {
+    loop {
+        match ask().await {
+            Ok(Some(answer)) => return Ok(answer),
+            Err(error) if error.code().is_none_or(|code| code.retry() == Retry::Never) => {
+                return Err(error);
+            }
+            Ok(None) | Err(_) => tokio::time::sleep(POLL_EVERY).await,
+        }
+    }
+}
