@@ -107,6 +107,9 @@ codes! {
     Unreachable "unreachable" 502 Unavailable Elsewhere
         "The call broke before any answer came. Only a client makes this code."
         "The outcome is unknown. Send the same bytes to another member.";
+    Pending "pending" 504 DeadlineExceeded Later
+        "The member took the transaction, but has no certificate for it yet."
+        "The outcome is unknown. Send the same bytes again, to any member.";
     NotFound "not_found" 404 NotFound Later
         "The server knows of no such transaction or position yet."
         "Ask again. An id can gain a position until certified log time is past its expiry.";

@@ -139,7 +139,7 @@ impl From<Refusal> for ErrorBody {
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let seconds = self.retry_after_ms.div_ceil(1_000);
-        let retry_after = (seconds > 0).then(|| [(RETRY_AFTER, seconds)]);
+        let retry_after = (seconds > 0).then_some([(RETRY_AFTER, seconds)]);
         (self.code.http_status(), retry_after, Json(ErrorBody::from(self))).into_response()
     }
 }

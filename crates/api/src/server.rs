@@ -132,6 +132,7 @@ struct Server {
 
 impl Server {
     async fn accept(self, socket: Watched<TcpStream>, connection: Connection) {
+        let Connection { address, closed, .. } = connection.clone();
         let served = async {
             socket.get_ref().set_nodelay(true)?;
             match self.options.tls.clone() {
@@ -141,8 +142,8 @@ impl Server {
                 None => self.speak_http(socket, connection).await,
             }
         };
-        if let Err(error) = served.await {
-            tracing::debug!(address = %connection.address, %error, "a connection failed");
+        if let Some(Err(error)) = closed.run_until_cancelled(served).await {
+            tracing::debug!(%address, %error, "a connection failed");
         }
     }
 
@@ -152,7 +153,7 @@ impl Server {
         connection: Connection,
     ) -> io::Result<()> {
         let service = self.router.map_request(move |mut request: Request<Incoming>| {
-            request.extensions_mut().insert(connection);
+            request.extensions_mut().insert(connection.clone());
             request
         });
         let service = TowerToHyperService::new(service);

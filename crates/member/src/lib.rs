@@ -1,6 +1,7 @@
 //! One member's process: peers, disk, client API, posting.
 
 mod config;
+pub mod gateway;
 mod keys;
 mod status;
 

@@ -18,14 +18,17 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     task::{self, AbortHandle},
 };
+use tokio_util::sync::CancellationToken;
 
 /// The connection that a request came on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub struct Connection {
     /// Never used twice by one server.
     pub id: u64,
     /// The other end.
     pub address: SocketAddr,
+    /// Cancel it to close the connection at once.
+    pub closed: CancellationToken,
 }
 
 impl Connection {
@@ -57,11 +60,12 @@ impl Connections {
         address: SocketAddr,
         spawn: impl FnOnce(Watched<S>, Connection) -> AbortHandle,
     ) {
-        let connection = Connection { id: self.next_id, address };
+        let connection = Connection { id: self.next_id, address, closed: CancellationToken::new() };
+        let origin = connection.origin();
         self.next_id += 1;
         let activity = Arc::new(Activity { opened: Instant::now(), last_us: AtomicU64::new(0) });
         let task = spawn(Watched { socket, activity: activity.clone() }, connection);
-        self.open.insert(task.id(), Open { origin: connection.origin(), activity, task });
+        self.open.insert(task.id(), Open { origin, activity, task });
     }
 
     pub(super) fn forget(&mut self, task: task::Id) {

@@ -1,0 +1,184 @@
+//! The service of `member.proto`.
+
+use std::sync::Arc;
+
+use axum::Router;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use larkspur_api::{
+    Code, MAX_SUBMIT_BYTES, Refusal,
+    v1::{
+        self,
+        member_server::{Member, MemberServer},
+    },
+};
+use larkspur_proof::{Height, Transaction, TxId, codec::Codec};
+use parking_lot::Mutex;
+use tonic::{Request, Response, Status, Streaming, server::NamedService};
+
+use super::{
+    Shared,
+    buffers::Upload,
+    feed::{self, Cursor, Item},
+    lookup::{self, Key},
+    shares::{Client, Resource},
+    submit::Stream,
+};
+
+/// No request can hold more well-formed transactions.
+const MAX_PER_REQUEST: usize = MAX_SUBMIT_BYTES / Transaction::OVERHEAD_BYTES;
+
+pub(super) fn router(shared: &Arc<Shared>) -> Router {
+    let service =
+        MemberServer::new(Service(shared.clone())).max_decoding_message_size(MAX_SUBMIT_BYTES);
+    Router::new().route_service(&format!("/{}/{{method}}", MemberServer::<Service>::NAME), service)
+}
+
+struct Service(Arc<Shared>);
+
+#[tonic::async_trait]
+impl Member for Service {
+    type SubmitStream = BoxStream<'static, Result<v1::SubmitResponse, Status>>;
+    type FollowStream = BoxStream<'static, Result<v1::FollowResponse, Status>>;
+
+    async fn submit(
+        &self,
+        request: Request<Streaming<v1::SubmitRequest>>,
+    ) -> Result<Response<Self::SubmitStream>, Status> {
+        let call = SubmitCall {
+            stream: Stream::new(self.0.clone(), extension(&request)?),
+            upload: extension(&request)?,
+            requests: request.into_inner(),
+            shared: self.0.clone(),
+            ending: None,
+        };
+        let next = async |mut call: SubmitCall| Ok(call.next().await?.map(|answer| (answer, call)));
+        Ok(Response::new(stream::try_unfold(call, next).boxed()))
+    }
+
+    async fn lookup(
+        &self,
+        request: Request<v1::LookupRequest>,
+    ) -> Result<Response<v1::LookupResponse>, Status> {
+        let client: Arc<Client> = extension(&request)?;
+        let key = match request.into_inner().by {
+            Some(v1::lookup_request::By::Id(id)) => {
+                Key::Id(TxId::from_bytes(id).map_err(Refusal::from)?)
+            }
+            Some(v1::lookup_request::By::Position(position)) => Key::Position(position.into()),
+            None => return Err(Refusal::new(Code::Malformed, "Give an id or a position.").into()),
+        };
+        let preconfirmation = lookup::lookup(&self.0, &client, key).await?.to_bytes().into();
+        Ok(Response::new(v1::LookupResponse { preconfirmation }))
+    }
+
+    async fn follow(
+        &self,
+        request: Request<v1::FollowRequest>,
+    ) -> Result<Response<Self::FollowStream>, Status> {
+        let client = extension(&request)?;
+        let v1::FollowRequest { from, headers_only } = request.into_inner();
+        let from = from.map(|from| match from {
+            v1::follow_request::From::Height(height) => Cursor::Height(Height(height)),
+            v1::follow_request::From::Position(position) => Cursor::Position(position.into()),
+        });
+        let feed = feed::open(self.0.clone(), client, from, headers_only, follow_response).await?;
+        Ok(Response::new(feed.map_err(Status::from).boxed()))
+    }
+
+    async fn status(
+        &self,
+        _: Request<v1::StatusRequest>,
+    ) -> Result<Response<v1::MemberStatus>, Status> {
+        let (shared, status) = (&self.0, self.0.status.borrow().clone());
+        Ok(Response::new(v1::MemberStatus {
+            member: shared.me.0.into(),
+            fingerprint: shared.committee.fingerprint().to_bytes().into(),
+            refusing: shared.refusing().map(|code| Refusal::from(code).into()),
+            voting: status.voting,
+            view: status.view,
+            leader: status.leader.0.into(),
+            certified_header: shared
+                .log
+                .newest()
+                .map(|it| it.to_bytes())
+                .unwrap_or_default()
+                .into(),
+            final_round: status.final_round.map(|it| it.to_bytes()).unwrap_or_default().into(),
+            oldest_height: shared.log.oldest_height().0,
+            in_flight: shared.shares.used(Resource::Transactions) as u64,
+            connected: status.connected.iter().map(|member| member.0.into()).collect(),
+        }))
+    }
+}
+
+/// Something that `buffers::meter` attaches to every request.
+fn extension<T: Clone + Send + Sync + 'static, M>(request: &Request<M>) -> Result<T, Code> {
+    request.extensions().get().cloned().ok_or(Code::Internal)
+}
+
+fn follow_response(item: Item) -> v1::FollowResponse {
+    use v1::follow_response::Item as Wire;
+    let item = match item {
+        Item::Batch(_, Some(batch)) => Wire::Batch(batch),
+        Item::Batch(certified, None) => Wire::CertifiedHeader(certified.to_bytes().into()),
+        Item::Round(round) => Wire::FinalRound(round.to_bytes().into()),
+    };
+    v1::FollowResponse { item: Some(item) }
+}
+
+/// Requests are read only while no answer waits, so a client that stops reading stops being read.
+struct SubmitCall {
+    shared: Arc<Shared>,
+    stream: Stream,
+    requests: Streaming<v1::SubmitRequest>,
+    upload: Arc<Mutex<Upload>>,
+    /// How the call will end, once all that it has taken is answered.
+    ending: Option<Result<(), Refusal>>,
+}
+
+impl SubmitCall {
+    async fn next(&mut self) -> Result<Option<v1::SubmitResponse>, Status> {
+        loop {
+            if let Some(ending) = &self.ending {
+                if self.stream.is_answered() {
+                    return ending.clone().map(|()| None).map_err(Status::from);
+                }
+                return Ok(Some(self.stream.answers().await));
+            }
+            // A busy stream must let the other connections have the thread.
+            tokio::task::consume_budget().await;
+            tokio::select! {
+                biased;
+                answers = self.stream.answers() => return Ok(Some(answers)),
+                () = self.shared.stopping.cancelled() => {
+                    self.ending = Some(Err(Code::ShuttingDown.into()));
+                }
+                request = self.requests.message() => self.ending = self.take(request),
+            }
+        }
+    }
+
+    /// Takes a request in, or says how the call ends.
+    fn take(
+        &mut self,
+        request: Result<Option<v1::SubmitRequest>, Status>,
+    ) -> Option<Result<(), Refusal>> {
+        self.upload.lock().end_message();
+        let refuse = |code, message: &str| Some(Err(Refusal::new(code, message.to_owned())));
+        match request {
+            Ok(Some(request)) if request.transactions.len() <= MAX_PER_REQUEST => {
+                self.stream.submit(&request.transactions);
+                None
+            }
+            Ok(Some(_)) => refuse(Code::Oversized, "The request has too many transactions."),
+            Ok(None) => Some(Ok(())),
+            Err(error) if error.code() == tonic::Code::OutOfRange => {
+                refuse(Code::Oversized, error.message())
+            }
+            Err(error) => refuse(Code::Malformed, error.message()),
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! The certified log as clients see it: the newest batches from memory, the rest from the store.
+
+use std::{collections::VecDeque, fmt::Display, sync::Arc};
+
+use bytes::Bytes;
+use larkspur_api::{Code, Refusal};
+use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Position, Round, TxId, codec::Codec};
+use larkspur_store::{Ids, Reader};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use super::{Shared, shares::Client};
+
+/// Memory keeps no more than this, beside what the store does not have yet.
+const RECENT_BYTES: usize = 32 << 20;
+const RECENT_MS: u64 = 2_000;
+/// The most threads that read for clients at once.
+const READERS: usize = 2;
+
+/// Where a log ends.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Head {
+    pub(super) height: Height,
+    pub(super) round: Round,
+    pub(super) end_index: u64,
+    pub(super) log_time_ms: u64,
+}
+
+impl Head {
+    pub(super) fn of(header: &Header) -> Self {
+        Self {
+            height: header.height,
+            round: header.round(),
+            end_index: header.end_index(),
+            log_time_ms: header.log_time_ms,
+        }
+    }
+}
+
+pub(super) struct Log {
+    reader: Reader,
+    ids: Ids,
+    newest: watch::Sender<Option<Arc<CertifiedHeader>>>,
+    recent: Mutex<Recent>,
+    /// Resubmissions come in runs, and decoding a batch means hashing all of it.
+    last_decoded: Mutex<Option<Batch>>,
+    readers: Arc<Semaphore>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// Oldest first, each with its size.
+    batches: VecDeque<(Batch, usize)>,
+    bytes: usize,
+}
+
+impl Log {
+    pub(super) fn new(reader: Reader, ids: Ids) -> Result<Self, Refusal> {
+        let newest = reader.heights().map(|heights| reader.certified_header(*heights.end()));
+        let newest = newest.transpose().map_err(failed)?.flatten();
+        Ok(Self {
+            reader,
+            ids,
+            newest: watch::Sender::new(newest),
+            recent: Mutex::default(),
+            last_decoded: Mutex::default(),
+            readers: Arc::new(Semaphore::new(READERS)),
+        })
+    }
+
+    pub(super) fn push(&self, batch: Batch) {
+        if batch.header().height <= self.head().height {
+            return;
+        }
+        let bytes = batch.entries.transactions().iter().map(|tx| tx.bytes().len()).sum::<usize>();
+        let certified = batch.certified.clone();
+        let mut recent = self.recent.lock();
+        recent.batches.push_back((batch, bytes));
+        recent.bytes += bytes;
+        drop(recent);
+        self.newest.send_replace(Some(certified));
+    }
+
+    /// Lets go of old batches, but of none above `matched`, nor of any that the store lacks.
+    pub(super) fn trim(&self, matched: Height) {
+        let stored = self.reader.heights().map_or(Height(0), |heights| *heights.end());
+        let keep_from_ms = self.head().log_time_ms.saturating_sub(RECENT_MS);
+        // Freed after the lock is released, since the core takes it too.
+        let mut evicted = Vec::new();
+        let mut recent = self.recent.lock();
+        while let Some(&(ref oldest, bytes)) = recent.batches.front()
+            && oldest.header().height <= stored.min(matched)
+            && (recent.bytes > RECENT_BYTES || oldest.header().log_time_ms < keep_from_ms)
+        {
+            recent.bytes -= bytes;
+            evicted.push(recent.batches.pop_front());
+        }
+    }
+
+    pub(super) fn published_after(&self, height: Height) -> Vec<Batch> {
+        let batches = &self.recent.lock().batches;
+        let from = batches.partition_point(|(batch, _)| batch.header().height <= height);
+        batches.range(from..).map(|(batch, _)| batch.clone()).collect()
+    }
+
+    /// Changes with each batch that is published.
+    pub(super) fn watch(&self) -> watch::Receiver<Option<Arc<CertifiedHeader>>> {
+        self.newest.subscribe()
+    }
+
+    pub(super) fn newest(&self) -> Option<Arc<CertifiedHeader>> {
+        self.newest.borrow().clone()
+    }
+
+    pub(super) fn head(&self) -> Head {
+        self.newest.borrow().as_ref().map_or_else(Head::default, |newest| Head::of(&newest.header))
+    }
+
+    /// The lowest height that can be served, or 0 if there is none.
+    pub(super) fn oldest_height(&self) -> Height {
+        let in_memory = self.recent.lock().batches.front().map(|(batch, _)| batch.header().height);
+        let stored = self.reader.heights().map(|heights| *heights.start());
+        stored.into_iter().chain(in_memory).min().unwrap_or_default()
+    }
+
+    /// The running index of the entry that `id` has. Its batch may not be certified yet.
+    pub(super) fn index_of(&self, id: &TxId) -> Result<Option<u64>, Refusal> {
+        self.ids.get(id).map_err(failed)
+    }
+
+    /// The oldest batch in memory that `reaches` what is sought.
+    fn first_recent(&self, reaches: impl Fn(&Header) -> bool) -> Option<Batch> {
+        let batches = &self.recent.lock().batches;
+        let at = batches.partition_point(|(batch, _)| !reaches(batch.header()));
+        batches.get(at).map(|(batch, _)| batch.clone())
+    }
+
+    fn recent_at(&self, height: Height) -> Option<Batch> {
+        self.first_recent(|header| header.height >= height)
+            .filter(|batch| batch.header().height == height)
+    }
+
+    /// The batch that holds entry number `index`, if it is in memory.
+    pub(super) fn recent_with_index(&self, index: u64) -> Option<Batch> {
+        self.first_recent(|header| header.end_index() > index)
+            .filter(|batch| batch.header().first_index <= index)
+    }
+}
+
+/// These may wait for the disk, so call them through [`Shared::read`]. They are asked only for
+/// what has been published, so whatever they cannot find has been pruned.
+impl Log {
+    pub(super) fn batch(&self, height: Height) -> Result<Batch, Refusal> {
+        let last = || self.last_decoded.lock().clone().filter(|b| b.header().height == height);
+        if let Some(batch) = self.recent_at(height).or_else(last) {
+            return Ok(batch);
+        }
+        let batch = retained(self.reader.batch(height))?;
+        *self.last_decoded.lock() = Some(batch.clone());
+        Ok(batch)
+    }
+
+    pub(super) fn batch_bytes(&self, height: Height) -> Result<Bytes, Refusal> {
+        match self.recent_at(height) {
+            Some(batch) => Ok(batch.to_bytes().into()),
+            None => retained(self.reader.batch_bytes(height)),
+        }
+    }
+
+    pub(super) fn certified(&self, height: Height) -> Result<Arc<CertifiedHeader>, Refusal> {
+        match self.recent_at(height) {
+            Some(batch) => Ok(batch.certified),
+            None => retained(self.reader.certified_header(height)),
+        }
+    }
+
+    pub(super) fn batch_with_index(&self, index: u64) -> Result<Batch, Refusal> {
+        match self.recent_with_index(index) {
+            Some(batch) => Ok(batch),
+            None => self.batch(retained(self.reader.height_of_index(index))?),
+        }
+    }
+
+    /// The batch that holds `position`, or else the first after it. `None` if it is yet to come.
+    pub(super) fn height_from(&self, position: Position) -> Result<Option<Height>, Refusal> {
+        let Some(newest) = self.newest().filter(|newest| position < newest.header.end()) else {
+            return Ok(None);
+        };
+        if let Some(height) = self.reader.height_of_position(position).map_err(failed)? {
+            return Ok(Some(height));
+        }
+        // It is too new for the store, or pruned, or past the end of its segment.
+        let (mut low, mut high) = (self.oldest_height().0, newest.header.height.0);
+        if low > 1 && position < self.certified(Height(low))?.header.first {
+            return Err(Code::Pruned.into());
+        }
+        while low < high {
+            let middle = low.midpoint(high);
+            if position < self.certified(Height(middle))?.header.end() {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        Ok(Some(Height(low)))
+    }
+}
+
+impl Shared {
+    /// Runs `read` off the async threads, when it is `client`'s turn.
+    pub(super) async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        client: &Client,
+        read: impl FnOnce(&Log) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let _turn = client.read_turn().await;
+        let permit = self.log.readers.clone().acquire_owned().await.map_err(failed)?;
+        let shared = self.clone();
+        // The permit goes along, so that a client cannot free it early by hanging up.
+        let reading = tokio::task::spawn_blocking(move || (read(&shared.log), permit).0);
+        reading.await.map_err(|_| Code::ShuttingDown)?
+    }
+}
+
+fn retained<T>(read: Result<Option<T>, impl Display>) -> Result<T, Refusal> {
+    read.map_err(failed)?.ok_or_else(|| Code::Pruned.into())
+}
+
+/// The operator gets the details, which may name files.
+fn failed(error: impl Display) -> Refusal {
+    tracing::error!(%error, "cannot read the log");
+    Refusal::new(Code::Internal, "The member cannot read its log.")
+}

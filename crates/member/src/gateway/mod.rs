@@ -1,0 +1,243 @@
+//! The client API: takes transactions in, and hands pre-confirmations out.
+//!
+//! ```text
+//! grpc, http -> submit -> queue -> checker -> the core
+//!                 ^                   |          | publish, dropped
+//!                 '---- answers ---- waiters <---'
+//! ```
+//!
+//! `log`, `lookup` and `feed` serve what is certified. `shares` decides how much of each bounded
+//! thing a connection may have, and `buffers` meters the bytes that are on their way in or out.
+
+mod admin;
+mod buffers;
+mod checker;
+mod feed;
+mod grpc;
+mod http;
+mod json;
+mod log;
+mod lookup;
+mod metrics;
+mod queue;
+mod shares;
+mod submit;
+mod waiters;
+
+use std::{io, net::SocketAddr, sync::Arc, thread, time::Duration};
+
+use axum::middleware;
+use larkspur_api::{
+    Code, Refusal,
+    server::{self, Tls, TlsError},
+};
+use larkspur_proof::{Batch, Committee, MemberId, Transaction, TxId};
+use larkspur_protocol::Load;
+use larkspur_store::{Ids, Reader};
+use prometheus_client::registry::Registry;
+use tokio::{
+    net::TcpListener,
+    runtime::{self, Handle, Runtime},
+    sync::{mpsc, watch},
+};
+use tokio_util::sync::CancellationToken;
+
+pub use self::http::openapi_json;
+use self::{log::Log, metrics::Metrics, queue::Queue, shares::Shares, waiters::Waiters};
+use crate::{Config, Status};
+
+/// One stream gets half, which carries 15 MB/s across a continent.
+const WINDOW_BYTES: u32 = 2 << 20;
+const BLOCKING_THREADS: usize = 4;
+
+/// What the gateway needs from the rest of the member.
+pub struct Context {
+    /// The committee.
+    pub committee: Arc<Committee>,
+    /// This member.
+    pub me: MemberId,
+    /// For its addresses, certificate and limits.
+    pub config: Config,
+    /// The certified log on disk.
+    pub reader: Reader,
+    /// The ids that have a position. A batch's are there before it is published.
+    pub ids: Ids,
+    /// Takes checked transactions to the core. Those of one stream keep their order.
+    pub submissions: mpsc::Sender<Vec<Transaction>>,
+    /// The core's state.
+    pub status: watch::Receiver<Status>,
+    /// The core's metrics, to which the gateway adds its own.
+    pub registry: Registry,
+}
+
+/// Why the gateway did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// An address is in use, or is not this machine's.
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+    /// The certificate or its key is unusable.
+    #[error(transparent)]
+    Tls(#[from] TlsError),
+    /// The newest batch cannot be read.
+    #[error("cannot read the log")]
+    Log(#[source] Refusal),
+    /// The operating system refused a thread.
+    #[error("cannot start a thread")]
+    Thread(#[from] io::Error),
+}
+
+/// The running gateway. Dropping it answers all that waits and stops, within about a second.
+pub struct Gateway {
+    shared: Arc<Shared>,
+    api_address: SocketAddr,
+    admin_address: SocketAddr,
+    server: Option<thread::JoinHandle<()>>,
+}
+
+/// What all of the gateway's threads and tasks work on.
+struct Shared {
+    committee: Arc<Committee>,
+    me: MemberId,
+    status: watch::Receiver<Status>,
+    shares: Arc<Shares>,
+    queue: Queue,
+    waiters: Waiters,
+    log: Log,
+    metrics: Arc<Metrics>,
+    runtime: Handle,
+    stopping: CancellationToken,
+}
+
+impl Shared {
+    /// Why no transaction is taken now.
+    fn refusing(&self) -> Option<Code> {
+        if self.stopping.is_cancelled() {
+            return Some(Code::ShuttingDown);
+        }
+        self.status.borrow().refusing
+    }
+
+    /// Why this member's log may be short of the committee's, so that absence proves nothing.
+    fn behind(&self) -> Option<Code> {
+        self.refusing().filter(|&code| code != Code::SegmentFull)
+    }
+}
+
+impl Gateway {
+    /// Listens on the client and admin addresses, and serves them on threads of its own.
+    pub fn start(context: Context) -> Result<Self, StartError> {
+        let Context { committee, me, config, reader, ids, submissions, status, mut registry } =
+            context;
+        let options = server_options(&config)?;
+        let (api, admin) = (listen(config.api_listen)?, listen(config.admin_listen)?);
+        let (api_address, admin_address) = (api.local_addr()?, admin.local_addr()?);
+        let log = Log::new(reader, ids).map_err(StartError::Log)?;
+        let runtime = runtime::Builder::new_multi_thread()
+            .thread_name("gateway")
+            .worker_threads(config.limits.io_threads.get())
+            .max_blocking_threads(BLOCKING_THREADS)
+            .enable_all()
+            .build()?;
+        let shared = Arc::new(Shared {
+            shares: Arc::new(Shares::new(Load::lane_limit(&committee), config.limits.max_feeds)),
+            queue: Queue::default(),
+            waiters: Waiters::new(log.head()),
+            metrics: Arc::new(Metrics::new(&mut registry)),
+            runtime: runtime.handle().clone(),
+            stopping: CancellationToken::new(),
+            committee,
+            me,
+            status,
+            log,
+        });
+        let servers = {
+            let _inside = runtime.enter();
+            let (api, admin) = (TcpListener::from_std(api)?, TcpListener::from_std(admin)?);
+            Servers { api, admin, options, registry }
+        };
+        let mut gateway = Self { shared: shared.clone(), api_address, admin_address, server: None };
+        let checkers = (0..config.limits.checker_threads.get())
+            .map(|_| checker::spawn(shared.clone(), submissions.clone()))
+            .collect::<io::Result<Vec<_>>>()?;
+        let run = move || servers.run(&shared, runtime, checkers);
+        gateway.server = Some(thread::Builder::new().name("gateway-main".into()).spawn(run)?);
+        Ok(gateway)
+    }
+
+    /// Where clients connect.
+    pub fn api_address(&self) -> SocketAddr {
+        self.api_address
+    }
+
+    /// Where health checks and metrics are served.
+    pub fn admin_address(&self) -> SocketAddr {
+        self.admin_address
+    }
+
+    /// Hands over the next certified batch. It does not wait for the answers to be made.
+    pub fn publish(&self, batch: Batch) {
+        self.shared.log.push(batch);
+    }
+
+    /// Says that these submissions will get no position through this member. It does not wait.
+    pub fn dropped(&self, ids: Vec<TxId>, code: Code) {
+        let shared = self.shared.clone();
+        self.shared.runtime.spawn_blocking(move || shared.waiters.dropped(&shared.log, &ids, code));
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.shared.stopping.cancel();
+        self.shared.queue.close();
+        if let Some(server) = self.server.take() {
+            // A panic there has already been reported.
+            _ = server.join();
+        }
+    }
+}
+
+fn listen(address: SocketAddr) -> Result<std::net::TcpListener, StartError> {
+    std::net::TcpListener::bind(address)
+        .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
+        .map_err(|error| StartError::Listen(address, error))
+}
+
+fn server_options(config: &Config) -> Result<server::Options, TlsError> {
+    let tls = config.tls.as_ref().map(|tls| Tls::from_pem_files(&tls.certificate, &tls.key));
+    Ok(server::Options {
+        max_connections: config.limits.max_connections.get(),
+        idle_timeout: Duration::from_secs(config.limits.idle_timeout_seconds.get().into()),
+        window_bytes: WINDOW_BYTES,
+        tls: tls.transpose()?,
+        ..server::Options::default()
+    })
+}
+
+struct Servers {
+    api: TcpListener,
+    admin: TcpListener,
+    options: server::Options,
+    registry: Registry,
+}
+
+impl Servers {
+    /// Serves until the gateway is dropped. The checkers stop first, so that no waiter is added
+    /// after the last ones have been answered.
+    fn run(self, shared: &Arc<Shared>, runtime: Runtime, checkers: Vec<thread::JoinHandle<()>>) {
+        let router = grpc::router(shared)
+            .merge(http::router(shared))
+            .layer(middleware::from_fn_with_state(shared.shares.clone(), buffers::meter));
+        let stop = || shared.stopping.clone().cancelled_owned();
+        let api = runtime.spawn(server::serve(self.api, router, self.options, stop()));
+        let admin = admin::router(shared, self.registry);
+        runtime.spawn(server::serve(self.admin, admin, admin::server_options(), stop()));
+        let answering = runtime.spawn(waiters::answer(shared.clone()));
+
+        checkers.into_iter().for_each(|checker| _ = checker.join());
+        _ = runtime.block_on(answering);
+        shared.waiters.refuse_all(Code::ShuttingDown);
+        _ = runtime.block_on(api);
+    }
+}

@@ -1,0 +1,188 @@
+//! Submissions that wait for a checker: one line for each connection, served by start-time fair
+//! queueing over the time that checking them really took.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use larkspur_api::Code;
+use parking_lot::{Condvar, Mutex};
+
+use super::{
+    shares::Client,
+    submit::{self, Submission},
+};
+
+/// The most that a checker takes at once. Larger turns save little, and keep others waiting.
+const TURN: usize = 256;
+/// How much of a turn a forger gets, as each of its signatures may need a check of its own.
+const FORGER_TURN: usize = 64;
+/// How long a submission may wait, if its client has lately been refused.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// How long it may wait otherwise: enough to check a burst that fills the largest lane.
+const BURST_PATIENCE: Duration = Duration::from_secs(2);
+const LATELY: Duration = Duration::from_secs(1);
+
+/// How a client has used the checkers.
+#[derive(Default)]
+pub(super) struct Record {
+    /// The line of the client that has spent least goes next.
+    spent: Duration,
+    overloaded_at: Option<Instant>,
+    forged_at: Option<Instant>,
+}
+
+impl Record {
+    pub(super) fn note_overload(&mut self, now: Instant) {
+        self.overloaded_at = Some(now);
+    }
+
+    pub(super) fn note_forgery(&mut self, now: Instant) {
+        self.forged_at = Some(now);
+    }
+
+    fn is_forger(&self, now: Instant) -> bool {
+        self.forged_at.is_some_and(|at| now - at < LATELY)
+    }
+
+    fn patience(&self, now: Instant) -> Duration {
+        let refused = self.overloaded_at.max(self.forged_at).is_some_and(|at| now - at < LATELY);
+        if refused { PATIENCE } else { BURST_PATIENCE }
+    }
+}
+
+/// The front of one client's line.
+pub(super) struct Slice {
+    pub(super) client: Arc<Client>,
+    pub(super) submissions: Vec<Submission>,
+    /// It has lately sent a bad signature.
+    pub(super) forger: bool,
+    /// The checker's time that it has taken.
+    pub(super) cost: Duration,
+}
+
+struct Line {
+    client: Arc<Client>,
+    /// Bounded by the client's share of what may be in flight.
+    waiting: VecDeque<Submission>,
+    /// A checker has its front. No other may take more, or a stream could lose its order.
+    busy: bool,
+}
+
+#[derive(Default)]
+struct Lines {
+    by_connection: HashMap<u64, Line>,
+    /// What the client last served had spent. A line opens no lower, so idling earns no credit.
+    floor: Duration,
+    closed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    lines: Mutex<Lines>,
+    work: Condvar,
+}
+
+impl Queue {
+    /// Adds one client's submissions to the end of its line.
+    pub(super) fn push(&self, submissions: Vec<Submission>) {
+        let Some(client) = submissions.first().map(|first| first.ticket.client().clone()) else {
+            return;
+        };
+        let mut lines = self.lines.lock();
+        if lines.closed {
+            return refuse(submissions, Code::ShuttingDown);
+        }
+        let floor = lines.floor;
+        let line = lines.by_connection.entry(client.connection.id).or_insert_with(|| {
+            let mut record = client.record.lock();
+            record.spent = record.spent.max(floor);
+            Line { client: client.clone(), waiting: VecDeque::new(), busy: false }
+        });
+        line.waiting.extend(submissions);
+        drop(lines);
+        self.work.notify_one();
+    }
+
+    /// Waits for a turn's worth of work, to be handed to [`Self::end_turn`]. `None` once closed.
+    pub(super) fn begin_turn(&self) -> Option<Vec<Slice>> {
+        let mut lines = self.lines.lock();
+        while !lines.closed {
+            let now = Instant::now();
+            lines.shed_stale(now);
+            let slices = lines.take_turn(now);
+            if !slices.is_empty() {
+                return Some(slices);
+            }
+            self.work.wait(&mut lines);
+        }
+        None
+    }
+
+    /// Charges each client for its slice, and says whether a full turn's work is still waiting.
+    pub(super) fn end_turn(&self, slices: Vec<Slice>) -> bool {
+        let mut lines = self.lines.lock();
+        let mut backlog = false;
+        for Slice { client, cost, .. } in slices {
+            // An origin's connections divide one share among them.
+            client.record.lock().spent += cost * client.siblings() as u32;
+            if let Some(line) = lines.by_connection.get_mut(&client.connection.id) {
+                line.busy = false;
+                backlog |= line.waiting.len() >= FORGER_TURN;
+            }
+        }
+        backlog
+            || lines.by_connection.values().map(|line| line.waiting.len()).sum::<usize>() >= TURN
+    }
+
+    /// Refuses what waits, and all that comes later.
+    pub(super) fn close(&self) {
+        let mut lines = self.lines.lock();
+        lines.closed = true;
+        refuse(lines.by_connection.drain().flat_map(|(_, line)| line.waiting), Code::ShuttingDown);
+        self.work.notify_all();
+    }
+}
+
+impl Lines {
+    /// Refuses what has waited too long, and forgets empty lines.
+    fn shed_stale(&mut self, now: Instant) {
+        self.by_connection.retain(|_, Line { client, waiting, busy }| {
+            let patience = client.record.lock().patience(now);
+            let stale = waiting.partition_point(|queued| now - queued.ticket.arrived > patience);
+            if stale > 0 {
+                client.record.lock().note_overload(now);
+                refuse(waiting.drain(..stale), Code::Overloaded);
+            }
+            *busy || !waiting.is_empty()
+        });
+    }
+
+    fn take_turn(&mut self, now: Instant) -> Vec<Slice> {
+        let free = self.by_connection.values_mut().filter(|line| !line.busy);
+        let spent = |line: &Line| line.client.record.lock().spent;
+        let mut free: Vec<_> = free.map(|line| (spent(line), line)).collect();
+        free.sort_by_key(|&(spent, _)| spent);
+        self.floor = free.first().map_or(self.floor, |&(spent, _)| spent.max(self.floor));
+        let (mut slices, mut left) = (Vec::new(), TURN);
+        for (_, line) in free {
+            let forger = line.client.record.lock().is_forger(now);
+            let weight = if forger { TURN / FORGER_TURN } else { 1 };
+            let count = line.waiting.len().min(left / weight);
+            if count == 0 {
+                break;
+            }
+            (line.busy, left) = (true, left - count * weight);
+            let (client, submissions) =
+                (line.client.clone(), line.waiting.drain(..count).collect());
+            slices.push(Slice { client, submissions, forger, cost: Duration::ZERO });
+        }
+        slices
+    }
+}
+
+fn refuse(submissions: impl IntoIterator<Item = Submission>, code: Code) {
+    submit::refuse(submissions.into_iter().map(|submission| submission.ticket), code);
+}

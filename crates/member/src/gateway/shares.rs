@@ -1,0 +1,268 @@
+//! How much of each bounded thing one connection may have.
+//!
+//! One rule, the "dynamic threshold" of Choudhury and Hahne, serves for all of them: nobody may
+//! hold more than [`GREED`] times what is still free. Alone, a client gets nearly everything.
+//! Heavy clients settle at equal shares, and there is always room for a light one. The rule is
+//! applied among origins, and again among one origin's connections, so opening more gains nothing.
+
+use std::{
+    collections::HashMap,
+    hash::Hash,
+    net::IpAddr,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use larkspur_api::server::Connection;
+use larkspur_protocol::Load;
+use parking_lot::Mutex;
+
+use super::queue::Record;
+
+const GREED: usize = 32;
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+
+/// Something that the gateway has only so much of.
+#[derive(Clone, Copy)]
+pub(super) enum Resource {
+    /// Transactions that have been taken in and not yet answered.
+    Transactions,
+    /// Their size.
+    TransactionBytes,
+    /// Open feeds.
+    Feeds,
+    /// Half-sent requests and unread answers. These cannot be refused: see [`Held::grow`].
+    BufferedBytes,
+}
+
+#[derive(Default)]
+struct Usage([AtomicUsize; 4]);
+
+impl Usage {
+    fn of(&self, resource: Resource) -> usize {
+        self.0[resource as usize].load(Relaxed)
+    }
+}
+
+/// Every client's usage, and the limits on the sum.
+pub(super) struct Shares {
+    limits: [usize; 4],
+    usage: Usage,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    clients: HashMap<u64, Weak<Client>>,
+    origins: HashMap<IpAddr, Weak<Origin>>,
+}
+
+#[derive(Default)]
+struct Origin {
+    usage: Usage,
+    read_turn: tokio::sync::Mutex<()>,
+}
+
+/// A connection that has a call or a transaction in progress.
+pub(super) struct Client {
+    pub(super) connection: Connection,
+    /// How it has used the checkers.
+    pub(super) record: Mutex<Record>,
+    usage: Usage,
+    read_turn: tokio::sync::Mutex<()>,
+    origin: Arc<Origin>,
+    shares: Arc<Shares>,
+}
+
+impl Shares {
+    pub(super) fn new(in_flight: Load, max_feeds: usize) -> Self {
+        let limits = [in_flight.transactions, in_flight.bytes, max_feeds, MAX_BUFFERED_BYTES];
+        Self { limits, usage: Usage::default(), known: Mutex::default() }
+    }
+
+    /// How much all clients hold together.
+    pub(super) fn used(&self, resource: Resource) -> usize {
+        self.usage.of(resource)
+    }
+
+    /// The client that is at the other end of `connection`.
+    pub(super) fn client(self: &Arc<Self>, connection: Connection) -> Arc<Client> {
+        let Known { clients, origins } = &mut *self.known.lock();
+        find_or_add(clients, connection.id, || Client {
+            origin: find_or_add(origins, connection.origin(), Origin::default),
+            connection,
+            record: Mutex::default(),
+            usage: Usage::default(),
+            read_turn: tokio::sync::Mutex::default(),
+            shares: self.clone(),
+        })
+    }
+
+    /// Closes the connections that buffer most, until what the others buffer fits.
+    fn close_worst_hoarders(&self) {
+        let buffered = |usage: &Usage| usage.of(Resource::BufferedBytes);
+        let known: Vec<_> = self.known.lock().clients.values().filter_map(Weak::upgrade).collect();
+        let mut open: Vec<_> = (known.iter())
+            .filter(|client| !client.connection.closed.is_cancelled())
+            .map(|client| (buffered(&client.origin.usage), buffered(&client.usage), client))
+            .collect();
+        open.sort_by_key(|&(by_origin, bytes, _)| (by_origin, bytes));
+        let mut total: usize = open.iter().map(|&(_, bytes, _)| bytes).sum();
+        while total > self.limits[Resource::BufferedBytes as usize]
+            && let Some((_, bytes, client)) = open.pop()
+        {
+            tracing::debug!(address = %client.connection.address, bytes, "closing a slow client");
+            client.connection.closed.cancel();
+            total -= bytes;
+        }
+    }
+}
+
+/// Dead entries are swept out whenever the map would otherwise grow.
+fn find_or_add<K: Eq + Hash, V>(
+    map: &mut HashMap<K, Weak<V>>,
+    key: K,
+    new: impl FnOnce() -> V,
+) -> Arc<V> {
+    map.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+        if map.len() == map.capacity() {
+            map.retain(|_, value| value.strong_count() > 0);
+        }
+        let value = Arc::new(new());
+        map.insert(key, Arc::downgrade(&value));
+        value
+    })
+}
+
+/// How much more one may take who holds `held` while `free` is left.
+fn room(free: usize, held: usize) -> usize {
+    free.saturating_mul(GREED).saturating_sub(held).div_ceil(GREED + 1)
+}
+
+impl Client {
+    /// Whether `amount` more is within this client's share.
+    pub(super) fn has_room(&self, resource: Resource, amount: usize) -> bool {
+        let free = self.shares.limits[resource as usize].saturating_sub(self.shares.used(resource));
+        amount <= room(room(free, self.origin.usage.of(resource)), self.usage.of(resource))
+    }
+
+    pub(super) fn take(&self, resource: Resource, amount: usize) {
+        self.counters(resource).iter().for_each(|counter| _ = counter.fetch_add(amount, Relaxed));
+    }
+
+    pub(super) fn give_back(&self, resource: Resource, amount: usize) {
+        self.counters(resource).iter().for_each(|counter| _ = counter.fetch_sub(amount, Relaxed));
+    }
+
+    fn counters(&self, resource: Resource) -> [&AtomicUsize; 3] {
+        [&self.usage, &self.origin.usage, &self.shares.usage].map(|all| &all.0[resource as usize])
+    }
+
+    /// Takes `amount`, until the result is dropped.
+    pub(super) fn hold(self: &Arc<Self>, resource: Resource, amount: usize) -> Held {
+        let mut held = Held { client: self.clone(), resource, amount: 0 };
+        held.grow(amount);
+        held
+    }
+
+    /// How many busy connections its origin has, itself included.
+    pub(super) fn siblings(&self) -> usize {
+        Arc::strong_count(&self.origin)
+    }
+
+    /// Waits for this client's turn to read the log. The locks are fair, so turns go round the
+    /// connections of an origin, and each origin has one place in whatever queue comes next.
+    pub(super) async fn read_turn(&self) -> impl Sized {
+        (self.read_turn.lock().await, self.origin.read_turn.lock().await)
+    }
+}
+
+/// An amount of a resource, given back on drop.
+pub(super) struct Held {
+    client: Arc<Client>,
+    resource: Resource,
+    amount: usize,
+}
+
+impl Held {
+    pub(super) fn amount(&self) -> usize {
+        self.amount
+    }
+
+    /// Takes more. If too many bytes are then buffered, those who buffer most are disconnected.
+    pub(super) fn grow(&mut self, more: usize) {
+        self.amount += more;
+        self.client.take(self.resource, more);
+        let (shares, buffered) = (&self.client.shares, Resource::BufferedBytes);
+        if shares.used(buffered) > shares.limits[buffered as usize] {
+            shares.close_worst_hoarders();
+        }
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.client.give_back(self.resource, self.amount);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Resource::*, *};
+
+    const LIMIT: usize = 20_000;
+
+    fn shares() -> Arc<Shares> {
+        Arc::new(Shares::new(Load { transactions: LIMIT, bytes: 0 }, 0))
+    }
+
+    fn client(shares: &Arc<Shares>, host: u8, port: u16) -> Arc<Client> {
+        let (id, address) = (u64::from(host) << 16 | u64::from(port), ([10, 0, 0, host], port));
+        shares.client(Connection { id, address: address.into(), closed: Default::default() })
+    }
+
+    /// Everyone takes all it can, in the order given, and then a tenth of all is answered.
+    fn compete(clients: &[Arc<Client>]) -> Vec<usize> {
+        let held = |client: &Arc<Client>| client.usage.of(Transactions);
+        for _ in 0..200 {
+            clients.iter().for_each(|client| client.give_back(Transactions, held(client) / 10));
+            for client in clients {
+                while client.has_room(Transactions, 1) {
+                    client.take(Transactions, 1);
+                }
+            }
+        }
+        clients.iter().map(held).collect()
+    }
+
+    #[test]
+    fn a_lone_client_gets_nearly_all_and_still_leaves_room() {
+        let shares = shares();
+        let heavy = [client(&shares, 1, 1)];
+        assert!(compete(&heavy)[0] > LIMIT * 93 / 100);
+        assert!(client(&shares, 1, 2).has_room(Transactions, LIMIT / 50));
+        assert!(client(&shares, 2, 1).has_room(Transactions, LIMIT / 50));
+    }
+
+    #[test]
+    fn many_connections_from_one_origin_leave_room_for_another() {
+        let shares = shares();
+        let flood: Vec<_> = (0..500).map(|port| client(&shares, 1, port)).collect();
+        compete(&flood);
+        assert!(shares.used(Transactions) <= LIMIT);
+        assert!(client(&shares, 2, 1).has_room(Transactions, LIMIT / 50));
+    }
+
+    #[test]
+    fn whoever_buffers_most_is_disconnected_at_the_limit() {
+        let shares = shares();
+        let (hoarder, reader) = (client(&shares, 1, 1), client(&shares, 1, 2));
+        let _hoard = hoarder.hold(BufferedBytes, MAX_BUFFERED_BYTES);
+        assert!(!hoarder.connection.closed.is_cancelled());
+        let _answers = [reader.hold(BufferedBytes, 1), reader.hold(BufferedBytes, 1)];
+        assert!(hoarder.connection.closed.is_cancelled());
+        assert!(!reader.connection.closed.is_cancelled());
+    }
+}

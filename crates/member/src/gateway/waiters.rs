@@ -1,0 +1,213 @@
+//! Submissions that wait for a certificate.
+//!
+//! Every id is either in a batch at or below [`Table::head`], where a look-up finds it, or will
+//! be met when a later batch is matched. Waiters are added under the lock that moves the head, so
+//! none can fall between the two.
+
+use std::{
+    iter,
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use hashbrown::{HashMap, hash_map::Entry};
+use larkspur_api::{Code, Refusal};
+use larkspur_proof::{Batch, Committee, Transaction, TxId};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::{
+    Shared,
+    log::{Head, Log},
+    submit::{self, Submission, Ticket},
+};
+
+pub(super) struct Waiters(Mutex<Table>);
+
+struct Table {
+    /// Bounded by what may be in flight.
+    by_id: HashMap<TxId, Waiter>,
+    /// The last batch that has been matched.
+    head: Head,
+    /// No waiter gives up before this.
+    earliest_give_up_ms: u64,
+}
+
+/// All who wait for one id. Nearly always there is one, which then needs no allocation.
+struct Waiter {
+    first: Ticket,
+    others: Vec<Ticket>,
+    /// Once log time is past this, the id will get no position.
+    give_up_ms: u64,
+}
+
+impl Waiter {
+    fn tickets(self) -> impl Iterator<Item = Ticket> {
+        iter::once(self.first).chain(self.others)
+    }
+}
+
+/// What [`Waiters::admit`] leaves for its caller to do.
+#[derive(Default)]
+pub(super) struct Admitted {
+    /// To give to the core, in this order.
+    pub(super) fresh: Vec<Transaction>,
+    /// To answer from the log: each has the running index of its entry.
+    pub(super) certified: Vec<(u64, Ticket)>,
+}
+
+impl Waiters {
+    pub(super) fn new(head: Head) -> Self {
+        Self(Mutex::new(Table { by_id: HashMap::new(), head, earliest_give_up_ms: u64::MAX }))
+    }
+
+    /// Decides what becomes of correctly signed submissions. A position, if there is one, comes
+    /// before any refusal. Expiry is judged by certified log time, so that a wrong clock here
+    /// cannot make a client give up on a live transaction.
+    pub(super) fn admit(
+        &self,
+        log: &Log,
+        committee: &Committee,
+        submissions: Vec<Submission>,
+        refusing: Option<Code>,
+    ) -> Admitted {
+        let mut admitted = Admitted::default();
+        let (mut table, indexes) = match self.look_up_and_lock(log, &submissions) {
+            Ok(found) => found,
+            Err(failure) => {
+                submit::refuse(submissions.into_iter().map(|failed| failed.ticket), failure);
+                return admitted;
+            }
+        };
+        let head = table.head;
+        let lifetime_ms = committee.parameters().max_lifetime_ms;
+        let latest_ms = now_ms().max(head.log_time_ms).saturating_add(lifetime_ms.into());
+        let mut refused = HashMap::<Code, Vec<Ticket>>::new();
+        let mut refuse = |code, ticket| refused.entry(code).or_default().push(ticket);
+        for (Submission { transaction, ticket }, index) in submissions.into_iter().zip(indexes) {
+            let (id, expiry_ms) = (*transaction.id(), transaction.id().expiry_ms());
+            match (index, refusing) {
+                (Some(index), _) if index < head.end_index => {
+                    admitted.certified.push((index, ticket));
+                }
+                (_, Some(code)) => refuse(code, ticket),
+                // Sequenced, and only its certificate is missing.
+                (Some(_), None) => table.add(id, ticket, u64::MAX),
+                _ if expiry_ms < head.log_time_ms => refuse(Code::Expired, ticket),
+                _ if expiry_ms > latest_ms => refuse(Code::LifetimeTooLong, ticket),
+                _ => {
+                    table.add(id, ticket, expiry_ms);
+                    admitted.fresh.push(transaction);
+                }
+            }
+        }
+        drop(table);
+        refused.into_iter().for_each(|(code, tickets)| submit::refuse(tickets, code));
+        admitted
+    }
+
+    /// Each submission's index, correct as of the head of the table that is returned locked.
+    /// Look-ups may read the disk, so they are made unlocked, and made again if the head moves.
+    /// An id that had expired by then can no longer be sequenced, and is not looked up twice.
+    fn look_up_and_lock(
+        &self,
+        log: &Log,
+        submissions: &[Submission],
+    ) -> Result<(MutexGuard<'_, Table>, Vec<Option<u64>>), Refusal> {
+        let mut indexes = vec![None; submissions.len()];
+        let (mut head, mut final_before_ms) = (self.0.lock().head, 0);
+        loop {
+            for (index, Submission { transaction, .. }) in indexes.iter_mut().zip(submissions) {
+                if index.is_none() && transaction.id().expiry_ms() >= final_before_ms {
+                    *index = log.index_of(transaction.id())?;
+                }
+            }
+            let table = self.0.lock();
+            if table.head.end_index == head.end_index {
+                return Ok((table, indexes));
+            }
+            (head, final_before_ms) = (table.head, head.log_time_ms);
+        }
+    }
+
+    /// Answers those whom `batch` confirms, and those whose expiry its log time has passed.
+    fn match_batch(&self, batch: &Batch) {
+        let mut table = self.0.lock();
+        let mut confirmed = Vec::new();
+        for (entry, transaction) in batch.entries.live() {
+            if table.by_id.is_empty() {
+                break;
+            }
+            if let Some(waiter) = table.by_id.remove(transaction.id()) {
+                confirmed.extend(waiter.tickets().map(|ticket| (entry, ticket)));
+            }
+        }
+        table.head = Head::of(batch.header());
+        let expired = table.take_expired();
+        drop(table);
+        submit::confirm(batch, confirmed);
+        submit::refuse(expired, Code::Expired);
+    }
+
+    /// Refuses those who wait for these ids, unless another member has had them sequenced.
+    pub(super) fn dropped(&self, log: &Log, ids: &[TxId], code: Code) {
+        let unknown: Vec<_> = ids.iter().filter(|id| log.index_of(id) == Ok(None)).collect();
+        let mut table = self.0.lock();
+        let waiters: Vec<_> = unknown.into_iter().filter_map(|id| table.by_id.remove(id)).collect();
+        drop(table);
+        submit::refuse(waiters.into_iter().flat_map(Waiter::tickets), code);
+    }
+
+    pub(super) fn refuse_all(&self, code: Code) {
+        submit::refuse(self.0.lock().by_id.drain().flat_map(|(_, waiter)| waiter.tickets()), code);
+    }
+}
+
+impl Table {
+    fn add(&mut self, id: TxId, ticket: Ticket, give_up_ms: u64) {
+        self.earliest_give_up_ms = self.earliest_give_up_ms.min(give_up_ms);
+        match self.by_id.entry(id) {
+            Entry::Occupied(waiter) => {
+                let waiter = waiter.into_mut();
+                waiter.others.push(ticket);
+                waiter.give_up_ms = waiter.give_up_ms.max(give_up_ms);
+            }
+            Entry::Vacant(slot) => {
+                slot.insert(Waiter { first: ticket, others: Vec::new(), give_up_ms });
+            }
+        }
+    }
+
+    fn take_expired(&mut self) -> Vec<Ticket> {
+        let log_time_ms = self.head.log_time_ms;
+        if log_time_ms <= self.earliest_give_up_ms {
+            return Vec::new();
+        }
+        let expired = self.by_id.extract_if(|_, waiter| waiter.give_up_ms < log_time_ms);
+        let tickets = expired.flat_map(|(_, waiter)| waiter.tickets()).collect();
+        let earliest = self.by_id.values().map(|waiter| waiter.give_up_ms).min();
+        self.earliest_give_up_ms = earliest.unwrap_or(u64::MAX);
+        tickets
+    }
+}
+
+/// Matches each published batch against the waiters, until the gateway stops.
+pub(super) async fn answer(shared: Arc<Shared>) {
+    let mut published = shared.log.watch();
+    let mut matched = shared.waiters.0.lock().head.height;
+    loop {
+        let stopping = shared.stopping.is_cancelled();
+        for batch in shared.log.published_after(matched) {
+            shared.waiters.match_batch(&batch);
+            matched = batch.header().height;
+        }
+        shared.log.trim(matched);
+        if stopping {
+            return;
+        }
+        shared.stopping.run_until_cancelled(published.changed()).await;
+    }
+}
+
+fn now_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+}
