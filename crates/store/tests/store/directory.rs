@@ -1,0 +1,145 @@
+//! Whose directory it is, who may open it, and what happens when it fails.
+
+use std::{env, fs, process::Command};
+
+use larkspur_proof::{Height, fixtures::Fixture};
+use larkspur_store::{Error, OpenError, Options, Store};
+
+use crate::support::*;
+
+#[test]
+fn only_a_created_store_starts_with_promises() {
+    let disk = Disk::new();
+    Store::create(disk.path(), &FIXTURE.committee, "may vote".into()).unwrap();
+    assert_eq!(disk.open().recovered.promises.unwrap(), "may vote");
+    let again = Store::create(disk.path(), &FIXTURE.committee, "again".into());
+    assert!(matches!(again, Err(OpenError::NotEmpty(_))));
+
+    let missing = disk.path().join("not/there");
+    for _ in 0..2 {
+        let store = Store::open(&missing, FIXTURE.committee.clone(), Options::default()).unwrap();
+        assert_eq!(store.recovered.promises, None);
+    }
+}
+
+#[test]
+fn a_creation_that_was_cut_short_opens_as_an_empty_disk() {
+    let disk = Disk::new();
+    Store::create(disk.path(), &FIXTURE.committee, "may vote".into()).unwrap();
+    fs::rename(disk.path().join("manifest"), disk.path().join("manifest.first")).unwrap();
+    assert_eq!(disk.open().recovered.promises, None);
+}
+
+#[test]
+fn a_second_process_is_turned_away() {
+    const HELD: &str = "LARKSPUR_TEST_HELD_DIRECTORY";
+    if let Some(held) = env::var_os(HELD) {
+        let refused = Store::open(held, FIXTURE.committee.clone(), Options::default());
+        return println!("{}", refused.err().unwrap());
+    }
+    let disk = Disk::new();
+    let reader = disk.open().reader;
+    let mut this_test = Command::new(env::current_exe().unwrap());
+    this_test.args(["a_second_process_is_turned_away", "--nocapture"]).env(HELD, disk.path());
+    let said = String::from_utf8(this_test.output().unwrap().stdout).unwrap();
+    assert!(said.contains("is in use by another process"), "{said}");
+    assert!(matches!(Store::set_aside(disk.path()), Err(OpenError::Locked(_))));
+    drop(reader);
+    disk.open();
+}
+
+#[test]
+fn another_committee_is_refused_and_nothing_is_touched() {
+    let disk = Disk::with(&CHAIN[..5]);
+    let before = disk.contents();
+    let opened = Store::open(disk.path(), Fixture::new(7).committee, Options::default());
+    assert!(matches!(opened, Err(OpenError::Committee { .. })));
+    assert!(disk.contents() == before);
+}
+
+#[test]
+fn another_version_is_refused_and_nothing_is_touched() {
+    let disk = Disk::with(&CHAIN[..5]);
+    edit(&disk.path().join("manifest"), |bytes| {
+        *bytes = b"LKST\x02 and whatever version 2 keeps here".to_vec();
+        bytes.extend(crc32fast::hash(bytes).to_be_bytes());
+    });
+    let before = disk.contents();
+    assert!(matches!(disk.try_open(), Err(OpenError::Version { found: 2, expected: 1 })));
+    assert!(disk.contents() == before);
+}
+
+#[test]
+fn any_missing_log_file_but_the_spare_is_damage() {
+    let disk = Disk::with(&CHAIN[..8]);
+    for path in disk.files(".log").iter().rev().skip(1) {
+        let hidden = path.with_extension("hidden");
+        fs::rename(path, &hidden).unwrap();
+        assert!(disk.is_damaged(), "{}", path.display());
+        fs::rename(&hidden, path).unwrap();
+    }
+    disk.open();
+}
+
+#[test]
+fn damage_that_a_reader_finds_stops_the_store_until_it_is_set_aside() {
+    let disk = Disk::new();
+    for _ in 0..2 {
+        let mut store = disk.open();
+        assert_eq!((&store.recovered.promises, store.reader.heights()), (&None, None));
+        append(&mut store, &CHAIN);
+        drop(store);
+        // Inside the body of the first batch, in the frame after the checkpoint.
+        edit(&disk.files("002.log")[0], |bytes| bytes[4096 + 200] ^= 1);
+
+        let mut store = disk.open();
+        assert_eq!(store.reader.damage(), None);
+        assert!(matches!(store.reader.batch_bytes(Height(1)), Err(Error::Damaged(_))));
+        assert!(matches!(store.writer.commit(&write(Vec::new())), Err(Error::Damaged(_))));
+        drop(store);
+        assert!(disk.is_damaged());
+
+        Store::set_aside(disk.path()).unwrap();
+        assert_eq!(disk.files(""), [disk.path().join("set-aside")]);
+        assert_eq!(fs::read_dir(disk.path().join("set-aside")).unwrap().count(), 4);
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod full_disk {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    fn commit_until_it_fails(store: &mut Store) -> Error {
+        wait_until(|| store.writer.commit(&write(Vec::new())).is_err());
+        store.writer.commit(&write(Vec::new())).unwrap_err()
+    }
+
+    #[test]
+    fn a_failed_append_ends_the_writer_and_loses_nothing_committed() {
+        let disk = Disk::with(&CHAIN[..1]);
+        let mut store = disk.open();
+        let number = disk.files(".log").len() + 3;
+        let unwritable = disk.path().join(format!("{number:012}.log"));
+        symlink("/dev/full", &unwritable).unwrap();
+        assert!(
+            commit_until_it_fails(&mut store).to_string().contains(unwritable.to_str().unwrap())
+        );
+        fs::remove_file(unwritable).unwrap();
+        assert!(store.writer.commit(&write(Vec::new())).is_err());
+        drop(store);
+        assert_eq!(disk.open().recovered.certified.as_ref(), CHAIN.first());
+    }
+
+    #[test]
+    fn a_full_disk_in_the_background_ends_the_writer_and_prunes_nothing() {
+        let disk = Disk::with(&CHAIN);
+        symlink("/dev/full", disk.path().join("manifest.next")).unwrap();
+        let mut store = disk.open();
+        store.reader.prune(Height(40), u64::MAX);
+        assert!(matches!(commit_until_it_fails(&mut store), Error::Full(_)));
+        drop(store);
+        assert_eq!(disk.open().reader.heights(), Some(Height(1)..=Height(40)));
+    }
+}

@@ -1,0 +1,137 @@
+//! Ids, as they move from memory to runs, through restarts, and out.
+
+use larkspur_proof::{Batch, Entries, Height, Position, Round, Transaction, fixtures::Log};
+use larkspur_protocol::IdIndex;
+use larkspur_store::{Error, Store};
+
+use crate::support::*;
+
+fn assert_known(store: &mut Store, batches: &[Batch]) {
+    for (id, index) in batches.iter().flat_map(ids_of) {
+        assert_eq!(store.ids.get(id).unwrap(), Some(index));
+        assert_eq!(store.ids.claim(id, 0), Ok(false));
+    }
+}
+
+/// The first batch of the next segment.
+fn forced(log: &mut Log, transactions: Vec<Transaction>, voids: Vec<u32>) -> Batch {
+    let first = Position { round: Round(log.last.round().0 + 1), offset: 0 };
+    log.append_with(log.last.log_time_ms + 1000, Entries::new(transactions, voids), |header| {
+        (header.first, header.forced) = (first, header.count);
+    })
+}
+
+fn idle(log: &mut Log, batches: usize) -> Vec<Batch> {
+    (0..batches).map(|_| log.append(log.last.log_time_ms + 1000, Vec::new())).collect()
+}
+
+/// A disk on which 2,000 ids, many pages of them, have expired and are only in a run.
+fn closed() -> (Disk, Log, Vec<Batch>) {
+    let mut log = FIXTURE.log();
+    let mut batches = vec![log.append(1000, (0..2000).map(|n| transaction(n, 1000 + n)).collect())];
+    batches.extend(idle(&mut log, 10));
+    let disk = Disk::with(&batches);
+    assert!(!disk.files(".ids").is_empty());
+    (disk, log, batches)
+}
+
+#[test]
+fn an_id_is_known_at_every_moment_of_its_move_to_disk() {
+    let disk = Disk::new();
+    let mut store = disk.open();
+    for end in 1..=CHAIN.len() {
+        append(&mut store, &CHAIN[end - 1..end]);
+        assert_known(&mut store, &CHAIN[..end]);
+    }
+    drop(store);
+    assert_known(&mut disk.open(), &CHAIN);
+}
+
+#[test]
+fn a_run_has_its_ids_and_no_others() {
+    let (disk, _, batches) = closed();
+    let mut store = disk.open();
+    assert_known(&mut store, &batches);
+    for salt in 2000..4000 {
+        assert_eq!(store.ids.get(transaction(salt, salt - 1000).id()).unwrap(), None);
+    }
+}
+
+#[test]
+fn a_forced_id_joins_a_closed_second_and_a_void_slot_changes_nothing() {
+    let (disk, mut log, mut batches) = closed();
+    batches.push(forced(&mut log, vec![transaction(5, 1005), transaction(9999, 1005)], vec![0]));
+    append(&mut disk.open(), &batches[11..]);
+    assert_known(&mut disk.open(), &batches);
+
+    let mut store = disk.open();
+    append(&mut store, &idle(&mut log, 10));
+    store.reader.prune(log.last.height, u64::MAX);
+    drop(store);
+    let mut store = disk.open();
+    assert_eq!(store.reader.batch(Height(12)).unwrap(), None);
+    assert_known(&mut store, &batches);
+}
+
+#[test]
+fn a_claim_whose_batch_was_never_committed_is_gone_after_a_restart() {
+    let (disk, mut log, _) = closed();
+    let runs = disk.files(".ids").len();
+    let last = log.append(20_000, vec![transaction(7777, 20_000)]);
+    let later = log.append(30_000, Vec::new());
+    let from_the_future = transaction(9999, 1500);
+
+    let mut store = disk.open();
+    assert_eq!(store.ids.claim(from_the_future.id(), log.last.end_index()), Ok(true));
+    append(&mut store, &[last, later]);
+    drop(store);
+    assert!(disk.files(".ids").len() > runs);
+    assert_eq!(disk.open().ids.get(from_the_future.id()).unwrap(), None);
+}
+
+#[test]
+fn ids_go_only_when_leave_to_forget_is_durable_and_their_batches_are_pruned() {
+    let (disk, mut log, batches) = closed();
+    let mut next =
+        || [log.append(log.last.log_time_ms + 1, vec![transaction(log.last.log_time_ms, 99_000)])];
+
+    let mut store = disk.open();
+    store.ids.may_forget_before(10_000);
+    append(&mut store, &next());
+    drop(store);
+    assert_known(&mut disk.open(), &batches);
+
+    let mut store = disk.open();
+    store.reader.prune(Height(11), u64::MAX);
+    store.ids.may_forget_before(10_000);
+    drop(store);
+    let mut store = disk.open();
+    assert_eq!(store.reader.batch(Height(1)).unwrap(), None);
+    assert_known(&mut store, &batches);
+
+    store.ids.may_forget_before(2999);
+    append(&mut store, &next());
+    drop(store);
+    let mut store = disk.open();
+    assert_eq!(store.ids.get(transaction(1999, 2999).id()).unwrap(), Some(1999));
+
+    store.ids.may_forget_before(3000);
+    append(&mut store, &next());
+    drop(store);
+    assert!(disk.files(".ids").is_empty());
+    assert_eq!(disk.open().ids.get(transaction(1999, 2999).id()).unwrap(), None);
+}
+
+#[test]
+fn a_damaged_run_fails_the_claim_and_the_store() {
+    let (disk, ..) = closed();
+    for run in disk.files(".ids") {
+        edit(&run, |bytes| bytes.chunks_mut(4096).for_each(|page| page[40] ^= 1));
+    }
+    let mut store = disk.open();
+    assert!(store.ids.claim(transaction(5, 1005).id(), 2000).is_err());
+    assert!(store.reader.damage().is_some());
+    assert!(matches!(store.writer.commit(&write(Vec::new())), Err(Error::Damaged(_))));
+    drop(store);
+    assert!(disk.is_damaged());
+}
