@@ -1,8 +1,15 @@
 //! The `larkspur` binary. Each command is one file here; what they share is in `frame`.
 
 mod completions;
+mod follow;
+mod force;
 mod frame;
 mod ledger;
+mod sender_key;
+mod status;
+mod submit;
+mod user;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -31,6 +38,12 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     // For merchants and market makers.
+    Submit(submit::Args),
+    Verify(verify::Args),
+    Status(status::Args),
+    Follow(follow::Args),
+    Force(force::Args),
+    SenderKey(sender_key::Args),
     Completions(completions::Args),
     // For operators.
     Ledger(ledger::Args),
@@ -43,6 +56,12 @@ fn main() -> ExitCode {
     let output = Output { json: cli.json };
     let result = match cli.command {
         // For merchants and market makers.
+        Command::Submit(args) => submit::run(args, output),
+        Command::Verify(args) => verify::run(args, output),
+        Command::Status(args) => status::run(args, output),
+        Command::Follow(args) => follow::run(args, output),
+        Command::Force(args) => force::run(args, output),
+        Command::SenderKey(args) => sender_key::run(args, output),
         Command::Completions(args) => completions::run(args),
         // For operators.
         Command::Ledger(args) => ledger::run(args),

@@ -5,8 +5,8 @@ use larkspur_api::{
     v1::{self, lookup_request::By, standing::Proof},
 };
 use larkspur_proof::{
-    ForcedProof, ForcedReceipt, Header, Position, Preconfirmation, SettlementProof, TxId,
-    codec::Codec,
+    Committee, ForcedProof, ForcedReceipt, Header, Position, Preconfirmation, SettlementProof,
+    TxId, codec::Codec,
 };
 
 use crate::{
@@ -40,7 +40,7 @@ impl From<Key> for v1::LookupRequest {
     }
 }
 
-/// The strongest thing that can be proved of a transaction. Every proof has been verified.
+/// The strongest thing that can be proved of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "callers hold one at a time")]
 pub enum Standing {
@@ -83,6 +83,22 @@ impl Standing {
             Self::Certified(proof) | Self::Posted(proof) => Some(&proof.certified.header),
             Self::Accepted(_) | Self::SettledAhead(_) => None,
             Self::Settled(proof) => Some(&proof.header),
+        }
+    }
+
+    /// Whether the ledger can never take it back.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Settled(_) | Self::SettledAhead(_))
+    }
+
+    /// Checks the proof offline, and returns its position. The client has done this already for
+    /// every standing that it returns.
+    pub fn verify(&self, committee: &Committee) -> Result<Position, larkspur_proof::Error> {
+        match self {
+            Self::Certified(proof) | Self::Posted(proof) => proof.verify(committee),
+            Self::Accepted(receipt) => receipt.verify(committee),
+            Self::SettledAhead(proof) => proof.verify(committee),
+            Self::Settled(proof) => proof.verify(committee),
         }
     }
 
@@ -165,10 +181,7 @@ impl Client {
     /// Waits until the transaction is settled, behind the head or ahead of it. A forced
     /// transaction gets that far even while the whole committee is silent.
     pub async fn wait_final(&self, key: Key) -> Result<Standing, Error> {
-        let is_final = |standing: &Standing| {
-            matches!(standing, Standing::Settled(_) | Standing::SettledAhead(_))
-        };
-        poll(|| async { Ok(self.ledger_standing(key).await?.filter(is_final)) }).await
+        poll(|| async { Ok(self.ledger_standing(key).await?.filter(Standing::is_final)) }).await
     }
 
     /// Where a transaction stands, by the ledger alone.
@@ -183,16 +196,9 @@ impl Client {
             Proof::SettlementProof(bytes) => Standing::Settled(Codec::from_bytes(bytes)?),
             Proof::ForcedProof(bytes) => Standing::SettledAhead(Codec::from_bytes(bytes)?),
             Proof::Receipt(bytes) => Standing::Accepted(Codec::from_bytes(bytes)?),
-            Proof::Preconfirmation(bytes) => {
-                Standing::Posted(self.verify(Codec::from_bytes(bytes)?).await?)
-            }
+            Proof::Preconfirmation(bytes) => Standing::Posted(Codec::from_bytes(bytes)?),
         };
-        let position = match &standing {
-            Standing::Settled(proof) => proof.verify(self.committee())?,
-            Standing::SettledAhead(proof) => proof.verify(self.committee())?,
-            Standing::Accepted(receipt) => receipt.verify(self.committee())?,
-            Standing::Certified(verified) | Standing::Posted(verified) => verified.position(),
-        };
+        let position = standing.verify(self.committee())?;
         if key.matches(standing.id(), position) {
             Ok(Some(standing))
         } else {

@@ -20,7 +20,7 @@ pub enum KeyError {
     #[error("cannot create the key file {0}")]
     Create(PathBuf, #[source] io::Error),
     /// The parser's own error is left out, because it would quote the secret.
-    #[error("{0} is not a ledger's key file")]
+    #[error("{0} is not a key file of 64 hexadecimal digits")]
     Malformed(PathBuf),
     /// Any user of the machine can read or change it.
     #[error("the key file {0} is open to every user: run `chmod 600 {0}`")]

@@ -1,0 +1,99 @@
+//! The state of every member, and of the ledger.
+
+use anyhow::anyhow;
+use futures::future::join_all;
+use larkspur_client::{Client, Error, LedgerStatus, MemberStatus};
+use larkspur_proof::{MemberEntry, MemberId};
+use serde_json::{Value, json};
+
+use crate::frame::{Advise, Output, Result};
+
+type Answer<T> = std::result::Result<T, Error>;
+
+/// Fails unless a quorum is taking transactions and the ledger answers.
+pub async fn show(client: &Client, output: Output) -> Result {
+    let committee = client.committee();
+    let members = join_all(committee.ids().map(|member| client.member_status(member)));
+    let (members, ledger) = tokio::join!(members, client.ledger_status());
+
+    let (network, fingerprint) = (committee.network(), committee.fingerprint());
+    let (size, quorum) = (committee.size(), committee.quorum());
+    let ready = members.iter().flatten().filter(|status| status.refusing.is_none()).count();
+    let rows = committee.ids().zip(&committee.file().members).zip(&members);
+    let (member_values, member_lines): (Vec<_>, Vec<_>) =
+        rows.map(|((member, entry), status)| describe_member(member, entry, status)).unzip();
+    let (ledger_value, ledger_line) = describe_ledger(&ledger);
+    output.print(
+        &json!({
+            "network": network, "epoch": committee.epoch(), "fingerprint": fingerprint,
+            "quorum": quorum, "ready": ready, "members": member_values, "ledger": ledger_value,
+        }),
+        format_args!(
+            "network {network}, committee {fingerprint}\n\
+             {ready} of {size} members are ready, and a certificate needs {quorum}\n\n{}\n\n\
+             ledger: {ledger_line}",
+            member_lines.join("\n")
+        ),
+    )?;
+    if ready < quorum {
+        return Err(anyhow!("too few members are ready")).advise(
+            "start a local committee with `larkspur dev`, or go past it with `larkspur force`",
+        );
+    }
+    ledger.map(drop).advise("confirmations go on without the ledger; settlement waits for it")
+}
+
+fn describe_member(
+    member: MemberId,
+    entry: &MemberEntry,
+    status: &Answer<MemberStatus>,
+) -> (Value, String) {
+    let (name, url) = (&entry.name, &entry.url);
+    let label = format!("{:>3}  {name:<12}", member.0);
+    let status = match status {
+        Ok(status) => status,
+        Err(error) => {
+            let state = error.code().map_or("false_proof", |code| code.name());
+            let value = json!({ "member": member, "name": name, "url": url, "state": state });
+            return (value, format!("{label} {state:<13} {url}"));
+        }
+    };
+    let state = status.refusing.as_ref().map_or("ready", |refusal| refusal.code.name());
+    let header = status.certified.as_ref().map(|certified| &certified.header);
+    let height = header.map(|header| header.height).unwrap_or_default();
+    let head = header.map(|header| header.end()).unwrap_or_default();
+    let (peers, answered_ms) = (status.connected.len(), status.answered_in.as_millis());
+    let value = json!({
+        "member": member, "name": name, "url": url, "state": state, "voting": status.voting,
+        "view": status.view, "leader": status.leader, "height": height, "certified_head": head,
+        "connected": peers, "in_flight": status.in_flight, "answered_ms": answered_ms,
+    });
+    let role = match (status.voting, status.leader == member) {
+        (false, _) => ", not voting",
+        (true, true) => ", leading",
+        (true, false) => "",
+    };
+    let line =
+        format!("{label} {state:<13} batch {height}, certified before {head}, {peers} links{role}");
+    (value, line)
+}
+
+fn describe_ledger(status: &Answer<LedgerStatus>) -> (Value, String) {
+    let status = match status {
+        Ok(status) => status,
+        Err(error) => return (json!({ "error": error.to_string() }), error.to_string()),
+    };
+    let last = status.final_round.as_ref().map(|round| &round.header);
+    let round = last.map(|last| last.round).unwrap_or_default();
+    let head = last.map(|last| last.settled_head).unwrap_or_default();
+    let LedgerStatus { posted_height, settled_ahead, round_length, .. } = status;
+    let value = json!({
+        "round": round, "settled_head": head, "settled_ahead": settled_ahead,
+        "posted_height": posted_height, "round_ms": round_length.as_millis(),
+    });
+    let line = format!(
+        "round {round} (one every {round_length:?}), settled before {head}, \
+         {settled_ahead} settled ahead, posted through batch {posted_height}"
+    );
+    (value, line)
+}

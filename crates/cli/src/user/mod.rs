@@ -1,0 +1,90 @@
+//! What the commands for merchants and market makers share.
+
+mod proofs;
+mod signing;
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, anyhow};
+use larkspur_client::{Client, Code, Contradiction, Error, Options};
+use larkspur_proof::codec::Codec;
+
+pub use self::{
+    proofs::{Summary, read_proof, write_proof},
+    signing::TransactionArgs,
+};
+use crate::frame::{Advise, CommitteeArg, Exit, Failure, Result};
+
+pub const NOBODY_ANSWERS: &str =
+    "see who is up with `larkspur status`, or start a local committee with `larkspur dev`";
+
+/// A client of the committee. Call it inside the runtime.
+pub fn connect(committee: &CommitteeArg, options: Options) -> Result<Client> {
+    Client::new(committee.load()?, options).advise("correct the URL in the committee file")
+}
+
+/// The SDK's error, with its exit code and advice.
+pub fn explain(error: Error) -> Failure {
+    match error {
+        Error::Refused(refusal) if refusal.code == Code::Unreachable => {
+            Failure::new(Exit::Failed, refusal).advise(NOBODY_ANSWERS)
+        }
+        Error::Refused(refusal) => {
+            let advice = refusal.code.advice();
+            Failure::new(Exit::Refused, refusal).advise(advice)
+        }
+        Error::FalseProof(error) => {
+            Failure::new(Exit::Invalid, anyhow!("a proof is false: {error}"))
+                .advise("check that the committee file is this network's current one")
+        }
+        Error::Contradiction(ref contradiction) => {
+            let kept = keep(contradiction).unwrap_or_else(|error| format!("{error:#}"));
+            let advice =
+                format!("accept no more pre-confirmations, and tell the operators; {kept}");
+            Failure::new(Exit::Violation, error).advise(advice)
+        }
+    }
+}
+
+/// Writes both sides of a contradiction to the current directory, and says where.
+fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
+    let sides = match contradiction {
+        Contradiction::Displaced { certified, ledger } => {
+            [("lkpc", certified.to_bytes()), proofs::encode(ledger)]
+        }
+        Contradiction::Skipped { certified, round } => {
+            [("lkpc", certified.to_bytes()), ("round", round.to_bytes())]
+        }
+        Contradiction::Fork { earlier, later } => {
+            [("header", earlier.to_bytes()), ("header", later.to_bytes())]
+        }
+    };
+    let mut names = Vec::new();
+    for (side, (extension, bytes)) in ('a'..).zip(sides) {
+        let name = format!("contradiction-{}-{side}.{extension}", std::process::id());
+        write(name.as_ref(), &bytes)?;
+        names.push(name);
+    }
+    Ok(format!("the proofs are in {}", names.join(" and ")))
+}
+
+pub fn read(path: &Path) -> anyhow::Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn write(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+    fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A payload for people: quoted and escaped if it is text, and never longer than a line.
+pub fn preview(payload: &[u8]) -> String {
+    const SHOWN: usize = 60;
+    match str::from_utf8(payload) {
+        Ok(text) if text.chars().count() <= SHOWN => format!("{text:?}"),
+        Ok(text) => {
+            let start: String = text.chars().take(SHOWN).collect();
+            format!("{start:?}... ({} bytes)", payload.len())
+        }
+        Err(_) => format!("({} bytes, not text)", payload.len()),
+    }
+}

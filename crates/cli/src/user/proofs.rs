@@ -1,0 +1,145 @@
+//! Proofs as files, and as people and programs are shown them.
+
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::anyhow;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use larkspur_client::Standing;
+use larkspur_proof::{Committee, Error, Height, Position, PublicKey, TxId, codec::Codec};
+use serde::Serialize;
+
+use super::{preview, read, write};
+use crate::frame::{Exit, Failure, Result};
+
+/// Reads a proof of any kind, and verifies it offline.
+pub fn read_proof(path: &Path, committee: &Committee) -> Result<Standing> {
+    decode_and_verify(read(path)?, committee).map_err(|error| {
+        Failure::new(Exit::Invalid, anyhow!("{} does not verify: {error}", path.display()))
+            .advise("do not rely on it, unless your committee file is the wrong one")
+    })
+}
+
+fn decode_and_verify(
+    bytes: Vec<u8>,
+    committee: &Committee,
+) -> std::result::Result<Standing, Error> {
+    let standing = match bytes.first_chunk() {
+        Some(b"LKPC") => Standing::Certified(Codec::from_bytes(bytes)?),
+        Some(b"LKFR") => Standing::Accepted(Codec::from_bytes(bytes)?),
+        Some(b"LKFP") => Standing::SettledAhead(Codec::from_bytes(bytes)?),
+        Some(b"LKSP") => Standing::Settled(Codec::from_bytes(bytes)?),
+        _ => return Err(Error::Malformed("this is no pre-confirmation, receipt or proof")),
+    };
+    standing.verify(committee)?;
+    Ok(standing)
+}
+
+/// Writes a proof to `path`, or else to a file named after the transaction.
+pub fn write_proof(standing: &Standing, path: Option<&Path>) -> anyhow::Result<PathBuf> {
+    let (extension, bytes) = encode(standing);
+    let path = path.map_or_else(|| file_name(standing.id(), extension), Path::to_owned);
+    write(&path, &bytes)?;
+    Ok(path)
+}
+
+/// The usual extension of a proof's file, and its bytes.
+pub fn encode(standing: &Standing) -> (&'static str, Vec<u8>) {
+    match standing {
+        Standing::Certified(proof) | Standing::Posted(proof) => ("lkpc", proof.to_bytes()),
+        Standing::Accepted(receipt) => ("lkfr", receipt.to_bytes()),
+        Standing::SettledAhead(proof) => ("lkfp", proof.to_bytes()),
+        Standing::Settled(proof) => ("lksp", proof.to_bytes()),
+    }
+}
+
+pub fn file_name(id: &TxId, extension: &str) -> PathBuf {
+    format!("{:.12}.{extension}", id.hash().to_string()).into()
+}
+
+/// What a verified proof says.
+#[derive(Serialize)]
+pub struct Summary {
+    standing: &'static str,
+    id: TxId,
+    position: Position,
+    /// False for a forced slot: the transaction may have an earlier position.
+    exact: bool,
+    height: Option<Height>,
+    sender: Option<PublicKey>,
+    payload_base64: Option<String>,
+    /// Where the proof has been written.
+    file: Option<PathBuf>,
+    #[serde(skip)]
+    meaning: String,
+    #[serde(skip)]
+    payload_preview: Option<String>,
+}
+
+impl Summary {
+    pub fn of(standing: &Standing) -> Self {
+        let (name, meaning, transaction) = match standing {
+            Standing::Certified(proof) => {
+                let signers = proof.certified.certificate.signers.len();
+                ("certified", format!("signed by {signers} members"), proof.transaction.as_ref())
+            }
+            Standing::Posted(proof) => {
+                ("posted", "settles when the open round closes".into(), proof.transaction.as_ref())
+            }
+            Standing::Accepted(receipt) => {
+                ("accepted", format!("settles when round {} closes", receipt.position.round), None)
+            }
+            Standing::SettledAhead(_) => {
+                ("settled_ahead", "final on the ledger, ahead of its settled head".into(), None)
+            }
+            Standing::Settled(proof) => (
+                "settled",
+                format!("final on the ledger by round {}", proof.round.header.round),
+                None,
+            ),
+        };
+        Self {
+            standing: name,
+            id: *standing.id(),
+            position: standing.position(),
+            exact: standing.header().is_some(),
+            height: standing.header().map(|header| header.height),
+            sender: transaction.map(|transaction| transaction.sender()),
+            payload_base64: transaction.map(|it| BASE64_STANDARD.encode(it.payload())),
+            file: None,
+            meaning,
+            payload_preview: transaction.map(|transaction| preview(transaction.payload())),
+        }
+    }
+
+    /// For a ledger-only transaction, whose forced slot is its position.
+    pub fn exact_if(self, ledger_only: bool) -> Self {
+        Self { exact: self.exact || ledger_only, ..self }
+    }
+
+    /// Says where the proof has been written.
+    pub fn in_file(self, file: PathBuf) -> Self {
+        Self { file: Some(file), ..self }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (standing, bound) =
+            (self.standing.replace('_', " "), if self.exact { "" } else { " or earlier" });
+        write!(f, "{standing} at {}{bound}: {}", self.position, self.meaning)?;
+        let rows = [
+            ("id", Some(self.id.to_string())),
+            ("batch", self.height.map(|height| height.to_string())),
+            ("sender", self.sender.map(|sender| sender.to_string())),
+            ("payload", self.payload_preview.clone()),
+            ("file", self.file.as_ref().map(|file| file.display().to_string())),
+        ];
+        rows.iter().try_for_each(|(name, value)| match value {
+            Some(value) => write!(f, "\n  {name:8}{value}"),
+            None => Ok(()),
+        })
+    }
+}
