@@ -16,11 +16,13 @@ pub struct Tail {
     pub newest: Option<BatchLine>,
     /// The batches without a certificate, oldest first.
     pub drafts: Vec<BatchLine>,
-    /// The bodies higher than every batch.
+    /// The height of the last batch that has one.
+    certified: Height,
+    /// The bodies above `certified`.
     pub bodies: Vec<BodyLine>,
 }
 
-codec_of_fields!(Tail { newest, drafts, bodies });
+codec_of_fields!(Tail { newest, drafts, certified, bodies });
 
 impl Tail {
     /// Takes in the next record. Returns the batch that it certifies, or why it does not fit.
@@ -33,13 +35,15 @@ impl Tail {
                 }
                 self.newest = Some(batch);
                 self.drafts.push(batch);
-                self.bodies.retain(|body| body.height > batch.height);
             }
             Line::Certificate(_) if self.drafts.is_empty() => {
                 return Err("no batch waits for a certificate");
             }
             Line::Certificate(certificate) => {
-                return Ok(Some(CertifiedLine { batch: self.drafts.remove(0), certificate }));
+                let batch = self.drafts.remove(0);
+                self.certified = batch.height;
+                self.bodies.retain(|body| body.height > batch.height);
+                return Ok(Some(CertifiedLine { batch, certificate }));
             }
         }
         Ok(None)
@@ -49,9 +53,9 @@ impl Tail {
         self.bodies.iter().find(|body| body.height == height && body.key == *key)
     }
 
-    /// Whether a batch could yet refer to this body, and the log does not have it.
+    /// Whether this body still matters, and the log does not have it.
     pub fn wants_body(&self, height: Height, key: &Digest) -> bool {
-        self.newest.is_none_or(|newest| height > newest.height) && self.body(height, key).is_none()
+        height > self.certified && self.body(height, key).is_none()
     }
 
     /// The oldest file that these records are in.

@@ -80,13 +80,13 @@ impl Model {
                 let (body, source) = body(batch);
                 let source = if self.has(&body) { source } else { Source::Inline };
                 self.batches += 1;
-                self.bodies.retain(|kept| kept.height > body.height);
                 claim(store, batch);
                 Some(Record::Batch(draft(batch), source))
             }
             Step::Certificate => {
                 let batch = CHAIN[..self.batches].get(self.certified)?;
                 self.certified += 1;
+                self.bodies.retain(|kept| kept.height > batch.header().height);
                 Some(certificate(batch))
             }
         }
