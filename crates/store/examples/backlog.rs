@@ -22,6 +22,10 @@ use larkspur_proof::{
 use larkspur_protocol::{Draft, IdIndex, Record, Source, Write};
 use larkspur_store::{Options, Store};
 
+/// The allocator that a member runs with.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BATCH_IDS: u64 = 800;
 const BATCH_MS: u64 = 20;
 

@@ -27,6 +27,8 @@ use crate::{
 
 /// Restoring ids is many small reads, which a disk serves faster side by side.
 const RESTORING_THREADS: usize = 4;
+/// How many batches' ids a thread inserts at once.
+const RESTORED_TOGETHER: usize = 16;
 
 impl Store {
     /// Makes a store that has `promises` and no records. `dir` must be missing or empty.
@@ -161,9 +163,10 @@ fn restore_ids(log: &Log, manifest: &Manifest, tail: &Tail) -> Result<Ids, Error
     }
     let ids = Ids::new(log.directory.clone(), manifest.id_seed, manifest.closed.clone(), end_index);
     let restore = |batches: &[BatchLine]| {
-        batches.iter().try_for_each(|batch| {
-            let piece: BatchPiece = log.value(batch.piece)?;
-            ids.restore(piece.live_ids());
+        batches.chunks(RESTORED_TOGETHER).try_for_each(|batches| {
+            let pieces = batches.iter().map(|batch| log.value(batch.piece));
+            let pieces: Vec<BatchPiece> = pieces.collect::<Result<_, _>>()?;
+            ids.restore(pieces.iter().flat_map(BatchPiece::live_ids));
             Ok::<_, Error>(())
         })
     };

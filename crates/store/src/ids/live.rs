@@ -15,6 +15,8 @@ use crate::reader::NO_PANIC;
 
 pub const BUCKET_MS: u64 = 1000;
 const SHARD_BITS: u32 = 6;
+/// Enough for 450,000 ids a second over all shards.
+const MAX_FIRST_CAPACITY: usize = 7168;
 
 /// Keys sort by shard first, so a run can be written one shard at a time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +26,12 @@ pub struct Key {
     pub scrambled: [u64; 2],
     /// The second in which the id expires.
     pub bucket: u64,
+}
+
+impl Key {
+    fn shard(self) -> usize {
+        (self.scrambled[0] >> (u64::BITS - SHARD_BITS)) as usize
+    }
 }
 
 /// An id, and its running index.
@@ -58,10 +66,21 @@ impl Live {
     }
 
     pub fn shard(&self, key: Key) -> MutexGuard<'_, Shard> {
-        self.shards[(key.scrambled[0] >> (u64::BITS - SHARD_BITS)) as usize]
-            .0
-            .lock()
-            .expect(NO_PANIC)
+        self.shards[key.shard()].0.lock().expect(NO_PANIC)
+    }
+
+    /// Inserts many ids, a shard at a time, which spares both the locks and the cache.
+    pub fn extend(&self, ids: impl Iterator<Item = (ShortId, u64)>) {
+        let mut by_shard = vec![Vec::new(); self.shards.len()];
+        for (id, index) in ids {
+            let key = self.key(id);
+            by_shard[key.shard()].push(Slot { key, index });
+        }
+        for (mut shard, slots) in self.shards().zip(by_shard) {
+            for Slot { key, index } in slots {
+                shard.insert(key, index);
+            }
+        }
     }
 
     /// Locks each shard in turn, in the order of their keys.
@@ -70,9 +89,12 @@ impl Live {
     }
 }
 
+/// From scrambled hash to running index.
+type Table = HashTable<([u64; 2], u64)>;
+
 #[derive(Default)]
 pub struct Shard {
-    buckets: BTreeMap<u64, HashTable<([u64; 2], u64)>>,
+    buckets: BTreeMap<u64, Table>,
 }
 
 /// The bits below those that chose the shard.
@@ -88,7 +110,10 @@ impl Shard {
 
     /// Says whether the key was new.
     pub fn insert(&mut self, Key { scrambled, bucket }: Key, index: u64) -> bool {
-        let table = self.buckets.entry(bucket).or_default();
+        let table = match self.buckets.get_mut(&bucket) {
+            Some(table) => table,
+            None => self.add_bucket(bucket),
+        };
         let same = |entry: &([u64; 2], u64)| entry.0 == scrambled;
         let Entry::Vacant(vacant) =
             table.entry(table_hash(scrambled), same, |entry| table_hash(entry.0))
@@ -97,6 +122,12 @@ impl Shard {
         };
         vacant.insert((scrambled, index));
         true
+    }
+
+    /// Under steady load a second has as many ids as the one before, so its table need not grow.
+    fn add_bucket(&mut self, bucket: u64) -> &mut Table {
+        let before = self.buckets.get(&bucket.wrapping_sub(1)).map_or(0, Table::len);
+        self.buckets.entry(bucket).or_insert(Table::with_capacity(before.min(MAX_FIRST_CAPACITY)))
     }
 
     /// How many ids expire before the frontier, whatever their index.

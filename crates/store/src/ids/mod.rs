@@ -114,10 +114,7 @@ impl Ids {
     /// Takes in ids from the log, but for those that are in a run.
     pub(crate) fn restore(&self, ids: impl Iterator<Item = (ShortId, u64)>) {
         let frontier = self.closed().frontier;
-        for (id, index) in ids.filter(|(id, index)| !frontier.covers(id.expiry_ms, index + 1)) {
-            let key = self.0.live.key(id);
-            self.0.live.shard(key).insert(key, index);
-        }
+        self.0.live.extend(ids.filter(|(id, index)| !frontier.covers(id.expiry_ms, index + 1)));
     }
 
     pub(crate) fn expired_in_memory(&self, frontier: Frontier) -> usize {
