@@ -16,6 +16,7 @@ pub struct Write {
 
 /// One addition to the durable log.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a write holds only a few")]
 pub enum Record {
     /// A block with its bundles, written before the vote for it.
     Body(Body),
@@ -65,7 +66,7 @@ pub struct Recovered {
     pub certified: Option<Batch>,
     /// The batches after it, oldest first.
     pub drafts: Vec<Draft>,
-    /// The bodies higher than every batch, in the order they were written.
+    /// The bodies higher than the newest certified batch, in the order they were written.
     pub bodies: Vec<Body>,
 }
 

@@ -1,8 +1,50 @@
 //! Lanes, consensus, sequencing and certification: events in, actions out, no I/O.
+//!
+//! [`Core`] is one member. Time, randomness, keys and the index of ids are passed in, so the
+//! simulator runs the same code as production. The rules that comments cite (V1, S2, ...) are
+//! those of `docs/spec/protocol.md`.
+//!
+//! Whether a certificate can be wrong is decided in four files: `signer.rs` (what a member may
+//! sign), `outbox.rs` (sync, then send), `core/voting.rs` (when a block is committed) and `log.rs`
+//! (what a committed block becomes). The rest decides only how soon.
 
 pub mod batch_check;
+mod block;
+mod bundle;
+mod catch_up;
+mod chain;
+mod clock;
+mod core;
+mod crypto;
 mod durable;
+mod event;
+mod lane;
+mod leaders;
 mod limits;
+mod log;
+mod message;
+mod node;
+mod outbox;
+mod peers;
+mod pool;
+mod signer;
+mod state;
+mod tally;
+mod tuning;
+mod votes;
 
+pub use block::{Block, BlockId, Marker};
+pub use bundle::{Bundle, BundleRef, Cursor};
+pub use clock::Now;
+pub use crypto::{Keys, Sign, Statement, Verifier, Verify};
 pub use durable::{Body, Draft, IdIndex, IndexFailure, Record, Recovered, Source, Write};
+pub use event::{Action, Check, Checked, Event, Halt, Reason, Recipient, Status};
+pub use leaders::leader;
 pub use limits::Load;
+pub use message::{Message, Report};
+pub use outbox::{PendingSync, Synced};
+pub use signer::founding_promises;
+pub use tuning::Tuning;
+pub use votes::{Ballot, Progress, Qc, Rank, Tc, Timeout, View, Vote};
+
+pub use crate::core::{Core, Setup};

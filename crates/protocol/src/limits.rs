@@ -2,7 +2,21 @@
 
 use std::ops::{Add, AddAssign, SubAssign};
 
-use larkspur_proof::Committee;
+use larkspur_proof::{Committee, Transaction};
+
+/// The most bundles that one block names.
+pub const BLOCK_BUNDLES: usize = 1024;
+/// The most unsequenced bundles in one lane. Further transactions wait for a bundle.
+pub const LANE_BUNDLES: usize = 512;
+/// How far a leader proposes past its newest QC. Voters allow twice as much.
+pub const PIPELINE_BLOCKS: u64 = 8;
+/// How far past the certified log a leader proposes bundles. Voters allow twice as much, and wait
+/// beyond that, so that ordering cannot run away from certification.
+pub const UNCERTIFIED_BLOCKS: u64 = 24;
+/// How far a block's log time may be ahead of a voter's clock.
+pub const FUTURE_MS: u64 = 2_000;
+/// How far it may be behind.
+pub const PAST_MS: u64 = 5_000;
 
 /// An amount of transactions. Both numbers are bounded, as either can exhaust a member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -14,6 +28,16 @@ pub struct Load {
 }
 
 impl Load {
+    /// The most in one bundle. The largest transaction that any network allows fits.
+    pub const BUNDLE_LIMIT: Self = Self { transactions: 1024, bytes: 256 << 10 };
+    /// The most in one block's bundles.
+    pub const BLOCK_LIMIT: Self = Self { transactions: 8192, bytes: 2 << 20 };
+
+    /// One transaction's load.
+    pub fn of(transaction: &Transaction) -> Self {
+        Self { transactions: 1, bytes: transaction.bytes().len() }
+    }
+
     /// The most that one member holds in its own lane, unsequenced. Any quorum together can hold
     /// 480,000 transactions, so that 300,000 fit with f members down and the load uneven.
     pub fn lane_limit(committee: &Committee) -> Self {

@@ -1,0 +1,167 @@
+//! Getting certified batches from peers and the ledger: which to ask for, and of whom.
+
+use std::{collections::BTreeMap, ops::ControlFlow};
+
+use larkspur_proof::{Batch, Committee, Height, MemberId, MemberSet};
+
+use crate::{clock::Clock, log::Carry};
+
+/// Batches are asked for in aligned runs of this many, each run from one source.
+pub const RUN_BATCHES: u64 = 16;
+/// How many runs are asked for at a time.
+const RUNS: u64 = 8;
+/// How long a source has for each batch, and how soon the next is asked if it says it has none.
+const ANSWER_MS: u64 = 1_000;
+const RETRY_MS: u64 = 30;
+
+/// Whom to ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holder {
+    Peer(MemberId),
+    Ledger,
+}
+
+struct Request {
+    holder: Holder,
+    last: Height,
+    attempts: u32,
+    retry_ms: u64,
+    declined: bool,
+}
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// By run.
+    requests: BTreeMap<u64, Request>,
+    /// Verified, and waiting for their turn.
+    arrived: BTreeMap<Height, Batch>,
+    /// Peers that left a request unanswered. They are asked again only when nobody else is left.
+    unhelpful: MemberSet,
+}
+
+impl CatchUp {
+    /// The requests to send now, to get the heights `first..=last`. Every third attempt goes to
+    /// the ledger, as the peers may have pruned them.
+    pub fn plan(
+        &mut self,
+        clock: &Clock,
+        (first, last): (Height, Height),
+        heard: MemberSet,
+        mut pick: impl FnMut(MemberSet) -> Option<MemberId>,
+    ) -> Vec<(Holder, Height, u8)> {
+        let runs = first.0 / RUN_BATCHES..=(last.0 / RUN_BATCHES).min(first.0 / RUN_BATCHES + RUNS);
+        self.requests.retain(|run, _| runs.contains(run));
+        self.arrived.retain(|height, _| runs.contains(&(height.0 / RUN_BATCHES)));
+        let mut plan = Vec::new();
+        for run in runs {
+            let end = Height((run * RUN_BATCHES + (RUN_BATCHES - 1)).min(last.0));
+            let mut heights = (first.0.max(run * RUN_BATCHES)..=end.0).map(Height);
+            let Some(from) = heights.find(|height| !self.arrived.contains_key(height)) else {
+                continue;
+            };
+            let mut attempts = 0;
+            if let Some(request) = self.requests.get(&run).filter(|request| from <= request.last) {
+                if !clock.passed(request.retry_ms, 0) {
+                    continue;
+                }
+                if let (Holder::Peer(peer), false) = (request.holder, request.declined) {
+                    self.unhelpful.insert(peer);
+                }
+                attempts = request.attempts.wrapping_add(1);
+            }
+            if heard.0 & !self.unhelpful.0 == 0 {
+                self.unhelpful = MemberSet::default();
+            }
+            let peer = pick(MemberSet(heard.0 & !self.unhelpful.0)).filter(|_| attempts % 3 != 2);
+            let holder = peer.map_or(Holder::Ledger, Holder::Peer);
+            let retry_ms = clock.now_ms + ANSWER_MS;
+            clock.passed(retry_ms, 0);
+            self.requests
+                .insert(run, Request { holder, last: end, attempts, retry_ms, declined: false });
+            plan.push((holder, from, (end.0 - from.0 + 1) as u8));
+        }
+        plan
+    }
+
+    /// Whether a batch of this height is worth verifying.
+    pub fn wants(&self, height: Height) -> bool {
+        let request = self.requests.get(&(height.0 / RUN_BATCHES));
+        request.is_some_and(|request| height <= request.last) && !self.arrived.contains_key(&height)
+    }
+
+    /// Keeps a wanted batch whose certificate is good.
+    pub fn arrive(&mut self, batch: Batch, now_ms: u64) {
+        let height = batch.header().height;
+        if let Some(request) = self.requests.get_mut(&(height.0 / RUN_BATCHES)) {
+            // A source that trickles gains little: a run of 16 gets 2.6 seconds at the most.
+            request.retry_ms = request.retry_ms.max(now_ms) + ANSWER_MS / 10;
+        }
+        self.arrived.insert(height, batch);
+    }
+
+    pub fn decline(&mut self, peer: MemberId, height: Height, now_ms: u64) {
+        let request = self.requests.get_mut(&(height.0 / RUN_BATCHES));
+        if let Some(request) = request.filter(|r| r.holder == Holder::Peer(peer) && !r.declined) {
+            (request.declined, request.retry_ms) = (true, now_ms + RETRY_MS);
+        }
+    }
+
+    pub fn take(&mut self, height: Height) -> Option<Batch> {
+        self.arrived.remove(&height)
+    }
+
+    /// Forgets every request, as other heights are wanted now.
+    pub fn reset(&mut self) {
+        self.requests.clear();
+        self.arrived.clear();
+    }
+}
+
+/// R4: where a member with an empty disk starts. It needs every batch that is not settled, and
+/// every id that may not be forgotten. It finds the place by probing certified batches, so nobody
+/// can talk it into starting too late, or much too early.
+pub struct Search {
+    goal: Height,
+    /// Known once the goal's batch has come: the start's log time must be before this.
+    before_ms: Option<u64>,
+    early_enough: Height,
+    too_late: Height,
+}
+
+impl Search {
+    pub fn new(goal: Height) -> Self {
+        Self { goal, before_ms: None, early_enough: Height(1), too_late: goal.next() }
+    }
+
+    /// The height to fetch next, until it breaks with the height to start at.
+    pub fn next(&self) -> ControlFlow<Height, Height> {
+        let (early, late) = (self.early_enough.0, self.too_late.0);
+        if self.before_ms.is_none() {
+            ControlFlow::Continue(self.goal)
+        } else if late.saturating_sub(early) <= 1 + (self.goal.0 - early.min(self.goal.0)) / 16 {
+            ControlFlow::Break(self.early_enough)
+        } else {
+            // Halve the gap, but go back gradually, as recent batches are the cheap ones to get.
+            let back = (self.goal.next().0 - late).saturating_mul(3).max(64);
+            ControlFlow::Continue(Height(early.midpoint(late).max(late.saturating_sub(back))))
+        }
+    }
+
+    /// Learns from the batch that [`Self::next`] asked for.
+    pub fn probe(&mut self, committee: &Committee, batch: &Batch) {
+        let header = batch.header();
+        match self.before_ms {
+            Some(before_ms) if header.log_time_ms < before_ms => self.early_enough = header.height,
+            Some(_) => self.too_late = header.height,
+            None => {
+                let state = Carry::of(committee, header, &batch.carry).map(|carry| carry.state);
+                let (settled, closed_ms) =
+                    state.map_or((Height(0), 0), |state| (state.settled_height, state.closed_ms));
+                // An id expires at most one lifetime after the log time of its batch.
+                let lifetime_ms = committee.parameters().max_lifetime_ms;
+                self.before_ms = Some(closed_ms.saturating_sub(lifetime_ms.into()));
+                self.too_late = self.goal.min(settled.plus(2));
+            }
+        }
+    }
+}

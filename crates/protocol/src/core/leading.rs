@@ -1,0 +1,101 @@
+//! Proposing. A leader does not wait for one block's QC before it proposes the next.
+
+use std::sync::Arc;
+
+use super::Core;
+use crate::{
+    Block, Bundle, Marker, Message, Recipient,
+    limits::{PIPELINE_BLOCKS, UNCERTIFIED_BLOCKS},
+    pool::Selection,
+    state::ChainState,
+};
+
+impl Core {
+    pub(super) fn propose(&mut self) {
+        while let Some(parent) = self.parent_to_extend() {
+            let Some(block) = self.next_block(&parent).map(Arc::new) else { return };
+            let progress = self.progress();
+            self.outbox.send(Recipient::All, Message::Proposal(block.clone(), progress.clone()));
+            let id = block.id();
+            self.on_proposal(self.me, block, progress);
+            assert_eq!(self.newest_proposal(), Some(id), "a leader takes its own proposal");
+        }
+    }
+
+    /// The state after the block that this member should extend now, if it should.
+    fn parent_to_extend(&mut self) -> Option<Arc<ChainState>> {
+        let (view, high) = (self.turn.view, self.signer.high_qc().ballot);
+        if self.leader() != self.me || !self.signer.is_trusted() || self.signer.timed_out() >= view
+        {
+            return None;
+        }
+        let parent = match self.newest_proposal() {
+            Some(own) if own.height < high.block.height.plus(PIPELINE_BLOCKS) => own,
+            None if high.view < view && self.signer.voted().view < view => high.block,
+            _ => return None,
+        };
+        self.link(parent).ok()?;
+        let state = self.chain.state(&parent)?;
+        (state.ballot.view < view || state.ballot.next_view.is_none()).then(|| state.clone())
+    }
+
+    /// The next block, if it is time for one.
+    fn next_block(&mut self, parent: &ChainState) -> Option<Block> {
+        let (view, height, clock) =
+            (self.turn.view, parent.ballot.block.height.next(), &self.clock);
+        let is_last = self.retiring || clock.passed(self.turn.entered_ms, self.tuning.term_ms);
+        let log_time_ms = clock.unix_ms.max(parent.log_time_ms.saturating_add(1));
+
+        let has_room = height <= self.log.certified_height().plus(UNCERTIFIED_BLOCKS);
+        let inbox = self.inboxes.get(&parent.round.next()).map(|inbox| &inbox.round.header);
+        let round = inbox.filter(|round| has_room && round.closed_ms <= log_time_ms).cloned();
+        let Selection { bundles, is_full } = match has_room {
+            true => self.pool.select(&parent.cursors, height.0 as usize, is_last, clock.now_ms),
+            false => Selection { bundles: Vec::new(), is_full: false },
+        };
+
+        // After a TC, the blocks before may be waiting for a commit, which only a new one brings.
+        let takes_over = parent.ballot.view < view && parent.ballot.next_view != Some(view);
+        let has_work = !bundles.is_empty() || round.is_some() || !self.markers.is_empty();
+        let is_due = is_full
+            || takes_over
+            || self.retiring
+            || (has_work && clock.passed(self.block_seen_ms, self.tuning.block_ms))
+            || (is_last && clock.passed(self.turn.entered_ms, self.tuning.idle_ms));
+        if !is_due {
+            return None;
+        }
+        let bundles = self.only_authentic(bundles);
+        let markers = std::mem::take(&mut self.markers).into_iter();
+        let next_view = || parent.bench_in(&self.committee, view).next_view(&self.committee, view);
+        Some(Block {
+            view,
+            parent: parent.ballot.block,
+            next_view: is_last.then(next_view),
+            log_time_ms,
+            round,
+            bundles: bundles.iter().map(|bundle| *bundle.name()).collect(),
+            markers: markers.map(|(member, nonce)| Marker { member, nonce }).collect(),
+        })
+    }
+
+    /// A voter that has to fetch a bundle will want its member's signature, so the leader makes
+    /// sure that it is good. Nobody else needs to, as links prove where a bundle came from.
+    fn only_authentic(&mut self, mut bundles: Vec<Arc<Bundle>>) -> Vec<Arc<Bundle>> {
+        if self.judge.all(bundles.iter().map(|bundle| bundle.authorship())) {
+            return bundles;
+        }
+        let mut lanes: Vec<_> = bundles.iter().map(|bundle| bundle.name().lane).collect();
+        lanes.sort_unstable();
+        lanes.dedup();
+        for lane in lanes {
+            let own = bundles.iter().filter(|bundle| bundle.name().lane == lane);
+            if !self.judge.all(own.map(|bundle| bundle.authorship())) {
+                bundles.retain(|bundle| bundle.name().lane != lane);
+                self.pool.bar(lane, self.clock.now_ms);
+                self.blame(lane, "a bundle with a bad signature");
+            }
+        }
+        bundles
+    }
+}

@@ -1,0 +1,308 @@
+//! One member. Events only update what it knows; [`Core::step`] then does all that has become
+//! possible. So the order in which things arrive matters little, and a burst costs one step.
+
+mod certifying;
+mod checking;
+mod fetching;
+mod joining;
+mod leading;
+mod sending;
+mod views;
+mod voting;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use larkspur_proof::{Committee, Digest, Height, Inbox, MemberId, MemberSet, Round};
+use rand_chacha::{
+    ChaCha20Rng,
+    rand_core::{Rng, SeedableRng},
+};
+
+use self::{
+    certifying::Certifying, checking::Checking, joining::Joining, sending::Resends, views::Turn,
+};
+use crate::{
+    Action, BlockId, Event, Halt, IdIndex, Load, Message, Now, Qc, Rank, Reason, Recipient,
+    Recovered, Sign, Status, Tc, Timeout, Tuning, Verify, Vote,
+    chain::Chain,
+    clock::Clock,
+    crypto::{Judge, Verified},
+    lane::Lane,
+    limits::PIPELINE_BLOCKS,
+    log::Log,
+    node::{Attempts, Node},
+    outbox::Outbox,
+    peers::Peers,
+    pool::Pool,
+    signer::Signer,
+    tally::Recent,
+};
+
+/// All that a member starts from.
+pub struct Setup {
+    /// The committee.
+    pub committee: Arc<Committee>,
+    /// Which of its members this is.
+    pub me: MemberId,
+    /// Timing.
+    pub tuning: Tuning,
+    /// This member's secrets.
+    pub keys: Box<dyn Sign>,
+    /// Checks other members' signatures.
+    pub verify: Box<dyn Verify>,
+    /// The ids of the batches in `recovered`, and of all before them.
+    pub ids: Box<dyn IdIndex + Send>,
+    /// What is on disk.
+    pub recovered: Recovered,
+    /// Secret, and new at every start: a marker must be fresh.
+    pub seed: [u8; 32],
+}
+
+/// One member of the committee, without its sockets, disk and clock.
+pub struct Core {
+    committee: Arc<Committee>,
+    me: MemberId,
+    tuning: Tuning,
+    rng: ChaCha20Rng,
+    clock: Clock,
+    judge: Judge,
+    signer: Signer,
+    outbox: Outbox,
+    peers: Peers,
+
+    lane: Lane,
+    pool: Pool,
+    /// Final rounds that the log has not absorbed.
+    inboxes: BTreeMap<Round, Arc<Inbox>>,
+    /// Markers that others want committed.
+    markers: BTreeMap<MemberId, u128>,
+
+    turn: Turn,
+    /// The TC of the highest view.
+    tc: Option<Verified<Tc>>,
+    /// Recent QCs, for blocks that the log has not passed.
+    qcs: BTreeMap<Rank, Verified<Qc>>,
+    votes: Recent<Vote>,
+    order_votes: Recent<Rank>,
+    /// Only verified ones.
+    timeouts: Recent<Timeout>,
+    /// Since when views have been failing, with no commit in between.
+    failing_since_ms: Option<u64>,
+    failed_views: u64,
+
+    chain: Chain,
+    /// Blocks being fetched, each with whether the current step has missed it.
+    missing_blocks: BTreeMap<BlockId, (Attempts, bool)>,
+    /// The committed blocks that are not sequenced yet, oldest first, and when they committed.
+    committed: VecDeque<(BlockId, u64)>,
+    checking: Checking,
+    log: Log,
+    certifying: Certifying,
+
+    joining: Joining,
+    resends: Resends,
+    retiring: bool,
+    /// When a bundle, and when a proposal, was last seen.
+    bundle_seen_ms: Option<u64>,
+    block_seen_ms: u64,
+}
+
+impl Core {
+    /// Starts a member. It does nothing until its first [`Self::step`].
+    pub fn new(setup: Setup, now: Now) -> Result<Self, Halt> {
+        let Setup { committee, me, tuning, keys, verify, ids, recovered, seed } = setup;
+        let (size, mut rng) = (committee.size(), ChaCha20Rng::from_seed(seed));
+        let mut judge = Judge::new(committee.clone(), verify);
+        let signer = Signer::new(committee.clone(), keys, recovered.promises, &mut judge)?;
+        let (log, root) = Log::new(committee.clone(), ids, recovered.certified, recovered.drafts)?;
+        let mut chain = Chain::new(committee.clone(), root);
+        for body in &recovered.bodies {
+            let node = Node::from_body(body).map_err(|_| Halt::Unreadable("block"))?;
+            chain.insert(BlockId { height: body.height, digest: body.key }, node);
+        }
+        let high_qc = signer.high_qc().clone();
+        Ok(Self {
+            clock: Clock::new(now),
+            outbox: Outbox::default(),
+            peers: Peers::new(me, size),
+            lane: Lane::new(Load::lane_limit(&committee)),
+            pool: Pool::new(&committee),
+            inboxes: BTreeMap::new(),
+            markers: BTreeMap::new(),
+            turn: Turn::new(views::view_after(&high_qc), now.steady_ms),
+            tc: None,
+            qcs: [(high_qc.ballot.rank(), high_qc)].into(),
+            votes: Recent::new(size, 4 * PIPELINE_BLOCKS as usize),
+            order_votes: Recent::new(size, 4),
+            timeouts: Recent::new(size, 1),
+            failing_since_ms: None,
+            failed_views: 0,
+            missing_blocks: BTreeMap::new(),
+            committed: VecDeque::new(),
+            checking: Checking::new(chain.height()),
+            certifying: Certifying::new(log.certified_height()),
+            joining: Joining::new(me, &mut rng),
+            resends: Resends::default(),
+            retiring: false,
+            bundle_seen_ms: None,
+            block_seen_ms: 0,
+            committee,
+            me,
+            tuning,
+            rng,
+            judge,
+            signer,
+            chain,
+            log,
+        })
+    }
+
+    /// Takes note of an event. Call [`Self::step`] after one or many.
+    pub fn handle(&mut self, event: Event, now: Now) {
+        self.clock = Clock::new(now);
+        match event {
+            Event::Message(from, message) => {
+                if self.peers.hear(from, now.steady_ms) {
+                    self.on_message(from, message);
+                }
+            }
+            Event::LinkUp(peer) => self.on_link_up(peer),
+            Event::LinkDown(peer) => self.peers.link_down(peer),
+            Event::Submit(transactions) => self.on_submit(transactions),
+            Event::Synced(synced) => {
+                // A member counts its own vote only now, like everyone else.
+                for message in self.outbox.synced(synced) {
+                    self.outbox.send(Recipient::All, message.clone());
+                    self.on_message(self.me, message);
+                }
+            }
+            Event::Checked(checked) => self.on_own_check(&checked),
+            Event::Inbox(inbox) => self.on_inbox(Arc::new(inbox)),
+            Event::Settled(batch) => self.on_batch(None, batch),
+            Event::Retire => self.retiring = true,
+        }
+    }
+
+    fn on_message(&mut self, from: MemberId, message: Message) {
+        match message {
+            Message::Bundle(bundle) => self.on_bundle(from, bundle),
+            Message::Proposal(block, progress) => self.on_proposal(from, block, progress),
+            Message::Vote(vote) => self.on_vote(from, vote),
+            Message::OrderVote(rank) => self.on_order_vote(from, rank),
+            Message::Timeout(timeout, progress) => self.on_timeout(from, timeout, progress),
+            Message::Checked(block, lanes) => self.checking.note(from, block, lanes),
+            Message::Share(height, header, share) => {
+                self.certifying.note(from, height, header, share)
+            }
+            Message::Marker(nonce) => drop(self.markers.insert(from, nonce)),
+            Message::Ping => self.answer(from, 0, Message::Pong),
+            Message::Pong => {}
+            Message::Able(able) => self.peers.set_able(from, able, self.clock.now_ms),
+            Message::ReportRequest(nonce) => self.on_report_request(from, nonce),
+            Message::Report(nonce, report) => self.on_report(from, nonce, &report),
+            Message::BlocksRequest(block, above) => self.on_blocks_request(from, block, above),
+            Message::Blocks(blocks) => self.on_blocks(blocks),
+            Message::ContentsRequest(block, places, inbox) => {
+                self.on_contents_request(from, block, &places, inbox);
+            }
+            Message::FetchedBundle(block, bundle) => self.on_fetched_bundle(block, &bundle),
+            Message::FetchedInbox(inbox) => self.on_inbox(inbox),
+            Message::BatchesRequest(first, count) => self.on_batches_request(from, first, count),
+            Message::Batch(batch) => self.on_batch(Some(from), batch),
+            Message::Lacking(height) => self.on_lacking(from, height),
+        }
+    }
+
+    /// Does all that is possible now. Call it again after the next events, or at
+    /// [`Self::wake_ms`] if none comes. After an error, nothing more may be asked of the core.
+    pub fn step(&mut self, now: Now) -> Result<Vec<Action>, Halt> {
+        self.clock = Clock::new(now);
+        self.survey_peers();
+        self.certify()?;
+        self.catch_up()?;
+        self.join();
+        if self.is_caught_up() {
+            self.commit()?;
+            self.check();
+            self.sequence()?;
+            self.seal();
+            self.propose();
+            self.vote();
+            self.fetch_blocks();
+        }
+        if self.has_joined() {
+            self.keep_time();
+        }
+        self.resend();
+        self.checking.announce(&self.clock, self.tuning.linger_ms, &mut self.outbox);
+        Ok(self.outbox.finish(&self.clock, || self.signer.promises()))
+    }
+
+    /// The steady time by which [`Self::step`] must be called again.
+    pub fn wake_ms(&self) -> u64 {
+        self.clock.wake_ms().min(self.clock.now_ms + self.tuning.timeout_ms)
+    }
+
+    /// How the member stands, as of its last step.
+    pub fn status(&self) -> Status {
+        let voting = self.is_caught_up() && self.signer.is_trusted();
+        let refusing = if !voting {
+            Some(Reason::CatchingUp)
+        } else if self.is_stalled() {
+            Some(Reason::Stalled)
+        } else {
+            self.log.is_segment_full().then_some(Reason::SegmentFull)
+        };
+        Status {
+            refusing,
+            voting,
+            view: self.turn.view,
+            leader: self.leader(),
+            connected: self.peers.linked(),
+            lane: self.lane.load(),
+            certified: self.log.certified_height(),
+            absorbed: self.chain.root().round,
+            failed_views: self.failed_views,
+        }
+    }
+
+    /// Whether a transaction taken now would probably have to wait long.
+    fn is_stalled(&self) -> bool {
+        let Tuning { timeout_ms, idle_ms, .. } = self.tuning;
+        let waited_ms = self.clock.now_ms - self.certifying.moved_ms;
+        let has_work = self
+            .lane
+            .stuck_since_ms()
+            .is_some_and(|since| self.clock.now_ms - since >= 2 * timeout_ms);
+        self.peers.heard().len() + 1 < self.committee.quorum()
+            || waited_ms >= 2 * timeout_ms + if has_work { 0 } else { 2 * idle_ms }
+    }
+
+    /// Ignores a peer that has sent what no honest member sends.
+    fn blame(&mut self, peer: MemberId, what: &'static str) {
+        self.peers.mute(peer, self.clock.now_ms);
+        self.outbox.act(Action::Blame(peer, what));
+    }
+
+    /// Answers a request, unless the peer has used up its allowance. `bytes` is the answer's bulk.
+    fn answer(&mut self, to: MemberId, bytes: usize, message: Message) {
+        const LEAST_BYTES: usize = 8 << 10;
+        if self.peers.spend(to, bytes.max(LEAST_BYTES), self.clock.now_ms) {
+            self.outbox.send(Recipient::One(to), message);
+        }
+    }
+
+    /// The newest block that the leader has proposed in this view.
+    fn newest_proposal(&self) -> Option<BlockId> {
+        let newest: Option<(&Height, &Digest)> = self.turn.proposals.last_key_value();
+        newest.map(|(&height, &digest)| BlockId { height, digest })
+    }
+}
+
+/// One of `members`, at random.
+fn pick(rng: &mut ChaCha20Rng, members: MemberSet) -> Option<MemberId> {
+    members.iter().nth(rng.next_u32() as usize % members.len().max(1))
+}

@@ -1,0 +1,198 @@
+//! Which view it is, and when to give up on its leader.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use larkspur_proof::{Digest, Height, MemberId};
+
+use super::Core;
+use crate::{
+    Message, Progress, Qc, Recipient, Statement, Tc, Timeout, View, clock::Repeat,
+    crypto::Verified, leaders, tally::nth_highest,
+};
+
+/// Patience grows by half the time that views have been failing, up to this much.
+const MAX_BACKOFF_MS: u64 = 5_000;
+/// How long after the last bundle a member goes on watching for silent peers.
+const BUSY_MS: u64 = 2_000;
+/// How many QCs are kept. Older ones are not needed to commit, as a later commit covers them.
+const KEPT_QCS: usize = 64;
+
+/// What a member knows of the current view.
+pub struct Turn {
+    pub view: View,
+    pub entered_ms: u64,
+    /// The first block that the leader sent for each height.
+    pub proposals: BTreeMap<Height, Digest>,
+    timeout: Repeat,
+}
+
+impl Turn {
+    pub fn new(view: View, entered_ms: u64) -> Self {
+        Self { view, entered_ms, proposals: BTreeMap::new(), timeout: Repeat::default() }
+    }
+}
+
+/// The view that a QC shows to have begun.
+pub fn view_after(qc: &Qc) -> View {
+    qc.ballot.next_view.unwrap_or(qc.ballot.view)
+}
+
+impl Core {
+    pub(super) fn leader(&self) -> MemberId {
+        leaders::leader(&self.committee, self.turn.view)
+    }
+
+    pub(super) fn progress(&self) -> Progress {
+        let qc = Arc::clone(self.signer.high_qc());
+        let tc = self.tc.as_deref().filter(|tc| tc.view() >= view_after(&qc)).cloned();
+        Progress { qc, tc }
+    }
+
+    /// T1: takes in a peer's proofs, and returns false if one was forged. The QC is verified only
+    /// if it is newer than any known, or `needed`.
+    pub(super) fn learn(&mut self, from: MemberId, progress: Progress, needed: bool) -> bool {
+        let Progress { qc, tc } = progress;
+        let rank = qc.ballot.rank();
+        if rank > self.signer.high_qc().ballot.rank() || (needed && !self.qcs.contains_key(&rank)) {
+            let Some(qc) = self.judge.qc(qc) else {
+                self.blame(from, "a bad QC");
+                return false;
+            };
+            self.on_qc(qc);
+        }
+        // A TC is taken only with a QC as new as it names, so its leader can always extend one.
+        let high = self.signer.high_qc().ballot.rank();
+        if let Some(tc) = tc.filter(|tc| tc.view() >= self.turn.view && tc.high() <= high) {
+            let Some(tc) = self.judge.tc(tc) else {
+                self.blame(from, "a bad TC");
+                return false;
+            };
+            self.on_tc(tc);
+        }
+        true
+    }
+
+    pub(super) fn on_qc(&mut self, qc: Verified<Qc>) {
+        if qc.signers.contains(self.me) && self.signer.has_forgotten(qc.ballot.rank()) {
+            self.distrust_disk();
+        }
+        if self.signer.record(&qc) {
+            if self.has_joined() {
+                self.outbox.hold(self.signer.order_vote());
+            }
+            self.enter(view_after(&qc));
+        }
+        self.qcs.insert(qc.ballot.rank(), qc);
+        if self.qcs.len() > KEPT_QCS {
+            self.qcs.pop_first();
+        }
+    }
+
+    fn on_tc(&mut self, tc: Verified<Tc>) {
+        let own = tc.signers.iter().zip(&tc.timeouts).find(|(member, _)| *member == self.me);
+        if own.is_some_and(|(_, timeout)| timeout.view > self.signer.timed_out()) {
+            self.distrust_disk();
+        }
+        self.failed_views += 1;
+        self.failing_since_ms.get_or_insert(self.clock.now_ms);
+        self.enter(tc.view().next());
+        self.tc = Some(tc);
+    }
+
+    fn enter(&mut self, view: View) {
+        if view > self.turn.view {
+            let mut keep = vec![self.signer.high_qc().ballot.block];
+            keep.extend(self.committed.back().map(|&(block, _)| block));
+            self.chain.forget_abandoned(self.turn.view, &keep);
+            self.turn = Turn::new(view, self.clock.now_ms);
+        }
+    }
+
+    /// T2: keeps each member's newest timeout. A quorum of them make a TC for the lowest view
+    /// among them, so members that timed out in different views still move on together.
+    pub(super) fn on_timeout(&mut self, from: MemberId, timeout: Timeout, progress: Progress) {
+        if !self.learn(from, progress, false) || timeout.view < self.turn.view {
+            return;
+        }
+        if self.timeouts.of(from).front().is_some_and(|known| known.view >= timeout.view) {
+            return;
+        }
+        let signed = (from, Statement::Timeout(timeout.view, timeout.high), timeout.signature);
+        if timeout.high > self.signer.high_qc().ballot.rank() || !self.judge.all([signed]) {
+            return self.blame(from, "a bad timeout");
+        }
+        self.timeouts.push(from, timeout);
+        if let Some(view) = self.given_up_by(self.committee.quorum()) {
+            let quorum = || self.timeouts.find(|timeout| timeout.view >= view);
+            let signers = quorum().map(|(member, _)| member).collect();
+            let tc = Tc { signers, timeouts: quorum().map(|(_, &timeout)| timeout).collect() };
+            let tc = self.judge.tc(Arc::new(tc)).expect("each timeout was verified");
+            self.on_tc(tc);
+        }
+    }
+
+    /// The highest view, not behind the current one, that this many members have given up.
+    fn given_up_by(&self, members: usize) -> Option<View> {
+        let current = self.timeouts.find(|timeout| timeout.view >= self.turn.view);
+        nth_highest(current.map(|(_, timeout)| timeout.view), members)
+    }
+
+    /// T3 and T4: times out when f+1 others have, or the leader is no use, and repeats that until
+    /// the view ends.
+    pub(super) fn keep_time(&mut self) {
+        let joined = self.given_up_by(self.committee.max_faulty() + 1);
+        let view = joined.unwrap_or(self.turn.view);
+        if view > self.signer.timed_out() {
+            if joined.is_none() && !self.should_give_up() {
+                return;
+            }
+            self.turn.timeout = Repeat::default();
+        }
+        if !self.outbox.is_backed_up() && self.turn.timeout.due(&self.clock, self.tuning.timeout_ms)
+        {
+            let tc = self.progress().tc;
+            self.outbox.hold(self.signer.time_out(view, tc));
+        }
+    }
+
+    fn should_give_up(&self) -> bool {
+        let (view, leader, entered_ms) = (self.turn.view, self.leader(), self.turn.entered_ms);
+        let voted = self.signer.voted();
+        let is_gone = if leader == self.me {
+            // A restart in the middle of its own view leaves a leader unsure what it has proposed.
+            self.turn.proposals.is_empty() && (voted.view == view || !self.is_caught_up())
+        } else {
+            let has_resigned = self.timeouts.find(|t| t.view >= view).any(|(who, _)| who == leader);
+            has_resigned || !self.peers.is_working(leader, self.clock.now_ms)
+        };
+        let is_skipped = voted.view < view && voted.next_view.is_some_and(|next| next > view);
+        let patience_ms = self.tuning.timeout_ms + self.backoff_ms();
+        let is_slow = self
+            .lane
+            .stuck_since_ms()
+            .is_some_and(|since_ms| self.clock.passed(since_ms.max(entered_ms), patience_ms));
+        let term_ms = self.tuning.term_ms.max(self.tuning.idle_ms);
+        is_gone || is_skipped || is_slow || self.clock.passed(entered_ms, term_ms + patience_ms)
+    }
+
+    fn backoff_ms(&self) -> u64 {
+        let failing_ms =
+            self.failing_since_ms.map(|since| self.turn.entered_ms.saturating_sub(since));
+        (failing_ms.unwrap_or(0) / 2).min(MAX_BACKOFF_MS)
+    }
+
+    pub(super) fn survey_peers(&mut self) {
+        let now_ms = self.clock.now_ms;
+        let busy = self.bundle_seen_ms.is_some_and(|seen_ms| now_ms < seen_ms + BUSY_MS)
+            || self.lane.stuck_since_ms().is_some()
+            || self.signer.timed_out() >= self.turn.view;
+        let silence_ms = self.tuning.silence_ms + self.backoff_ms() / 2;
+        for peer in self.peers.survey(&self.clock, busy, silence_ms) {
+            self.outbox.send(Recipient::One(peer), Message::Ping);
+        }
+        let peers = &self.peers;
+        self.pool.judge_owed(now_ms, |lane, since_ms| {
+            !peers.is_silent(lane) && peers.is_linked_since(lane, since_ms)
+        });
+    }
+}

@@ -1,0 +1,157 @@
+//! From a proposal to a commit: vote, QC, order vote.
+
+use std::sync::Arc;
+
+use larkspur_proof::{Height, MemberId};
+
+use super::Core;
+use crate::{
+    Block, BlockId, Halt, Progress, Qc, Rank, Record, Statement, View, Vote,
+    chain::Gap,
+    leaders,
+    limits::{FUTURE_MS, PAST_MS, PIPELINE_BLOCKS, UNCERTIFIED_BLOCKS},
+    node::Node,
+    tally::nth_highest,
+};
+
+impl Core {
+    pub(super) fn on_proposal(&mut self, from: MemberId, block: Arc<Block>, progress: Progress) {
+        if from != leaders::leader(&self.committee, block.view) {
+            return self.blame(from, "a proposal out of turn");
+        }
+        let justifies = block.view >= self.turn.view && progress.qc.ballot.block == block.parent;
+        if !self.learn(from, progress, justifies) || self.is_far_behind() {
+            return;
+        }
+        // A view's last block may come after its QC, which ends the view. It is still needed.
+        let id = block.id();
+        let highest = self.signer.high_qc().ballot.block.height.plus(2 * PIPELINE_BLOCKS);
+        let is_proposal = block.view == self.turn.view
+            && id.height <= highest
+            && !self.turn.proposals.contains_key(&id.height);
+        let has_qc = self.qcs.values().any(|qc| qc.ballot.block == id);
+        if (is_proposal || has_qc || self.missing_blocks.contains_key(&id))
+            && id.height > self.chain.height()
+            && let Some(node) = Node::new(block)
+        {
+            self.chain.insert(id, node);
+            if is_proposal {
+                self.turn.proposals.insert(id.height, id.digest);
+                self.block_seen_ms = self.clock.now_ms;
+            }
+        }
+    }
+
+    /// Votes for each of the view's blocks in turn, as far as they are here with all they name.
+    pub(super) fn vote(&mut self) {
+        let Some(newest) = self.newest_proposal() else { return };
+        let Ok(path) = self.link(newest) else { return };
+        let mut in_turn = true;
+        for id in path {
+            let is_complete = self.gather(id);
+            let node = self.chain.get(&id).expect("the path is linked");
+            let rank = Rank { view: node.block.view, height: id.height };
+            // A block with a QC needs no more votes, and V2 lets a member vote on from there.
+            if rank > self.signer.high_qc().ballot.rank() && self.signer.may_vote_at(rank) {
+                in_turn = in_turn && is_complete && self.vote_for(id);
+            }
+        }
+    }
+
+    /// V7: vote only for a valid block of the current view and a plausible time, and write the
+    /// block and all it names in the same sync as the vote.
+    fn vote_for(&mut self, id: BlockId) -> bool {
+        let node = self.chain.get(&id).expect("the path is linked");
+        let block = node.block.clone();
+        let parent_time_ms = self.chain.state(&block.parent).expect("it is linked").log_time_ms;
+        let latest_ms =
+            self.clock.unix_ms.saturating_add(FUTURE_MS).max(parent_time_ms.saturating_add(1));
+        let is_timely =
+            (self.clock.unix_ms.saturating_sub(PAST_MS)..=latest_ms).contains(&block.log_time_ms);
+        let has_room = block.bundles.is_empty() && block.round.is_none()
+            || id.height <= self.log.certified_height().plus(2 * UNCERTIFIED_BLOCKS);
+        if block.view != self.turn.view
+            || node.forged
+            || !is_timely
+            || !has_room
+            || self.outbox.is_backed_up()
+        {
+            return false;
+        }
+        let qc = self.qcs.values().find(|qc| qc.ballot.block == block.parent);
+        let Some(vote) = self.signer.vote(&block, qc, self.tc.as_ref()) else { return false };
+        self.write_body(id);
+        self.outbox.hold([vote]);
+        true
+    }
+
+    pub(super) fn write_body(&mut self, id: BlockId) {
+        let node = self.chain.get_mut(&id).expect("it is complete");
+        if !std::mem::replace(&mut node.written, true) {
+            self.outbox.write(Record::Body(node.body(id)));
+        }
+    }
+
+    /// Votes are checked only once a quorum of them agree, all at once.
+    pub(super) fn on_vote(&mut self, from: MemberId, vote: Vote) {
+        let ballot = vote.ballot;
+        self.votes.push(from, vote);
+        if ballot.rank() <= self.signer.high_qc().ballot.rank() {
+            return;
+        }
+        let agreeing = self.votes.find(|vote| vote.ballot == ballot);
+        let votes: Vec<_> = agreeing.map(|(member, vote)| (member, vote.signature)).collect();
+        if votes.len() < self.committee.quorum() {
+            return;
+        }
+        let (signers, signatures): (Vec<_>, _) = votes.iter().copied().unzip();
+        let qc = Qc { ballot, signers: signers.into_iter().collect(), signatures };
+        if let Some(qc) = self.judge.qc(Arc::new(qc)) {
+            return self.on_qc(qc);
+        }
+        for (member, signature) in votes {
+            if !self.judge.all([(member, Statement::Vote(ballot), signature)]) {
+                self.votes.of(member).clear();
+                self.blame(member, "a bad vote");
+            }
+        }
+    }
+
+    /// Keeps each member's highest order vote in each of its last few views.
+    pub(super) fn on_order_vote(&mut self, from: MemberId, rank: Rank) {
+        match self.order_votes.of(from).iter_mut().find(|known| known.view == rank.view) {
+            Some(known) => known.height = known.height.max(rank.height),
+            None => self.order_votes.push(from, rank),
+        }
+    }
+
+    /// The greatest height that a quorum's order votes in `view` reach. A view's QCs lie on one
+    /// chain, so an order vote counts for every block below its own too.
+    fn ordered_height(&self, view: View) -> Option<Height> {
+        let in_view = self.order_votes.find(|rank| rank.view == view);
+        nth_highest(in_view.map(|(_, rank)| rank.height), self.committee.quorum())
+    }
+
+    /// V8: a quorum's order votes in one view commit that view's chain up to the height that they
+    /// reach, oldest first. The chain is known from a QC of the same view.
+    pub(super) fn commit(&mut self) -> Result<(), Halt> {
+        let done = self.chain.height().plus(self.committed.len() as u64);
+        let undone = self.qcs.values().rev().filter(|qc| qc.ballot.block.height > done);
+        for ballot in undone.map(|qc| qc.ballot).collect::<Vec<_>>() {
+            let Some(height) = self.ordered_height(ballot.view).filter(|&height| height > done)
+            else {
+                continue;
+            };
+            let path = match self.link(ballot.block) {
+                Err(Gap::Missing(_)) => continue,
+                Ok(path) if self.committed.iter().zip(&path).all(|((a, _), b)| a == b) => path,
+                _ => return Err(Halt::Forked { height: done, rival: None }),
+            };
+            let fresh = path.into_iter().filter(|id| id.height > done && id.height <= height);
+            self.committed.extend(fresh.map(|id| (id, self.clock.now_ms)));
+            self.failing_since_ms = None;
+            break;
+        }
+        Ok(())
+    }
+}

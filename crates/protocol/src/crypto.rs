@@ -1,0 +1,196 @@
+//! What members sign for each other, and the one place where such signatures become trust.
+
+use std::{ops::Deref, sync::Arc};
+
+use larkspur_proof::{
+    CertifiedHeader, CertifyingSecret, Committee, Digest, Domain, MemberId, MemberSet,
+    MultiSignature, SecretKey, Share, Signature, codec::Codec,
+};
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+
+use crate::{Ballot, Qc, Rank, Tc, View, batch_check};
+
+const DOMAIN: Domain = Domain::new("larkspur/member/v1");
+
+/// All that an identity key signs in the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Statement {
+    /// The hash of a bundle's lane, cursor and transactions.
+    Bundle(Digest),
+    /// See [`crate::Vote`].
+    Vote(Ballot),
+    /// See [`crate::Timeout`].
+    Timeout(View, Rank),
+}
+
+impl Statement {
+    /// The hash to sign, which names the kind, the network and the epoch.
+    pub fn digest(&self, committee: &Committee) -> Digest {
+        let mut bytes = committee.network().to_bytes();
+        committee.epoch().write(&mut bytes);
+        let domain = match self {
+            Self::Bundle(contents) => {
+                contents.write(&mut bytes);
+                Domain::new("larkspur/own-bundle/v1")
+            }
+            Self::Vote(ballot) => {
+                ballot.write(&mut bytes);
+                Domain::new("larkspur/vote/v1")
+            }
+            Self::Timeout(view, high) => {
+                view.write(&mut bytes);
+                high.write(&mut bytes);
+                Domain::new("larkspur/timeout/v1")
+            }
+        };
+        domain.hash(&bytes)
+    }
+}
+
+/// A member's secrets. [`Keys`] in production; the simulator also has cheap ones.
+pub trait Sign: Send {
+    /// Signs a [`Statement`]'s digest.
+    fn sign(&self, statement: &Digest) -> Signature;
+    /// Signs a header's digest.
+    fn share(&self, header: &Digest) -> Share;
+}
+
+/// Checks what [`Sign`] makes. [`Verifier`] in production.
+pub trait Verify: Send {
+    /// Whether each member signed its statement's digest. False for a number not in the committee.
+    fn signatures(&mut self, signed: &[(MemberId, Digest, Signature)]) -> bool;
+    /// Adds shares up without checking them.
+    fn sum(&mut self, shares: &[Share]) -> Option<MultiSignature>;
+    /// Whether `sum` is made of exactly these members' shares over a header's digest.
+    fn signed(&mut self, signers: MemberSet, header: &Digest, sum: &MultiSignature) -> bool;
+}
+
+/// A member's real secrets.
+pub struct Keys {
+    /// Signs statements.
+    pub identity: SecretKey,
+    /// Signs headers.
+    pub certifying: CertifyingSecret,
+}
+
+impl Sign for Keys {
+    fn sign(&self, statement: &Digest) -> Signature {
+        self.identity.sign(DOMAIN, &statement.0)
+    }
+
+    fn share(&self, header: &Digest) -> Share {
+        self.certifying.share(header)
+    }
+}
+
+/// Checks real signatures.
+pub struct Verifier {
+    committee: Arc<Committee>,
+    rng: ChaCha20Rng,
+}
+
+impl Verifier {
+    /// `seed` must be secret: whoever can predict it can pass a bad signature in a batch.
+    pub fn new(committee: Arc<Committee>, seed: [u8; 32]) -> Self {
+        Self { committee, rng: ChaCha20Rng::from_seed(seed) }
+    }
+}
+
+impl Verify for Verifier {
+    fn signatures(&mut self, signed: &[(MemberId, Digest, Signature)]) -> bool {
+        let with_key = |&(member, digest, signature): &(MemberId, Digest, Signature)| {
+            Some((self.committee.member(member)?.identity_key, digest, signature))
+        };
+        let signed: Option<Vec<_>> = signed.iter().map(with_key).collect();
+        signed.is_some_and(|all| batch_check::signatures(DOMAIN, all.into_iter(), &mut self.rng))
+    }
+
+    fn sum(&mut self, shares: &[Share]) -> Option<MultiSignature> {
+        MultiSignature::sum(shares)
+    }
+
+    fn signed(&mut self, signers: MemberSet, header: &Digest, sum: &MultiSignature) -> bool {
+        self.committee.signed(signers, header, sum)
+    }
+}
+
+/// A QC or TC whose signatures are good and make a quorum. Only [`Judge`] makes one.
+#[derive(Debug)]
+pub struct Verified<T>(Arc<T>);
+
+impl<T> Clone for Verified<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = Arc<T>;
+
+    fn deref(&self) -> &Arc<T> {
+        &self.0
+    }
+}
+
+/// Decides what is proved.
+pub struct Judge {
+    committee: Arc<Committee>,
+    verify: Box<dyn Verify>,
+}
+
+impl Judge {
+    pub fn new(committee: Arc<Committee>, verify: Box<dyn Verify>) -> Self {
+        Self { committee, verify }
+    }
+
+    /// Whether each member signed its statement.
+    pub fn all(
+        &mut self,
+        signed: impl IntoIterator<Item = (MemberId, Statement, Signature)>,
+    ) -> bool {
+        let hashed = |(member, statement, signature): (_, Statement, _)| {
+            (member, statement.digest(&self.committee), signature)
+        };
+        self.verify.signatures(&signed.into_iter().map(hashed).collect::<Vec<_>>())
+    }
+
+    pub fn qc(&mut self, qc: Arc<Qc>) -> Option<Verified<Qc>> {
+        let votes = qc.signers.iter().zip(&qc.signatures);
+        let votes =
+            votes.map(|(member, &signature)| (member, Statement::Vote(qc.ballot), signature));
+        let good = *qc == Qc::GENESIS
+            || (self.is_quorum(qc.signers, qc.signatures.len()) && self.all(votes));
+        good.then_some(Verified(qc))
+    }
+
+    pub fn tc(&mut self, tc: Arc<Tc>) -> Option<Verified<Tc>> {
+        let timeouts = tc.signers.iter().zip(&tc.timeouts).map(|(member, timeout)| {
+            (member, Statement::Timeout(timeout.view, timeout.high), timeout.signature)
+        });
+        let good = self.is_quorum(tc.signers, tc.timeouts.len()) && self.all(timeouts);
+        good.then_some(Verified(tc))
+    }
+
+    /// The sum of `shares`, if they are those of `signers` over `header`.
+    pub fn sum(
+        &mut self,
+        signers: MemberSet,
+        header: &Digest,
+        shares: &[Share],
+    ) -> Option<MultiSignature> {
+        self.verify.sum(shares).filter(|sum| self.verify.signed(signers, header, sum))
+    }
+
+    /// Accepts what [`CertifiedHeader::verify`] accepts.
+    pub fn certified(&mut self, certified: &CertifiedHeader) -> bool {
+        let certificate = &certified.certificate;
+        certificate.signers.len() >= self.committee.quorum()
+            && certified.signed_header(&self.committee).is_ok_and(|header| {
+                self.verify.signed(certificate.signers, &header.digest(), &certificate.signature)
+            })
+    }
+
+    fn is_quorum(&self, signers: MemberSet, signatures: usize) -> bool {
+        signers.len() == signatures && signatures >= self.committee.quorum()
+    }
+}

@@ -1,0 +1,116 @@
+//! A member's own lane: what it has taken in, until that is sequenced.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use larkspur_proof::Transaction;
+
+use crate::{Bundle, Cursor, Load, clock::Clock, limits::LANE_BUNDLES};
+
+pub struct Lane {
+    limit: Load,
+    load: Load,
+    /// Not in a bundle yet.
+    waiting: VecDeque<Transaction>,
+    waiting_load: Load,
+    /// Sent, and not sequenced yet.
+    sent: VecDeque<Arc<Bundle>>,
+    /// `None` until this start has opened its incarnation.
+    next: Option<Cursor>,
+    pub sealed_ms: u64,
+    /// When a bundle was last sequenced, or the first was sent after a pause.
+    moved_ms: u64,
+}
+
+impl Lane {
+    pub fn new(limit: Load) -> Self {
+        Self {
+            limit,
+            load: Load::default(),
+            waiting: VecDeque::new(),
+            waiting_load: Load::default(),
+            sent: VecDeque::new(),
+            next: None,
+            sealed_ms: 0,
+            moved_ms: 0,
+        }
+    }
+
+    pub fn load(&self) -> Load {
+        self.load
+    }
+
+    pub fn sent(&self) -> impl Iterator<Item = &Arc<Bundle>> {
+        self.sent.iter()
+    }
+
+    /// Since when the lane has had a bundle out and not moved.
+    pub fn stuck_since_ms(&self) -> Option<u64> {
+        (!self.sent.is_empty()).then_some(self.moved_ms)
+    }
+
+    /// Takes a transaction, or hands it back if the lane is full.
+    pub fn push(&mut self, transaction: Transaction) -> Result<(), Transaction> {
+        let load = Load::of(&transaction);
+        if !(self.load + load).fits(self.limit) || !load.fits(Load::BUNDLE_LIMIT) {
+            return Err(transaction);
+        }
+        self.load += load;
+        self.waiting_load += load;
+        self.waiting.push_back(transaction);
+        Ok(())
+    }
+
+    pub fn can_seal(&self) -> bool {
+        !self.waiting.is_empty() && self.sent.len() < LANE_BUNDLES
+    }
+
+    pub fn has_full_bundle(&self) -> bool {
+        !self.waiting_load.fits(Load::BUNDLE_LIMIT)
+    }
+
+    /// Makes the next bundle. L1: a start opens an incarnation above the sequenced one; the clock
+    /// keeps it above unsequenced ones too, without a disk.
+    pub fn seal(
+        &mut self,
+        sequenced: Cursor,
+        clock: &Clock,
+        sign: impl FnOnce(Cursor, &[Transaction]) -> Bundle,
+    ) -> Arc<Bundle> {
+        let incarnation = sequenced.incarnation.saturating_add(1).max(clock.unix_ms);
+        let cursor = self.next.unwrap_or(Cursor { incarnation, sequence: 0 });
+        let mut load = Load::default();
+        let fits = |transaction: &&Transaction| {
+            load += Load::of(transaction);
+            load.fits(Load::BUNDLE_LIMIT)
+        };
+        let count = self.waiting.iter().take_while(fits).count();
+        let bundle = Arc::new(sign(cursor, &self.waiting.drain(..count).collect::<Vec<_>>()));
+        if self.sent.is_empty() {
+            self.moved_ms = clock.now_ms;
+        }
+        (self.next, self.sealed_ms) = (Some(cursor.next()), clock.now_ms);
+        self.waiting_load -= bundle.load();
+        self.sent.push_back(bundle.clone());
+        bundle
+    }
+
+    /// Lets go of what the log has passed.
+    pub fn advance(&mut self, sequenced: Cursor, now_ms: u64) {
+        if self.next.is_some_and(|next| next < sequenced) {
+            return self.reopen();
+        }
+        while let Some(bundle) = self.sent.pop_front_if(|bundle| bundle.name().cursor < sequenced) {
+            self.load -= bundle.load();
+            self.moved_ms = now_ms;
+        }
+    }
+
+    /// A bundle from before a restart has overtaken this incarnation, which can now never be
+    /// sequenced. Its transactions go out again in a new one.
+    fn reopen(&mut self) {
+        for bundle in self.sent.drain(..).rev() {
+            bundle.transactions().iter().rev().for_each(|tx| self.waiting.push_front(tx.clone()));
+        }
+        (self.next, self.waiting_load) = (None, self.load);
+    }
+}

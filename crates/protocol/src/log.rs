@@ -1,0 +1,297 @@
+//! The log: what a committed block becomes. Every member derives the same batch from the same
+//! block, and a member that takes a certified batch instead checks that it could have been derived.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use larkspur_proof::{
+    Batch, CertifiedHeader, Committee, Entries, Header, Height, MemberId, MemberSet, Position,
+    Transaction, TxId, Voucher,
+    codec::{self, Codec},
+    codec_of_fields,
+    merkle::History,
+};
+
+use crate::{
+    Body, Bundle, Draft, Halt, IdIndex, Marker, Reason, Source, node::Node, state::ChainState,
+};
+
+/// What a member needs beside the log to carry on from a batch. The header commits to it.
+#[derive(Clone, Debug)]
+pub struct Carry {
+    pub state: Arc<ChainState>,
+    /// The markers of the batch's block.
+    pub markers: Vec<Marker>,
+    /// All headers before the batch's own.
+    history: History,
+}
+
+codec_of_fields!(Carry { state, markers, history });
+
+impl Carry {
+    /// Reads a batch's carry, if it agrees with the header.
+    pub fn of(committee: &Committee, header: &Header, bytes: &Bytes) -> Option<Self> {
+        Self::from_bytes(bytes.clone()).ok().filter(|Self { state, history, .. }| {
+            state.cursors.len() == committee.size()
+                && (state.ballot.block.height, state.log_time_ms)
+                    == (header.height, header.log_time_ms)
+                && (state.round, state.inbox) == (header.round(), header.inbox)
+                && state.closed_ms <= state.log_time_ms
+                && history.root() == header.history_root
+        })
+    }
+}
+
+/// A new batch, and what else came of its block.
+pub struct Derived {
+    pub draft: Draft,
+    pub source: Source,
+    pub carry: Carry,
+    /// The transactions of the member's own lane that got no position, but for duplicates.
+    pub refused: Vec<(Reason, TxId)>,
+}
+
+pub struct Log {
+    committee: Arc<Committee>,
+    ids: Box<dyn IdIndex + Send>,
+    last: Header,
+    /// All headers, `last` included.
+    history: History,
+    /// When the last absorbed round closed. S5: ids that expired before then may be forgotten.
+    closed_ms: u64,
+    certified: Option<Arc<CertifiedHeader>>,
+    /// The batches after `certified`.
+    drafts: VecDeque<Draft>,
+}
+
+impl Log {
+    /// Carries on from what is on disk, and returns the state after its last batch.
+    pub fn new(
+        committee: Arc<Committee>,
+        ids: Box<dyn IdIndex + Send>,
+        certified: Option<Batch>,
+        drafts: Vec<Draft>,
+    ) -> Result<(Self, Arc<ChainState>), Halt> {
+        let newest = drafts.last().map(|draft| (draft.header.clone(), draft.carry.clone()));
+        let newest = newest.or(certified.as_ref().map(|b| (b.header().clone(), b.carry.clone())));
+        let mut log = Self {
+            last: Header::genesis(&committee),
+            history: History::default(),
+            closed_ms: 0,
+            certified: certified.map(|batch| batch.certified),
+            drafts: drafts.into(),
+            committee,
+            ids,
+        };
+        let Some((header, carry)) = newest else {
+            let state = Arc::new(ChainState::genesis(&log.committee));
+            return Ok((log, state));
+        };
+        let carry = Carry::of(&log.committee, &header, &carry).ok_or(Halt::Unreadable("carry"))?;
+        log.append(header, &carry);
+        Ok((log, carry.state))
+    }
+
+    pub fn last(&self) -> &Header {
+        &self.last
+    }
+
+    pub fn certified(&self) -> Option<&Arc<CertifiedHeader>> {
+        self.certified.as_ref()
+    }
+
+    pub fn certified_height(&self) -> Height {
+        self.certified.as_ref().map_or(Height(0), |certified| certified.header.height)
+    }
+
+    pub fn drafts(&self) -> &VecDeque<Draft> {
+        &self.drafts
+    }
+
+    pub fn is_segment_full(&self) -> bool {
+        self.last.end().offset >= self.committee.parameters().max_segment_length
+    }
+
+    /// S1 to S4: the batch of the next committed block, which is complete and linked, and is on
+    /// disk as `body`. `good` is the lanes whose clients' signatures in it are all good.
+    pub fn derive(
+        &mut self,
+        node: &Node,
+        body: &Body,
+        good: MemberSet,
+        me: MemberId,
+    ) -> Result<Derived, Halt> {
+        let state = node.state.clone().expect("a committed block is linked");
+        let first = match node.block.round {
+            Some(_) => Position { round: state.round, offset: 0 },
+            None => self.last.end(),
+        };
+        let mut slots = Slots::new(self.last.end_index());
+        let mut voids = Vec::new();
+
+        // S1: a round's forced transactions keep the slots that the ledger gave them. A slot is
+        // void if its transaction has an earlier position. In the body they end the first part.
+        let forced = node.inbox.as_ref().map_or(&[][..], |inbox| inbox.entries.transactions());
+        let mut at = body.parts[0].len() - forced.iter().map(|tx| tx.bytes().len()).sum::<usize>();
+        for transaction in forced {
+            if !self.ids.claim(transaction.id(), slots.next_index())? {
+                voids.push(slots.count());
+            }
+            slots.push(transaction, at);
+            at += transaction.bytes().len();
+        }
+
+        // S2: a lane with one bad signature in the block loses all that it has there.
+        let mut refused = Vec::new();
+        for bundle in node.bundles() {
+            let (lane, mut inside) = (bundle.name().lane, at + Bundle::HEAD_BYTES);
+            for transaction in bundle.transactions().iter().filter(|_| good.contains(lane)) {
+                match self.obstacle(transaction, state.log_time_ms, first.plus(slots.count())) {
+                    Some(reason) if lane == me => refused.push((reason, *transaction.id())),
+                    // S4: a transaction keeps its first position.
+                    None if self.ids.claim(transaction.id(), slots.next_index())? => {
+                        slots.push(transaction, inside);
+                    }
+                    _ => {}
+                }
+                inside += transaction.bytes().len();
+            }
+            at += bundle.bytes().len();
+        }
+
+        let carry =
+            Carry { state, markers: node.block.markers.clone(), history: self.history.clone() };
+        let entries = Entries::new(slots.transactions, voids);
+        let draft = self.draft(first, codec::length(forced.len()), entries, &carry);
+        self.append(draft.header.clone(), &carry);
+        self.drafts.push_back(draft.clone());
+        Ok(Derived { draft, source: Source::Body(body.key, slots.ranges), carry, refused })
+    }
+
+    /// S3: what keeps a lane's transaction from `position`, if anything does.
+    fn obstacle(&self, tx: &Transaction, log_time_ms: u64, position: Position) -> Option<Reason> {
+        let (limits, expiry_ms) = (self.committee.parameters(), tx.id().expiry_ms());
+        if tx.is_ledger_only() || tx.check_fits(&self.committee).is_err() {
+            Some(Reason::Unfit)
+        } else if expiry_ms < log_time_ms {
+            Some(Reason::Expired)
+        } else if expiry_ms - log_time_ms > limits.max_lifetime_ms.into() {
+            Some(Reason::LifetimeTooLong)
+        } else if position.offset >= limits.max_segment_length {
+            Some(Reason::SegmentFull)
+        } else {
+            None
+        }
+    }
+
+    fn draft(&self, first: Position, forced: u32, entries: Entries, carry: &Carry) -> Draft {
+        let carry_bytes = Bytes::from(carry.to_bytes());
+        let header = Header {
+            network: self.committee.network(),
+            epoch: self.committee.epoch(),
+            height: self.last.height.next(),
+            log_time_ms: carry.state.log_time_ms,
+            first,
+            count: codec::length(entries.transactions().len()),
+            forced,
+            first_index: self.last.end_index(),
+            parent: self.last.digest(),
+            entries_root: entries.tree().root(),
+            signatures: entries.signatures(),
+            history_root: self.history.root(),
+            inbox: carry.state.inbox,
+            carry: Batch::carry_digest(&carry_bytes),
+        };
+        Draft { header, carry: carry_bytes, entries: Arc::new(entries) }
+    }
+
+    /// C5: takes a certified batch as the next, or as the first on an empty disk. This member's
+    /// later shares will vouch for it, so it must fit the log and give nothing a second position,
+    /// however many signed it.
+    pub fn adopt(&mut self, batch: &Batch) -> Result<Carry, Halt> {
+        let header = batch.header();
+        let forked =
+            || Halt::Forked { height: header.height, rival: Some(batch.certified.clone()) };
+        let carry = Carry::of(&self.committee, header, &batch.carry).ok_or_else(forked)?;
+        let starts_midway = self.last.height == Height(0) && header.height > Height(1);
+        let follows = header.follows(&self.last)
+            && carry.history == self.history
+            && carry.state.closed_ms >= self.closed_ms;
+        if !(starts_midway || follows) {
+            return Err(forked());
+        }
+        for (entry, transaction) in batch.entries.live() {
+            let in_time = match entry < header.forced {
+                true => transaction.id().expiry_ms() >= self.closed_ms,
+                false => self.obstacle(transaction, header.log_time_ms, header.first).is_none(),
+            };
+            let index = header.first_index.saturating_add(entry.into());
+            if !(in_time && self.ids.claim(transaction.id(), index)?) {
+                return Err(forked());
+            }
+        }
+        self.append(header.clone(), &carry);
+        self.certified = Some(batch.certified.clone());
+        Ok(carry)
+    }
+
+    fn append(&mut self, header: Header, carry: &Carry) {
+        self.history = carry.history.clone();
+        self.history.push(&header.digest());
+        self.last = header;
+        if carry.state.closed_ms > self.closed_ms {
+            self.closed_ms = carry.state.closed_ms;
+            self.ids.may_forget_before(self.closed_ms);
+        }
+    }
+
+    /// C4: how draft number `later` vouches for the oldest draft.
+    pub fn voucher(&self, later: usize) -> Voucher {
+        let oldest = &self.drafts[0];
+        let carry = Carry::from_bytes(oldest.carry.clone()).expect("this member wrote it");
+        let between: Vec<_> = self.drafts.range(1..later).map(|d| d.header.digest()).collect();
+        Voucher {
+            header: self.drafts[later].header.clone(),
+            path: carry.history.path_of_next(&between),
+        }
+    }
+
+    /// Gives the oldest draft its verified certificate, which must be for the same header.
+    pub fn certify(&mut self, certified: Arc<CertifiedHeader>) -> Result<Batch, Halt> {
+        let Some(draft) = self.drafts.pop_front_if(|draft| draft.header == certified.header) else {
+            return Err(Halt::Forked { height: certified.header.height, rival: Some(certified) });
+        };
+        self.certified = Some(certified.clone());
+        Ok(Batch { certified, carry: draft.carry, entries: draft.entries })
+    }
+}
+
+/// A batch's transactions so far, and where their bytes are in the block's body.
+struct Slots {
+    first_index: u64,
+    transactions: Vec<Transaction>,
+    ranges: Vec<Range<usize>>,
+}
+
+impl Slots {
+    fn new(first_index: u64) -> Self {
+        Self { first_index, transactions: Vec::new(), ranges: Vec::new() }
+    }
+
+    fn count(&self) -> u32 {
+        codec::length(self.transactions.len())
+    }
+
+    fn next_index(&self) -> u64 {
+        self.first_index.saturating_add(self.count().into())
+    }
+
+    fn push(&mut self, transaction: &Transaction, at: usize) {
+        let end = at + transaction.bytes().len();
+        match self.ranges.last_mut() {
+            Some(range) if range.end == at => range.end = end,
+            _ => self.ranges.push(at..end),
+        }
+        self.transactions.push(transaction.clone());
+    }
+}

@@ -1,0 +1,119 @@
+//! What members say to each other. Links prove the sender, so only what must be passed on to a
+//! third member is signed.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larkspur_proof::{
+    Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberSet, Share, codec::Codec,
+    codec_of_fields,
+};
+
+use crate::{Block, BlockId, Bundle, Progress, Rank, Timeout, Vote};
+
+/// Declares the messages, each encoded as its tag and then its fields.
+macro_rules! messages {
+    ($($(#[$doc:meta])* $tag:literal => $name:ident $(($($field:ident: $type:ty),*))?,)*) => {
+        /// One message between members.
+        #[derive(Clone, Debug, PartialEq, Eq)]
+        pub enum Message {
+            $($(#[$doc])* $name $(($($type),*))?,)*
+        }
+
+        impl Codec for Message {
+            fn write(&self, out: &mut Vec<u8>) {
+                match self {
+                    $(Self::$name $(($($field),*))? => {
+                        out.push($tag);
+                        $($($field.write(out);)*)?
+                    })*
+                }
+            }
+
+            fn read(input: &mut Bytes) -> Result<Self, Error> {
+                match u8::read(input)? {
+                    $($tag => Ok(Self::$name $(($(<$type>::read(input)?),*))?),)*
+                    _ => Err(Error::Malformed("unknown kind of message")),
+                }
+            }
+        }
+    };
+}
+
+messages! {
+    /// The next bundle of the sender's lane.
+    1 => Bundle(bundle: Arc<Bundle>),
+    /// The leader's next block, and its proofs.
+    2 => Proposal(block: Arc<Block>, progress: Progress),
+    /// See [`Vote`].
+    3 => Vote(vote: Vote),
+    /// "I have recorded a QC of this rank, and had not given up its view."
+    4 => OrderVote(rank: Rank),
+    /// See [`Timeout`]. The proofs include the QC that it names.
+    5 => Timeout(timeout: Timeout, progress: Progress),
+    /// "I have checked every client's signature of these lanes in this block, and all are good."
+    6 => Checked(block: BlockId, lanes: MemberSet),
+    /// The sender's signature over the header of this height and digest.
+    7 => Share(height: Height, header: Digest, share: Share),
+    /// "Please commit this marker of mine."
+    8 => Marker(nonce: u128),
+    /// "Are you there?"
+    9 => Ping,
+    /// "I am."
+    10 => Pong,
+    /// Whether the sender could lead now. Nobody waits for one that could not.
+    11 => Able(able: bool),
+    /// "How far is the committee?" The answer repeats the number.
+    12 => ReportRequest(nonce: u128),
+    /// The answer.
+    13 => Report(nonce: u128, report: Arc<Report>),
+    /// Asks for a block, and its ancestors above a height.
+    14 => BlocksRequest(block: BlockId, above: Height),
+    /// A block and some of its ancestors, newest first.
+    15 => Blocks(blocks: Vec<Arc<Block>>),
+    /// Asks for some of a block's bundles, by their places in it, and perhaps for its round.
+    16 => ContentsRequest(block: BlockId, places: Vec<u16>, inbox: bool),
+    /// A bundle of that block.
+    17 => FetchedBundle(block: BlockId, bundle: Arc<Bundle>),
+    /// The round of that block.
+    18 => FetchedInbox(inbox: Arc<Inbox>),
+    /// Asks for certified batches.
+    19 => BatchesRequest(from: Height, count: u8),
+    /// A certified batch.
+    20 => Batch(batch: Batch),
+    /// "I have no certified batch of this height."
+    21 => Lacking(height: Height),
+}
+
+impl Message {
+    /// No message's encoding is longer.
+    pub const MAX_BYTES: usize = Batch::MAX_BYTES + 1;
+
+    /// Whether it carries transactions, and so should never be queued ahead of one that does not.
+    pub fn is_bulk(&self) -> bool {
+        matches!(
+            self,
+            Self::Bundle(_) | Self::FetchedBundle(..) | Self::FetchedInbox(_) | Self::Batch(_)
+        )
+    }
+
+    /// The encoding of [`Message::Batch`], from the batch's own.
+    pub fn batch_encoding(batch: &[u8]) -> Vec<u8> {
+        [&[20], batch].concat()
+    }
+}
+
+/// How far the committee is, as far as one member can prove it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Its newest QC and TC.
+    pub progress: Progress,
+    /// The highest certificate that it knows of, whether or not it has the batch.
+    pub certified: Option<Arc<CertifiedHeader>>,
+    /// The newest vote that it has from the member that asked.
+    pub your_vote: Option<Vote>,
+    /// The newest timeout that it has from the member that asked.
+    pub your_timeout: Option<Timeout>,
+}
+
+codec_of_fields!(Report { progress, certified, your_vote, your_timeout });

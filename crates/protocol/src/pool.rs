@@ -1,0 +1,156 @@
+//! Every lane's unsequenced bundles, and how a leader chooses among them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use larkspur_proof::{Committee, MemberId};
+
+use crate::{
+    Bundle, BundleRef, Cursor, Load,
+    limits::{BLOCK_BUNDLES, LANE_BUNDLES},
+};
+
+/// How long a lane that forged a signature is not proposed.
+const BARRED_MS: u64 = 60_000;
+/// How long a lane that withheld a bundle is proposed only once a view.
+const HELD_BACK_MS: u64 = 10_000;
+
+#[derive(Default)]
+struct Queue {
+    bundles: BTreeMap<Cursor, Arc<Bundle>>,
+    load: Load,
+    barred_until_ms: u64,
+    held_back_until_ms: u64,
+    /// A bundle that had to be fetched, and when, until its own member's copy comes.
+    owed: Option<(BundleRef, u64)>,
+}
+
+impl Queue {
+    fn drop_oldest(&mut self) {
+        if let Some((_, bundle)) = self.bundles.pop_first() {
+            self.load -= bundle.load();
+        }
+    }
+
+    fn next(&self, cursor: Cursor) -> Option<&Arc<Bundle>> {
+        self.bundles.range(cursor..).next().filter(|(at, _)| cursor.admits(**at)).map(|(_, b)| b)
+    }
+}
+
+pub struct Pool {
+    queues: Vec<Queue>,
+    /// A little over what a member may have out, as its log may be ahead of this one.
+    limit: Load,
+    max_held_back: usize,
+}
+
+/// The bundles for one block.
+pub struct Selection {
+    pub bundles: Vec<Arc<Bundle>>,
+    /// Whether more were ready than a block can name.
+    pub is_full: bool,
+}
+
+impl Pool {
+    pub fn new(committee: &Committee) -> Self {
+        let Load { transactions, bytes } = Load::lane_limit(committee);
+        Self {
+            queues: committee.ids().map(|_| Queue::default()).collect(),
+            limit: Load { transactions: transactions / 4 * 5, bytes: bytes / 4 * 5 },
+            max_held_back: committee.max_faulty(),
+        }
+    }
+
+    /// Adds a bundle that came from its own member. At the bound the lane loses its oldest, which
+    /// only a liar or a member far behind can notice; whatever a block needs can be fetched.
+    pub fn insert(&mut self, bundle: Arc<Bundle>, sequenced: &[Cursor]) {
+        let name = *bundle.name();
+        let queue = &mut self.queues[name.lane.index()];
+        queue.owed.take_if(|(owed, _)| *owed == name);
+        if name.cursor < sequenced[name.lane.index()] || queue.bundles.contains_key(&name.cursor) {
+            return;
+        }
+        // Its member has restarted, and nobody is waiting for the old incarnation any more.
+        while queue
+            .bundles
+            .keys()
+            .next()
+            .is_some_and(|at| at.incarnation != name.cursor.incarnation)
+        {
+            queue.drop_oldest();
+        }
+        queue.load += bundle.load();
+        queue.bundles.insert(name.cursor, bundle);
+        while !queue.load.fits(self.limit) || queue.bundles.len() > 2 * LANE_BUNDLES {
+            queue.drop_oldest();
+        }
+    }
+
+    pub fn get(&self, name: &BundleRef) -> Option<&Arc<Bundle>> {
+        self.queues.get(name.lane.index())?.bundles.get(&name.cursor)
+    }
+
+    /// Drops what the log has passed.
+    pub fn advance(&mut self, sequenced: &[Cursor]) {
+        for (queue, cursor) in self.queues.iter_mut().zip(sequenced) {
+            while queue.bundles.keys().next().is_some_and(|at| at < cursor) {
+                queue.drop_oldest();
+            }
+        }
+    }
+
+    /// L4: a lane that forged a signature is not proposed for a while.
+    pub fn bar(&mut self, lane: MemberId, now_ms: u64) {
+        self.queues[lane.index()].barred_until_ms = now_ms + BARRED_MS;
+    }
+
+    /// Notes that a bundle had to be fetched from somebody other than its member.
+    pub fn note_fetched(&mut self, name: BundleRef, now_ms: u64) {
+        self.queues[name.lane.index()].owed.get_or_insert((name, now_ms));
+    }
+
+    /// L5: a lane is held back if a fetched bundle never came from its own member, although the
+    /// link was up. If over f lanes look like that, the fault is here.
+    pub fn judge_owed(&mut self, now_ms: u64, was_linked: impl Fn(MemberId, u64) -> bool) {
+        const OWED_MS: u64 = 1_000;
+        let mut held_back = self.queues.iter().filter(|q| q.held_back_until_ms > now_ms).count();
+        for (lane, queue) in (0..).map(MemberId).zip(&mut self.queues) {
+            if let Some((_, since_ms)) = queue.owed.take_if(|(_, since)| *since + OWED_MS <= now_ms)
+                && was_linked(lane, since_ms.saturating_sub(OWED_MS))
+                && (held_back < self.max_held_back || queue.held_back_until_ms > now_ms)
+            {
+                held_back += usize::from(queue.held_back_until_ms <= now_ms);
+                queue.held_back_until_ms = now_ms + HELD_BACK_MS;
+            }
+        }
+    }
+
+    /// L3: takes one bundle from each lane in turn, starting at `first_lane`, until none is left
+    /// or the block is full. Held-back lanes go only into a view's last block.
+    pub fn select(
+        &self,
+        cursors: &[Cursor],
+        first_lane: usize,
+        is_last: bool,
+        now_ms: u64,
+    ) -> Selection {
+        let is_open = |queue: &Queue| {
+            queue.barred_until_ms <= now_ms && (is_last || queue.held_back_until_ms <= now_ms)
+        };
+        let lanes = (0..cursors.len()).map(|turn| (first_lane + turn) % cursors.len());
+        let mut ready: std::collections::VecDeque<_> = lanes
+            .filter(|&lane| is_open(&self.queues[lane]))
+            .filter_map(|lane| self.queues[lane].next(cursors[lane]))
+            .collect();
+        let (mut bundles, mut load) = (Vec::new(), Load::default());
+        while let Some(bundle) = ready.pop_front() {
+            load += bundle.load();
+            if !load.fits(Load::BLOCK_LIMIT) || bundles.len() == BLOCK_BUNDLES {
+                return Selection { bundles, is_full: true };
+            }
+            let name = bundle.name();
+            ready.extend(self.queues[name.lane.index()].next(name.cursor.next()));
+            bundles.push(bundle.clone());
+        }
+        Selection { bundles, is_full: false }
+    }
+}

@@ -1,0 +1,43 @@
+//! The settings that trade wait against CPU. Members may differ in them; safety never does.
+
+use serde::{Deserialize, Serialize};
+
+/// Timing, in milliseconds. The defaults suit round trips of up to about 100 ms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The least time between a member's bundles, unless they are full.
+    pub bundle_ms: u64,
+    /// The least time between blocks, unless they are full.
+    pub block_ms: u64,
+    /// How long a message that is not urgent waits for another to travel with.
+    pub linger_ms: u64,
+    /// How long a leader keeps the lead. With 0, it changes at every block.
+    pub term_ms: u64,
+    /// How long an idle leader waits before an empty block, which moves log time.
+    pub idle_ms: u64,
+    /// How long a member lets its lane wait before it gives up on the leader.
+    pub timeout_ms: u64,
+    /// How long a peer may go unheard, though asked, before it counts as silent.
+    pub silence_ms: u64,
+    /// How many members beyond the f+1 needed check each transaction's signature.
+    pub spare_checkers: usize,
+    /// How long a committed block waits for others' checks before this member makes its own.
+    pub check_grace_ms: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            bundle_ms: 10,
+            block_ms: 20,
+            linger_ms: 4,
+            term_ms: 1_000,
+            idle_ms: 1_000,
+            timeout_ms: 500,
+            silence_ms: 300,
+            spare_checkers: 2,
+            check_grace_ms: 25,
+        }
+    }
+}
