@@ -186,3 +186,74 @@ impl Lines {
 fn refuse(submissions: impl IntoIterator<Item = Submission>, code: Code) {
     submit::refuse(submissions.into_iter().map(|submission| submission.ticket), code);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::shares::{
+        Resource,
+        tests::{client, shares},
+    };
+
+    /// Plays `turns` turns, and says how many of each client's submissions were checked.
+    fn served(queue: &Queue, clients: &[(Arc<Client>, u32)], turns: usize) -> Vec<usize> {
+        let mut served = vec![0; clients.len()];
+        for _ in 0..turns {
+            let mut slices = queue.lines.lock().take_turn(Instant::now());
+            for slice in &mut slices {
+                let at = clients.iter().position(|(it, _)| Arc::ptr_eq(it, &slice.client)).unwrap();
+                served[at] += slice.submissions.len();
+                slice.cost = Duration::from_micros(slice.submissions.len() as u64) * clients[at].1;
+            }
+            queue.end_turn(slices);
+        }
+        served
+    }
+
+    fn backlog(queue: &Queue, clients: &[(Arc<Client>, u32)], count: u64) {
+        clients
+            .iter()
+            .for_each(|(it, _)| queue.push(Submission::dummies(it, count, Instant::now())));
+    }
+
+    #[test]
+    fn clients_share_the_checkers_time_not_its_count() {
+        let (queue, shares) = (Queue::default(), shares());
+        let cheap_and_costly = [(client(&shares, 1, 1), 1), (client(&shares, 2, 1), 4)];
+        backlog(&queue, &cheap_and_costly, 5_000);
+        assert_eq!(served(&queue, &cheap_and_costly, 10), [8 * TURN, 2 * TURN]);
+    }
+
+    #[test]
+    fn an_origin_gains_nothing_by_opening_more_connections() {
+        let (queue, shares) = (Queue::default(), shares());
+        let clients =
+            [(1, 1), (2, 1), (2, 2), (2, 3)].map(|(h, port)| (client(&shares, h, port), 1));
+        backlog(&queue, &clients, 2_000);
+        assert_eq!(served(&queue, &clients, 12), [6 * TURN, 2 * TURN, 2 * TURN, 2 * TURN]);
+    }
+
+    #[test]
+    fn a_newcomer_goes_ahead_of_a_backlog_but_has_saved_nothing_up() {
+        let (queue, shares) = (Queue::default(), shares());
+        let clients = [(client(&shares, 1, 1), 1), (client(&shares, 2, 1), 1)];
+        backlog(&queue, &clients[..1], 5_000);
+        served(&queue, &clients, 10);
+        backlog(&queue, &clients[1..], 5_000);
+        assert_eq!(served(&queue, &clients, 1), [0, TURN]);
+        assert_eq!(served(&queue, &clients, 4), [2 * TURN, 2 * TURN]);
+    }
+
+    #[test]
+    fn a_burst_may_wait_longer_than_a_client_that_is_being_refused() {
+        let (queue, shares, start) = (Queue::default(), shares(), Instant::now());
+        let (bursting, flooding) = (client(&shares, 1, 1), client(&shares, 2, 1));
+        queue.push(Submission::dummies(&bursting, 1, start));
+        queue.push(Submission::dummies(&flooding, 10, start));
+        flooding.record.lock().note_overload(start);
+        for (after_ms, left) in [(500, 11), (501, 1), (2_000, 1), (2_001, 0)] {
+            queue.lines.lock().shed_stale(start + Duration::from_millis(after_ms));
+            assert_eq!(shares.used(Resource::Transactions), left);
+        }
+    }
+}

@@ -1,9 +1,10 @@
 //! How much of each bounded thing one connection may have.
 //!
-//! One rule, the "dynamic threshold" of Choudhury and Hahne, serves for all of them: nobody may
-//! hold more than [`GREED`] times what is still free. Alone, a client gets nearly everything.
-//! Heavy clients settle at equal shares, and there is always room for a light one. The rule is
-//! applied among origins, and again among one origin's connections, so opening more gains nothing.
+//! One rule serves for all of them: the more one holds, the more one must leave free (after the
+//! "dynamic thresholds" of Choudhury and Hahne). Alone, a client gets nearly everything. It
+//! cannot keep much over half from others who want it, and heavy clients leave room for a light
+//! one. The rule is applied among origins, and again among one origin's connections, so opening
+//! more gains nothing.
 
 use std::{
     collections::HashMap,
@@ -21,7 +22,6 @@ use parking_lot::Mutex;
 
 use super::queue::Record;
 
-const GREED: usize = 32;
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 
 /// Something that the gateway has only so much of.
@@ -136,16 +136,20 @@ fn find_or_add<K: Eq + Hash, V>(
     })
 }
 
-/// How much more one may take who holds `held` while `free` is left.
-fn room(free: usize, held: usize) -> usize {
-    free.saturating_mul(GREED).saturating_sub(held).div_ceil(GREED + 1)
+/// How much of `free` is open to one who holds `held` of what a group has `used`. The first term
+/// lets a newcomer in. By the second, whoever holds more than half makes way as the others grow,
+/// even if it is always the first to ask for what comes free.
+fn room(free: usize, held: usize, used: usize) -> usize {
+    let others = used.saturating_sub(held);
+    free.saturating_sub(held / 32 + others.min(held.saturating_sub(others)))
 }
 
 impl Client {
     /// Whether `amount` more is within this client's share.
     pub(super) fn has_room(&self, resource: Resource, amount: usize) -> bool {
-        let free = self.shares.limits[resource as usize].saturating_sub(self.shares.used(resource));
-        amount <= room(room(free, self.origin.usage.of(resource)), self.usage.of(resource))
+        let [own, origin, all] = self.counters(resource).map(|counter| counter.load(Relaxed));
+        let free = self.shares.limits[resource as usize].saturating_sub(all);
+        amount <= room(room(free, origin, all), own, origin)
     }
 
     pub(super) fn take(&self, resource: Resource, amount: usize) {
@@ -209,16 +213,16 @@ impl Drop for Held {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::{Resource::*, *};
 
     const LIMIT: usize = 20_000;
 
-    fn shares() -> Arc<Shares> {
+    pub fn shares() -> Arc<Shares> {
         Arc::new(Shares::new(Load { transactions: LIMIT, bytes: 0 }, 0))
     }
 
-    fn client(shares: &Arc<Shares>, host: u8, port: u16) -> Arc<Client> {
+    pub fn client(shares: &Arc<Shares>, host: u8, port: u16) -> Arc<Client> {
         let (id, address) = (u64::from(host) << 16 | u64::from(port), ([10, 0, 0, host], port));
         shares.client(Connection { id, address: address.into(), closed: Default::default() })
     }
@@ -244,6 +248,15 @@ mod tests {
         assert!(compete(&heavy)[0] > LIMIT * 93 / 100);
         assert!(client(&shares, 1, 2).has_room(Transactions, LIMIT / 50));
         assert!(client(&shares, 2, 1).has_room(Transactions, LIMIT / 50));
+    }
+
+    #[test]
+    fn a_heavy_client_that_comes_late_gets_as_much_as_the_first() {
+        let shares = shares();
+        let clients = [client(&shares, 1, 1), client(&shares, 2, 1)];
+        compete(&clients[..1]);
+        let held = compete(&clients);
+        assert!(held[1] > LIMIT * 4 / 10, "{held:?}");
     }
 
     #[test]

@@ -101,6 +101,11 @@ struct Outbox {
 }
 
 impl Outbox {
+    fn new(client: Arc<Client>, metrics: Arc<Metrics>) -> Arc<Self> {
+        let answers = Mutex::new(Some(VecDeque::new()));
+        Arc::new(Self { client, metrics, answers, ready: Notify::new() })
+    }
+
     fn push(&self, answer: v1::SubmitResponse) {
         let held = self.client.hold(Resource::BufferedBytes, answer.encoded_len());
         if let Some(answers) = &mut *self.answers.lock() {
@@ -139,8 +144,7 @@ pub(super) struct Stream {
 
 impl Stream {
     pub(super) fn new(shared: Arc<Shared>, client: Arc<Client>) -> Self {
-        let (metrics, answers) = (shared.metrics.clone(), Mutex::new(Some(VecDeque::new())));
-        let outbox = Arc::new(Outbox { client, metrics, answers, ready: Notify::new() });
+        let outbox = Outbox::new(client, shared.metrics.clone());
         Self { shared, outbox, received: 0, answered: 0 }
     }
 
@@ -197,4 +201,15 @@ fn parse(bytes: &[u8], committee: &Committee) -> Result<Transaction, Refusal> {
     let transaction = Transaction::from_bytes(Bytes::copy_from_slice(bytes))?;
     transaction.check_fits(committee)?;
     if transaction.is_ledger_only() { Err(Code::LedgerOnly.into()) } else { Ok(transaction) }
+}
+
+#[cfg(test)]
+impl Submission {
+    /// `count` submissions from `client`, whose answers nobody reads.
+    pub(super) fn dummies(client: &Arc<Client>, count: u64, arrived: Instant) -> Vec<Self> {
+        let transaction = larkspur_proof::fixtures::Fixture::new(4).transaction(0, 0);
+        let outbox = Outbox::new(client.clone(), Arc::new(Metrics::new(&mut Default::default())));
+        let tickets = (0..count).map(|number| Ticket::issue(&outbox, number, 0, arrived).unwrap());
+        tickets.map(|ticket| Self { transaction: transaction.clone(), ticket }).collect()
+    }
 }

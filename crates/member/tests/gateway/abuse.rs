@@ -1,0 +1,162 @@
+//! Clients that send too much, read too little, or just sit there.
+
+use std::{net::SocketAddr, num::NonZero};
+
+use larkspur_api::{Code, v1};
+use larkspur_proof::{Batch, TransactionDraft, codec::Codec};
+use larkspur_protocol::Load;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+};
+
+use crate::{
+    http::gauge,
+    read::Feed,
+    rig::{Rig, at, forged, soon, until},
+};
+
+async fn is_closed(socket: &mut TcpStream) -> bool {
+    matches!(soon(socket.read(&mut [0; 64])).await, Ok(0) | Err(_))
+}
+
+async fn connect_from(host: [u8; 4], to: SocketAddr) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((host, 0).into()).unwrap();
+    socket.connect(to).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_heavy_client_fills_its_share_and_a_light_one_is_still_served() {
+    let mut rig = Rig::with(100, |_| ());
+    let limit = Load::lane_limit(&rig.fixture.committee).transactions;
+    let (mut heavy, mut light) = (rig.stream().await, rig.stream().await);
+    let flood = rig.transactions(2 * limit as u64);
+    let (burst, excess) = flood.split_at(limit * 9 / 10);
+    heavy.send(burst).await;
+    let mut taken = rig.take(burst.len()).await;
+    assert_eq!(taken, burst);
+    heavy.send(excess).await;
+    heavy.read(limit).await;
+    assert!(heavy.answered.values().all(|outcome| *outcome == Err(Code::Overloaded)));
+    assert!(rig.in_flight().await <= limit as u64);
+
+    let few = rig.transactions(100);
+    light.send(&few).await;
+    while !taken.contains(&few[99]) {
+        taken.extend(rig.take(1).await);
+    }
+    rig.certify(&taken);
+    assert!(light.outcomes().await.iter().all(Result::is_ok));
+
+    rig.log_time_ms += 100_000;
+    rig.certify(&[]);
+    assert_eq!(heavy.outcomes().await.len(), flood.len());
+    until(async || rig.in_flight().await == 0).await;
+}
+
+#[tokio::test]
+async fn an_honest_client_is_served_through_a_flood_of_bad_signatures() {
+    let mut rig = Rig::new();
+    let (mut forger, mut honest) = (rig.stream().await, rig.stream().await);
+    let flood = vec![forged(&rig.transactions(1)[0]); 100_000];
+    forger.send(&flood).await;
+    forger.read(1_000).await;
+    let good = rig.transactions(10);
+    honest.send(&good).await;
+    assert_eq!(rig.take(10).await, good);
+    rig.certify(&good);
+    assert_eq!(honest.outcomes().await, Vec::from_iter((0..10).map(|n| Ok(at(0, n)))));
+    let refused = |outcome| matches!(outcome, Err(Code::BadSignature | Code::Overloaded));
+    assert!(forger.outcomes().await.into_iter().all(refused));
+}
+
+#[tokio::test]
+async fn clients_that_never_finish_a_request_are_cut_off_and_others_carry_on() {
+    let mut rig = Rig::new();
+    let mut honest = rig.stream().await;
+    let head = b"POST /v1/transactions HTTP/1.1\r\nhost: m\r\ncontent-length: 1000000\r\n\r\n";
+    let mut hoarders = Vec::new();
+    for _ in 0..300 {
+        let mut socket = TcpStream::connect(rig.gateway.api_address()).await.unwrap();
+        _ = socket.write_all(&[&head[..], &[b' '; 999_999]].concat()).await;
+        hoarders.push(socket);
+    }
+    let closings = hoarders.iter_mut().map(|socket| Box::pin(is_closed(socket)));
+    assert!(futures::future::select_all(closings).await.0);
+    until(async || gauge(&rig, "larkspur_buffered_bytes").await <= 256 << 20).await;
+
+    honest.send(&rig.transactions(1)).await;
+    let taken = rig.take(1).await;
+    rig.certify(&taken);
+    assert_eq!(honest.outcomes().await, [Ok(at(0, 0))]);
+    drop((hoarders, honest));
+    until(async || gauge(&rig, "larkspur_buffered_bytes").await == 0).await;
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_read_its_answers_is_no_longer_read() {
+    let mut rig = Rig::new();
+    let deaf = rig.stream().await;
+    // Each of these earns a refusal of its own, many times its size.
+    let request = v1::SubmitRequest { transactions: vec!["junk".into(); 8_000] };
+    until(async || {
+        while deaf.requests.try_send(request.clone()).is_ok() {}
+        let before = gauge(&rig, "larkspur_refusals_total{code=\"malformed\"}").await;
+        rig.pass_ms(0).await;
+        let after = gauge(&rig, "larkspur_refusals_total{code=\"malformed\"}").await;
+        before == after && after > 100_000 && deaf.requests.capacity() == 0
+    })
+    .await;
+    assert!(gauge(&rig, "larkspur_buffered_bytes").await < 8 << 20);
+    assert_eq!(rig.in_flight().await, 0);
+}
+
+#[tokio::test]
+async fn a_feed_that_is_not_read_holds_little_and_misses_nothing() {
+    let mut rig = Rig::new();
+    let mut feed = Feed::open(&rig, None, false).await.unwrap();
+    let (network, expiry_ms) = (rig.fixture.committee.network(), rig.log_time_ms + 60_000);
+    let (payload, ledger_only) = (&[7; 64 << 10][..], false);
+    for batch in 0..48 {
+        let draft = |salt| TransactionDraft { network, ledger_only, expiry_ms, salt, payload };
+        let salts = batch * 16..(batch + 1) * 16;
+        let large: Vec<_> = salts.map(|salt| draft(salt).sign(&rig.fixture.sender)).collect();
+        rig.certify(&large);
+    }
+    rig.sync();
+    rig.pass_ms(0).await;
+    assert!(gauge(&rig, "larkspur_buffered_bytes").await < 8 << 20);
+    for height in 1..=48 {
+        let Ok(v1::follow_response::Item::Batch(bytes)) = feed.next().await else { panic!() };
+        assert_eq!(Batch::from_bytes(bytes).unwrap().header().height.0, height);
+    }
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_closed() {
+    let rig = Rig::with(4, |config| config.limits.idle_timeout_seconds = NonZero::<u32>::MIN);
+    assert!(is_closed(&mut TcpStream::connect(rig.gateway.api_address()).await.unwrap()).await);
+}
+
+/// Only Linux gives every address in 127/8 to the loopback device.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_flood_of_connections_displaces_only_its_own() {
+    let mut rig = Rig::with(4, |config| config.limits.max_connections = NonZero::new(8).unwrap());
+    let mut quiet = rig.stream().await;
+    let mut flood = Vec::new();
+    for _ in 0..50 {
+        flood.push(connect_from([127, 0, 0, 2], rig.gateway.api_address()).await);
+    }
+    for socket in &mut flood[..43] {
+        assert!(is_closed(socket).await);
+    }
+    let mut newcomer = rig.stream().await;
+    let sent = rig.transactions(1);
+    rig.certify(&sent);
+    for stream in [&mut quiet, &mut newcomer] {
+        stream.send(&sent).await;
+        assert_eq!(stream.outcomes().await, [Ok(at(0, 0))]);
+    }
+}

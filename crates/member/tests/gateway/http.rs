@@ -1,0 +1,177 @@
+//! The HTTP/JSON API, TLS, and the admin port.
+
+use std::{env, fs, net::SocketAddr};
+
+use axum::http::{Request, Response};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper_util::rt::TokioIo;
+use larkspur_api::{Code, v1::member_client::MemberClient};
+use larkspur_member::{TlsFiles, gateway};
+use larkspur_proof::{Batch, Committee, Preconfirmation, Transaction, codec::Codec};
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+
+use crate::rig::{Rig, Stream, at, forged, soon};
+
+async fn call(to: SocketAddr, method: &str, path: &str, body: String) -> Response<Incoming> {
+    let socket = TokioIo::new(TcpStream::connect(to).await.unwrap());
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    let request = Request::builder().method(method).uri(path).header("origin", "https://shop.test");
+    soon(sender.send_request(request.body(Full::<Bytes>::from(body)).unwrap())).await.unwrap()
+}
+
+async fn text(response: Response<Incoming>) -> (u16, String) {
+    let status = response.status().as_u16();
+    let body = soon(response.into_body().collect()).await.unwrap().to_bytes();
+    (status, String::from_utf8(body.into()).unwrap())
+}
+
+async fn json(response: Response<Incoming>) -> (u16, Value) {
+    assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    let (status, body) = text(response).await;
+    (status, serde_json::from_str(&body).unwrap())
+}
+
+async fn get(rig: &Rig, path: &str) -> (u16, Value) {
+    json(call(rig.gateway.api_address(), "GET", path, String::new()).await).await
+}
+
+async fn post(to: SocketAddr, body: String) -> (u16, Value) {
+    json(call(to, "POST", "/v1/transactions", body).await).await
+}
+
+async fn admin(rig: &Rig, path: &str) -> (u16, String) {
+    text(call(rig.gateway.admin_address(), "GET", path, String::new()).await).await
+}
+
+pub async fn gauge(rig: &Rig, name: &str) -> u64 {
+    let (_, metrics) = admin(rig, "/metrics").await;
+    let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.expect(name).parse().unwrap()
+}
+
+fn body(transaction: &Transaction) -> String {
+    json!({ "transaction": BASE64_STANDARD.encode(transaction.bytes()) }).to_string()
+}
+
+fn decode<T: Codec>(field: &Value) -> T {
+    T::from_bytes(BASE64_STANDARD.decode(field.as_str().unwrap()).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn one_post_returns_a_file_that_verifies_and_can_be_looked_up() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(2);
+    let posting = tokio::spawn(post(rig.gateway.api_address(), body(&sent[1])));
+    assert_eq!(rig.take(1).await, sent[1..]);
+    rig.certify(&sent);
+    let (status, answer) = posting.await.unwrap();
+    assert_eq!((status, &answer["position"]), (200, &json!("0.1")));
+
+    let committee = Committee::from_json(&get(&rig, "/v1/committee").await.1.to_string()).unwrap();
+    let file: Preconfirmation = decode(&answer["preconfirmation"]);
+    assert_eq!(file.verify(&committee), Ok(at(0, 1)));
+    assert_eq!(file.transaction.as_ref(), Some(&sent[1]));
+    assert_eq!(get(&rig, &format!("/v1/transactions/{}", sent[1].id())).await.1, answer);
+    assert_eq!(get(&rig, "/v1/positions/0.1").await.1, answer);
+    assert_eq!(get(&rig, "/v1/status").await.1["certified"]["height"], 1);
+}
+
+#[tokio::test]
+async fn every_failure_has_a_stable_code_in_json() {
+    let mut rig = Rig::new();
+    let (to, sent) = (rig.gateway.api_address(), rig.transactions(1));
+    let mut failures = vec![
+        (post(to, "{".into()).await, Code::Malformed),
+        (post(to, r#"{"transaction":"!"}"#.into()).await, Code::Malformed),
+        (post(to, body(&forged(&sent[0]))).await, Code::BadSignature),
+        (get(&rig, "/v1/transactions/%ff").await, Code::Malformed),
+        (get(&rig, "/v1/positions/7").await, Code::Malformed),
+        (get(&rig, "/v1/positions/7.7").await, Code::NotFound),
+        (get(&rig, "/v1/feed?heigth=1").await, Code::Malformed),
+        (get(&rig, "/v1/transactions").await, Code::Malformed),
+        (get(&rig, "/metrics").await, Code::Malformed),
+    ];
+    rig.refuse(Some(Code::Stalled));
+    failures.push((post(to, body(&sent[0])).await, Code::Stalled));
+    for ((status, error), code) in failures {
+        assert_eq!((status, &error["code"]), (code.http_status().as_u16(), &json!(code.name())));
+    }
+    let preflight = call(to, "OPTIONS", "/v1/transactions", String::new()).await;
+    assert_eq!(preflight.headers()["access-control-allow-methods"], "*");
+}
+
+#[tokio::test]
+async fn the_feed_is_one_json_object_a_line_and_says_why_it_ends() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(2);
+    let batches = [rig.certify(&sent[..1]), rig.certify(&sent[1..])];
+    let open = async |path| call(rig.gateway.api_address(), "GET", path, String::new()).await;
+    let feeds =
+        [open("/v1/feed?height=1").await, open("/v1/feed?position=0.1&headers_only=true").await];
+    rig.refuse(Some(Code::Stalled));
+    let mut lines = Vec::<Value>::new();
+    for feed in feeds {
+        let (_, body) = text(feed).await;
+        lines.extend(body.lines().map(|line| line.parse::<Value>().unwrap()));
+    }
+    let kinds: Vec<_> = lines.iter().map(|line| &line["type"]).collect();
+    assert_eq!(kinds, ["batch", "batch", "error", "batch", "error"]);
+    assert_eq!([decode::<Batch>(&lines[0]["batch"]), decode(&lines[1]["batch"])], batches);
+    assert_eq!(lines[2]["code"], "stalled");
+    assert_eq!(batches[1].certified, decode(&lines[3]["certified_header"]));
+    assert_eq!(lines[3].get("batch"), None);
+}
+
+#[tokio::test]
+async fn the_committed_openapi_document_is_current() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/integrate/openapi.json");
+    if env::var_os("UPDATE_DOCS").is_some() {
+        fs::write(path, gateway::openapi_json()).unwrap();
+    }
+    let committed: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let served = get(&Rig::new(), "/v1/openapi.json").await.1;
+    assert!(served == committed, "{path} is stale: run this test with UPDATE_DOCS=1");
+}
+
+#[tokio::test]
+async fn the_admin_port_tells_liveness_from_readiness_and_counts() {
+    let mut rig = Rig::new();
+    assert_eq!(admin(&rig, "/readyz").await.0, 200);
+    rig.pass_ms(0).await;
+    rig.absorb(&[], Vec::new());
+    let expected = [("wait_seconds_count", 1), ("certified_height", 2), ("settled_height", 1)];
+    for (name, value) in expected {
+        assert_eq!(gauge(&rig, &format!("larkspur_{name}")).await, value, "{name}");
+    }
+    rig.status.send_modify(|status| status.voting = false);
+    assert_eq!(admin(&rig, "/readyz").await, (503, "not_voting\n".into()));
+    rig.refuse(Some(Code::DiskFull));
+    assert_eq!(admin(&rig, "/readyz").await, (503, "disk_full\n".into()));
+    assert_eq!(admin(&rig, "/livez").await.0, 200);
+}
+
+#[tokio::test]
+async fn with_a_certificate_it_speaks_tls_and_nothing_else() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = TlsFiles { certificate: dir.path().join("cert"), key: dir.path().join("key") };
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    fs::write(&files.certificate, made.cert.pem()).unwrap();
+    fs::write(&files.key, made.signing_key.serialize_pem()).unwrap();
+    let mut rig = Rig::with(4, |config| config.tls = Some(files));
+
+    let trust = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(made.cert.pem()));
+    let endpoint = Endpoint::from_shared(format!("https://{}", rig.gateway.api_address())).unwrap();
+    let client = MemberClient::new(endpoint.tls_config(trust).unwrap().connect_lazy());
+    let mut stream = Stream::open(client, &rig.fixture).await;
+    let sent = rig.transactions(1);
+    rig.certify(&sent);
+    stream.send(&sent).await;
+    assert_eq!(stream.outcomes().await, [Ok(at(0, 0))]);
+    assert!(rig.client().status(larkspur_api::v1::StatusRequest {}).await.is_err());
+}

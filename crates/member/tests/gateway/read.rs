@@ -1,0 +1,166 @@
+//! Look-ups and feeds never give a false "not found", and never skip.
+
+use larkspur_api::{
+    Code, Refusal,
+    v1::{self, follow_request::From, follow_response::Item, lookup_request::By},
+};
+use larkspur_proof::{Batch, Position, Preconfirmation, Transaction, TxId, codec::Codec};
+use tonic::Streaming;
+
+use crate::rig::{Rig, at, soon, until};
+
+fn id(id: &TxId) -> By {
+    By::Id(id.to_bytes().into())
+}
+
+fn position(round: u64, offset: u32) -> By {
+    By::Position(at(round, offset).into())
+}
+
+async fn lookup(rig: &Rig, by: By) -> Result<(Position, Transaction), Code> {
+    let found = rig.client().lookup(v1::LookupRequest { by: Some(by) }).await;
+    let found = found.map_err(|status| Refusal::from(status).code)?.into_inner();
+    let proof = Preconfirmation::from_bytes(found.preconfirmation).unwrap();
+    Ok((proof.verify(&rig.fixture.committee).unwrap(), proof.transaction.unwrap()))
+}
+
+pub struct Feed(Streaming<v1::FollowResponse>);
+
+impl Feed {
+    pub async fn open(rig: &Rig, from: Option<From>, headers_only: bool) -> Result<Self, Code> {
+        let opened = rig.client().follow(v1::FollowRequest { from, headers_only }).await;
+        opened.map(|feed| Self(feed.into_inner())).map_err(|status| Refusal::from(status).code)
+    }
+
+    pub async fn next(&mut self) -> Result<Item, Code> {
+        let next = soon(self.0.message()).await.map_err(|status| Refusal::from(status).code)?;
+        Ok(next.unwrap().item.unwrap())
+    }
+}
+
+fn item(batch: &Batch) -> Result<Item, Code> {
+    Ok(Item::Batch(batch.to_bytes().into()))
+}
+
+#[tokio::test]
+async fn look_ups_agree_from_memory_and_from_disk() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(5);
+    rig.certify(&sent[..2]);
+    rig.certify(&[]);
+    rig.certify(&sent[2..3]);
+    rig.absorb(&[sent[0].clone(), sent[3].clone()], vec![0]);
+    for _ in ["memory", "disk"] {
+        for (place, sent) in [at(0, 0), at(0, 1), at(0, 2), at(1, 1)].into_iter().zip(&sent) {
+            let expected = Ok((place, sent.clone()));
+            assert_eq!(lookup(&rig, id(sent.id())).await, expected);
+            assert_eq!(lookup(&rig, By::Position(place.into())).await, expected);
+        }
+        assert_eq!(lookup(&rig, position(1, 0)).await, Err(Code::Void));
+        for absent in [id(sent[4].id()), position(0, 3), position(1, 9), position(u64::MAX, 0)] {
+            assert_eq!(lookup(&rig, absent).await, Err(Code::NotFound));
+        }
+        rig.sync();
+        rig.pass_ms(3_000).await;
+    }
+    let mut nearly = *sent[0].id();
+    nearly.0[39] ^= 1;
+    assert_eq!(lookup(&rig, id(&nearly)).await, Err(Code::NotFound));
+    assert_eq!(lookup(&rig, By::Id("short".into())).await, Err(Code::Malformed));
+}
+
+#[tokio::test]
+async fn a_member_that_cannot_know_does_not_say_not_found() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(2);
+    rig.certify(&sent[..1]);
+    for code in [Code::CatchingUp, Code::Stalled] {
+        rig.refuse(Some(code));
+        assert_eq!(lookup(&rig, id(sent[0].id())).await, Ok((at(0, 0), sent[0].clone())));
+        assert_eq!(lookup(&rig, id(sent[1].id())).await, Err(code));
+        assert_eq!(lookup(&rig, position(0, 1)).await, Err(code));
+    }
+    rig.refuse(None);
+    rig.log_time_ms += 100_000;
+    rig.absorb(&[], Vec::new());
+    assert_eq!(lookup(&rig, id(sent[1].id())).await, Err(Code::Pruned));
+}
+
+#[tokio::test]
+async fn what_came_before_a_members_first_batch_is_pruned() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(2);
+    rig.log.append(1, sent[..1].to_vec());
+    let first = rig.certify(&sent[1..]);
+    assert_eq!(lookup(&rig, position(0, 0)).await, Err(Code::Pruned));
+    for from in [From::Height(1), From::Position(at(0, 0).into())] {
+        assert_eq!(Feed::open(&rig, Some(from), false).await.err(), Some(Code::Pruned));
+    }
+    let mut feed = Feed::open(&rig, Some(From::Height(2)), false).await.unwrap();
+    assert_eq!(feed.next().await, item(&first));
+}
+
+#[tokio::test]
+async fn a_feed_runs_from_the_disk_through_memory_into_the_future() {
+    let mut rig = Rig::new();
+    let mut batches = Vec::new();
+    let mut grow = |rig: &mut Rig| {
+        let transactions = rig.transactions(3);
+        rig.log_time_ms += 1_000;
+        batches.push(rig.certify(&transactions));
+    };
+    (0..10).for_each(|_| grow(&mut rig));
+    rig.sync();
+    (0..3).for_each(|_| grow(&mut rig));
+    let starts = [
+        (Some(From::Height(0)), 0),
+        (Some(From::Position(at(0, 7).into())), 2),
+        (None, 12),
+        (Some(From::Position(at(0, 42).into())), 14),
+    ];
+    let mut feeds = Vec::new();
+    for (from, skipped) in starts {
+        feeds.push((Feed::open(&rig, from, false).await.unwrap(), skipped));
+    }
+    (0..3).for_each(|_| grow(&mut rig));
+    for (mut feed, skipped) in feeds {
+        for batch in &batches[skipped..] {
+            assert_eq!(feed.next().await, item(batch));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_feed_carries_the_settled_head_and_steps_over_the_end_of_a_segment() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(2);
+    rig.certify(&sent[..1]);
+    let round = rig.absorb(&[], Vec::new()).round;
+    let batch = rig.certify(&sent[1..]);
+    let mut feed = Feed::open(&rig, Some(From::Position(at(0, 1).into())), true).await.unwrap();
+    assert_eq!(feed.next().await, Ok(Item::FinalRound(round.to_bytes().into())));
+    // The empty batch that opened the segment is already after 0.1.
+    assert!(matches!(feed.next().await, Ok(Item::CertifiedHeader(_))));
+    assert_eq!(feed.next().await, Ok(Item::CertifiedHeader(batch.certified.to_bytes().into())));
+}
+
+#[tokio::test]
+async fn a_feed_ends_rather_than_wait_at_a_member_that_is_behind() {
+    let mut rig = Rig::new();
+    let batch = rig.certify(&[]);
+    let mut feed = Feed::open(&rig, None, false).await.unwrap();
+    rig.refuse(Some(Code::CatchingUp));
+    assert_eq!(feed.next().await, item(&batch));
+    assert_eq!(feed.next().await, Err(Code::CatchingUp));
+    assert_eq!(Feed::open(&rig, None, false).await.err(), Some(Code::CatchingUp));
+}
+
+#[tokio::test]
+async fn feeds_are_counted_and_given_back() {
+    let rig = Rig::with(4, |config| config.limits.max_feeds = 2);
+    let open = async || Feed::open(&rig, None, true).await;
+    let feeds = [open().await.unwrap(), open().await.unwrap()];
+    assert_eq!(open().await.err(), Some(Code::Overloaded));
+    drop(feeds);
+    until(async || open().await.is_ok()).await;
+}

@@ -1,0 +1,263 @@
+//! A gateway, the core's side of its seams, and a plain gRPC client.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use bytes::Bytes;
+use larkspur_api::{
+    Code, Refusal, member_client,
+    v1::{self, member_client::MemberClient},
+};
+use larkspur_member::{
+    Config, Status,
+    gateway::{Context, Gateway},
+};
+use larkspur_proof::{
+    Batch, Digest, Entries, Inbox, MemberId, Position, Preconfirmation, Round, RoundHeader,
+    Transaction, Verifier,
+    codec::Codec,
+    fixtures::{Fixture, Log},
+};
+use larkspur_protocol::{Draft, IdIndex, Record, Source, Write};
+use larkspur_store::{Options, Store};
+use tokio::sync::{mpsc, watch};
+use tonic::{Streaming, transport::Channel};
+
+/// Fails a test that would otherwise hang.
+pub async fn soon<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(40), future).await.expect("it never happened")
+}
+
+pub async fn until(mut holds: impl AsyncFnMut() -> bool) {
+    soon(async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    })
+    .await;
+}
+
+pub fn forged(transaction: &Transaction) -> Transaction {
+    let mut bytes = transaction.to_bytes();
+    let in_scalar = bytes.len() - 20;
+    bytes[in_scalar] ^= 1;
+    Transaction::from_bytes(bytes).unwrap()
+}
+
+pub fn at(round: u64, offset: u32) -> Position {
+    Position { round: Round(round), offset }
+}
+
+pub struct Rig {
+    pub gateway: Gateway,
+    pub fixture: Fixture,
+    pub status: watch::Sender<Status>,
+    pub submissions: mpsc::Receiver<Vec<Transaction>>,
+    pub log_time_ms: u64,
+    pub log: Log,
+    salt: u64,
+    store: Store,
+    unsynced: Vec<Record>,
+    _dir: tempfile::TempDir,
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        Self::with(4, |_| ())
+    }
+
+    pub fn with(members: usize, edit: impl FnOnce(&mut Config)) -> Self {
+        let (fixture, dir) = (Fixture::new(members), tempfile::tempdir().unwrap());
+        let options = Options { file_bytes: 1 << 20, ..Options::default() };
+        let store = Store::open(dir.path(), fixture.committee.clone(), options).unwrap();
+        let any_port = "127.0.0.1:0".parse().unwrap();
+        let mut config = Config::new(any_port, any_port, any_port);
+        edit(&mut config);
+        let status =
+            watch::Sender::new(Status { refusing: None, voting: true, ..Status::default() });
+        let (sender, submissions) = mpsc::channel(1 << 16);
+        let context = Context {
+            committee: fixture.committee.clone(),
+            me: MemberId(2),
+            config,
+            reader: store.reader.clone(),
+            ids: store.ids.clone(),
+            submissions: sender,
+            status: status.subscribe(),
+            registry: Default::default(),
+        };
+        Self {
+            gateway: Gateway::start(context).unwrap(),
+            log_time_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64,
+            log: fixture.log(),
+            salt: 0,
+            unsynced: Vec::new(),
+            _dir: dir,
+            fixture,
+            status,
+            submissions,
+            store,
+        }
+    }
+
+    /// New transactions that expire a minute after log time.
+    pub fn transactions(&mut self, count: u64) -> Vec<Transaction> {
+        self.salt += count;
+        let salts = self.salt - count..self.salt;
+        salts.map(|salt| self.fixture.transaction(salt, self.log_time_ms + 60_000)).collect()
+    }
+
+    pub fn refuse(&self, code: Option<Code>) {
+        self.status.send_modify(|status| status.refusing = code);
+    }
+
+    /// Waits until the core has been handed at least `count` transactions.
+    pub async fn take(&mut self, count: usize) -> Vec<Transaction> {
+        let mut taken = Vec::new();
+        while taken.len() < count {
+            taken.extend(soon(self.submissions.recv()).await.unwrap());
+        }
+        taken
+    }
+
+    /// Makes the next batch and claims its ids, but neither publishes nor stores it.
+    pub fn sequence(&mut self, transactions: &[Transaction]) -> Batch {
+        self.log_time_ms += 1;
+        let batch = self.log.append(self.log_time_ms, transactions.to_vec());
+        self.claim(batch)
+    }
+
+    pub fn certify(&mut self, transactions: &[Transaction]) -> Batch {
+        let batch = self.sequence(transactions);
+        self.gateway.publish(batch.clone());
+        batch
+    }
+
+    /// Certifies the batch that opens round 1 with these forced transactions.
+    pub fn absorb(&mut self, forced: &[Transaction], voids: Vec<u32>) -> Inbox {
+        self.log_time_ms += 1;
+        let entries = Arc::new(Entries::new(forced.to_vec(), Vec::new()));
+        let header = RoundHeader {
+            network: self.fixture.committee.network(),
+            round: Round(1),
+            closed_ms: self.log_time_ms,
+            parent: Digest::ZERO,
+            forced: forced.len() as u32,
+            forced_root: entries.tree().root(),
+            forced_signatures: entries.signatures(),
+            settled_height: self.log.last.height,
+            settled_head: self.log.last.end(),
+            settled_root: self.log.history.root(),
+        };
+        let inbox = Inbox { round: header.sign(&self.fixture.ledger), entries };
+        self.status.send_modify(|status| status.final_round = Some(inbox.round.clone()));
+        let batch = self.log.absorb(self.log_time_ms, &inbox, voids);
+        let batch = self.claim(batch);
+        self.gateway.publish(batch);
+        inbox
+    }
+
+    fn claim(&mut self, batch: Batch) -> Batch {
+        let header = batch.header().clone();
+        for (entry, transaction) in batch.entries.live() {
+            let index = header.first_index + u64::from(entry);
+            assert!(self.store.ids.claim(transaction.id(), index).unwrap());
+        }
+        let draft = Draft { header, carry: batch.carry.clone(), entries: batch.entries.clone() };
+        self.unsynced.push(Record::Batch(draft.into(), Source::Inline));
+        self.unsynced.push(Record::Certificate(batch.certified.clone()));
+        batch
+    }
+
+    pub fn sync(&mut self) {
+        let write = Write { records: std::mem::take(&mut self.unsynced), promises: Bytes::new() };
+        self.store.writer.commit(&write).unwrap();
+    }
+
+    /// Moves log time on, and returns once the gateway has matched and trimmed all before that.
+    pub async fn pass_ms(&mut self, ms: u64) {
+        self.log_time_ms += ms;
+        let mut stream = self.stream().await;
+        let marker = self.transactions(1);
+        stream.send(&marker).await;
+        let taken = self.take(1).await;
+        self.certify(&taken);
+        assert!(stream.outcomes().await[0].is_ok());
+    }
+
+    /// A client with a connection of its own.
+    pub fn client(&self) -> MemberClient<Channel> {
+        member_client(&format!("http://{}", self.gateway.api_address())).unwrap()
+    }
+
+    pub async fn stream(&self) -> Stream {
+        Stream::open(self.client(), &self.fixture).await
+    }
+
+    pub async fn in_flight(&self) -> u64 {
+        self.client().status(v1::StatusRequest {}).await.unwrap().into_inner().in_flight
+    }
+}
+
+pub type Outcome = Result<Position, Code>;
+
+/// A `Submit` call that verifies every answer, and lets none come twice.
+pub struct Stream {
+    pub requests: mpsc::Sender<v1::SubmitRequest>,
+    pub responses: Streaming<v1::SubmitResponse>,
+    pub answered: BTreeMap<u64, Outcome>,
+    sent: Vec<Bytes>,
+    verifier: Verifier,
+}
+
+impl Stream {
+    pub async fn open(mut client: MemberClient<Channel>, fixture: &Fixture) -> Self {
+        let (requests, mut queued) = mpsc::channel(1024);
+        let sending = futures::stream::poll_fn(move |context| queued.poll_recv(context));
+        let responses = client.submit(sending).await.unwrap().into_inner();
+        let verifier = Verifier::new(fixture.committee.clone());
+        Self { requests, responses, answered: BTreeMap::new(), sent: Vec::new(), verifier }
+    }
+
+    pub async fn send(&mut self, transactions: &[Transaction]) {
+        for request in transactions.chunks(2_000) {
+            self.send_bytes(request.iter().map(|tx| tx.bytes().clone()).collect()).await;
+        }
+    }
+
+    pub async fn send_bytes(&mut self, transactions: Vec<Bytes>) {
+        self.sent.extend(transactions.clone());
+        self.requests.send(v1::SubmitRequest { transactions }).await.unwrap();
+    }
+
+    /// Reads until at least `count` have been answered.
+    pub async fn read(&mut self, count: usize) {
+        while self.answered.len() < count {
+            let response = soon(self.responses.message()).await.unwrap().expect("it ended early");
+            for group in response.confirmed {
+                let certified: Arc<_> = Codec::from_bytes(group.certified_header).unwrap();
+                for v1::Confirmed { number, entry, path } in group.entries {
+                    let sent = Transaction::from_bytes(self.sent[number as usize].clone()).unwrap();
+                    let (id, path) = (*sent.id(), Codec::from_bytes(path).unwrap());
+                    let certified = Arc::clone(&certified);
+                    let proof = Preconfirmation { certified, id, entry, path, transaction: None };
+                    let position = self.verifier.verify(&proof).unwrap();
+                    assert_eq!(self.answered.insert(number, Ok(position)), None);
+                }
+            }
+            for v1::Refused { numbers, refusal } in response.refused {
+                let code = Refusal::from(refusal.unwrap()).code;
+                numbers.iter().for_each(|&n| assert_eq!(self.answered.insert(n, Err(code)), None));
+            }
+        }
+    }
+
+    /// The outcome of everything sent so far, in order.
+    pub async fn outcomes(&mut self) -> Vec<Outcome> {
+        self.read(self.sent.len()).await;
+        self.answered.values().copied().collect()
+    }
+}

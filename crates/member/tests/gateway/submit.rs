@@ -1,0 +1,191 @@
+//! Every submission gets exactly one answer, and the right one.
+
+use std::num::NonZero;
+
+use bytes::Bytes;
+use larkspur_api::{Code, MAX_SUBMIT_BYTES, Refusal};
+use larkspur_proof::{NetworkId, TransactionDraft};
+
+use crate::rig::{Rig, at, forged, soon, until};
+
+#[tokio::test]
+async fn each_stream_keeps_its_order_among_several_checkers() {
+    let mut rig = Rig::with(4, |config| {
+        config.limits.checker_threads = NonZero::new(3).unwrap();
+        config.limits.io_threads = NonZero::new(2).unwrap();
+    });
+    let mut streams = [rig.stream().await, rig.stream().await];
+    let sent = [rig.transactions(1_500), rig.transactions(1_500)];
+    for from in (0..1_500).step_by(100) {
+        for (stream, sent) in streams.iter_mut().zip(&sent) {
+            stream.send(&sent[from..from + 100]).await;
+        }
+    }
+    let taken = rig.take(3_000).await;
+    taken.chunks(700).for_each(|batch| _ = rig.certify(batch));
+    for stream in &mut streams {
+        let positions: Vec<_> = stream.outcomes().await.into_iter().map(Result::unwrap).collect();
+        assert!(positions.is_sorted());
+    }
+    until(async || rig.in_flight().await == 0).await;
+}
+
+#[tokio::test]
+async fn a_bad_transaction_gets_its_own_code_and_disturbs_no_other() {
+    let mut rig = Rig::new();
+    rig.pass_ms(0).await;
+    let network = rig.fixture.committee.network();
+    let expiry_ms = rig.log_time_ms + 60_000;
+    let draft = TransactionDraft { network, ledger_only: false, expiry_ms, salt: 0, payload: b"" };
+    let sign = |draft: TransactionDraft<'_>| draft.sign(&rig.fixture.sender).bytes().clone();
+    let bad = [
+        (Bytes::from_static(b"not a transaction"), Code::Malformed),
+        (sign(TransactionDraft { payload: &[0; 65_537], ..draft }), Code::Oversized),
+        (sign(TransactionDraft { network: NetworkId([9; 8]), ..draft }), Code::WrongNetwork),
+        (sign(TransactionDraft { ledger_only: true, ..draft }), Code::LedgerOnly),
+        (sign(TransactionDraft { expiry_ms: rig.log_time_ms - 1, ..draft }), Code::Expired),
+        (sign(TransactionDraft { expiry_ms: u64::MAX, ..draft }), Code::LifetimeTooLong),
+        (forged(&draft.sign(&rig.fixture.sender)).bytes().clone(), Code::BadSignature),
+    ];
+    let good = rig.transactions(7);
+    let mut stream = rig.stream().await;
+    let mixed = bad.iter().zip(&good).flat_map(|((bad, _), good)| [bad, good.bytes()]);
+    stream.send_bytes(mixed.cloned().collect()).await;
+    assert_eq!(rig.take(7).await, good);
+    rig.certify(&good);
+    let expected = bad.iter().zip(1..).flat_map(|(&(_, code), n)| [Err(code), Ok(at(0, n))]);
+    assert_eq!(stream.outcomes().await, Vec::from_iter(expected));
+}
+
+#[tokio::test]
+async fn every_forgery_in_a_crowd_is_found_and_none_displaces_the_real_one() {
+    let mut rig = Rig::new();
+    let real = rig.transactions(600);
+    let is_forged = |n: usize| n.is_multiple_of(97) || (300..320).contains(&n);
+    let mut stream = rig.stream().await;
+    let mut expected = Vec::new();
+    let mut sent = Vec::new();
+    for (n, transaction) in real.iter().enumerate() {
+        if is_forged(n) {
+            sent.push(forged(transaction));
+            expected.push(Err(Code::BadSignature));
+        }
+        sent.push(transaction.clone());
+        expected.push(Ok(at(0, n as u32)));
+    }
+    for (sent_before, request) in (0..).step_by(200).zip(sent.chunks(200)) {
+        stream.send(request).await;
+        let good = expected[sent_before..][..request.len()].iter().filter(|it| it.is_ok()).count();
+        let taken = rig.take(good).await;
+        rig.certify(&taken);
+    }
+    assert_eq!(stream.outcomes().await, expected);
+}
+
+#[tokio::test]
+async fn a_resubmission_gets_its_first_position_whatever_has_happened_since() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(4);
+    rig.certify(&sent[..2]);
+    rig.certify(&sent[2..]);
+    let resubmit = async |rig: &Rig| {
+        let mut stream = rig.stream().await;
+        stream.send(&[sent[3].clone(), sent[0].clone(), sent[3].clone()]).await;
+        assert_eq!(stream.outcomes().await, [Ok(at(0, 3)), Ok(at(0, 0)), Ok(at(0, 3))]);
+    };
+    resubmit(&rig).await;
+    // Old, and in memory only because the store does not have them.
+    rig.pass_ms(10_000).await;
+    resubmit(&rig).await;
+    // On disk only, and expired.
+    rig.sync();
+    rig.pass_ms(100_000).await;
+    resubmit(&rig).await;
+    rig.refuse(Some(Code::Stalled));
+    resubmit(&rig).await;
+    assert!(rig.submissions.is_empty());
+}
+
+#[tokio::test]
+async fn what_another_member_had_sequenced_waits_for_its_certificate() {
+    let mut rig = Rig::new();
+    let [theirs, dropped] = [rig.transactions(1), rig.transactions(1)];
+    let (mut early, mut late) = (rig.stream().await, rig.stream().await);
+    early.send(&[theirs.clone(), dropped.clone()].concat()).await;
+    rig.take(2).await;
+    let batch = rig.sequence(&theirs);
+    late.send(&theirs).await;
+    rig.gateway.dropped(vec![*theirs[0].id(), *dropped[0].id()], Code::SegmentFull);
+    early.read(1).await;
+    until(async || rig.in_flight().await == 2).await;
+    rig.gateway.publish(batch);
+    assert_eq!(early.outcomes().await, [Ok(at(0, 0)), Err(Code::SegmentFull)]);
+    assert_eq!(late.outcomes().await, [Ok(at(0, 0))]);
+}
+
+#[tokio::test]
+async fn submissions_that_race_with_their_own_batches_are_all_confirmed() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(2_000);
+    let mut stream = rig.stream().await;
+    for group in sent.chunks(10) {
+        stream.send(group).await;
+        tokio::task::yield_now().await;
+        rig.certify(group);
+    }
+    assert_eq!(stream.outcomes().await, Vec::from_iter((0..2_000).map(|n| Ok(at(0, n)))));
+}
+
+#[tokio::test]
+async fn a_waiter_expires_only_once_certified_log_time_is_past_its_expiry() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(2);
+    let expiry_ms = sent[0].id().expiry_ms();
+    let mut stream = rig.stream().await;
+    stream.send(&sent).await;
+    rig.take(2).await;
+    rig.pass_ms(expiry_ms - 2 - rig.log_time_ms).await;
+    assert_eq!(rig.certify(&sent[..1]).header().log_time_ms, expiry_ms);
+    stream.read(1).await;
+    assert_eq!(stream.answered.len(), 1);
+    rig.certify(&[]);
+    assert_eq!(stream.outcomes().await, [Ok(at(0, 1)), Err(Code::Expired)]);
+}
+
+#[tokio::test]
+async fn a_member_that_cannot_sequence_says_why() {
+    let mut rig = Rig::new();
+    let mut stream = rig.stream().await;
+    for code in [Code::CatchingUp, Code::Stalled, Code::DiskFull, Code::SegmentFull] {
+        rig.refuse(Some(code));
+        stream.send(&rig.transactions(1)).await;
+        assert_eq!(stream.outcomes().await.last(), Some(&Err(code)));
+    }
+    assert!(rig.submissions.is_empty());
+}
+
+#[tokio::test]
+async fn a_request_that_is_too_long_ends_the_call_after_earlier_ones_are_answered() {
+    let mut rig = Rig::new();
+    let mut stream = rig.stream().await;
+    stream.send(&rig.transactions(1)).await;
+    stream.send_bytes(vec![vec![0; MAX_SUBMIT_BYTES].into()]).await;
+    let taken = rig.take(1).await;
+    rig.certify(&taken);
+    stream.read(1).await;
+    assert_eq!(stream.answered[&0], Ok(at(0, 0)));
+    let end = soon(stream.responses.message()).await.unwrap_err();
+    assert_eq!(Refusal::from(end).code, Code::Oversized);
+}
+
+#[tokio::test]
+async fn stopping_answers_everyone_who_waits() {
+    let mut rig = Rig::new();
+    let mut stream = rig.stream().await;
+    stream.send(&rig.transactions(2)).await;
+    let taken = rig.take(2).await;
+    rig.certify(&taken[..1]);
+    let stopped = tokio::task::spawn_blocking(move || drop(rig));
+    assert_eq!(stream.outcomes().await, [Ok(at(0, 0)), Err(Code::ShuttingDown)]);
+    soon(stopped).await.unwrap();
+}
