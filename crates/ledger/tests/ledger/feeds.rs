@@ -1,0 +1,81 @@
+//! The feeds of rounds and of the settled log.
+
+use futures::{StreamExt, TryStreamExt};
+use larkspur_api::{
+    Code,
+    v1::{self, follow_request::From, follow_response::Item},
+};
+use larkspur_proof::{codec::Codec, *};
+
+use crate::support::*;
+
+async fn follow(ledger: &TestLedger, from: Option<From>) -> tonic::Streaming<v1::FollowResponse> {
+    let request = v1::FollowRequest { from, headers_only: true };
+    ledger.client().follow(request).await.unwrap().into_inner()
+}
+
+async fn next(feed: &mut tonic::Streaming<v1::FollowResponse>) -> String {
+    match feed.message().await.unwrap().unwrap().item.unwrap() {
+        Item::FinalRound(bytes) => {
+            format!("round {}", FinalRound::from_bytes(bytes).unwrap().header.round)
+        }
+        Item::CertifiedHeader(bytes) => {
+            format!("header {}", CertifiedHeader::from_bytes(bytes).unwrap().header.height)
+        }
+        Item::Batch(_) => "a batch".to_owned(),
+    }
+}
+
+#[tokio::test]
+async fn the_log_feed_starts_anywhere_and_shows_only_what_is_settled() {
+    let ledger = TestLedger::new();
+    let ([a, b, c], mut log) = (ledger.transactions(), ledger.fixture.log());
+    let mut batches = vec![log.append(10, vec![a]), log.append(20, vec![]), log.append(30, vec![b])];
+    ledger.post(&batches.iter().collect::<Vec<_>>()).await.unwrap();
+    let first = ledger.close().await;
+    batches.extend([log.absorb(40, &first, vec![]), log.append(50, vec![c])]);
+    ledger.post(&[&batches[3], &batches[4]]).await.unwrap();
+
+    let mut newest = follow(&ledger, None).await;
+    let mut settled = follow(&ledger, Some(From::Position(at(0, 1).into()))).await;
+    let mut beyond = follow(&ledger, Some(From::Position(at(0, 9).into()))).await;
+    assert_eq!([next(&mut newest).await, next(&mut newest).await], ["round 1", "header 3"]);
+    assert_eq!([next(&mut settled).await, next(&mut settled).await], ["round 1", "header 3"]);
+    assert_eq!(next(&mut beyond).await, "round 1");
+    ledger.close().await;
+    assert_eq!([next(&mut newest).await, next(&mut newest).await], ["round 2", "header 4"]);
+    assert_eq!([next(&mut beyond).await, next(&mut beyond).await], ["round 2", "header 4"]);
+
+    let served: Vec<_> = ledger.base().batches(Height(1)).take(5).try_collect().await.unwrap();
+    assert_eq!(served, batches);
+    for (before_ms, height) in [(10, 0), (11, 1), (30, 2), (u64::MAX, 5)] {
+        assert_eq!(ledger.base().find_height(before_ms).await, Ok(Height(height)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_round_feed_outlasts_a_restart_without_a_gap() {
+    let mut ledger = TestLedger::new();
+    let mut rounds = ledger.base().rounds(Round(1));
+    let first = ledger.close().await;
+    assert_eq!(rounds.next().await, Some(first));
+    ledger.restart();
+    let later = [ledger.close().await, ledger.close().await];
+    assert_eq!(rounds.take(2).collect::<Vec<_>>().await, later);
+}
+
+#[tokio::test]
+async fn feeds_are_bounded_and_their_places_come_back() {
+    let ledger = TestLedger::new();
+    let (mut client, mut feeds) = (ledger.client(), Vec::new());
+    let refusal = loop {
+        match client.follow(v1::FollowRequest::default()).await {
+            Ok(feed) => feeds.push(feed),
+            Err(status) => break code(status),
+        }
+    };
+    assert_eq!((refusal, feeds.len()), (Code::Overloaded, 64));
+    drop(feeds);
+    let admitted = async || client.follow(v1::FollowRequest::default()).await.is_ok();
+    eventually("a follower is admitted again", admitted).await;
+}

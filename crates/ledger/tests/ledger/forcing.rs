@@ -1,0 +1,153 @@
+//! P8, and why it cannot break P2.
+
+use std::time::Duration;
+
+use larkspur_api::{Code, v1::lookup_request::By};
+use larkspur_ledger::{Book, Forced, MemoryArchive, Rejection};
+use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
+
+use crate::support::{Proven::*, *};
+
+#[tokio::test]
+async fn a_silent_committee_returns_and_its_tail_keeps_its_positions() {
+    let ledger = TestLedger::new();
+    let ([settled, told, new, later], mut log) = (ledger.transactions(), ledger.fixture.log());
+    ledger.post(&[&log.append(1, vec![settled.clone()])]).await.unwrap();
+    let first = ledger.close().await;
+    // The committee tells one merchant of this batch, and falls silent.
+    let tail = log.append(2, vec![told.clone()]);
+
+    assert_eq!(ledger.force(&settled).await, Ok(Settled(at(0, 0))));
+    assert_eq!(ledger.force(&told).await, Ok(Receipt(at(2, 0))));
+    assert_eq!(ledger.force(&new).await, Ok(Receipt(at(2, 1))));
+    assert_eq!(ledger.standing(&new).await, Ok(Receipt(at(2, 1))));
+    let second = ledger.close().await;
+    assert_eq!(ledger.force(&new).await, Ok(Receipt(at(2, 1))), "no second slot");
+    assert_eq!(ledger.force(&later).await, Ok(Receipt(at(3, 0))));
+    let third = ledger.close().await;
+    assert_eq!(ledger.standing(&new).await, Ok(SettledAhead(at(2, 1))));
+    assert_eq!(ledger.standing_at(at(3, 0)).await, Ok((*later.id(), SettledAhead(at(3, 0)))));
+    assert_eq!(ledger.standing_at(at(3, 1)).await, Err(Code::NotFound));
+    assert_eq!((third.round.header.settled_head, ledger.status().await.settled_ahead), (at(0, 1), 3));
+
+    ledger.post(&[&tail, &log.absorb(3, &first, vec![])]).await.unwrap();
+    let twice = log.clone().absorb(4, &second, vec![]);
+    assert_eq!(ledger.post(&[&twice]).await, Err(Code::BadData), "`told` would have two positions");
+    let skipping = log.clone().absorb(4, &third, vec![]);
+    assert_eq!(ledger.post(&[&skipping]).await, Err(Code::Fork));
+    ledger.post(&[&log.absorb(4, &second, vec![0]), &log.absorb(5, &third, vec![])]).await.unwrap();
+    assert_eq!(ledger.standing(&new).await, Ok(SettledAhead(at(2, 1))), "a standing never weakens");
+
+    assert_eq!(ledger.close().await.round.header.settled_head, at(3, 1));
+    assert_eq!(ledger.status().await.settled_ahead, 0);
+    assert_eq!(ledger.standing(&told).await, Ok(Settled(at(0, 1))));
+    assert_eq!(ledger.standing_at(at(2, 0)).await, Err(Code::Void));
+    assert_eq!(ledger.force(&new).await, Ok(Settled(at(2, 1))));
+    assert_eq!(ledger.standing_at(at(0, 2)).await, Err(Code::NotFound));
+}
+
+#[tokio::test]
+async fn only_a_signed_and_live_transaction_that_fits_is_forced() {
+    let ledger = TestLedger::new();
+    let (draft, large) = (ledger.draft(b"pay"), vec![0; (64 << 10) + 1]);
+    let sender = &ledger.fixture.sender;
+    for (bad, code) in [
+        (draft.sign_with(sender.public(), |_| Signature([1; 64])), Code::BadSignature),
+        (ledger.draft(&large).sign(sender), Code::Oversized),
+        (ledger.draft(&vec![0; 600 << 10]).sign(sender), Code::Oversized),
+        (TransactionDraft { network: NetworkId([0; 8]), ..draft }.sign(sender), Code::WrongNetwork),
+        (TransactionDraft { expiry_ms: now_ms() - 1, ..draft }.sign(sender), Code::Expired),
+        (TransactionDraft { expiry_ms: u64::MAX, ..draft }.sign(sender), Code::LifetimeTooLong),
+    ] {
+        assert_eq!(ledger.force(&bad).await, Err(code));
+    }
+    // The forged copy had this id, and has not displaced it.
+    assert_eq!(ledger.force(&draft.sign(sender)).await, Ok(Receipt(at(1, 0))));
+    let ledger_only = TransactionDraft { ledger_only: true, ..draft }.sign(sender);
+    assert_eq!(ledger.force(&ledger_only).await, Ok(Receipt(at(1, 1))));
+}
+
+#[tokio::test]
+async fn a_full_inbox_says_so_by_count_and_by_bytes() {
+    let by_count = Parameters { max_forced_per_round: 3, ..Parameters::default() };
+    for (parameters, payload, fitting) in [(by_count, 0, 3), (Parameters::default(), 64 << 10, 95)] {
+        let (ledger, payload) = (TestLedger::with_parameters(parameters), vec![0; payload]);
+        let fresh = || ledger.draft(&payload).sign(&ledger.fixture.sender);
+        let (first, refused) = (fresh(), fresh());
+        ledger.force(&first).await.unwrap();
+        for offset in 1..fitting {
+            assert_eq!(ledger.force(&fresh()).await, Ok(Receipt(at(1, offset))));
+        }
+        assert_eq!(ledger.force(&refused).await, Err(Code::InboxFull));
+        assert_eq!(ledger.force(&first).await, Ok(Receipt(at(1, 0))));
+        assert_eq!(ledger.close().await.round.header.forced, fitting);
+        assert_eq!(ledger.force(&refused).await, Ok(Receipt(at(2, 0))));
+    }
+}
+
+#[tokio::test]
+async fn a_forced_transaction_is_still_found_after_it_has_expired() {
+    let mut ledger = TestLedger::new();
+    ledger.close().await;
+    let (brief, slot) = loop {
+        // On a busy machine it may expire on the way, which is not what this is about.
+        let brief = ledger.fixture.transaction(0, now_ms() + 500);
+        if let Ok(Receipt(slot)) = ledger.force(&brief).await {
+            break (brief, slot);
+        }
+    };
+    let expiry_ms = brief.id().expiry_ms();
+    let outlived = async || ledger.close().await.round.header.closed_ms > expiry_ms;
+    eventually("a round closes after the expiry", outlived).await;
+    for _ in ["before a restart", "and after"] {
+        assert_eq!(ledger.standing(&brief).await, Ok(SettledAhead(slot)));
+        assert_eq!(ledger.force(&brief).await, Ok(Receipt(slot)));
+        ledger.restart();
+    }
+}
+
+#[tokio::test]
+async fn an_id_that_only_begins_like_a_settled_one_is_not_found() {
+    let ledger = TestLedger::new();
+    let [settled] = ledger.transactions();
+    ledger.post(&[&ledger.fixture.log().append(1, vec![settled.clone()])]).await.unwrap();
+    let mut id = settled.id().to_bytes();
+    id[39] ^= 1;
+    assert_eq!(ledger.look_up(By::Id(id.into())).await, Err(Code::NotFound));
+}
+
+#[tokio::test]
+async fn a_stalled_ledger_takes_everything_and_closes_nothing() {
+    let mut ledger = TestLedger::with(Fixture::new(4), Duration::from_millis(20));
+    ledger.inbox(Round(2)).await;
+    ledger.admin("POST /stall").await;
+    let (round, [posted, forced]) = (ledger.metric("round").await, ledger.transactions());
+    ledger.post(&[&ledger.fixture.log().append(1, vec![posted.clone()])]).await.unwrap();
+    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(round + 1, 0))));
+    tokio::time::sleep(10 * ledger.round_length).await;
+    assert_eq!(ledger.metric("round").await, round);
+
+    ledger.admin("POST /resume").await;
+    assert_eq!(ledger.standing(&posted).await, Ok(Settled(at(0, 0))));
+    assert_eq!(ledger.standing(&forced).await, Ok(SettledAhead(at(round + 1, 0))));
+
+    ledger.admin("POST /stall").await;
+    let round = ledger.metric("round").await;
+    ledger.restart();
+    ledger.inbox(Round(round + 1)).await;
+}
+
+#[test]
+fn a_clock_that_steps_back_breaks_neither_bound_on_expiry() {
+    let (fixture, archive) = (Fixture::new(4), MemoryArchive::default());
+    let mut book = Book::new(fixture.committee.clone());
+    let closed_ms = |book: &mut Book, now_ms| book.close(now_ms, &fixture.ledger).round.header.closed_ms;
+    assert_eq!(closed_ms(&mut book, 1_000), 1_000);
+    assert_eq!(closed_ms(&mut book, 500), 1_001);
+    assert_eq!(book.force(&fixture.transaction(0, 1_001), 500, &archive), Err(Rejection::Expired));
+
+    let longest = fixture.transaction(0, 9_000 + 300_000);
+    assert_eq!(book.force(&longest, 8_999, &archive), Err(Rejection::ExpiryTooFar(300_000)));
+    assert_eq!(book.force(&longest, 9_000, &archive), Ok(Forced::New(at(3, 0))));
+    assert_eq!(closed_ms(&mut book, 2_000), 9_000);
+}

@@ -1,0 +1,8 @@
+//! The ledger's service, over real sockets and real files.
+
+mod feeds;
+mod forcing;
+mod posters;
+mod posting;
+mod restart;
+mod support;

@@ -1,0 +1,143 @@
+//! What a crash leaves in the files, and what the ledger makes of it.
+
+use std::fs;
+
+use larkspur_api::Code;
+use larkspur_ledger::{DiskError, ServiceError};
+use larkspur_proof::*;
+
+use crate::support::{Proven::*, *};
+
+fn edit(ledger: &TestLedger, file: &str, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(ledger.file(file)).unwrap();
+    change(&mut bytes);
+    fs::write(ledger.file(file), bytes).unwrap();
+}
+
+/// What may be left of a write that was never synced.
+fn tears(record: &[u8]) -> Vec<Vec<u8>> {
+    let (len, half) = (record.len(), record.len() / 2);
+    let mut tears: Vec<_> = [1, 7, 8, half, len - 1].map(|kept| record[..kept].to_vec()).into();
+    tears.push(vec![0; len]);
+    tears.push([&vec![0; half], &record[half..]].concat());
+    tears.push([&record[..half], &vec![0; len - half]].concat());
+    tears
+}
+
+#[tokio::test]
+async fn a_restart_forgets_nothing() {
+    let mut ledger = TestLedger::new();
+    let ([settled, posted, ahead, open, next], mut log) = (ledger.transactions(), ledger.fixture.log());
+    ledger.post(&[&log.append(1, vec![settled.clone()]), &log.append(2, vec![])]).await.unwrap();
+    ledger.force(&ahead).await.unwrap();
+    let first = ledger.close().await;
+    let unsettled = log.append(3, vec![posted.clone()]);
+    ledger.post(&[&unsettled]).await.unwrap();
+    ledger.force(&open).await.unwrap();
+    let status = ledger.status().await;
+
+    ledger.stop();
+    // The tree's nodes for the unsettled header were never synced.
+    edit(&ledger, "header-tree", |bytes| bytes.truncate(3 * 32 + 5));
+    ledger.start().unwrap();
+
+    assert_eq!(ledger.status().await, status);
+    assert_eq!(ledger.inbox(Round(1)).await, first);
+    assert_eq!(ledger.force(&settled).await, Ok(Settled(at(0, 0))));
+    assert_eq!(ledger.force(&ahead).await, Ok(Receipt(at(1, 0))));
+    assert_eq!(ledger.force(&open).await, Ok(Receipt(at(2, 0))));
+    assert_eq!(ledger.force(&next).await, Ok(Receipt(at(2, 1))));
+    assert_eq!(ledger.post(&[&unsettled]).await, Ok(1));
+    let twice = log.clone().append(4, vec![posted.clone()]);
+    assert_eq!(ledger.post(&[&twice]).await, Err(Code::BadData));
+    assert_eq!(ledger.post(&[&log.absorb(4, &first, vec![])]).await, Ok(0));
+
+    let second = ledger.close().await;
+    assert_eq!(second.round.header.parent, first.round.header.digest());
+    assert_eq!(second.entries.transactions(), [open, next]);
+    assert_eq!(ledger.standing(&posted).await, Ok(Settled(at(0, 1))));
+    assert_eq!(ledger.standing(&ahead).await, Ok(Settled(at(1, 0))));
+}
+
+#[tokio::test]
+async fn rounds_older_than_a_lifetime_can_be_absorbed_after_a_restart() {
+    let brief = Parameters { max_lifetime_ms: 1, ..Parameters::default() };
+    let (mut ledger, mut inboxes) = (TestLedger::with_parameters(brief), Vec::new());
+    for _ in 0..6 {
+        inboxes.push(ledger.close().await);
+    }
+    let mut log = ledger.fixture.log();
+    for (time_ms, inbox) in (1..).zip(&inboxes) {
+        ledger.restart();
+        assert_eq!(ledger.post(&[&log.absorb(time_ms, inbox, vec![])]).await, Ok(0));
+        assert_eq!(ledger.close().await.round.header.settled_head, at(time_ms, 0));
+    }
+}
+
+#[tokio::test]
+async fn a_torn_forced_record_is_dropped_and_its_slot_goes_to_the_next() {
+    let mut ledger = TestLedger::new();
+    let [answered, torn, next] = ledger.transactions();
+    ledger.force(&answered).await.unwrap();
+    let synced = fs::read(ledger.file("forced")).unwrap();
+    ledger.force(&torn).await.unwrap();
+    for tear in tears(&fs::read(ledger.file("forced")).unwrap()[synced.len()..]) {
+        ledger.stop();
+        fs::write(ledger.file("forced"), [&synced[..], &tear].concat()).unwrap();
+        ledger.start().unwrap();
+        assert_eq!(ledger.standing(&torn).await, Err(Code::NotFound));
+        assert_eq!(ledger.force(&next).await, Ok(Receipt(at(1, 1))));
+    }
+    assert_eq!(ledger.close().await.entries.transactions(), [answered, next]);
+}
+
+#[tokio::test]
+async fn a_torn_round_is_closed_again_with_every_receipt_kept() {
+    let mut ledger = TestLedger::new();
+    let (first, [forced]) = (ledger.close().await, ledger.transactions());
+    let synced = fs::read(ledger.file("rounds")).unwrap();
+    ledger.force(&forced).await.unwrap();
+    ledger.close().await;
+    for tear in tears(&fs::read(ledger.file("rounds")).unwrap()[synced.len()..]) {
+        ledger.stop();
+        fs::write(ledger.file("rounds"), [&synced[..], &tear].concat()).unwrap();
+        ledger.start().unwrap();
+        assert_eq!(ledger.base().status().await.unwrap().final_round.as_ref(), Some(&first.round));
+        ledger.close().await;
+        assert_eq!(ledger.standing(&forced).await, Ok(SettledAhead(at(2, 0))));
+    }
+}
+
+#[tokio::test]
+async fn damage_to_what_was_answered_for_stops_the_start() {
+    let damages: [fn(&TestLedger); 6] = [
+        |ledger| edit(ledger, "forced", |bytes| bytes[20] ^= 1),
+        |ledger| edit(ledger, "forced", |bytes| *bytes.iter_mut().nth_back(200).unwrap() ^= 1),
+        |ledger| edit(ledger, "forced", Vec::clear),
+        |ledger| edit(ledger, "rounds", |bytes| bytes[20] ^= 1),
+        |ledger| edit(ledger, "header-tree", |bytes| bytes[0] ^= 1),
+        |ledger| fs::remove_dir_all(ledger.file("batches")).unwrap(),
+    ];
+    for damage in damages {
+        let mut ledger = TestLedger::new();
+        let [settled, ahead, open, last] = ledger.transactions();
+        ledger.post(&[&ledger.fixture.log().append(1, vec![settled])]).await.unwrap();
+        ledger.force(&ahead).await.unwrap();
+        ledger.close().await;
+        ledger.close().await;
+        ledger.force(&open).await.unwrap();
+        ledger.force(&last).await.unwrap();
+        ledger.stop();
+        damage(&ledger);
+        assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::Damaged(_)))));
+    }
+}
+
+#[test]
+fn it_starts_neither_twice_on_one_directory_nor_with_another_key() {
+    let mut ledger = TestLedger::new();
+    assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::Open(_)))));
+    ledger.stop();
+    ledger.fixture.ledger = ledger.fixture.sender.clone();
+    assert!(matches!(ledger.start(), Err(ServiceError::WrongKey)));
+}
