@@ -83,12 +83,6 @@ impl BaseLedger {
         self.verify_status(answer(self.client.clone().status(v1::LedgerStatusRequest {})).await?)
     }
 
-    /// The last posted batch whose log time is before `log_time_ms`; 0 if there is none.
-    pub async fn find_height(&self, log_time_ms: u64) -> Result<Height, Refusal> {
-        let request = v1::FindHeightRequest { before_log_time_ms: log_time_ms };
-        Ok(Height(answer(self.client.clone().find_height(request)).await?.height))
-    }
-
     /// Every final round from `from` on, in order. It never ends: it outwaits any failure.
     pub fn rounds(&self, from: Round) -> impl Stream<Item = Inbox> + Send + Unpin + use<> {
         let start = (self.clone(), from.max(Round(1)), None);

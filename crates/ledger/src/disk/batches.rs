@@ -74,11 +74,6 @@ impl Batches {
         super::first_where(last.0, is_past).map(Height)
     }
 
-    /// The last batch whose log time is before the given one; 0 if there is none.
-    pub(crate) fn last_before(&self, log_time_ms: u64) -> Result<Height, DiskError> {
-        Ok(self.reader.last_before(log_time_ms)?.unwrap_or_default())
-    }
-
     /// The path from a header that `round` has settled to the round's `settled_root`.
     pub(crate) fn header_path(
         &self,

@@ -93,16 +93,6 @@ impl ledger_server::Ledger for Grpc {
         }))
     }
 
-    async fn find_height(
-        &self,
-        request: Request<v1::FindHeightRequest>,
-    ) -> Result<Response<v1::FindHeightResponse>> {
-        let log_time_ms = request.get_ref().before_log_time_ms;
-        let find = move |ledger: &Ledger| Ok(ledger.batches.last_before(log_time_ms)?);
-        let Height(height) = self.0.blocking(&self.0.feeders, find).await?;
-        Ok(Response::new(v1::FindHeightResponse { height }))
-    }
-
     async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
         let standing = match request.into_inner().by {
             Some(By::Id(id)) => {

@@ -84,6 +84,7 @@ mod tests {
         assert_eq!((greedy.len(), others.len()), (16, 8));
 
         drop((greedy, others));
-        assert_eq!((quota.held().total, quota.held().by_address.len()), (0, 0));
+        let held = quota.held();
+        assert_eq!((held.total, held.by_address.len()), (0, 0));
     }
 }

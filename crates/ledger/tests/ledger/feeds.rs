@@ -30,7 +30,8 @@ async fn next(feed: &mut tonic::Streaming<v1::FollowResponse>) -> String {
 async fn the_log_feed_starts_anywhere_and_shows_only_what_is_settled() {
     let ledger = TestLedger::new();
     let ([a, b, c], mut log) = (ledger.transactions(), ledger.fixture.log());
-    let mut batches = vec![log.append(10, vec![a]), log.append(20, vec![]), log.append(30, vec![b])];
+    let mut batches =
+        vec![log.append(10, vec![a]), log.append(20, vec![]), log.append(30, vec![b])];
     ledger.post(&batches.iter().collect::<Vec<_>>()).await.unwrap();
     let first = ledger.close().await;
     batches.extend([log.absorb(40, &first, vec![]), log.append(50, vec![c])]);
@@ -48,9 +49,6 @@ async fn the_log_feed_starts_anywhere_and_shows_only_what_is_settled() {
 
     let served: Vec<_> = ledger.base().batches(Height(1)).take(5).try_collect().await.unwrap();
     assert_eq!(served, batches);
-    for (before_ms, height) in [(10, 0), (11, 1), (30, 2), (u64::MAX, 5)] {
-        assert_eq!(ledger.base().find_height(before_ms).await, Ok(Height(height)));
-    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

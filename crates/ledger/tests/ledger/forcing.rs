@@ -28,7 +28,10 @@ async fn a_silent_committee_returns_and_its_tail_keeps_its_positions() {
     assert_eq!(ledger.standing(&new).await, Ok(SettledAhead(at(2, 1))));
     assert_eq!(ledger.standing_at(at(3, 0)).await, Ok((*later.id(), SettledAhead(at(3, 0)))));
     assert_eq!(ledger.standing_at(at(3, 1)).await, Err(Code::NotFound));
-    assert_eq!((third.round.header.settled_head, ledger.status().await.settled_ahead), (at(0, 1), 3));
+    assert_eq!(
+        (third.round.header.settled_head, ledger.status().await.settled_ahead),
+        (at(0, 1), 3)
+    );
 
     ledger.post(&[&tail, &log.absorb(3, &first, vec![])]).await.unwrap();
     let twice = log.clone().absorb(4, &second, vec![]);
@@ -70,7 +73,8 @@ async fn only_a_signed_and_live_transaction_that_fits_is_forced() {
 #[tokio::test]
 async fn a_full_inbox_says_so_by_count_and_by_bytes() {
     let by_count = Parameters { max_forced_per_round: 3, ..Parameters::default() };
-    for (parameters, payload, fitting) in [(by_count, 0, 3), (Parameters::default(), 64 << 10, 95)] {
+    for (parameters, payload, fitting) in [(by_count, 0, 3), (Parameters::default(), 64 << 10, 95)]
+    {
         let (ledger, payload) = (TestLedger::with_parameters(parameters), vec![0; payload]);
         let fresh = || ledger.draft(&payload).sign(&ledger.fixture.sender);
         let (first, refused) = (fresh(), fresh());
@@ -141,7 +145,8 @@ async fn a_stalled_ledger_takes_everything_and_closes_nothing() {
 fn a_clock_that_steps_back_breaks_neither_bound_on_expiry() {
     let (fixture, archive) = (Fixture::new(4), MemoryArchive::default());
     let mut book = Book::new(fixture.committee.clone());
-    let closed_ms = |book: &mut Book, now_ms| book.close(now_ms, &fixture.ledger).round.header.closed_ms;
+    let closed_ms =
+        |book: &mut Book, now_ms| book.close(now_ms, &fixture.ledger).round.header.closed_ms;
     assert_eq!(closed_ms(&mut book, 1_000), 1_000);
     assert_eq!(closed_ms(&mut book, 500), 1_001);
     assert_eq!(book.force(&fixture.transaction(0, 1_001), 500, &archive), Err(Rejection::Expired));

@@ -81,7 +81,8 @@ async fn a_gap_is_refused_but_a_post_may_overtake_the_one_before() {
 #[tokio::test]
 async fn a_certified_fork_is_refused_at_any_height() {
     let ledger = TestLedger::new();
-    let ([a, b], mut log, mut rival) = (ledger.transactions(), ledger.fixture.log(), ledger.fixture.log());
+    let ([a, b], mut log, mut rival) =
+        (ledger.transactions(), ledger.fixture.log(), ledger.fixture.log());
     ledger.post(&[&log.append(1, vec![a])]).await.unwrap();
     assert_eq!(ledger.post(&[&rival.append(1, vec![b])]).await, Err(Code::Fork));
     assert_eq!(ledger.post(&[&rival.append(2, vec![])]).await, Err(Code::Fork));

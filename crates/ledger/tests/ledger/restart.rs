@@ -27,7 +27,8 @@ fn tears(record: &[u8]) -> Vec<Vec<u8>> {
 #[tokio::test]
 async fn a_restart_forgets_nothing() {
     let mut ledger = TestLedger::new();
-    let ([settled, posted, ahead, open, next], mut log) = (ledger.transactions(), ledger.fixture.log());
+    let ([settled, posted, ahead, open, next], mut log) =
+        (ledger.transactions(), ledger.fixture.log());
     ledger.post(&[&log.append(1, vec![settled.clone()]), &log.append(2, vec![])]).await.unwrap();
     ledger.force(&ahead).await.unwrap();
     let first = ledger.close().await;

@@ -121,7 +121,8 @@ impl TestLedger {
     }
 
     pub async fn metric(&self, name: &str) -> u64 {
-        let (metrics, name) = (self.admin("GET /metrics").await, format!("larkspur_ledger_{name} "));
+        let (metrics, name) =
+            (self.admin("GET /metrics").await, format!("larkspur_ledger_{name} "));
         metrics.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
     }
 
@@ -172,7 +173,8 @@ impl TestLedger {
     }
 
     pub async fn look_up(&self, by: By) -> Result<(TxId, Proven), Code> {
-        let answer = self.client().lookup(v1::LookupRequest { by: Some(by) }).await.map_err(code)?;
+        let answer =
+            self.client().lookup(v1::LookupRequest { by: Some(by) }).await.map_err(code)?;
         Ok(self.verify(answer.into_inner().proof.unwrap()))
     }
 
@@ -214,7 +216,8 @@ impl Drop for TestLedger {
 pub async fn http(address: SocketAddr, request: &str, body: &str) -> String {
     let (mut socket, mut answer) = (TcpStream::connect(address).await.unwrap(), String::new());
     let head = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
-    let request = format!("{request} HTTP/1.0\r\nOrigin: http://shop.example\r\n{head}\r\n\r\n{body}");
+    let request =
+        format!("{request} HTTP/1.0\r\nOrigin: http://shop.example\r\n{head}\r\n\r\n{body}");
     socket.write_all(request.as_bytes()).await.unwrap();
     socket.read_to_string(&mut answer).await.unwrap();
     answer
