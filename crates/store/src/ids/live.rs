@@ -15,8 +15,6 @@ use crate::reader::NO_PANIC;
 
 pub const BUCKET_MS: u64 = 1000;
 const SHARD_BITS: u32 = 6;
-/// Enough for 450,000 ids a second over all shards.
-const MAX_FIRST_CAPACITY: usize = 7168;
 
 /// Keys sort by shard first, so a run can be written one shard at a time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,10 +108,7 @@ impl Shard {
 
     /// Says whether the key was new.
     pub fn insert(&mut self, Key { scrambled, bucket }: Key, index: u64) -> bool {
-        let table = match self.buckets.get_mut(&bucket) {
-            Some(table) => table,
-            None => self.add_bucket(bucket),
-        };
+        let table = self.buckets.entry(bucket).or_default();
         let same = |entry: &([u64; 2], u64)| entry.0 == scrambled;
         let Entry::Vacant(vacant) =
             table.entry(table_hash(scrambled), same, |entry| table_hash(entry.0))
@@ -122,12 +117,6 @@ impl Shard {
         };
         vacant.insert((scrambled, index));
         true
-    }
-
-    /// Under steady load a second has as many ids as the one before, so its table need not grow.
-    fn add_bucket(&mut self, bucket: u64) -> &mut Table {
-        let before = self.buckets.get(&bucket.wrapping_sub(1)).map_or(0, Table::len);
-        self.buckets.entry(bucket).or_insert(Table::with_capacity(before.min(MAX_FIRST_CAPACITY)))
     }
 
     /// How many ids expire before the frontier, whatever their index.
