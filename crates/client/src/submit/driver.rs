@@ -112,7 +112,7 @@ impl Task {
     }
 
     fn take_report(&mut self, Report { link, session, event }: Report, now: Instant) {
-        if current_session(&self.router.links[link]) == Some(session) {
+        if self.router.links[link].current_session() == Some(session) {
             self.router.handle(link, event, now);
         }
     }
@@ -135,7 +135,7 @@ impl Task {
     /// Starts and stops sessions to match the links, and hands each what it is to send.
     fn feed_sessions(&mut self) {
         for (index, link) in self.router.links.iter_mut().enumerate() {
-            let (running, wanted) = (&mut self.sessions[index], current_session(link));
+            let (running, wanted) = (&mut self.sessions[index], link.current_session());
             if running.as_ref().map(|running| running.number) != wanted {
                 *running = wanted.map(|_| start(&self.network, index, link, self.reports.clone()));
             }
@@ -166,10 +166,6 @@ impl Task {
             }
         }
     }
-}
-
-fn current_session(link: &Link) -> Option<u64> {
-    (!matches!(link.state, State::Closed { .. })).then_some(link.session)
 }
 
 fn start(

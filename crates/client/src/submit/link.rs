@@ -87,6 +87,11 @@ impl Link {
         }
     }
 
+    /// The only session whose events count.
+    pub fn current_session(&self) -> Option<u64> {
+        (!matches!(self.state, State::Closed { .. })).then_some(self.session)
+    }
+
     pub fn is_shunned(&self) -> bool {
         self.shunned_until.is_some()
     }

@@ -5,7 +5,11 @@
 //! chooses members; `hedging` deals with those that say nothing.
 
 mod hedging;
+#[cfg(test)]
+mod model;
 mod placing;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -1,0 +1,238 @@
+//! A model of 31 members in four regions, on which the router runs in simulated time.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use larkspur_api::Code;
+use larkspur_proof::{
+    CertifiedHeader, Height, Preconfirmation, Signature, TransactionDraft, TxId, fixtures::Fixture,
+};
+
+use super::Router;
+use crate::{
+    Options, Outcome, Route,
+    submit::{
+        link::State,
+        session::{Event, Fault},
+    },
+};
+
+pub const MEMBERS: usize = 31;
+/// From the client's region to each region. Member `m` is in region `m % 4`.
+const ROUND_TRIP_MS: [u64; 4] = [1, 20, 60, 70];
+const BATCH_EVERY_MS: u64 = 20;
+/// From a member's taking a transaction until a batch can confirm it.
+const CONSENSUS_MS: u64 = 140;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Conduct {
+    Honest,
+    Killed,
+    /// Its connection stays open, and nothing comes back.
+    Frozen,
+    /// It answers pings, takes transactions, and never confirms one.
+    Mute,
+    /// It confirms one transaction in each batch.
+    Dripping,
+    Refusing(Code),
+}
+
+struct Taken {
+    at_ms: u64,
+    session: u64,
+    number: u64,
+    id: TxId,
+}
+
+pub struct Model {
+    pub conduct: [Conduct; MEMBERS],
+    /// The most transactions in one batch. Lanes share it equally. 0 stalls the committee.
+    pub batch_limit: usize,
+    /// A member that holds this many refuses more.
+    pub lane_limit: usize,
+    /// How many transactions each member has been sent.
+    pub sent: [usize; MEMBERS],
+    /// When each submission was made, how long it took, and its code unless it was confirmed.
+    pub ended: Vec<(u64, u64, Option<Code>)>,
+    pub submitted: usize,
+    pub now_ms: u64,
+    router: Router<u64>,
+    started_at: Instant,
+    fixture: Fixture,
+    template: Arc<CertifiedHeader>,
+    lanes: [VecDeque<Taken>; MEMBERS],
+    /// Each link's session, and the next number on it.
+    sessions: [(u64, u64); MEMBERS],
+    positions: HashMap<TxId, Arc<CertifiedHeader>>,
+    /// Events on their way to the client, by when they arrive.
+    network: BTreeMap<u64, Vec<(usize, u64, Event)>>,
+}
+
+impl Model {
+    /// A client that has measured its round trips.
+    pub fn new() -> Self {
+        let (fixture, started_at) = (Fixture::new(MEMBERS), Instant::now());
+        let mut model = Self {
+            conduct: [Conduct::Honest; MEMBERS],
+            batch_limit: 65_536,
+            lane_limit: usize::MAX,
+            sent: [0; MEMBERS],
+            ended: Vec::new(),
+            submitted: 0,
+            now_ms: 0,
+            router: Router::new(&fixture.committee, &Options::default(), 0, started_at),
+            started_at,
+            template: fixture.log().append(1, Vec::new()).certified,
+            fixture,
+            lanes: Default::default(),
+            sessions: Default::default(),
+            positions: HashMap::new(),
+            network: BTreeMap::new(),
+        };
+        model.run(100, 0);
+        model
+    }
+
+    pub fn set(&mut self, members: impl IntoIterator<Item = usize>, conduct: Conduct) {
+        for member in members {
+            self.conduct[member] = conduct;
+            self.lanes[member].clear();
+            if conduct == Conduct::Killed {
+                self.tell(member, self.sessions[member].0, broken());
+            }
+        }
+    }
+
+    /// Runs for `ms`, with `per_ms` new transactions in each millisecond.
+    pub fn run(&mut self, ms: u64, per_ms: usize) {
+        for _ in 0..ms {
+            self.now_ms += 1;
+            self.client_turn(per_ms);
+            (0..MEMBERS).for_each(|member| self.member_turn(member));
+            if self.now_ms.is_multiple_of(BATCH_EVERY_MS) {
+                self.certify();
+            }
+        }
+    }
+
+    /// Runs until every submission has ended.
+    pub fn finish(&mut self) {
+        while self.router.in_flight() > 0 {
+            self.run(1, 0);
+        }
+        assert_eq!(self.ended.len(), self.submitted);
+    }
+
+    /// The wait that this share of the submissions since `from_ms` stayed within. All must have
+    /// been confirmed.
+    pub fn wait_ms(&self, from_ms: u64, share: f64) -> u64 {
+        let since = || self.ended.iter().filter(|(at_ms, ..)| *at_ms >= from_ms);
+        assert_eq!(since().find_map(|(.., code)| *code), None);
+        let mut waits: Vec<_> = since().map(|&(_, wait_ms, _)| wait_ms).collect();
+        waits.sort_unstable();
+        waits[((waits.len() - 1) as f64 * share) as usize]
+    }
+
+    /// Transactions sent for each one submitted.
+    pub fn copies(&self) -> f64 {
+        self.sent.iter().sum::<usize>() as f64 / self.submitted as f64
+    }
+
+    fn client_turn(&mut self, new: usize) {
+        let now = self.started_at + Duration::from_millis(self.now_ms);
+        for (link, session, event) in self.network.remove(&self.now_ms).unwrap_or_default() {
+            if self.router.links[link].current_session() == Some(session) {
+                self.router.handle(link, event, now);
+            }
+        }
+        let (network, sender) = (self.fixture.committee.network(), self.fixture.sender.public());
+        for _ in 0..new {
+            self.submitted += 1;
+            let salt = self.submitted as u64;
+            let draft = TransactionDraft { network, ledger_only: false, expiry_ms: 0, salt, payload: &[] };
+            let transaction = draft.sign_with(sender, |_| Signature([0; 64]));
+            self.router.submit(transaction, Route::Nearest, self.now_ms, now);
+        }
+        if self.now_ms.is_multiple_of(10) {
+            self.router.tick(now);
+        }
+        self.router.place(now);
+        self.ended.extend(self.router.ended.drain(..).map(|(at_ms, _, outcome)| {
+            let code = match outcome {
+                Outcome::Confirmed(_) => None,
+                Outcome::Refused(refusal) => Some(refusal.code),
+                Outcome::Unknown { .. } => Some(Code::Unreachable),
+            };
+            (at_ms, self.now_ms - at_ms, code)
+        }));
+    }
+
+    fn member_turn(&mut self, member: usize) {
+        let (link, conduct) = (&mut self.router.links[member], self.conduct[member]);
+        let session = link.session;
+        if link.state == State::Opening && self.sessions[member].0 != session {
+            let round_trip = Duration::from_millis(ROUND_TRIP_MS[member % 4]);
+            match conduct {
+                Conduct::Frozen => return,
+                Conduct::Killed => self.tell(member, session, broken()),
+                _ => self.tell(member, session, Event::Pong { round_trip, refusing: None }),
+            }
+            self.sessions[member] = (session, 0);
+            return;
+        }
+        let (at_ms, mut refused) = (self.now_ms, Vec::new());
+        for transaction in std::mem::take(&mut link.outbox) {
+            let taken = Taken { at_ms, session, number: self.sessions[member].1, id: *transaction.id() };
+            self.sessions[member].1 += 1;
+            self.sent[member] += 1;
+            match conduct {
+                Conduct::Killed | Conduct::Frozen | Conduct::Mute => {}
+                Conduct::Refusing(_) => refused.push(taken.number),
+                _ if self.positions.contains_key(&taken.id) => self.confirm(member, &taken),
+                _ if self.lanes[member].len() >= self.lane_limit => refused.push(taken.number),
+                _ => self.lanes[member].push_back(taken),
+            }
+        }
+        if !refused.is_empty() {
+            let code = if let Conduct::Refusing(code) = conduct { code } else { Code::Overloaded };
+            self.tell(member, session, Event::Refused { numbers: refused, refusal: code.into() });
+        }
+    }
+
+    /// Makes one batch, taking from the lanes in turn.
+    fn certify(&mut self) {
+        let mut certified = (*self.template).clone();
+        certified.header.height = Height(self.now_ms);
+        let (certified, ripe_ms) = (Arc::new(certified), self.now_ms.saturating_sub(CONSENSUS_MS));
+        let (mut room, mut members) = (self.batch_limit, (0..MEMBERS).collect::<VecDeque<_>>());
+        while room > 0
+            && let Some(member) = members.pop_front()
+        {
+            let Some(taken) = self.lanes[member].pop_front_if(|it| it.at_ms <= ripe_ms) else { continue };
+            self.positions.entry(taken.id).or_insert_with(|| certified.clone());
+            self.confirm(member, &taken);
+            room -= 1;
+            if self.conduct[member] != Conduct::Dripping {
+                members.push_back(member);
+            }
+        }
+    }
+
+    fn confirm(&mut self, member: usize, &Taken { session, number, id, .. }: &Taken) {
+        let (certified, path) = (self.positions[&id].clone(), Default::default());
+        let preconfirmation = Preconfirmation { certified, id, entry: 0, path, transaction: None };
+        self.tell(member, session, Event::Confirmed(vec![(number, preconfirmation)]));
+    }
+
+    fn tell(&mut self, member: usize, session: u64, event: Event) {
+        let arrives_ms = self.now_ms + ROUND_TRIP_MS[member % 4];
+        self.network.entry(arrives_ms).or_default().push((member, session, event));
+    }
+}
+
+fn broken() -> Event {
+    Event::Ended(Fault::Broken(Code::Unreachable.into()))
+}

@@ -1,0 +1,148 @@
+//! The router's policy. Time is simulated, so the waits are the same on every machine.
+
+use larkspur_api::Code;
+
+use super::model::{Conduct, MEMBERS, Model};
+
+/// 10,000 a second: one region's share of peak load.
+const PER_MS: usize = 10;
+/// The client's whole region, and two members of the next nearest.
+const WORST_TEN: [usize; 10] = [0, 4, 8, 12, 16, 20, 24, 28, 1, 5];
+
+fn report(name: &str, model: &Model, from_ms: u64) {
+    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| model.wait_ms(from_ms, share));
+    println!("{name}: p50 {p50} ms, p99 {p99} ms, max {max} ms, {:.3} copies", model.copies());
+}
+
+#[test]
+fn load_spreads_evenly_over_the_nearest_members_only() {
+    let mut model = Model::new();
+    model.run(2_000, PER_MS);
+    model.finish();
+    for (member, &sent) in model.sent.iter().enumerate() {
+        let expected = if member % 4 == 0 { 2_300..2_700 } else { 0..1 };
+        assert!(expected.contains(&sent), "member {member} was sent {sent}");
+    }
+}
+
+#[test]
+fn a_heavy_client_spills_to_farther_members() {
+    let mut model = Model::new();
+    model.run(1_000, 250);
+    model.finish();
+    assert!(model.sent.iter().all(|&sent| sent < model.submitted / 10), "{:?}", model.sent);
+    assert_eq!(model.copies(), 1.0);
+}
+
+/// Fails the worst ten members under load, and gives the 5 s window that holds the damage.
+fn lose_ten(conduct: Conduct, stall_ms: u64) -> (Model, u64) {
+    let mut model = Model::new();
+    model.run(2_000, PER_MS);
+    let from_ms = model.now_ms - 200;
+    model.set(WORST_TEN, conduct);
+    model.batch_limit = 0;
+    model.run(stall_ms, PER_MS);
+    model.batch_limit = 65_536;
+    model.run(4_800 - stall_ms, PER_MS);
+    model.finish();
+    (model, from_ms)
+}
+
+#[test]
+fn losing_the_ten_nearest_members_and_the_leader_stays_within_the_promise() {
+    let fates = [("killed", Conduct::Killed), ("frozen", Conduct::Frozen), ("cut off", Conduct::Mute)];
+    for (name, conduct) in fates {
+        for stall_ms in [0, 600] {
+            let (model, from_ms) = lose_ten(conduct, stall_ms);
+            report(&format!("{name}, stall {stall_ms}"), &model, from_ms);
+            assert!(model.wait_ms(from_ms, 0.5) < 300);
+            assert!(model.wait_ms(from_ms, 0.99) < 1_000);
+        }
+    }
+}
+
+#[test]
+fn liars_that_drip_or_refuse_cost_little_time() {
+    for conduct in [Conduct::Dripping, Conduct::Refusing(Code::Expired), Conduct::Refusing(Code::Overloaded)] {
+        let (model, from_ms) = lose_ten(conduct, 0);
+        report("liars", &model, from_ms);
+        assert!(model.wait_ms(from_ms, 0.99) < 1_000);
+    }
+}
+
+#[test]
+fn a_shunned_member_gets_only_probes_until_it_confirms_one() {
+    let (mut model, _) = lose_ten(Conduct::Mute, 0);
+    let before = model.sent[0];
+    model.run(5_000, PER_MS);
+    assert!(model.sent[0] - before <= 3, "it was sent {}", model.sent[0] - before);
+
+    model.set(WORST_TEN, Conduct::Honest);
+    model.run(20_000, 1);
+    let (before, from_ms) = (model.sent[0], model.now_ms);
+    model.run(1_000, PER_MS);
+    model.finish();
+    assert!(model.sent[0] - before > 1_000);
+    assert!(model.wait_ms(from_ms, 1.0) < 200);
+}
+
+#[test]
+fn a_change_of_leader_resends_next_to_nothing() {
+    let mut model = Model::new();
+    model.run(1_000, PER_MS);
+    model.batch_limit = 0;
+    model.run(3_000, PER_MS);
+    model.batch_limit = 65_536;
+    model.finish();
+    report("stall", &model, 0);
+    assert!(model.copies() < 1.01);
+}
+
+#[test]
+fn a_burst_into_a_slow_committee_is_not_multiplied() {
+    let mut model = Model::new();
+    model.batch_limit = 2_000;
+    model.run(200, 2_000);
+    model.run(1_000, PER_MS);
+    model.batch_limit = 0;
+    model.run(600, PER_MS);
+    model.batch_limit = 2_000;
+    model.finish();
+    report("burst", &model, 0);
+    assert!(model.copies() < 1.01);
+}
+
+#[test]
+fn a_burst_with_no_load_after_it_still_leaves_frozen_members() {
+    let mut model = Model::new();
+    model.set(WORST_TEN, Conduct::Frozen);
+    model.run(1, 5_000);
+    model.finish();
+    report("lone burst", &model, 0);
+    assert!(model.wait_ms(0, 1.0) < 3_000);
+}
+
+#[test]
+fn ten_times_peak_load_is_refused_promptly_and_without_a_storm() {
+    let mut model = Model::new();
+    (model.batch_limit, model.lane_limit) = (2_000, 2_000);
+    model.run(3_000, 400);
+    model.finish();
+    let (refused, confirmed): (Vec<_>, Vec<_>) = model.ended.iter().partition(|(.., code)| code.is_some());
+    let slowest_ms = refused.iter().map(|&&(_, wait_ms, _): &&(u64, u64, _)| wait_ms).max().unwrap();
+    let sent: usize = model.sent.iter().sum();
+    println!("overload: {} confirmed, {sent} sent, refused within {slowest_ms} ms", confirmed.len());
+    assert!(refused.iter().all(|(.., code)| *code == Some(Code::Overloaded)));
+    assert!(slowest_ms < 1_500);
+    assert!(confirmed.len() > 300_000, "the committee was kept busy");
+    assert!(model.copies() < 1.0);
+}
+
+#[test]
+fn a_committee_that_refuses_everything_is_believed_after_a_second() {
+    let mut model = Model::new();
+    model.set(0..MEMBERS, Conduct::Refusing(Code::Stalled));
+    model.run(1, 1);
+    model.finish();
+    assert!(matches!(model.ended[..], [(_, 1_000..1_500, Some(Code::Stalled))]), "{:?}", model.ended);
+}
