@@ -2,13 +2,13 @@
 //!
 //! A timeout cannot tell them apart, and would resend everything just when the committee can
 //! least bear it. So a member is judged only against the others. It goes on trial when its oldest
-//! transaction is late, and one that was sent no earlier has been confirmed. It must then answer
-//! the oldest part of its backlog within a grace, on a clock that runs only while new batches
-//! keep coming: a change of leader convicts nobody.
+//! transaction is late, and one that was sent no earlier has been confirmed. For the length
+//! of a grace, it must then work off its backlog at a fair share of the fastest member's pace.
+//! The clock runs only while new batches keep coming, so a change of leader convicts nobody.
 
-use std::time::{Duration, Instant};
+use std::{collections::VecDeque, time::{Duration, Instant}};
 
-use larkspur_proof::Height;
+use larkspur_proof::{Height, MemberId};
 
 use super::link::Link;
 
@@ -16,77 +16,99 @@ use super::link::Link;
 const GRACE: Duration = Duration::from_millis(50);
 /// More for each transaction that it holds: the more a mistake would resend, the longer we wait.
 const GRACE_PER_TRANSACTION: Duration = Duration::from_micros(20);
-/// A member on trial must answer one in this many, so a trickle of answers does not save it.
-const BACKLOG_SHARE: usize = 8;
+/// A member on trial may be this many times slower than the fastest. A trickle does not save it.
+const SLOWER_BY: u64 = 4;
 /// How long the clock runs after each new batch. Under [`GRACE`], so one batch convicts nobody.
 const CLOCK_RUNS_FOR: Duration = Duration::from_millis(40);
+/// Several seconds' worth. What older batches confirm counts as seen with the oldest kept.
+const HEIGHTS_KEPT: usize = 256;
 
-/// What a member must do, and by when.
-#[derive(Clone, Copy, Debug)]
+/// How things stood when a trial began, and when it ends.
 pub struct Trial {
-    /// It must answer every attempt up to this number.
-    through: u64,
+    /// The number of the member's oldest unanswered attempt.
+    oldest: u64,
+    confirmed: Vec<u64>,
     /// On the watchdog's clock.
     deadline: Duration,
 }
 
 pub struct Watchdog {
     hedge_after: Duration,
-    /// The newest batch that has confirmed anything of ours, and when it first did.
-    height: Height,
-    height_seen_at: Instant,
+    /// The batches that were the newest when they first confirmed something of ours, and when.
+    heights: VecDeque<(Height, Instant)>,
+    /// When the last of those came.
+    progress_at: Instant,
     /// The latest time at which something now confirmed had been sent.
     frontier: Option<Instant>,
+    /// How many transactions each member has confirmed from new batches.
+    confirmed: Vec<u64>,
     clock: Duration,
     clock_read_at: Instant,
 }
 
 impl Watchdog {
-    pub fn new(hedge_after: Duration, now: Instant) -> Self {
+    pub fn new(members: usize, hedge_after: Duration, now: Instant) -> Self {
         Self {
             hedge_after,
-            height: Height(0),
-            height_seen_at: now,
+            heights: VecDeque::new(),
+            progress_at: now,
             frontier: None,
+            confirmed: vec![0; members],
             clock: Duration::ZERO,
             clock_read_at: now,
         }
     }
 
-    /// The batch at `height` has confirmed a transaction that was sent at `sent_at`.
-    pub fn confirmed(&mut self, height: Height, sent_at: Instant, now: Instant) {
-        if height > self.height {
+    /// `member` has confirmed, from the batch at `height`, a transaction that was sent at `sent_at`.
+    pub fn confirmed(&mut self, member: MemberId, height: Height, sent_at: Instant, now: Instant) {
+        if self.heights.back().is_none_or(|&(newest, _)| height > newest) {
             self.advance(now);
-            (self.height, self.height_seen_at) = (height, now);
+            if self.heights.len() == HEIGHTS_KEPT {
+                self.heights.pop_front();
+            }
+            self.heights.push_back((height, now));
+            self.progress_at = now;
         }
-        // A transaction that is submitted again is answered from an old batch, even in a stall.
-        if height == self.height && sent_at <= self.height_seen_at {
+        // A transaction that is submitted again is answered from a batch older than its sending,
+        // even in a stall. That says nothing about anyone's pace.
+        let first_sight = self.heights.partition_point(|&(seen, _)| seen < height);
+        if self.heights[first_sight].1 >= sent_at {
             self.frontier = self.frontier.max(Some(sent_at));
+            self.confirmed[member.index()] += 1;
         }
     }
 
     /// Whether the member has failed a trial. Call it every few milliseconds.
     pub fn convicts(&mut self, link: &mut Link, now: Instant) -> bool {
         self.advance(now);
-        let Some((&number, oldest)) = link.attempts.first_key_value() else {
+        let oldest = link.attempts.first_key_value();
+        let Some((&number, _)) = oldest.filter(|(_, oldest)| self.is_behind(oldest.sent_at)) else {
             link.trial = None;
             return false;
         };
-        if let Some(trial) = link.trial.filter(|trial| number <= trial.through) {
-            return self.clock >= trial.deadline;
+        match &link.trial {
+            Some(trial) if self.clock < trial.deadline => return false,
+            Some(trial) => {
+                let gains = self.confirmed.iter().zip(&trial.confirmed).map(|(now, then)| now - then);
+                if number - trial.oldest <= gains.max().unwrap_or(0) / SLOWER_BY {
+                    return true;
+                }
+            }
+            None => {}
         }
-        let late = self.height_seen_at + GRACE >= oldest.sent_at + self.hedge_after;
-        let overtaken = self.frontier >= Some(oldest.sent_at);
-        let backlog = link.attempts.len();
-        link.trial = (late && overtaken).then(|| Trial {
-            through: link.attempts.keys().nth(backlog / BACKLOG_SHARE).map_or(number, |&last| last),
-            deadline: self.clock + GRACE + link.round_trip + GRACE_PER_TRANSACTION * backlog as u32,
-        });
+        let grace = GRACE + link.round_trip + GRACE_PER_TRANSACTION * link.attempts.len() as u32;
+        let confirmed = self.confirmed.clone();
+        link.trial = Some(Trial { oldest: number, confirmed, deadline: self.clock + grace });
         false
     }
 
+    /// Whether an unanswered transaction is late, and has been overtaken.
+    fn is_behind(&self, sent_at: Instant) -> bool {
+        self.progress_at + GRACE >= sent_at + self.hedge_after && self.frontier >= Some(sent_at)
+    }
+
     fn advance(&mut self, now: Instant) {
-        let stopped_at = now.min(self.height_seen_at + CLOCK_RUNS_FOR);
+        let stopped_at = now.min(self.progress_at + CLOCK_RUNS_FOR);
         self.clock += stopped_at.saturating_duration_since(self.clock_read_at);
         self.clock_read_at = now;
     }

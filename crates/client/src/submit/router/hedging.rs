@@ -44,8 +44,9 @@ impl<T> Router<T> {
         let untried =
             |link: &&Link| link.is_available(now) && !pending.tried().contains(link.member);
         let best = self.in_turn().filter(untried).min_by_key(|link| {
-            // One that owes us nothing is the likeliest to be working.
-            (link.is_shunned(), !link.attempts.is_empty())
+            // One that owes us nothing is the likeliest to be working, and the nearest of those
+            // are where the backlog would go: a silent one among them should be found out first.
+            (link.is_shunned(), !link.attempts.is_empty(), link.round_trip)
         });
         if let Some(link) = best.map(|link| link.member.index()) {
             (self.turn, self.scouted_at) = (link, now);

@@ -74,7 +74,7 @@ impl<T> Router<T> {
             waiting: VecDeque::new(),
             parked: VecDeque::new(),
             shortage: None,
-            watchdog: Watchdog::new(options.hedge_after, now),
+            watchdog: Watchdog::new(committee.size(), options.hedge_after, now),
             scouted_at: now,
             turn: first_turn,
         }
@@ -139,11 +139,8 @@ impl<T> Router<T> {
         for (number, preconfirmation) in confirmed {
             let Some(attempt) = self.links[link].attempts.remove(&number) else { continue };
             let Some(pending) = self.pending.remove(&attempt.ticket) else { continue };
-            self.watchdog.confirmed(
-                preconfirmation.certified.header.height,
-                pending.placed_at,
-                now,
-            );
+            let (member, height) = (self.links[link].member, preconfirmation.certified.header.height);
+ self.watchdog.confirmed(member, height, pending.placed_at, now);
             pending.condemners().for_each(|member| _ = liars.insert(member));
             self.ended.push((pending.tag, preconfirmation.id, Outcome::Confirmed(preconfirmation)));
         }

@@ -80,7 +80,7 @@ impl<T> Router<T> {
         link.is_available(now) && !tried.contains(link.member)
     }
 
-    /// The link of the best member with room. A shunned one is the last resort.
+    /// The link of the best member with room. One on trial, and then a shunned one, is the last resort.
     fn choose(&mut self, tried: MemberSet, now: Instant) -> Option<usize> {
         let suitable = || self.in_turn().filter(|link| self.suits(link, tried, now));
         let trusted = suitable().filter(|link| !link.is_shunned());
@@ -89,7 +89,7 @@ impl<T> Router<T> {
             let backlog = DISTANCE_PER_TRANSACTION * link.attempts.len() as u32;
             link.round_trip.saturating_sub(nearest + EQUALLY_NEAR) + backlog
         };
-        let best = suitable().min_by_key(|link| (link.is_shunned(), distance(link)))?;
+        let best = suitable().min_by_key(|link| (link.is_shunned(), link.trial.is_some(), distance(link)))?;
         self.turn = best.member.index();
         Some(self.turn)
     }

@@ -1,0 +1,80 @@
+use std::ops::Range;
+
+use larkspur_client::{Contradiction, Error, Feed, Start, Update};
+use larkspur_proof::{Batch, Height, Position};
+
+use crate::{
+    member::Conduct::*,
+    stage::{Chain, Stage, eventually},
+};
+
+/// One batch for each salt, with two transactions in it.
+fn grow(stage: &Stage, chain: &Chain, salts: Range<u64>) {
+    for salt in salts {
+        chain.certify(&[stage.transaction(2 * salt), stage.transaction(2 * salt + 1)]);
+    }
+}
+
+async fn heights(feed: &mut Feed<Batch>, count: usize) -> Result<Vec<u64>, Error> {
+    let mut heights = Vec::new();
+    while heights.len() < count {
+        if let Update::Batch(batch) = eventually(feed.next()).await? {
+            heights.push(batch.header().height.0);
+        }
+    }
+    Ok(heights)
+}
+
+#[tokio::test]
+async fn the_feed_outlasts_members_that_stall_or_skip() {
+    let stage = Stage::new(&[Mute, Picky, Swapper, Honest]).await;
+    grow(&stage, &stage.chain, 0..10);
+    let mut feed = stage.client().await.follow(Start::Height(Height(1)));
+    assert_eq!(heights(&mut feed, 10).await, Ok((1..=10).collect()));
+    grow(&stage, &stage.chain, 10..12);
+    assert_eq!(heights(&mut feed, 2).await, Ok(vec![11, 12]));
+}
+
+#[tokio::test]
+async fn a_member_cannot_start_the_feed_after_the_position() {
+    let stage = Stage::new(&[Swapper, Swapper, Swapper, Honest]).await;
+    grow(&stage, &stage.chain, 0..10);
+    let start = Start::Position(Position::default().plus(5));
+    assert_eq!(heights(&mut stage.client().await.follow(start), 2).await, Ok(vec![3, 4]));
+}
+
+#[tokio::test]
+async fn what_members_have_pruned_comes_from_the_ledger() {
+    let stage = Stage::new(&[Pruner; 4]).await;
+    grow(&stage, &stage.chain, 0..8);
+    grow(&stage, &stage.ledger.chain, 0..5);
+    let mut feed = stage.client().await.follow(Start::Height(Height(1)));
+    let Ok(Update::Settled(round)) = eventually(feed.next()).await else { panic!("no round") };
+    assert_eq!(round.header.settled_height, Height(5));
+    assert_eq!(heights(&mut feed, 8).await, Ok((1..=8).collect()));
+}
+
+#[tokio::test]
+async fn a_fork_ends_the_feed_loudly() {
+    let stage = Stage::new(&[Pruner; 4]).await;
+    grow(&stage, &stage.chain, 0..8);
+    grow(&stage, &stage.ledger.chain, 50..55);
+    let mut feed = stage.client().await.follow(Start::Height(Height(1)));
+    let error = heights(&mut feed, 6).await.unwrap_err();
+    assert!(matches!(&error, Error::Contradiction(it) if matches!(**it, Contradiction::Fork { .. })));
+    assert_eq!(feed.next().await, Err(error));
+}
+
+#[tokio::test]
+async fn the_settled_feed_needs_no_member_and_a_header_feed_no_data() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    grow(&stage, &stage.ledger.chain, 0..3);
+    let client = stage.client().await;
+    let mut settled = client.follow_settled(Start::Height(Height(2)));
+    assert_eq!(heights(&mut settled, 2).await, Ok(vec![2, 3]));
+
+    grow(&stage, &stage.chain, 0..4);
+    let newest = stage.chain.batches.borrow()[3].certified.clone();
+    let mut headers = client.follow_headers(Start::Newest);
+    assert_eq!(eventually(headers.next()).await, Ok(Update::Batch(newest)));
+}

@@ -1,0 +1,95 @@
+//! A ledger with a log of its own, all of it settled, so that a test can make it disagree.
+
+use std::sync::Arc;
+
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use larkspur_api::v1::{self, follow_response::Item, force_response::Outcome, standing::Proof};
+use larkspur_proof::{codec::Codec, fixtures::Fixture, merkle::Tree, *};
+use tonic::{Request, Response, Result, Status};
+
+use crate::stage::Chain;
+
+#[derive(Clone)]
+pub struct Ledger {
+    pub chain: Arc<Chain>,
+    fixture: Arc<Fixture>,
+}
+
+impl Ledger {
+    /// A transaction with this expiry gets a receipt that a sender has signed.
+    pub const FORGES_AT_EXPIRY: u64 = 666;
+
+    pub fn new(fixture: &Fixture) -> Self {
+        Self { chain: Chain::new(fixture), fixture: Arc::new(fixture.clone()) }
+    }
+
+    /// A round that settles the whole log, and the tree of its headers.
+    fn settle(&self, round: u64) -> (FinalRound, Tree) {
+        let batches = self.chain.batches.borrow();
+        let leaves = batches.iter().map(|batch| merkle::header_leaf(&batch.header().digest()));
+        let (tree, nothing) = (Tree::new(leaves.collect()), Entries::new(Vec::new(), Vec::new()));
+        let header = RoundHeader {
+            network: self.fixture.committee.network(),
+            round: Round(round),
+            closed_ms: 0,
+            parent: Digest::ZERO,
+            forced: 0,
+            forced_root: nothing.tree().root(),
+            forced_signatures: nothing.signatures(),
+            settled_height: Height(batches.len() as u64),
+            settled_head: batches.last().map(|last| last.header().end()).unwrap_or_default(),
+            settled_root: tree.root(),
+        };
+        (header.sign(&self.fixture.ledger), tree)
+    }
+}
+
+#[tonic::async_trait]
+impl v1::ledger_server::Ledger for Ledger {
+    type RoundsStream = BoxStream<'static, Result<v1::RoundsResponse>>;
+    type FollowStream = BoxStream<'static, Result<v1::FollowResponse>>;
+
+    async fn post(&self, _: Request<v1::PostRequest>) -> Result<Response<v1::PostResponse>> {
+        Err(Status::unimplemented("clients do not post"))
+    }
+
+    async fn force(&self, request: Request<v1::ForceRequest>) -> Result<Response<v1::ForceResponse>> {
+        let transaction = Transaction::from_bytes(request.into_inner().transaction).unwrap();
+        let (id, slot) = (*transaction.id(), Position { round: Round(2), offset: 0 });
+        let forges = id.expiry_ms() == Self::FORGES_AT_EXPIRY;
+        let key = if forges { &self.fixture.sender } else { &self.fixture.ledger };
+        let receipt = ForcedReceipt::sign(transaction.network(), id, slot, key).to_bytes();
+        Ok(Response::new(v1::ForceResponse { outcome: Some(Outcome::Receipt(receipt.into())) }))
+    }
+
+    /// Hangs up after every round.
+    async fn rounds(&self, request: Request<v1::RoundsRequest>) -> Result<Response<Self::RoundsStream>> {
+        let inbox = self.settle(request.into_inner().from_round).0.to_bytes().into();
+        Ok(Response::new(stream::iter([Ok(v1::RoundsResponse { inbox })]).boxed()))
+    }
+
+    async fn follow(&self, request: Request<v1::FollowRequest>) -> Result<Response<Self::FollowStream>> {
+        let (request, (round, _)) = (request.into_inner(), self.settle(1));
+        let mut items = vec![v1::FollowResponse { item: Some(Item::FinalRound(round.to_bytes().into())) }];
+        for height in self.chain.start(&request)..=round.header.settled_height.0 {
+            items.push(self.chain.item(height, request.headers_only).await);
+        }
+        Ok(Response::new(stream::iter(items).map(Ok).chain(stream::pending()).boxed()))
+    }
+
+    async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
+        let Preconfirmation { certified, id, entry, path, .. } = self.chain.find(request.into_inner())?;
+        let ((round, tree), header) = (self.settle(1), certified.header.clone());
+        let header_path = tree.path(header.height.0 as usize - 1);
+        let proof = SettlementProof { round, header, header_path, id, entry, path }.to_bytes();
+        Ok(Response::new(v1::Standing { proof: Some(Proof::SettlementProof(proof.into())) }))
+    }
+
+    async fn status(&self, _: Request<v1::LedgerStatusRequest>) -> Result<Response<v1::LedgerStatus>> {
+        let final_round = self.settle(1).0.to_bytes().into();
+        Ok(Response::new(v1::LedgerStatus { final_round, ..Default::default() }))
+    }
+}

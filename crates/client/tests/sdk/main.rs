@@ -1,0 +1,8 @@
+//! The SDK against scripted members and a scripted ledger, over real sockets.
+
+mod feed;
+mod ledger;
+mod member;
+mod reading;
+mod stage;
+mod submitting;

@@ -1,0 +1,154 @@
+//! A member that does as its script says.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use larkspur_api::{Code, Refusal, v1};
+use larkspur_proof::{Digest, Position, Transaction, codec::Codec, fixtures::Fixture};
+use tonic::{Request, Response, Result, Status, Streaming};
+
+use crate::stage::Chain;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Honest,
+    /// Refuses every transaction and every look-up with this code.
+    Refuser(Code),
+    /// Takes every transaction, and never answers. Its feed stops after two batches.
+    Mute,
+    /// Confirms every second transaction. Its feed leaves out every second batch.
+    Picky,
+    /// Confirms with a header that no quorum signed.
+    Forger,
+    /// Gives true proofs of other transactions. Its feed starts late.
+    Swapper,
+    /// Answers transactions that it was never sent.
+    Inventor,
+    /// Breaks the stream when a transaction comes.
+    Crasher,
+    /// Honest, but it keeps nothing below height 4.
+    Pruner,
+}
+
+#[derive(Clone)]
+pub struct Member {
+    pub received: Arc<AtomicUsize>,
+    fixture: Arc<Fixture>,
+    chain: Arc<Chain>,
+    conduct: Conduct,
+}
+
+impl Member {
+    pub fn new(fixture: &Fixture, chain: &Arc<Chain>, conduct: Conduct) -> Self {
+        let (fixture, chain) = (Arc::new(fixture.clone()), chain.clone());
+        Self { received: Arc::default(), fixture, chain, conduct }
+    }
+
+    fn answer(&self, first: u64, request: v1::SubmitRequest) -> Result<v1::SubmitResponse> {
+        self.received.fetch_add(request.transactions.len(), Ordering::SeqCst);
+        let (mut response, mut taken) = (v1::SubmitResponse::default(), Vec::new());
+        for (number, bytes) in (first..).zip(request.transactions) {
+            let transaction = Transaction::from_bytes(bytes).unwrap();
+            let refuse = |refusal: Refusal| v1::Refused { numbers: vec![number], refusal: Some(refusal.into()) };
+            match (self.conduct, transaction.verify(&self.fixture.committee)) {
+                (Conduct::Crasher, _) => return Err(Status::unavailable("crashed")),
+                (Conduct::Mute, _) => {}
+                (Conduct::Picky, _) if number % 2 == 0 => {}
+                (Conduct::Refuser(code), _) => response.refused.push(refuse(code.into())),
+                (_, Err(flaw)) => response.refused.push(refuse(flaw.into())),
+                (Conduct::Swapper, _) => taken.push((number, self.fixture.transaction(number, 1))),
+                (Conduct::Inventor, _) => taken.push((number + 1_000_000, transaction)),
+                _ => taken.push((number, transaction)),
+            }
+        }
+        response.confirmed = self.confirm(taken);
+        Ok(response)
+    }
+
+    fn confirm(&self, taken: Vec<(u64, Transaction)>) -> Vec<v1::ConfirmedInBatch> {
+        let (numbers, transactions): (Vec<_>, Vec<_>) = taken.into_iter().unzip();
+        let mut confirmed = Vec::<v1::ConfirmedInBatch>::new();
+        let proofs = match self.conduct {
+            _ if transactions.is_empty() => Vec::new(),
+            Conduct::Forger => Chain::new(&self.fixture).certify(&transactions),
+            _ => self.chain.certify(&transactions),
+        };
+        for (number, mut proof) in numbers.into_iter().zip(proofs) {
+            if self.conduct == Conduct::Forger {
+                // It names a quorum, over a header that no quorum signed.
+                Arc::make_mut(&mut proof.certified).header.carry = Digest([6; 32]);
+            }
+            let certified_header = proof.certified.to_bytes().into();
+            let entry = v1::Confirmed { number, entry: proof.entry, path: proof.path.to_bytes().into() };
+            match confirmed.last_mut().filter(|last| last.certified_header == certified_header) {
+                Some(last) => last.entries.push(entry),
+                None => confirmed.push(v1::ConfirmedInBatch { certified_header, entries: vec![entry] }),
+            }
+        }
+        confirmed
+    }
+}
+
+#[tonic::async_trait]
+impl v1::member_server::Member for Member {
+    type SubmitStream = BoxStream<'static, Result<v1::SubmitResponse>>;
+    type FollowStream = BoxStream<'static, Result<v1::FollowResponse>>;
+
+    async fn submit(
+        &self,
+        request: Request<Streaming<v1::SubmitRequest>>,
+    ) -> Result<Response<Self::SubmitStream>> {
+        let (member, mut next) = (self.clone(), 0);
+        let answers = request.into_inner().and_then(move |request| {
+            let first = next;
+            next += request.transactions.len() as u64;
+            std::future::ready(member.answer(first, request))
+        });
+        Ok(Response::new(answers.boxed()))
+    }
+
+    async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::LookupResponse>> {
+        let first = larkspur_client::Key::Position(Position::default());
+        let mut found = match self.conduct {
+            Conduct::Refuser(code) => return Err(code.into()),
+            Conduct::Mute => std::future::pending().await,
+            Conduct::Swapper => self.chain.find(first.into())?,
+            _ => self.chain.find(request.into_inner())?,
+        };
+        if self.conduct == Conduct::Forger {
+            Arc::make_mut(&mut found.certified).header.carry = Digest([6; 32]);
+        }
+        Ok(Response::new(v1::LookupResponse { preconfirmation: found.to_bytes().into() }))
+    }
+
+    async fn follow(&self, request: Request<v1::FollowRequest>) -> Result<Response<Self::FollowStream>> {
+        let (request, chain) = (request.into_inner(), self.chain.clone());
+        let start = chain.start(&request);
+        let heights = match self.conduct {
+            Conduct::Pruner if start < 4 => return Err(Code::Pruned.into()),
+            Conduct::Mute => stream::iter(start..start + 2).chain(stream::pending()).boxed(),
+            Conduct::Picky => stream::iter((start..).step_by(2)).boxed(),
+            Conduct::Swapper => stream::iter(start + 2..).boxed(),
+            _ => stream::iter(start..).boxed(),
+        };
+        let items = heights.then(move |height| {
+            let chain = chain.clone();
+            async move { Ok(chain.item(height, request.headers_only).await) }
+        });
+        Ok(Response::new(items.boxed()))
+    }
+
+    async fn status(&self, _: Request<v1::StatusRequest>) -> Result<Response<v1::MemberStatus>> {
+        let fingerprint = self.fixture.committee.fingerprint().to_bytes().into();
+        // A feed prefers members that are well, so it meets every liar before an honest member.
+        let busy = v1::Refusal { code: Code::Expired.name().into(), ..Default::default() };
+        let refusing = (self.conduct == Conduct::Honest).then_some(busy);
+        Ok(Response::new(v1::MemberStatus { fingerprint, refusing, ..Default::default() }))
+    }
+}

@@ -1,0 +1,90 @@
+use futures::StreamExt;
+use larkspur_client::{Code, Contradiction, Error, Forced, Key, Standing};
+use larkspur_proof::{Position, Round};
+
+use crate::{
+    ledger::Ledger,
+    member::Conduct::*,
+    stage::{Stage, eventually},
+};
+
+#[tokio::test]
+async fn one_honest_member_is_enough_for_a_lookup() {
+    let stage = Stage::new(&[Swapper, Forger, Refuser(Code::NotFound), Mute, Honest]).await;
+    let transactions = [stage.transaction(0), stage.transaction(1)];
+    let (client, expected) = (stage.client().await, stage.chain.certify(&transactions).remove(1));
+    for key in [Key::Id(expected.id), Key::Position(expected.position())].repeat(4) {
+        let found = client.lookup(key).await.unwrap().unwrap();
+        assert_eq!(found.verify(&stage.fixture.committee), Ok(expected.position()));
+        assert_eq!(found.transaction.as_ref(), Some(&transactions[1]));
+    }
+}
+
+#[tokio::test]
+async fn not_found_is_believed_only_from_more_than_may_lie() {
+    let (key, down) = (Key::Position(Position::default()), Refuser(Code::Unreachable));
+    let stage = Stage::new(&[Honest, Honest, down, down]).await;
+    assert_eq!(stage.client().await.lookup(key).await, Ok(None));
+    let stage = Stage::new(&[Refuser(Code::NotFound), down, down, down]).await;
+    let error = stage.client().await.lookup(key).await.unwrap_err();
+    assert_eq!(error.code(), Some(Code::Unreachable));
+}
+
+#[tokio::test]
+async fn a_transaction_goes_from_unknown_through_certified_to_settled() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let (client, transactions) = (stage.client().await, [stage.transaction(0)]);
+    let key = Key::Id(*transactions[0].id());
+    assert_eq!(client.standing(key).await, Ok(None));
+
+    let certified = stage.chain.certify(&transactions).remove(0);
+    assert!(matches!(client.standing(key).await, Ok(Some(Standing::Certified(_)))));
+    assert_eq!(client.check(&certified).await, Ok(Standing::Certified(certified.clone())));
+
+    stage.ledger.chain.certify(&transactions);
+    let proof = eventually(client.wait_honoured(&certified)).await.unwrap();
+    assert_eq!(proof.verify(&stage.fixture.committee), Ok(certified.position()));
+    assert_eq!(eventually(client.wait_settled(key)).await, Ok(proof));
+}
+
+#[tokio::test]
+async fn a_ledger_that_settles_another_log_is_a_contradiction() {
+    // Another transaction in its place; itself, earlier; itself in its place, after another.
+    for settled in [&[0, 2][..], &[1], &[2, 1]] {
+        let stage = Stage::new(&[Honest; 4]).await;
+        let certified = stage.chain.certify(&[stage.transaction(0), stage.transaction(1)]).remove(1);
+        let settled: Vec<_> = settled.iter().map(|&salt| stage.transaction(salt)).collect();
+        stage.ledger.chain.certify(&settled);
+        let outcome = eventually(stage.client().await.wait_honoured(&certified)).await;
+        let Err(Error::Contradiction(contradiction)) = outcome else { panic!("{outcome:?}") };
+        assert!(matches!(*contradiction, Contradiction::Displaced { .. }));
+    }
+}
+
+#[tokio::test]
+async fn a_segment_that_is_closed_short_of_the_position_is_a_contradiction() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let certified = stage.chain.certify(&[stage.transaction(0)]).remove(0);
+    let nothing = larkspur_proof::Entries::new(Vec::new(), Vec::new());
+    let closing = stage.fixture.log().append_with(1, nothing, |header| header.first.round = Round(1));
+    stage.ledger.chain.batches.send_replace(vec![closing]);
+    let outcome = stage.client().await.check(&certified).await;
+    let Err(Error::Contradiction(contradiction)) = outcome else { panic!("{outcome:?}") };
+    assert!(matches!(*contradiction, Contradiction::Skipped { .. }));
+}
+
+#[tokio::test]
+async fn a_receipt_is_returned_only_if_the_ledger_signed_it() {
+    let stage = Stage::new(&[Mute; 4]).await;
+    let client = stage.client().await;
+    assert!(matches!(client.force(&stage.transaction(0)).await, Ok(Forced::Accepted(_))));
+    let forged = client.force(&stage.fixture.transaction(0, Ledger::FORGES_AT_EXPIRY)).await;
+    assert!(matches!(forged, Err(Error::FalseProof(_))), "{forged:?}");
+}
+
+#[tokio::test]
+async fn rounds_go_on_when_the_ledger_hangs_up() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let rounds = stage.client().await.rounds(Round(0)).map(|inbox| inbox.round.header.round.0);
+    assert_eq!(eventually(rounds.take(3).collect::<Vec<_>>()).await, [1, 2, 3]);
+}

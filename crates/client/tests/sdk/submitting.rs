@@ -1,0 +1,187 @@
+use std::time::Duration;
+
+use larkspur_client::{Answer, Client, Code, Outcome, Route, Submission};
+use larkspur_proof::{MemberId, NetworkId, Signature, Transaction, TransactionDraft};
+
+use crate::{
+    member::Conduct::{self, *},
+    stage::{Stage, eventually},
+};
+
+const LIAR: MemberId = MemberId(0);
+
+/// The answers, in the order of their submissions.
+async fn submit_all(client: &Client, transactions: &[Transaction], route: Route) -> Vec<Answer> {
+    let (submitter, mut answers) = client.bulk();
+    let submission = |(transaction, token)| Submission { transaction, token, route };
+    let submissions = transactions.iter().cloned().zip(0..).map(submission).collect();
+    tokio::spawn(async move { submitter.submit(submissions).await });
+    let mut all = Vec::new();
+    while let Some(some) = eventually(answers.next()).await {
+        all.extend(some);
+    }
+    all.sort_by_key(|answer| answer.token);
+    assert!(all.iter().map(|answer| answer.token).eq(0..transactions.len() as u64));
+    all
+}
+
+/// Checks each pre-confirmation afresh, and against the log that the honest members keep.
+fn assert_confirmed(stage: &Stage, transactions: &[Transaction], answers: &[Answer]) {
+    let mut verifier = larkspur_proof::Verifier::new(stage.fixture.committee.clone());
+    for (expected, answer) in stage.chain.certify(transactions).iter().zip(answers) {
+        let Outcome::Confirmed(preconfirmation) = &answer.outcome else { panic!("{answer:?}") };
+        assert_eq!(verifier.verify(preconfirmation), Ok(expected.position()));
+        assert_eq!((preconfirmation.id, answer.id), (expected.id, expected.id));
+    }
+}
+
+fn refusal(outcome: Outcome) -> Code {
+    let Outcome::Refused(refusal) = outcome else { panic!("{outcome:?}") };
+    refusal.code
+}
+
+fn draft<'a>(stage: &Stage, payload: &'a [u8]) -> TransactionDraft<'a> {
+    let network = stage.fixture.committee.network();
+    TransactionDraft { network, ledger_only: false, expiry_ms: 1, salt: 0, payload }
+}
+
+#[tokio::test]
+async fn a_preconfirmation_verifies_offline_and_holds_its_transaction() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let (client, transaction) = (stage.client().await, stage.transaction(1));
+    let outcome = client.submit(transaction.clone()).await;
+    let Outcome::Confirmed(preconfirmation) = &outcome else { panic!("{outcome:?}") };
+    assert!(preconfirmation.verify(&stage.fixture.committee).is_ok());
+    assert_eq!(preconfirmation.transaction.as_ref(), Some(&transaction));
+    assert_eq!(client.submit(transaction).await, outcome);
+}
+
+#[tokio::test]
+async fn more_than_may_be_in_flight_all_get_one_answer_each() {
+    let mut stage = Stage::new(&[Honest; 4]).await;
+    stage.options.max_in_flight = 700;
+    let transactions: Vec<_> = (0..3_000).map(|salt| stage.transaction(salt % 2_900)).collect();
+    let answers = submit_all(&stage.client().await, &transactions, Route::Nearest).await;
+    assert_confirmed(&stage, &transactions, &answers);
+}
+
+#[tokio::test]
+async fn large_transactions_are_split_into_requests_that_fit() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let sign = |byte| draft(&stage, &vec![byte; 64 << 10]).sign(&stage.fixture.sender);
+    let transactions: Vec<_> = (0..40).map(sign).collect();
+    let answers = submit_all(&stage.client().await, &transactions, Route::Pinned(LIAR)).await;
+    assert_confirmed(&stage, &transactions, &answers);
+}
+
+async fn survives(liar: Conduct) {
+    let stage = Stage::new(&[liar, Honest, Honest, Honest]).await;
+    let transactions: Vec<_> = (0..200).map(|salt| stage.transaction(salt)).collect();
+    let answers = submit_all(&stage.client().await, &transactions, Route::First(LIAR)).await;
+    assert_confirmed(&stage, &transactions, &answers);
+    assert!(stage.received()[0] > 0, "{liar:?} was never asked");
+}
+
+#[tokio::test]
+async fn false_proofs_cost_only_time() {
+    for liar in [Forger, Swapper, Inventor] {
+        survives(liar).await;
+    }
+}
+
+#[tokio::test]
+async fn false_refusals_cost_only_time() {
+    for code in [Code::BadSignature, Code::Oversized, Code::Expired, Code::Overloaded] {
+        survives(Refuser(code)).await;
+    }
+}
+
+#[tokio::test]
+async fn silence_costs_only_time() {
+    for liar in [Mute, Picky, Crasher] {
+        survives(liar).await;
+    }
+}
+
+#[tokio::test]
+async fn a_liar_is_shunned_even_when_the_caller_asks_for_it() {
+    for liar in [Forger, Refuser(Code::Expired)] {
+        let stage = Stage::new(&[liar, Honest, Honest, Honest]).await;
+        let client = stage.client().await;
+        client.submit_by(stage.transaction(0), Route::First(LIAR)).await;
+        let transactions: Vec<_> = (1..200).map(|salt| stage.transaction(salt)).collect();
+        submit_all(&client, &transactions, Route::First(LIAR)).await;
+        assert!((1..20).contains(&stage.received()[0]), "{liar:?}: {:?}", stage.received());
+    }
+}
+
+#[tokio::test]
+async fn plain_flaws_are_refused_without_asking_anyone() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let (client, large) = (stage.client().await, vec![0; (64 << 10) + 1]);
+    let flawed = [
+        (draft(&stage, &large), Code::Oversized),
+        (TransactionDraft { network: NetworkId([9; 8]), ..draft(&stage, b"") }, Code::WrongNetwork),
+        (TransactionDraft { ledger_only: true, ..draft(&stage, b"") }, Code::LedgerOnly),
+    ];
+    for (draft, code) in flawed {
+        assert_eq!(refusal(client.submit(draft.sign(&stage.fixture.sender)).await), code);
+    }
+    assert_eq!(stage.received(), [0; 4]);
+}
+
+#[tokio::test]
+async fn one_member_is_enough_to_refuse_a_signature_that_is_in_fact_bad() {
+    let mut stage = Stage::new(&[Honest; 4]).await;
+    stage.options.hedge_after = Duration::from_secs(60);
+    let forged = draft(&stage, b"").sign_with(stage.fixture.sender.public(), |_| Signature([1; 64]));
+    assert_eq!(refusal(stage.client().await.submit(forged).await), Code::BadSignature);
+    assert_eq!(stage.received().iter().sum::<usize>(), 1);
+}
+
+#[tokio::test]
+async fn other_permanent_refusals_take_one_more_than_may_lie() {
+    let mut stage = Stage::new(&[Refuser(Code::Expired); 7]).await;
+    (stage.options.hedge_after, stage.options.refuse_after) = (stage.options.deadline, stage.options.deadline);
+    assert_eq!(refusal(stage.client().await.submit(stage.transaction(0)).await), Code::Expired);
+    assert_eq!(stage.received().iter().filter(|&&count| count > 0).count(), 3);
+}
+
+#[tokio::test]
+async fn a_lone_permanent_refusal_is_not_passed_on() {
+    let full = Refuser(Code::Overloaded);
+    let stage = Stage::new(&[Refuser(Code::Expired), full, full, full]).await;
+    assert_eq!(refusal(stage.client().await.submit(stage.transaction(0)).await), Code::Overloaded);
+}
+
+#[tokio::test]
+async fn it_is_unknown_and_not_refused_if_any_member_may_have_taken_it() {
+    for taker in [Mute, Crasher] {
+        let stalled = Refuser(Code::Stalled);
+        let mut stage = Stage::new(&[taker, stalled, stalled, stalled]).await;
+        stage.options.deadline = Duration::from_secs(3);
+        let outcome = stage.client().await.submit_by(stage.transaction(0), Route::First(LIAR)).await;
+        assert!(matches!(outcome, Outcome::Unknown { .. }), "{taker:?}: {outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn it_is_refused_if_no_member_can_be_reached() {
+    let mut stage = Stage::new(&[Honest; 4]).await;
+    stage.options.member_urls.values_mut().for_each(|url| *url = "http://127.0.0.1:1".into());
+    assert_eq!(refusal(stage.client().await.submit(stage.transaction(0)).await), Code::Unreachable);
+}
+
+#[tokio::test]
+async fn a_pinned_stream_keeps_its_order_and_its_member() {
+    let stage = Stage::new(&[Crasher, Honest, Honest, Honest]).await;
+    let client = stage.client().await;
+    let transactions: Vec<_> = (0..500).map(|salt| stage.transaction(salt)).collect();
+    let answers = submit_all(&client, &transactions, Route::Pinned(MemberId(2))).await;
+    let in_order = |answer: &Answer| matches!(&answer.outcome, Outcome::Confirmed(it) if u64::from(it.position().offset) == answer.token);
+    assert!(answers.iter().all(in_order));
+
+    let outcome = client.submit_by(stage.transaction(500), Route::Pinned(LIAR)).await;
+    assert_eq!(outcome, Outcome::Unknown { last_refusal: None });
+    assert_eq!(stage.received(), [1, 0, 500, 0]);
+}
