@@ -6,7 +6,10 @@
 //! of a grace, it must then work off its backlog at a fair share of the fastest member's pace.
 //! The clock runs only while new batches keep coming, so a change of leader convicts nobody.
 
-use std::{collections::VecDeque, time::{Duration, Instant}};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use larkspur_proof::{Height, MemberId};
 
@@ -89,7 +92,8 @@ impl Watchdog {
         match &link.trial {
             Some(trial) if self.clock < trial.deadline => return false,
             Some(trial) => {
-                let gains = self.confirmed.iter().zip(&trial.confirmed).map(|(now, then)| now - then);
+                let gains =
+                    self.confirmed.iter().zip(&trial.confirmed).map(|(now, then)| now - then);
                 if number - trial.oldest <= gains.max().unwrap_or(0) / SLOWER_BY {
                     return true;
                 }

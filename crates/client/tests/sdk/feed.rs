@@ -61,7 +61,9 @@ async fn a_fork_ends_the_feed_loudly() {
     grow(&stage, &stage.ledger.chain, 50..55);
     let mut feed = stage.client().await.follow(Start::Height(Height(1)));
     let error = heights(&mut feed, 6).await.unwrap_err();
-    assert!(matches!(&error, Error::Contradiction(it) if matches!(**it, Contradiction::Fork { .. })));
+    assert!(
+        matches!(&error, Error::Contradiction(it) if matches!(**it, Contradiction::Fork { .. }))
+    );
     assert_eq!(feed.next().await, Err(error));
 }
 

@@ -56,7 +56,10 @@ impl v1::ledger_server::Ledger for Ledger {
         Err(Status::unimplemented("clients do not post"))
     }
 
-    async fn force(&self, request: Request<v1::ForceRequest>) -> Result<Response<v1::ForceResponse>> {
+    async fn force(
+        &self,
+        request: Request<v1::ForceRequest>,
+    ) -> Result<Response<v1::ForceResponse>> {
         let transaction = Transaction::from_bytes(request.into_inner().transaction).unwrap();
         let (id, slot) = (*transaction.id(), Position { round: Round(2), offset: 0 });
         let forges = id.expiry_ms() == Self::FORGES_AT_EXPIRY;
@@ -66,14 +69,21 @@ impl v1::ledger_server::Ledger for Ledger {
     }
 
     /// Hangs up after every round.
-    async fn rounds(&self, request: Request<v1::RoundsRequest>) -> Result<Response<Self::RoundsStream>> {
+    async fn rounds(
+        &self,
+        request: Request<v1::RoundsRequest>,
+    ) -> Result<Response<Self::RoundsStream>> {
         let inbox = self.settle(request.into_inner().from_round).0.to_bytes().into();
         Ok(Response::new(stream::iter([Ok(v1::RoundsResponse { inbox })]).boxed()))
     }
 
-    async fn follow(&self, request: Request<v1::FollowRequest>) -> Result<Response<Self::FollowStream>> {
+    async fn follow(
+        &self,
+        request: Request<v1::FollowRequest>,
+    ) -> Result<Response<Self::FollowStream>> {
         let (request, (round, _)) = (request.into_inner(), self.settle(1));
-        let mut items = vec![v1::FollowResponse { item: Some(Item::FinalRound(round.to_bytes().into())) }];
+        let mut items =
+            vec![v1::FollowResponse { item: Some(Item::FinalRound(round.to_bytes().into())) }];
         for height in self.chain.start(&request)..=round.header.settled_height.0 {
             items.push(self.chain.item(height, request.headers_only).await);
         }
@@ -81,14 +91,18 @@ impl v1::ledger_server::Ledger for Ledger {
     }
 
     async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
-        let Preconfirmation { certified, id, entry, path, .. } = self.chain.find(request.into_inner())?;
+        let Preconfirmation { certified, id, entry, path, .. } =
+            self.chain.find(request.into_inner())?;
         let ((round, tree), header) = (self.settle(1), certified.header.clone());
         let header_path = tree.path(header.height.0 as usize - 1);
         let proof = SettlementProof { round, header, header_path, id, entry, path }.to_bytes();
         Ok(Response::new(v1::Standing { proof: Some(Proof::SettlementProof(proof.into())) }))
     }
 
-    async fn status(&self, _: Request<v1::LedgerStatusRequest>) -> Result<Response<v1::LedgerStatus>> {
+    async fn status(
+        &self,
+        _: Request<v1::LedgerStatusRequest>,
+    ) -> Result<Response<v1::LedgerStatus>> {
         let final_round = self.settle(1).0.to_bytes().into();
         Ok(Response::new(v1::LedgerStatus { final_round, ..Default::default() }))
     }

@@ -55,7 +55,10 @@ impl Member {
         let (mut response, mut taken) = (v1::SubmitResponse::default(), Vec::new());
         for (number, bytes) in (first..).zip(request.transactions) {
             let transaction = Transaction::from_bytes(bytes).unwrap();
-            let refuse = |refusal: Refusal| v1::Refused { numbers: vec![number], refusal: Some(refusal.into()) };
+            let refuse = |refusal: Refusal| v1::Refused {
+                numbers: vec![number],
+                refusal: Some(refusal.into()),
+            };
             match (self.conduct, transaction.verify(&self.fixture.committee)) {
                 (Conduct::Crasher, _) => return Err(Status::unavailable("crashed")),
                 (Conduct::Mute, _) => {}
@@ -85,10 +88,13 @@ impl Member {
                 Arc::make_mut(&mut proof.certified).header.carry = Digest([6; 32]);
             }
             let certified_header = proof.certified.to_bytes().into();
-            let entry = v1::Confirmed { number, entry: proof.entry, path: proof.path.to_bytes().into() };
+            let entry =
+                v1::Confirmed { number, entry: proof.entry, path: proof.path.to_bytes().into() };
             match confirmed.last_mut().filter(|last| last.certified_header == certified_header) {
                 Some(last) => last.entries.push(entry),
-                None => confirmed.push(v1::ConfirmedInBatch { certified_header, entries: vec![entry] }),
+                None => {
+                    confirmed.push(v1::ConfirmedInBatch { certified_header, entries: vec![entry] })
+                }
             }
         }
         confirmed
@@ -113,7 +119,10 @@ impl v1::member_server::Member for Member {
         Ok(Response::new(answers.boxed()))
     }
 
-    async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::LookupResponse>> {
+    async fn lookup(
+        &self,
+        request: Request<v1::LookupRequest>,
+    ) -> Result<Response<v1::LookupResponse>> {
         let first = larkspur_client::Key::Position(Position::default());
         let mut found = match self.conduct {
             Conduct::Refuser(code) => return Err(code.into()),
@@ -127,7 +136,10 @@ impl v1::member_server::Member for Member {
         Ok(Response::new(v1::LookupResponse { preconfirmation: found.to_bytes().into() }))
     }
 
-    async fn follow(&self, request: Request<v1::FollowRequest>) -> Result<Response<Self::FollowStream>> {
+    async fn follow(
+        &self,
+        request: Request<v1::FollowRequest>,
+    ) -> Result<Response<Self::FollowStream>> {
         let (request, chain) = (request.into_inner(), self.chain.clone());
         let start = chain.start(&request);
         let heights = match self.conduct {

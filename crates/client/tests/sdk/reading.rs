@@ -52,7 +52,8 @@ async fn a_ledger_that_settles_another_log_is_a_contradiction() {
     // Another transaction in its place; itself, earlier; itself in its place, after another.
     for settled in [&[0, 2][..], &[1], &[2, 1]] {
         let stage = Stage::new(&[Honest; 4]).await;
-        let certified = stage.chain.certify(&[stage.transaction(0), stage.transaction(1)]).remove(1);
+        let certified =
+            stage.chain.certify(&[stage.transaction(0), stage.transaction(1)]).remove(1);
         let settled: Vec<_> = settled.iter().map(|&salt| stage.transaction(salt)).collect();
         stage.ledger.chain.certify(&settled);
         let outcome = eventually(stage.client().await.wait_honoured(&certified)).await;
@@ -66,7 +67,8 @@ async fn a_segment_that_is_closed_short_of_the_position_is_a_contradiction() {
     let stage = Stage::new(&[Honest; 4]).await;
     let certified = stage.chain.certify(&[stage.transaction(0)]).remove(0);
     let nothing = larkspur_proof::Entries::new(Vec::new(), Vec::new());
-    let closing = stage.fixture.log().append_with(1, nothing, |header| header.first.round = Round(1));
+    let closing =
+        stage.fixture.log().append_with(1, nothing, |header| header.first.round = Round(1));
     stage.ledger.chain.batches.send_replace(vec![closing]);
     let outcome = stage.client().await.check(&certified).await;
     let Err(Error::Contradiction(contradiction)) = outcome else { panic!("{outcome:?}") };

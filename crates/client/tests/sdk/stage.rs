@@ -69,7 +69,10 @@ impl Chain {
             for ((position, transaction), entry) in batch.positions().zip(0..) {
                 if key == Key::Id(*transaction.id()) || key == Key::Position(position) {
                     let transaction = Some(transaction.clone());
-                    return Ok(Preconfirmation { transaction, ..batch.preconfirmation(entry).unwrap() });
+                    return Ok(Preconfirmation {
+                        transaction,
+                        ..batch.preconfirmation(entry).unwrap()
+                    });
                 }
             }
         }

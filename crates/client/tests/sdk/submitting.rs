@@ -134,7 +134,8 @@ async fn plain_flaws_are_refused_without_asking_anyone() {
 async fn one_member_is_enough_to_refuse_a_signature_that_is_in_fact_bad() {
     let mut stage = Stage::new(&[Honest; 4]).await;
     stage.options.hedge_after = Duration::from_secs(60);
-    let forged = draft(&stage, b"").sign_with(stage.fixture.sender.public(), |_| Signature([1; 64]));
+    let forged =
+        draft(&stage, b"").sign_with(stage.fixture.sender.public(), |_| Signature([1; 64]));
     assert_eq!(refusal(stage.client().await.submit(forged).await), Code::BadSignature);
     assert_eq!(stage.received().iter().sum::<usize>(), 1);
 }
@@ -142,7 +143,8 @@ async fn one_member_is_enough_to_refuse_a_signature_that_is_in_fact_bad() {
 #[tokio::test]
 async fn other_permanent_refusals_take_one_more_than_may_lie() {
     let mut stage = Stage::new(&[Refuser(Code::Expired); 7]).await;
-    (stage.options.hedge_after, stage.options.refuse_after) = (stage.options.deadline, stage.options.deadline);
+    (stage.options.hedge_after, stage.options.refuse_after) =
+        (stage.options.deadline, stage.options.deadline);
     assert_eq!(refusal(stage.client().await.submit(stage.transaction(0)).await), Code::Expired);
     assert_eq!(stage.received().iter().filter(|&&count| count > 0).count(), 3);
 }
@@ -160,7 +162,8 @@ async fn it_is_unknown_and_not_refused_if_any_member_may_have_taken_it() {
         let stalled = Refuser(Code::Stalled);
         let mut stage = Stage::new(&[taker, stalled, stalled, stalled]).await;
         stage.options.deadline = Duration::from_secs(3);
-        let outcome = stage.client().await.submit_by(stage.transaction(0), Route::First(LIAR)).await;
+        let outcome =
+            stage.client().await.submit_by(stage.transaction(0), Route::First(LIAR)).await;
         assert!(matches!(outcome, Outcome::Unknown { .. }), "{taker:?}: {outcome:?}");
     }
 }

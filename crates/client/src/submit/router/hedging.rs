@@ -12,6 +12,8 @@ use crate::submit::{
 /// The least pause between scouts. It doubles with each member that has the same transaction.
 const SCOUT_EVERY: Duration = Duration::from_millis(10);
 const MAX_SCOUT_DOUBLINGS: usize = 6;
+/// The most spares that go with one scout.
+const PACE_SPARES: usize = 32;
 
 impl<T> Router<T> {
     pub(super) fn hedge(&mut self, now: Instant) {
@@ -34,7 +36,6 @@ impl<T> Router<T> {
         if !oldest.any(|attempt| now - attempt.sent_at >= self.hedge_after) {
             return;
         }
-        drop(oldest);
         let Some(ticket) = self.newest() else { return };
         let pending = &self.pending[&ticket];
         let doublings = pending.holders.len().min(MAX_SCOUT_DOUBLINGS);
@@ -50,7 +51,23 @@ impl<T> Router<T> {
         });
         if let Some(link) = best.map(|link| link.member.index()) {
             (self.turn, self.scouted_at) = (link, now);
+            let idle = self.links[link].attempts.is_empty();
             self.send(link, ticket, true, now);
+            if idle {
+                self.set_pace(link, now);
+            }
+        }
+    }
+
+    /// Gives an idle member spares of the longest backlog on trial. With no other load, a member
+    /// that drips would otherwise be the fastest, and be judged against itself.
+    fn set_pace(&mut self, idle: usize, now: Instant) {
+        let on_trial = self.routed().iter().filter(|link| link.trial.is_some());
+        let Some(behind) = on_trial.max_by_key(|link| link.attempts.len()) else { return };
+        let tickets = self.live_attempts(behind).rev().map(|attempt| attempt.ticket);
+        let single = tickets.filter(|ticket| self.pending[ticket].tried().len() == 1);
+        for ticket in single.take(PACE_SPARES).collect::<Vec<_>>() {
+            self.send(idle, ticket, true, now);
         }
     }
 

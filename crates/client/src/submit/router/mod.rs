@@ -139,8 +139,9 @@ impl<T> Router<T> {
         for (number, preconfirmation) in confirmed {
             let Some(attempt) = self.links[link].attempts.remove(&number) else { continue };
             let Some(pending) = self.pending.remove(&attempt.ticket) else { continue };
-            let (member, height) = (self.links[link].member, preconfirmation.certified.header.height);
- self.watchdog.confirmed(member, height, pending.placed_at, now);
+            let (member, height) =
+                (self.links[link].member, preconfirmation.certified.header.height);
+            self.watchdog.confirmed(member, height, pending.placed_at, now);
             pending.condemners().for_each(|member| _ = liars.insert(member));
             self.ended.push((pending.tag, preconfirmation.id, Outcome::Confirmed(preconfirmation)));
         }

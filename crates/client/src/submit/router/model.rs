@@ -27,7 +27,7 @@ const BATCH_EVERY_MS: u64 = 20;
 /// From a member's taking a transaction until a batch can confirm it.
 const CONSENSUS_MS: u64 = 140;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
     Honest,
     Killed,
@@ -152,7 +152,8 @@ impl Model {
         for _ in 0..new {
             self.submitted += 1;
             let salt = self.submitted as u64;
-            let draft = TransactionDraft { network, ledger_only: false, expiry_ms: 0, salt, payload: &[] };
+            let draft =
+                TransactionDraft { network, ledger_only: false, expiry_ms: 0, salt, payload: &[] };
             let transaction = draft.sign_with(sender, |_| Signature([0; 64]));
             self.router.submit(transaction, Route::Nearest, self.now_ms, now);
         }
@@ -185,7 +186,8 @@ impl Model {
         }
         let (at_ms, mut refused) = (self.now_ms, Vec::new());
         for transaction in std::mem::take(&mut link.outbox) {
-            let taken = Taken { at_ms, session, number: self.sessions[member].1, id: *transaction.id() };
+            let taken =
+                Taken { at_ms, session, number: self.sessions[member].1, id: *transaction.id() };
             self.sessions[member].1 += 1;
             self.sent[member] += 1;
             match conduct {
@@ -211,7 +213,9 @@ impl Model {
         while room > 0
             && let Some(member) = members.pop_front()
         {
-            let Some(taken) = self.lanes[member].pop_front_if(|it| it.at_ms <= ripe_ms) else { continue };
+            let Some(taken) = self.lanes[member].pop_front_if(|it| it.at_ms <= ripe_ms) else {
+                continue;
+            };
             self.positions.entry(taken.id).or_insert_with(|| certified.clone());
             self.confirm(member, &taken);
             room -= 1;

@@ -89,7 +89,8 @@ impl<T> Router<T> {
             let backlog = DISTANCE_PER_TRANSACTION * link.attempts.len() as u32;
             link.round_trip.saturating_sub(nearest + EQUALLY_NEAR) + backlog
         };
-        let best = suitable().min_by_key(|link| (link.is_shunned(), link.trial.is_some(), distance(link)))?;
+        let best = suitable()
+            .min_by_key(|link| (link.is_shunned(), link.trial.is_some(), distance(link)))?;
         self.turn = best.member.index();
         Some(self.turn)
     }

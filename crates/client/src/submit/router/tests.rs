@@ -50,7 +50,8 @@ fn lose_ten(conduct: Conduct, stall_ms: u64) -> (Model, u64) {
 
 #[test]
 fn losing_the_ten_nearest_members_and_the_leader_stays_within_the_promise() {
-    let fates = [("killed", Conduct::Killed), ("frozen", Conduct::Frozen), ("cut off", Conduct::Mute)];
+    let fates =
+        [("killed", Conduct::Killed), ("frozen", Conduct::Frozen), ("cut off", Conduct::Mute)];
     for (name, conduct) in fates {
         for stall_ms in [0, 600] {
             let (model, from_ms) = lose_ten(conduct, stall_ms);
@@ -63,9 +64,11 @@ fn losing_the_ten_nearest_members_and_the_leader_stays_within_the_promise() {
 
 #[test]
 fn liars_that_drip_or_refuse_cost_little_time() {
-    for conduct in [Conduct::Dripping, Conduct::Refusing(Code::Expired), Conduct::Refusing(Code::Overloaded)] {
+    for conduct in
+        [Conduct::Dripping, Conduct::Refusing(Code::Expired), Conduct::Refusing(Code::Overloaded)]
+    {
         let (model, from_ms) = lose_ten(conduct, 0);
-        report("liars", &model, from_ms);
+        report(&format!("{conduct:?}"), &model, from_ms);
         assert!(model.wait_ms(from_ms, 0.99) < 1_000);
     }
 }
@@ -113,13 +116,15 @@ fn a_burst_into_a_slow_committee_is_not_multiplied() {
 }
 
 #[test]
-fn a_burst_with_no_load_after_it_still_leaves_frozen_members() {
-    let mut model = Model::new();
-    model.set(WORST_TEN, Conduct::Frozen);
-    model.run(1, 5_000);
-    model.finish();
-    report("lone burst", &model, 0);
-    assert!(model.wait_ms(0, 1.0) < 3_000);
+fn a_burst_with_no_load_after_it_still_leaves_members_that_freeze_or_drip() {
+    for conduct in [Conduct::Frozen, Conduct::Dripping] {
+        let mut model = Model::new();
+        model.set(WORST_TEN, conduct);
+        model.run(1, 5_000);
+        model.finish();
+        report(&format!("lone burst, {conduct:?}"), &model, 0);
+        assert!(model.wait_ms(0, 1.0) < 3_000);
+    }
 }
 
 #[test]
@@ -128,10 +133,15 @@ fn ten_times_peak_load_is_refused_promptly_and_without_a_storm() {
     (model.batch_limit, model.lane_limit) = (2_000, 2_000);
     model.run(3_000, 400);
     model.finish();
-    let (refused, confirmed): (Vec<_>, Vec<_>) = model.ended.iter().partition(|(.., code)| code.is_some());
-    let slowest_ms = refused.iter().map(|&&(_, wait_ms, _): &&(u64, u64, _)| wait_ms).max().unwrap();
+    let (refused, confirmed): (Vec<_>, Vec<_>) =
+        model.ended.iter().partition(|(.., code)| code.is_some());
+    let slowest_ms =
+        refused.iter().map(|&&(_, wait_ms, _): &&(u64, u64, _)| wait_ms).max().unwrap();
     let sent: usize = model.sent.iter().sum();
-    println!("overload: {} confirmed, {sent} sent, refused within {slowest_ms} ms", confirmed.len());
+    println!(
+        "overload: {} confirmed, {sent} sent, refused within {slowest_ms} ms",
+        confirmed.len()
+    );
     assert!(refused.iter().all(|(.., code)| *code == Some(Code::Overloaded)));
     assert!(slowest_ms < 1_500);
     assert!(confirmed.len() > 300_000, "the committee was kept busy");
@@ -144,5 +154,9 @@ fn a_committee_that_refuses_everything_is_believed_after_a_second() {
     model.set(0..MEMBERS, Conduct::Refusing(Code::Stalled));
     model.run(1, 1);
     model.finish();
-    assert!(matches!(model.ended[..], [(_, 1_000..1_500, Some(Code::Stalled))]), "{:?}", model.ended);
+    assert!(
+        matches!(model.ended[..], [(_, 1_000..1_500, Some(Code::Stalled))]),
+        "{:?}",
+        model.ended
+    );
 }
