@@ -1,0 +1,117 @@
+//! What the commands for trying and testing share.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::{Context, anyhow};
+use larkspur_harness::{
+    load::{Flood, Trace, Traffic},
+    report::Report,
+};
+use larkspur_proof::Parameters;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::frame::{Exit, Failure, Output, Result};
+
+/// What load to play.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Load")]
+pub struct TraceArgs {
+    /// Transactions a second, over all regions
+    #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(..=10_000_000))]
+    rate: u64,
+    /// For how long
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    seconds: u64,
+    /// Adds this many transactions, all due at one instant, as in 400000@10000
+    #[arg(long, value_name = "COUNT@MS", value_parser = flood, conflicts_with = "trace")]
+    burst: Option<Flood>,
+    /// Plays this CSV file (at_us,account,payload_bytes,kind,ref) instead of the default traffic
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
+    /// Repeats an earlier run's traffic [default: new on every run]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// The most memory for transactions that are signed before they are due
+    #[arg(long, value_name = "MIB", default_value_t = 2048)]
+    pub ahead_mib: usize,
+}
+
+impl TraceArgs {
+    /// The trace and the seed. A file is read through once, to check it.
+    pub fn open(&self) -> Result<(Trace, u64)> {
+        // Short enough to read out, and for any JSON parser to keep exact.
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let traffic = Traffic { rate: self.rate, seconds: self.seconds, flood: self.burst };
+        if self.burst.is_some_and(|burst| burst.at_ms / 1000 >= self.seconds) {
+            return Err(anyhow!("the burst comes after the load has ended").into());
+        }
+        let file = self.trace.as_deref().map(Trace::open).transpose()?;
+        Ok((file.unwrap_or_else(|| Trace::generated(traffic, seed)), seed))
+    }
+}
+
+fn flood(text: &str) -> anyhow::Result<Flood> {
+    let (count, at_ms) = text.split_once('@').context("expected COUNT@MS")?;
+    Ok(Flood { transactions: count.parse::<u32>()?.into(), at_ms: at_ms.parse()? })
+}
+
+/// The limits in the committee file.
+#[derive(clap::Args)]
+#[command(next_help_heading = "The network's limits")]
+pub struct ParameterArgs {
+    /// The largest payload
+    #[arg(long, value_name = "N", default_value_t = Parameters::default().max_payload_bytes)]
+    max_payload_bytes: u32,
+    /// How far ahead a transaction's expiry may be
+    #[arg(long, value_name = "MS", default_value_t = Parameters::default().max_lifetime_ms)]
+    max_lifetime_ms: u32,
+    /// The most positions in one segment
+    #[arg(long, value_name = "N", default_value_t = Parameters::default().max_segment_length)]
+    max_segment_length: u32,
+    /// The most transactions that the ledger accepts in one round
+    #[arg(long, value_name = "N", default_value_t = Parameters::default().max_forced_per_round)]
+    max_forced_per_round: u32,
+}
+
+impl From<ParameterArgs> for Parameters {
+    fn from(args: ParameterArgs) -> Self {
+        Self {
+            max_payload_bytes: args.max_payload_bytes,
+            max_lifetime_ms: args.max_lifetime_ms,
+            max_segment_length: args.max_segment_length,
+            max_forced_per_round: args.max_forced_per_round,
+        }
+    }
+}
+
+/// Parses a positive number of seconds, which may have a fraction.
+pub fn seconds(text: &str) -> anyhow::Result<Duration> {
+    let duration = Duration::try_from_secs_f64(text.parse()?)?;
+    anyhow::ensure!(!duration.is_zero(), "it must be more than 0");
+    Ok(duration)
+}
+
+/// Prints a report, saves it if asked, and fails if a promise other than P3 was broken.
+pub fn conclude(report: &Report, path: Option<PathBuf>, output: Output) -> Result {
+    if let Some(path) = path {
+        fs::write(&path, serde_json::to_string_pretty(report)? + "\n")
+            .with_context(|| format!("cannot write the report to {}", path.display()))?;
+    }
+    let printed = output.print(report, report);
+    if report.passed() {
+        return printed;
+    }
+    let broken: Vec<_> = report.broken.iter().map(|promise| promise.name()).collect();
+    Err(Failure::new(Exit::Violation, anyhow!("broken: {}", broken.join(", "))))
+}
+
+/// Runs `work`, unless Ctrl-C or SIGTERM comes first. Then `work` is dropped, and so cleans up.
+pub async fn unless_interrupted<T>(work: impl Future<Output = T>) -> Result<Option<T>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        done = work => Ok(Some(done)),
+        _ = interrupt.recv() => Ok(None),
+        _ = terminate.recv() => Ok(None),
+    }
+}

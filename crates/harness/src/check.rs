@@ -1,0 +1,174 @@
+//! Checks the promises from the clients' histories and the ledger alone.
+//!
+//! `log.rs` shows that the settled log is one certified chain in which no transaction appears
+//! twice. `judge.rs` then finds every answer of a history in that log. Two answers that both agree
+//! with it agree with each other, so histories can be checked apart, even on different machines.
+
+mod judge;
+mod log;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use larkspur_api::v1::{self, follow_response::Item, ledger_client::LedgerClient};
+use larkspur_proof::{Committee, FinalRound, ForcedReceipt, Height, Position, codec::Codec};
+use log::Log;
+use rayon::prelude::*;
+use tokio::{sync::mpsc, time::timeout};
+use tonic::{Streaming, transport::Channel};
+
+use crate::{
+    Error, blocking,
+    history::{self, Outcome, Record},
+    report::Tally,
+};
+
+/// The checker stops waiting once this many rounds and this long have passed with nothing posted
+/// that it waits for. Forcing, absorbing and settling take a round each.
+const PATIENCE_ROUNDS: u32 = 3;
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(200);
+/// How much of the log is checked at once, and how much more is read meanwhile.
+const STEP_BYTES: usize = 64 << 20;
+
+/// Waits until all that `histories` were promised should have settled, and then checks it.
+pub async fn check(
+    committee: Arc<Committee>,
+    ledger_url: &str,
+    histories: Vec<PathBuf>,
+    progress: &(dyn Fn(String) + Sync),
+) -> Result<Tally, Error> {
+    let mut ledger = larkspur_api::ledger_client(ledger_url).map_err(unreadable)?;
+    let paths = histories.clone();
+    let owed = blocking(move || Owed::to(&paths)).await?;
+    progress(format!("Waiting for the ledger to settle batch {}.", owed.height));
+    let last = wait_for_settlement(&mut ledger, owed).await?;
+    progress("Checking the settled log and the histories.".into());
+    let mut log = Log::new(committee);
+    if let Some(last) = last {
+        let request = v1::RoundsRequest { from_round: 1 };
+        let mut rounds = ledger.rounds(request).await.map_err(unreadable)?.into_inner();
+        for _ in 0..last.header.round.0 {
+            log.push_round(next(&mut rounds).await?.inbox)?;
+        }
+        log = read_batches(&mut ledger, log, last.header.settled_height).await?;
+    }
+    blocking(move || judge_all(log, &histories)).await
+}
+
+fn judge_all(log: Log, histories: &[PathBuf]) -> Result<Tally, Error> {
+    let tallies = histories.par_iter().map(|path| judge::judge(path, &log));
+    let mut tallies = tallies.collect::<Result<Vec<_>, _>>()?.into_iter();
+    let mut all = tallies.next().ok_or(Error::Input("there is no history to check".into()))?;
+    tallies.try_for_each(|tally| all.merge(tally))?;
+    all.log_entries = log.entries();
+    all.violations.merge(log.violations);
+    Ok(all)
+}
+
+/// How far the ledger must settle to keep every promise in some histories.
+#[derive(Clone, Copy, Default)]
+struct Owed {
+    height: Height,
+    forced_slot: Option<Position>,
+}
+
+impl Owed {
+    fn to(histories: &[PathBuf]) -> Result<Self, Error> {
+        let mut owed = Self::default();
+        for path in histories {
+            history::read(path, |record| {
+                if let Record::Row(row) = record {
+                    owed.include(row.outcome);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(owed)
+    }
+
+    fn include(&mut self, outcome: Outcome) {
+        match outcome {
+            Outcome::Confirmed { height, .. } => self.height = self.height.max(height),
+            Outcome::Accepted(receipt) => {
+                let slot = ForcedReceipt::from_bytes(receipt).ok().map(|receipt| receipt.position);
+                self.forced_slot = self.forced_slot.max(slot);
+            }
+            _ => {}
+        }
+    }
+
+    fn is_paid_by(self, round: &FinalRound) -> bool {
+        let header = &round.header;
+        header.settled_height >= self.height && self.forced_slot < Some(header.settled_head)
+    }
+}
+
+/// The round that settles all that is owed, or else the newest one when patience runs out.
+async fn wait_for_settlement(
+    ledger: &mut LedgerClient<Channel>,
+    owed: Owed,
+) -> Result<Option<FinalRound>, Error> {
+    let (mut posted, mut progressed) = (0, Instant::now());
+    loop {
+        let status = ledger.status(v1::LedgerStatusRequest {}).await.map_err(unreadable)?;
+        let v1::LedgerStatus { posted_height, final_round, round_ms, .. } = status.into_inner();
+        let last = (!final_round.is_empty()).then(|| FinalRound::from_bytes(final_round));
+        let last = last.transpose().map_err(unreadable)?;
+        if posted < posted_height.min(owed.height.0) {
+            (posted, progressed) = (posted_height, Instant::now());
+        }
+        let rounds = Duration::from_millis(round_ms).saturating_mul(PATIENCE_ROUNDS);
+        let paid = last.as_ref().is_some_and(|last| owed.is_paid_by(last));
+        if paid || progressed.elapsed().saturating_sub(PATIENCE) > rounds {
+            return Ok(last);
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+async fn read_batches(
+    ledger: &mut LedgerClient<Channel>,
+    mut log: Log,
+    last: Height,
+) -> Result<Log, Error> {
+    let (steps, mut incoming) = mpsc::channel(1);
+    let checking = blocking(move || {
+        while let Some(step) = incoming.blocking_recv() {
+            log.push_batches(step)?;
+        }
+        Ok(log)
+    });
+    let reading = async move {
+        let from = Some(v1::follow_request::From::Height(1));
+        let feed = ledger.follow(v1::FollowRequest { from, headers_only: false }).await;
+        let (mut feed, mut left) = (feed.map_err(unreadable)?.into_inner(), last.0);
+        while left > 0 && !steps.is_closed() {
+            let (mut step, mut bytes) = (Vec::new(), 0);
+            while left > 0 && bytes < STEP_BYTES {
+                if let Some(Item::Batch(batch)) = next(&mut feed).await?.item {
+                    (left, bytes) = (left - 1, bytes + batch.len());
+                    step.push(batch);
+                }
+            }
+            // If the checker has stopped, its own error says why.
+            let _ = steps.send(step).await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(checking, reading).map(|(log, ())| log)
+}
+
+async fn next<T>(stream: &mut Streaming<T>) -> Result<T, Error> {
+    let message = timeout(PATIENCE, stream.message()).await.map_err(unreadable)?;
+    message.map_err(unreadable)?.ok_or_else(|| unreadable("it serves less than it has settled"))
+}
+
+fn unreadable(why: impl ToString) -> Error {
+    Error::Ledger(why.to_string())
+}

@@ -1,0 +1,282 @@
+//! An honest run, and for each promise a doctored one that the checker must fail.
+
+use std::ops::Range;
+
+use larkspur_proof::{
+    Batch, CertifiedHeader, Digest, Entries, Inbox, Round, RoundHeader, Signature, Transaction,
+    TransactionDraft,
+    fixtures::{self, Fixture},
+};
+use tempfile::NamedTempFile;
+
+use super::*;
+use crate::{
+    history::{Ended, Run, Writer},
+    load::{Kind, Share},
+    report::{Promise, Promise::*, Report},
+};
+
+const START_MS: u64 = 1_800_000_000_000;
+
+/// A ledger and one client's history, both under the test's control.
+struct World {
+    fixture: Fixture,
+    log: fixtures::Log,
+    batches: Vec<Batch>,
+    rounds: Vec<Inbox>,
+    certificates: Vec<CertifiedHeader>,
+    rows: Vec<Ended>,
+    now_ms: u64,
+}
+
+impl World {
+    /// Transactions 0 to 2 are confirmed, 3 is forced, 1 is forced again in vain, 4 is confirmed.
+    fn honest() -> Self {
+        let fixture = Fixture::new(4);
+        let (batches, rounds, certificates, rows) = Default::default();
+        let log = fixture.log();
+        let mut world = Self { fixture, log, batches, rounds, certificates, rows, now_ms: 0 };
+        world.confirm(vec![world.tx(0), world.tx(1), world.tx(2)]);
+        world.force(&world.tx(3), Position { round: Round(1), offset: 0 });
+        world.force(&world.tx(1), Position { round: Round(1), offset: 1 });
+        world.close_round(vec![world.tx(3), world.tx(1)]);
+        world.absorb(vec![1]);
+        world.confirm(vec![world.tx(4)]);
+        world
+    }
+
+    fn tx(&self, salt: u64) -> Transaction {
+        self.fixture.transaction(salt, START_MS + 60_000)
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.now_ms += 200;
+        START_MS + self.now_ms
+    }
+
+    fn row(&mut self, kind: Kind, tx: &Transaction, outcome: Outcome) -> &mut Ended {
+        let (number, id, due_us) = (self.rows.len() as u64, tx.id().into(), self.now_ms * 1000);
+        let (origin, late_us, wait_us) = (kind, 0, 100_000);
+        self.rows.push_mut(Ended { number, kind, origin, id, due_us, late_us, wait_us, outcome })
+    }
+
+    /// Certifies a batch without telling the client.
+    fn sequence(&mut self, transactions: Vec<Transaction>) -> Batch {
+        let now_ms = self.tick();
+        self.batches.push_mut(self.log.append(now_ms, transactions)).clone()
+    }
+
+    fn confirm(&mut self, transactions: Vec<Transaction>) {
+        let batch = self.sequence(transactions);
+        self.certificates.push((*batch.certified).clone());
+        for (entry, tx) in batch.entries.live() {
+            self.row(Kind::Submit, tx, Outcome::Confirmed { height: batch.header().height, entry });
+        }
+    }
+
+    fn force(&mut self, tx: &Transaction, slot: Position) {
+        let network = self.fixture.committee.network();
+        let receipt = ForcedReceipt::sign(network, *tx.id(), slot, &self.fixture.ledger);
+        self.row(Kind::Forced, tx, Outcome::Accepted(receipt.to_bytes().into()));
+    }
+
+    fn close_round(&mut self, forced: Vec<Transaction>) {
+        let entries = Arc::new(Entries::new(forced, Vec::new()));
+        let header = RoundHeader {
+            network: self.fixture.committee.network(),
+            round: Round(self.rounds.len() as u64 + 1),
+            closed_ms: self.tick(),
+            parent: self.rounds.last().map_or(Digest::ZERO, |last| last.round.header.digest()),
+            forced: entries.transactions().len() as u32,
+            forced_root: entries.tree().root(),
+            forced_signatures: entries.signatures(),
+            settled_height: self.log.last.height,
+            settled_head: self.log.last.end(),
+            settled_root: self.log.history.root(),
+        };
+        self.rounds.push(Inbox { round: header.sign(&self.fixture.ledger), entries });
+    }
+
+    fn absorb(&mut self, voids: Vec<u32>) {
+        let now_ms = self.tick();
+        self.batches.push(self.log.absorb(now_ms, self.rounds.last().unwrap(), voids));
+    }
+
+    /// Settles everything, and tallies the rows in `rows` as the share of `region`.
+    fn tally(&self, region: u32, rows: Range<usize>) -> Tally {
+        let (committee, file) = (&self.fixture.committee, NamedTempFile::new().unwrap());
+        let (fingerprint, start_unix_us) = (committee.fingerprint(), START_MS * 1000);
+        let run = Run { fingerprint, start_unix_us, duration_us: 10_000_000, seed: 0 };
+        let mut records = vec![Record::Start { run, shares: vec![Share::all_of(region)] }];
+        records.extend(self.certificates.iter().map(|it| Record::Certificate(it.to_bytes().into())));
+        records.extend(self.rows[rows.clone()].iter().cloned().map(Record::Row));
+        records.push(Record::End { rows: rows.len() as u64, max_preconfirmation_bytes: 500 });
+        let mut writer = Writer::create(file.path()).unwrap();
+        records.iter().for_each(|record| writer.write(record).unwrap());
+
+        let mut log = Log::new(committee.clone());
+        self.rounds.iter().for_each(|inbox| log.push_round(inbox.to_bytes().into()).unwrap());
+        log.push_batches(self.batches.iter().map(|it| it.to_bytes().into()).collect()).unwrap();
+        judge_all(log, &[file.path().to_owned()]).unwrap()
+    }
+}
+
+fn report_of(doctor: impl FnOnce(&mut World)) -> Report {
+    let mut world = World::honest();
+    doctor(&mut world);
+    world.close_round(Vec::new());
+    Report::new(world.tally(0, 0..world.rows.len()), &[])
+}
+
+#[track_caller]
+fn breaks(promises: &[Promise], doctor: impl FnOnce(&mut World)) {
+    let report = report_of(doctor);
+    assert_eq!(report.broken, promises, "{:#?}", report.violations);
+    assert_eq!(report.passed(), promises.iter().all(|&promise| promise == Fast));
+}
+
+#[test]
+fn an_honest_run_keeps_every_promise() {
+    let report = report_of(|_| ());
+    assert_eq!(report.violations, [""; 0]);
+    assert_eq!((report.counts.offered, report.counts.confirmed, report.settled), (4, 4, 4));
+    assert_eq!((report.forced, report.forced_settled, report.forced_max_rounds), (2, 2, 1));
+    assert_eq!((report.forced_max_rounds_to_head, report.max_gap_ms), (Some(2), 100));
+    assert_eq!((report.p50_ms, report.windows.len()), (Some(100.0), 2));
+}
+
+#[test]
+fn p1_one_position_with_two_transactions() {
+    breaks(&[Unique, Settled], |world| world.rows[1].outcome = world.rows[0].outcome.clone());
+}
+
+#[test]
+fn p1_one_transaction_with_two_positions() {
+    breaks(&[Unique], |world| world.confirm(vec![world.tx(0)]));
+    breaks(&[Unique], |world| drop(world.sequence(vec![world.tx(3)])));
+}
+
+#[test]
+fn p1_two_headers_at_one_height() {
+    breaks(&[Unique], |world| {
+        let rival = world.log.clone().append(START_MS + 5000, Vec::new());
+        world.certificates.push((*rival.certified).clone());
+        world.sequence(Vec::new());
+    });
+}
+
+#[test]
+fn p2_a_confirmation_that_never_settles() {
+    breaks(&[Settled], |world| {
+        let before = world.log.clone();
+        world.confirm(vec![world.tx(5)]);
+        world.log = before;
+        world.batches.pop();
+    });
+}
+
+#[test]
+fn p2_a_settled_log_that_is_not_the_certified_one() {
+    breaks(&[Settled], |world| {
+        world.log.signers = vec![0, 1];
+        world.sequence(Vec::new());
+    });
+    breaks(&[Settled], |world| {
+        world.log.last.count += 1;
+        world.sequence(Vec::new());
+    });
+}
+
+#[test]
+fn p3_a_slow_window_unless_more_than_f_were_faulty() {
+    breaks(&[Fast], |world| world.rows[0].wait_us = 1_000_000);
+    let mut world = World::honest();
+    world.rows[0].wait_us = 1_000_000;
+    world.close_round(Vec::new());
+    let outage = 100..900;
+    assert_eq!(Report::new(world.tally(0, 0..6), &[outage]).broken, []);
+}
+
+#[test]
+fn p4_a_row_with_no_answer_or_a_false_one() {
+    let ending = |outcome| {
+        |world: &mut World| world.row(Kind::Resubmit, &world.tx(0), outcome).origin = Kind::Submit
+    };
+    breaks(&[Answered], ending(Outcome::Unanswered));
+    breaks(&[Answered], ending(Outcome::Refused("bad_signature".into())));
+    breaks(&[], ending(Outcome::Refused("overloaded".into())));
+}
+
+#[test]
+fn p4_silence_counts_only_while_others_are_served() {
+    let silence_then = |served: u64| {
+        move |world: &mut World| {
+            world.row(Kind::Resubmit, &world.tx(0), Outcome::Unknown(None)).wait_us = 5_000_000;
+            (0..served).for_each(|salt| world.confirm(vec![world.tx(100 + salt)]));
+        }
+    };
+    breaks(&[Answered], silence_then(30));
+    breaks(&[], silence_then(10));
+}
+
+#[test]
+fn p5_a_position_for_a_forged_oversized_or_expired_transaction() {
+    let draft = |world: &World, payload| {
+        let (network, expiry_ms) = (world.fixture.committee.network(), START_MS + 60_000);
+        TransactionDraft { network, ledger_only: false, expiry_ms, salt: 9, payload }
+    };
+    breaks(&[Authentic], |world| {
+        let forged = draft(world, b"").sign_with(world.fixture.sender.public(), |_| Signature([7; 64]));
+        world.sequence(vec![world.tx(8), forged]);
+    });
+    breaks(&[Authentic], |world| {
+        world.sequence(vec![draft(world, &[0; 65_537]).sign(&world.fixture.sender)]);
+    });
+    breaks(&[Authentic], |world| world.confirm(vec![world.fixture.transaction(9, START_MS)]));
+    breaks(&[Authentic], |world| world.rows[0].origin = Kind::BadSignature);
+}
+
+#[test]
+fn p6_a_certified_batch_that_the_committee_forgot() {
+    breaks(&[Unique, Settled, Durable], |world| {
+        let before = world.log.clone();
+        world.confirm(vec![world.tx(5)]);
+        world.log = before;
+        world.batches.pop();
+        world.confirm(vec![world.tx(6)]);
+    });
+}
+
+#[test]
+fn p7_a_certificate_that_names_someone_who_did_not_sign() {
+    breaks(&[Accountable], |world| world.certificates[0].certificate.signers.0 = 0b1110);
+}
+
+#[test]
+fn p8_a_forced_transaction_that_is_dropped_voided_or_late() {
+    let slot = |round| Position { round: Round(round), offset: 0 };
+    breaks(&[Forced], |world| world.force(&world.tx(7), slot(2)));
+    breaks(&[Forced], |world| {
+        world.close_round(vec![world.tx(7)]);
+        world.absorb(vec![0]);
+    });
+    breaks(&[Forced], |world| {
+        world.force(&world.tx(7), slot(4));
+        [vec![], vec![], vec![world.tx(7)]].into_iter().for_each(|it| world.close_round(it));
+    });
+}
+
+#[test]
+fn shares_checked_apart_add_up_to_the_same_report() {
+    let mut world = World::honest();
+    world.rows[5].wait_us = 3_000_000;
+    world.close_round(Vec::new());
+    let file = NamedTempFile::new().unwrap();
+    world.tally(1, 2..6).save(file.path()).unwrap();
+    let mut merged = world.tally(0, 0..2);
+    merged.merge(Tally::load(file.path()).unwrap()).unwrap();
+    assert!(merged.clone().merge(Tally::load(file.path()).unwrap()).is_err(), "a share twice");
+
+    let json = |tally| serde_json::to_value(Report { shares: vec![], ..Report::new(tally, &[]) });
+    assert_eq!(json(merged).unwrap(), json(world.tally(0, 0..6)).unwrap());
+}

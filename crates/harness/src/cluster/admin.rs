@@ -1,0 +1,38 @@
+//! Calls to the operator endpoints of members and the ledger.
+
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Empty};
+use hyper::{Method, Request};
+use hyper_util::{client::legacy::Client, rt::TokioExecutor};
+
+use crate::Error;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The body of a successful answer.
+pub(super) async fn call(method: Method, address: SocketAddr, path: &str) -> Result<String, Error> {
+    let url = format!("http://{address}{path}");
+    let exchange = async {
+        let request = Request::builder().method(method).uri(&url).body(Empty::<Bytes>::new())?;
+        let response = Client::builder(TokioExecutor::new()).build_http().request(request).await?;
+        if !response.status().is_success() {
+            return Err(response.status().to_string().into());
+        }
+        Ok(String::from_utf8(response.into_body().collect().await?.to_bytes().into())?)
+    };
+    let answer: Result<_, Box<dyn std::error::Error + Send + Sync>> =
+        tokio::time::timeout(TIMEOUT, exchange).await.unwrap_or_else(|late| Err(late.into()));
+    answer.map_err(|why| Error::Cluster(format!("{url} failed: {why}")))
+}
+
+/// The counters in Prometheus's text format, each by its name with its labels.
+pub(super) fn counters(metrics: &str) -> BTreeMap<String, f64> {
+    let counter = |line: &str| {
+        let (name, value) = line.rsplit_once(' ')?;
+        let is_counter = !line.starts_with('#') && name.split('{').next()?.ends_with("_total");
+        is_counter.then_some((name.to_owned(), value.parse().ok()?))
+    };
+    metrics.lines().filter_map(counter).collect()
+}

@@ -1,0 +1,125 @@
+//! What can happen to a member's disk.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use larkspur_proof::Committee;
+
+use super::process::Will;
+use crate::{Error, error::Doing, layout::failed};
+
+/// Unmounts the cluster's volumes, and then removes `$2` unless it is empty. A killed member may
+/// take a moment to stop making files.
+const CLEAN_UP: &str = r#"
+for image in "$1"/*.img; do [ -e "$image" ] && umount -l "${image%.img}"; done
+[ -z "$2" ] || rm -rf -- "$2" || { sleep 2; rm -rf -- "$2"; }"#;
+
+pub(super) fn will_to_clean_up(dir: &Path, keep: bool) -> Result<Will, Error> {
+    Will::new(CLEAN_UP, &[dir, if keep { Path::new("") } else { dir }])
+}
+
+pub(super) fn free_mib(dir: &Path) -> Result<u64, Error> {
+    let stats = rustix::fs::statvfs(dir).doing_to("measure the disk of", dir)?;
+    Ok((stats.f_bavail * stats.f_frsize) >> 20)
+}
+
+/// A file system of one member's own, in a file, so that it can lose power alone. It takes root,
+/// loop devices and ext4.
+#[derive(Clone)]
+pub(super) struct Volume {
+    mount_point: PathBuf,
+}
+
+impl Volume {
+    pub(super) fn create(mount_point: &Path) -> Result<Self, Error> {
+        let volume = Self { mount_point: mount_point.to_owned() };
+        let image = volume.image();
+        fs::create_dir(mount_point).doing_to("create", mount_point)?;
+        let size = free_mib(mount_point)? << 20;
+        File::create(&image).and_then(|file| file.set_len(size)).doing_to("create", &image)?;
+        let lazily = "lazy_itable_init=1,lazy_journal_init=1,nodiscard";
+        run(Command::new("mkfs.ext4").args(["-qF", "-m0", "-Tlargefile", "-E", lazily]).arg(image))?;
+        volume.mount()?;
+        Ok(volume)
+    }
+
+    fn image(&self) -> PathBuf {
+        self.mount_point.with_extension("img")
+    }
+
+    fn mount(&self) -> Result<(), Error> {
+        // With `discard`, what the member prunes is given back to the host.
+        let options = ["-o", "loop,discard,noinit_itable"];
+        run(Command::new("mount").args(options).arg(self.image()).arg(&self.mount_point))
+    }
+
+    pub(super) fn sync(&self) -> Result<(), Error> {
+        let root = File::open(&self.mount_point).doing_to("open", &self.mount_point)?;
+        rustix::fs::syncfs(root).doing_to("sync", &self.mount_point)
+    }
+
+    /// An aborted file system writes nothing more, so unmounting it drops all that was only cached.
+    pub(super) fn lose_power(&self) -> Result<(), Error> {
+        run(Command::new("mount").args(["-o", "remount,abort"]).arg(&self.mount_point))?;
+        run(Command::new("umount").arg(&self.mount_point))?;
+        self.mount()
+    }
+}
+
+fn run(command: &mut Command) -> Result<(), Error> {
+    let output = command.output().doing(&format!("run {command:?}"))?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    let failure = || Error::Cluster(format!("{command:?} failed: {}", complaint.trim()));
+    output.status.success().then_some(()).ok_or_else(failure)
+}
+
+/// One member's data. Its process must be down or frozen while any of this is done.
+#[derive(Clone)]
+pub(super) struct Disk {
+    pub data: PathBuf,
+    pub snapshot: PathBuf,
+    pub volume: Option<Volume>,
+}
+
+impl Disk {
+    pub(super) fn wipe(&self) -> Result<(), Error> {
+        remove(&self.data).and_then(|()| fs::create_dir(&self.data)).doing_to("wipe", &self.data)
+    }
+
+    pub(super) fn snapshot(&self) -> Result<(), Error> {
+        let copied = remove(&self.snapshot).and_then(|()| copy(&self.data, &self.snapshot));
+        copied.doing_to("copy", &self.data)
+    }
+
+    pub(super) fn roll_back(&self, committee: &Committee) -> Result<(), Error> {
+        remove(&self.data).doing_to("remove", &self.data)?;
+        if self.snapshot.exists() {
+            copy(&self.snapshot, &self.data).doing_to("copy", &self.snapshot)?;
+        } else {
+            larkspur_member::init_data(&self.data, committee).map_err(failed)?;
+        }
+        self.volume.as_ref().map_or(Ok(()), Volume::sync)
+    }
+
+    pub(super) fn lose_power(&self) -> Result<(), Error> {
+        self.volume.as_ref().map_or(Ok(()), Volume::lose_power)
+    }
+}
+
+fn remove(dir: &Path) -> io::Result<()> {
+    fs::remove_dir_all(dir).or_else(|e| if e.kind() == ErrorKind::NotFound { Ok(()) } else { Err(e) })
+}
+
+fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if entry.file_type()?.is_dir() { copy(&from, &to)? } else { _ = fs::copy(from, to)? }
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! The cluster's ports, and the proxy's routes between them.
+
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddr},
+};
+
+use larkspur_proof::{MemberId, MemberSet};
+use rustix::process::{Resource, Rlimit};
+use tokio::net::TcpSocket;
+
+use super::Options;
+use crate::{
+    Error, Topology,
+    error::Doing,
+    layout::{Seat, Setting},
+    proxy::{Cut, Proxy, Route, Routes},
+};
+
+pub(super) fn local(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+pub(super) fn url(address: SocketAddr) -> String {
+    format!("http://{address}")
+}
+
+/// Sockets that are bound and never listen. Linux lets a child listen on such a port, and hands
+/// it to nobody who asks for a free one, so it stays ours even while that child is down.
+#[derive(Default)]
+struct Reserved(Vec<TcpSocket>);
+
+impl Reserved {
+    /// Reserves `port`, or any free one if it is 0.
+    fn add(&mut self, port: u16) -> Result<u16, Error> {
+        let bind = || {
+            let socket = TcpSocket::new_v4()?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(local(port))?;
+            std::io::Result::Ok((socket.local_addr()?.port(), socket))
+        };
+        let (port, socket) = bind().doing(&format!("use port {port}"))?;
+        self.0.push(socket);
+        Ok(port)
+    }
+}
+
+pub(super) struct Network {
+    pub ledger: SocketAddr,
+    pub ledger_admin: SocketAddr,
+    /// Each member, with the settings that send its traffic through the proxy.
+    pub members: Vec<(Seat, Vec<Setting>)>,
+    /// For each region, how a client there reaches everyone.
+    pub clients: Vec<larkspur_client::Options>,
+    peer_cuts: BTreeMap<(MemberId, MemberId), Cut>,
+    ledger_cuts: BTreeMap<MemberId, Cut>,
+    proxy: Option<Proxy>,
+    _reserved: Reserved,
+}
+
+impl Network {
+    pub(super) fn new(options: &Options) -> Result<Self, Error> {
+        // A hundred members have 4,950 links, and the proxy needs three descriptors for each.
+        let limit = rustix::process::getrlimit(Resource::Nofile);
+        let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+
+        let mut reserved = Reserved::default();
+        let base = options.base_port.unwrap_or_default();
+        let mut reserve = |port| reserved.add(options.base_port.map_or(0, |_| port));
+        let (ledger, ledger_admin) = (local(reserve(base)?), local(reserve(base.saturating_add(1))?));
+        let mut members = Vec::new();
+        for member in options.ids() {
+            let mut seat = Seat::numbered("127.0.0.1", base, member);
+            for port in [&mut seat.peer_port, &mut seat.api_port, &mut seat.admin_port] {
+                *port = reserve(*port)?;
+            }
+            members.push((seat, Vec::new()));
+        }
+        let clients = vec![larkspur_client::Options::default(); options.topology.regions()];
+        let (peer_cuts, ledger_cuts, proxy) = Default::default();
+        let mut network =
+            Self { ledger, ledger_admin, members, clients, peer_cuts, ledger_cuts, proxy, _reserved: reserved };
+        if options.cuttable || options.topology.has_delays() {
+            let mut routes = Routes::default();
+            network.route_members(options, &mut routes)?;
+            if options.topology.has_delays() {
+                network.route_clients(options, &mut routes)?;
+            }
+            network.proxy = Some(routes.serve()?);
+        }
+        Ok(network)
+    }
+
+    fn route_members(&mut self, options: &Options, routes: &mut Routes) -> Result<(), Error> {
+        let topology = &options.topology;
+        for from in options.ids() {
+            let (region, mut settings) = (topology.region_of(from), Vec::new());
+            // The lower-numbered member dials the higher.
+            for to in options.ids().filter(|&to| to > from) {
+                let address = local(self.members[to.index()].0.peer_port);
+                let route = route(topology, region, topology.region_of(to), address);
+                self.peer_cuts.insert((from, to), route.cut.clone());
+                settings.push(Setting::new(&format!("dial.{to}"), routes.add(route)?.to_string()));
+            }
+            let route = route(topology, region, Topology::LEDGER_REGION, self.ledger);
+            self.ledger_cuts.insert(from, route.cut.clone());
+            settings.push(Setting::new("ledger_url", url(routes.add(route)?)));
+            self.members[from.index()].1 = settings;
+        }
+        Ok(())
+    }
+
+    fn route_clients(&mut self, options: &Options, routes: &mut Routes) -> Result<(), Error> {
+        let topology = &options.topology;
+        for (region, client) in self.clients.iter_mut().enumerate() {
+            for (member, (seat, _)) in options.ids().zip(&self.members) {
+                let route = route(topology, region, topology.region_of(member), local(seat.api_port));
+                client.member_urls.insert(member, url(routes.add(route)?));
+            }
+            let route = route(topology, region, Topology::LEDGER_REGION, self.ledger);
+            client.ledger_url = Some(url(routes.add(route)?));
+        }
+        Ok(())
+    }
+
+    /// Cuts the links between those members for which `apart` holds, and mends all others.
+    pub(super) fn cut_peers(&self, apart: impl Fn(MemberId, MemberId) -> bool) -> Result<(), Error> {
+        self.peer_cuts.iter().for_each(|(&(from, to), cut)| cut.set(apart(from, to)));
+        self.need_proxy()
+    }
+
+    pub(super) fn cut_ledger(&self, members: MemberSet) -> Result<(), Error> {
+        self.ledger_cuts.iter().for_each(|(&member, cut)| cut.set(members.contains(member)));
+        self.need_proxy()
+    }
+
+    pub(super) fn is_cuttable(&self) -> bool {
+        self.proxy.is_some()
+    }
+
+    fn need_proxy(&self) -> Result<(), Error> {
+        let uncuttable = || Error::Input("only a cluster that is `cuttable` can be cut".into());
+        self.is_cuttable().then_some(()).ok_or_else(uncuttable)
+    }
+}
+
+fn route(topology: &Topology, from: usize, to: usize, address: SocketAddr) -> Route {
+    let delays = [topology.delay(from, to), topology.delay(to, from)];
+    Route { to: address, delays, cut: Cut::default() }
+}

@@ -1,0 +1,228 @@
+//! The files of a whole committee, for tests: whoever lays them out has every key.
+//!
+//! Each member and the ledger get a folder that stands alone, to be copied to their machine.
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use larkspur_member::{Config, Keys};
+use larkspur_proof::{Committee, CommitteeFile, LedgerEntry, MemberId, NetworkId, Parameters};
+
+use crate::{Error, error::Doing};
+
+const COMMITTEE_FILE: &str = "committee.json";
+
+/// Where one member listens, and is reached.
+#[derive(Clone, Debug)]
+pub struct Seat {
+    /// The name or address by which the others reach it.
+    pub host: String,
+    /// For other members.
+    pub peer_port: u16,
+    /// For clients.
+    pub api_port: u16,
+    /// For health checks and metrics, on loopback only.
+    pub admin_port: u16,
+}
+
+impl Seat {
+    /// The last port that [`Self::numbered`] can use is this far above the base.
+    pub const PORTS: u16 = 400;
+
+    /// Member m has `base_port` plus 100 + m, 200 + m and 300 + m. The ledger has the base itself.
+    pub fn numbered(host: &str, base_port: u16, member: MemberId) -> Self {
+        let port = |above: u16| base_port.saturating_add(above + u16::from(member.0));
+        Self { host: host.into(), peer_port: port(100), api_port: port(200), admin_port: port(300) }
+    }
+
+    /// A member that is reached over loopback is kept off the network.
+    fn config(&self) -> Config {
+        let local = self.host == "localhost" || self.host == "127.0.0.1";
+        let public = if local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        let admin = SocketAddr::from((Ipv4Addr::LOCALHOST, self.admin_port));
+        Config::new((public, self.peer_port).into(), (public, self.api_port).into(), admin)
+    }
+}
+
+/// One key of a member's configuration, written `key=value` or `table.key=value`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Setting {
+    tables: Vec<String>,
+    key: String,
+    value: toml::Value,
+}
+
+impl Setting {
+    /// `path` is the key, after its tables and dots.
+    pub fn new(path: &str, value: impl Into<toml::Value>) -> Self {
+        let mut tables: Vec<_> = path.split('.').map(|name| name.trim().to_owned()).collect();
+        Self { key: tables.pop().unwrap_or_default(), tables, value: value.into() }
+    }
+
+    fn apply(&self, mut table: &mut toml::Table) -> Result<(), Error> {
+        for name in &self.tables {
+            let inner = table.entry(name).or_insert(toml::Table::new().into()).as_table_mut();
+            table = inner.ok_or_else(|| Error::Input(format!("{name} is not a table")))?;
+        }
+        table.insert(self.key.clone(), self.value.clone());
+        Ok(())
+    }
+}
+
+impl FromStr for Setting {
+    type Err = Error;
+
+    /// A value that is not TOML is taken as a string, so that paths need no quotes.
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let (path, value) = text.split_once('=').ok_or(Error::Input("expected KEY=VALUE".into()))?;
+        Ok(Self::new(path, value.parse().unwrap_or_else(|_| toml::Value::from(value))))
+    }
+}
+
+/// What to lay out.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Each member, with the settings that replace its defaults.
+    pub members: Vec<(Seat, Vec<Setting>)>,
+    /// Where the ledger will be.
+    pub ledger_url: String,
+    /// The network's limits.
+    pub parameters: Parameters,
+}
+
+/// Names the files in a committee's directory.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    dir: PathBuf,
+}
+
+impl Layout {
+    /// Makes `dir`, which must be empty if it exists: what is there might be somebody's keys.
+    pub fn claim(dir: &Path) -> Result<Self, Error> {
+        fs::create_dir_all(dir).doing_to("create", dir)?;
+        if fs::read_dir(dir).doing_to("read", dir)?.next().is_some() {
+            return Err(Error::Input(format!("{} is not empty", dir.display())));
+        }
+        Ok(Self { dir: dir.to_owned() })
+    }
+
+    /// Makes new keys, and writes every file.
+    pub fn write(&self, plan: &Plan) -> Result<Committee, Error> {
+        let ledger = self.ledger();
+        fs::create_dir_all(&ledger).doing_to("create", &ledger)?;
+        let key = larkspur_ledger::generate_key(&self.ledger_key()).map_err(failed)?;
+        let keys: Vec<_> = plan.members.iter().map(|_| Keys::generate()).collect();
+        let entry = |(number, (keys, (seat, _))): (usize, (&Keys, &(Seat, _)))| {
+            let (peer, api) = [seat.peer_port, seat.api_port].map(|port| format!("{}:{port}", seat.host)).into();
+            keys.entry(format!("member-{number}"), peer, format!("http://{api}"))
+        };
+        let file = CommitteeFile {
+            version: CommitteeFile::VERSION,
+            network: NetworkId(rand::random()),
+            epoch: 1,
+            parameters: plan.parameters,
+            ledger: LedgerEntry { key, url: plan.ledger_url.clone() },
+            members: keys.iter().zip(&plan.members).enumerate().map(entry).collect(),
+        };
+        let json = serde_json::to_string_pretty(&file).map_err(failed)? + "\n";
+        let committee = Committee::new(file).map_err(failed)?;
+        for (id, (keys, (seat, settings))) in committee.ids().zip(keys.iter().zip(&plan.members)) {
+            self.write_member(id, keys, seat.config(), settings, &committee)?;
+        }
+        for dir in committee.ids().map(|id| self.member(id)).chain([ledger, self.dir.clone()]) {
+            fs::write(dir.join(COMMITTEE_FILE), &json).doing_to("write the committee in", &dir)?;
+        }
+        Ok(committee)
+    }
+
+    fn write_member(
+        &self,
+        id: MemberId,
+        keys: &Keys,
+        defaults: Config,
+        settings: &[Setting],
+        committee: &Committee,
+    ) -> Result<(), Error> {
+        let (dir, path) = (self.member(id), self.config(id));
+        fs::create_dir_all(&dir).doing_to("create", &dir)?;
+        let mut table = toml::Table::try_from(defaults).map_err(failed)?;
+        settings.iter().try_for_each(|setting| setting.apply(&mut table))?;
+        fs::write(&path, table.to_string()).doing_to("write", &path)?;
+        let config = Config::load(&path).map_err(failed)?;
+        keys.save(&config.key).map_err(failed)?;
+        larkspur_member::init_data(&config.data, committee).map_err(failed)
+    }
+
+    /// The directory itself.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The committee file.
+    pub fn committee(&self) -> PathBuf {
+        self.dir.join(COMMITTEE_FILE)
+    }
+
+    /// A member's folder.
+    pub fn member(&self, id: MemberId) -> PathBuf {
+        self.dir.join(format!("member-{id}"))
+    }
+
+    /// A member's configuration file.
+    pub fn config(&self, id: MemberId) -> PathBuf {
+        self.member(id).join("member.toml")
+    }
+
+    /// The ledger's folder.
+    pub fn ledger(&self) -> PathBuf {
+        self.dir.join("ledger")
+    }
+
+    /// The ledger's key file.
+    pub fn ledger_key(&self) -> PathBuf {
+        self.ledger().join("ledger.key")
+    }
+}
+
+/// Keeps the whole chain of causes, whichever crate it comes from.
+pub(crate) fn failed(error: impl std::error::Error) -> Error {
+    let causes = std::iter::successors(error.source(), |cause| cause.source());
+    Error::Input(causes.fold(error.to_string(), |text, cause| format!("{text}: {cause}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lay_out(dir: &Path, setting: &str) -> Result<(Layout, Committee), Error> {
+        let seat = |m| (Seat::numbered("far", 7000, MemberId(m)), vec![setting.parse().unwrap()]);
+        let (members, ledger_url) = ((0..4).map(seat).collect(), "http://far:7000".into());
+        let layout = Layout::claim(dir)?;
+        let committee = layout.write(&Plan { members, ledger_url, parameters: Default::default() })?;
+        Ok((layout, committee))
+    }
+
+    #[test]
+    fn a_members_folder_still_works_after_it_is_moved() {
+        let (dir, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (layout, committee) = lay_out(dir.path(), "limits.max_feeds=3").unwrap();
+        fs::rename(layout.member(MemberId(2)), elsewhere.path().join("m")).unwrap();
+
+        let config = Config::load(&elsewhere.path().join("m/member.toml")).unwrap();
+        let copy = Committee::from_json(&fs::read_to_string(&config.committee).unwrap()).unwrap();
+        assert_eq!(copy.fingerprint(), committee.fingerprint());
+        assert_eq!(Keys::load(&config.key).unwrap().member_in(&copy), Some(MemberId(2)));
+        assert_eq!((config.api_listen.to_string(), config.limits.max_feeds), ("0.0.0.0:7202".into(), 3));
+        assert!(lay_out(dir.path(), "limits.max_feeds=3").is_err(), "keys are never replaced");
+    }
+
+    #[test]
+    fn a_misspelt_setting_is_named() {
+        let error = lay_out(tempfile::tempdir().unwrap().path(), "limits.max_feed=3").unwrap_err();
+        assert!(error.to_string().contains("max_feed"), "{error}");
+    }
+}

@@ -1,0 +1,176 @@
+//! Open-loop load: every row is sent when it is due, whatever became of those before it.
+//!
+//! Three stages run side by side. The `signer` works ahead of the clock, the `pacer` hands rows to
+//! the SDK as they fall due, and the `recorder` writes how each ended to the history.
+
+mod pacer;
+mod recorder;
+mod signer;
+mod trace;
+mod traffic;
+
+use std::{
+    fmt,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use larkspur_client::{Certificates, Client};
+use larkspur_proof::Committee;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+use tokio_util::sync::CancellationToken;
+pub use trace::{Kind, Trace};
+pub use traffic::{Flood, Traffic};
+
+use self::{
+    pacer::{Outlet, Pacer},
+    recorder::Recorder,
+    signer::{Ahead, Signer},
+};
+use crate::{Error, blocking, history::Run};
+
+/// The SDK ends every submission within its deadline. This long after that, a row is unanswered.
+const GRACE: Duration = Duration::from_secs(15);
+/// Beyond this many in flight from one share the pacer waits, which shows as lateness.
+const MAX_IN_FLIGHT: u32 = 1 << 22;
+/// Messages to the recorder. At the bound the pacer waits too.
+const RECORDER_QUEUE: usize = 1 << 14;
+
+/// A part of a trace: the rows of one region's accounts, or one of several equal parts of those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// Account `a` is in region `a` modulo the number of regions.
+    pub region: u32,
+    /// Which of the region's parts, from 0.
+    pub part: u32,
+    /// How many parts the region has.
+    pub parts: u32,
+}
+
+impl Share {
+    /// All the rows of one region.
+    pub fn all_of(region: u32) -> Self {
+        Self { region, part: 0, parts: 1 }
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "part {}/{} of region {}", self.part, self.parts, self.region)
+    }
+}
+
+/// What to play.
+pub struct Options {
+    /// The rows.
+    pub trace: Trace,
+    /// Fixes the accounts' keys and the payloads.
+    pub seed: u64,
+    /// How many regions there are.
+    pub regions: u32,
+    /// The shares to play, each through a client of its own with these options.
+    pub shares: Vec<(Share, larkspur_client::Options)>,
+    /// Expiries are signed before the start is known, so they count from this.
+    pub latest_start: SystemTime,
+    /// The most memory for transactions that are signed and not yet due.
+    pub ahead_mib: usize,
+}
+
+/// How many `submit` rows are sent and not yet answered. Clones share the count.
+#[derive(Clone, Debug, Default)]
+pub struct InFlight(Arc<AtomicU64>);
+
+impl InFlight {
+    /// The count now.
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// A load that is being signed, and has not started.
+pub struct Load {
+    run: Run,
+    shares: Vec<Share>,
+    clients: Vec<Client>,
+    /// The longest of the clients' deadlines.
+    deadline: Duration,
+    ahead: Ahead,
+    in_flight: InFlight,
+}
+
+impl Load {
+    /// Starts signing, and connects the clients.
+    pub async fn prepare(committee: Arc<Committee>, options: Options) -> Result<Self, Error> {
+        let Options { trace, seed, regions, shares, latest_start, ahead_mib } = options;
+        let (shares, client_options): (Vec<_>, Vec<_>) = shares.into_iter().unzip();
+        if let Some(bad) = shares.iter().find(|it| it.region >= regions || it.part >= it.parts) {
+            return Err(Error::Input(format!("there is no {bad}: both count from 0")));
+        }
+        let deadline = client_options.iter().map(|it| it.deadline).max().unwrap_or_default();
+        let certificates = Some(Certificates::new(committee.clone()));
+        let mut clients = Vec::new();
+        for options in client_options {
+            let (certificates, max_in_flight) = (certificates.clone(), MAX_IN_FLIGHT);
+            let options =
+                larkspur_client::Options { certificates, max_in_flight, send_invalid: true, ..options };
+            let client = Client::new(committee.clone(), options);
+            clients.push(client.map_err(|error| Error::Input(error.to_string()))?);
+        }
+        // Round trips are measured before signing takes the cores.
+        futures::future::join_all(clients.iter().map(Client::ready)).await;
+
+        let (fingerprint, start_unix_us) = (committee.fingerprint(), unix_us(latest_start));
+        let run = Run { fingerprint, start_unix_us, duration_us: trace.duration_us, seed };
+        let signer = Signer { committee, run, regions, shares: shares.clone() };
+        let ahead = signer.start(trace.rows, ahead_mib)?;
+        Ok(Self { run, shares, clients, deadline, ahead, in_flight: InFlight::default() })
+    }
+
+    /// Waits until everything is signed, or as much as may be held.
+    pub async fn signed_ahead(&self) {
+        self.ahead.stocked.cancelled().await;
+    }
+
+    /// Follows the count while the load plays.
+    pub fn in_flight(&self) -> InFlight {
+        self.in_flight.clone()
+    }
+
+    /// Plays the rows from `start`, and returns when the history holds the end of every one.
+    pub async fn play(self, start: SystemTime, history: &Path) -> Result<(), Error> {
+        let Self { run, shares, clients, deadline, ahead, in_flight } = self;
+        let run = Run { start_unix_us: unix_us(start), ..run };
+        let start = instant_of(start);
+        let recorder = Recorder::create(history, run, shares, start, in_flight.clone())?;
+        let (events, incoming) = mpsc::channel(RECORDER_QUEUE);
+        let recording = blocking(move || recorder.run(incoming));
+
+        let mut listeners = JoinSet::new();
+        let outlet = |client| Outlet::open(client, deadline, &events, &mut listeners);
+        let (outlets, stop) = (clients.into_iter().map(outlet).collect(), CancellationToken::new());
+        let _stop_if_dropped = stop.clone().drop_guard();
+        let pacer = Pacer { start, outlets, events, in_flight, stop };
+        blocking(move || pacer.run(ahead)).await?;
+
+        // Whatever is still open when the listeners go is recorded as unanswered.
+        let _ = timeout(deadline + GRACE, listeners.join_all()).await;
+        recording.await
+    }
+}
+
+/// Machines agree on a start by their wall clocks. From then on, a step in one changes nothing.
+pub(crate) fn instant_of(time: SystemTime) -> Instant {
+    match time.duration_since(SystemTime::now()) {
+        Ok(ahead) => Instant::now() + ahead,
+        Err(behind) => Instant::now() - behind.duration(),
+    }
+}
+
+fn unix_us(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}

@@ -1,0 +1,218 @@
+//! A run's figures and broken promises, for programs as JSON and for people as text.
+
+mod tally;
+mod text;
+mod timeline;
+mod violations;
+mod waits;
+
+use std::{collections::BTreeMap, ops::Range};
+
+use serde::Serialize;
+use tally::Span;
+pub use tally::{Counts, Tally};
+pub use violations::Promise;
+pub(crate) use violations::Violations;
+
+use crate::load::{Kind, Share};
+
+const WINDOW_SECONDS: usize = 5;
+/// P3's limits.
+const P50_LIMIT_MS: f64 = 300.0;
+const P99_LIMIT_MS: f64 = 1000.0;
+
+/// A run's figures. `docs/benchmarking.md` defines each key. A wait of `None` is infinite.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// `submit` rows, and how they ended.
+    #[serde(flatten)]
+    pub counts: Counts,
+    /// Confirmed transactions found on the ledger at their certified position.
+    pub settled: u64,
+    /// Forced transactions that the ledger accepted.
+    pub forced: u64,
+    /// Those settled.
+    pub forced_settled: u64,
+    /// The longest wait for that, in rounds.
+    pub forced_max_rounds: u64,
+    /// The longest wait in rounds until the gap-free settled head passed one.
+    pub forced_max_rounds_to_head: Option<u64>,
+    /// One entry for each broken promise, starting with its name.
+    pub violations: Vec<String>,
+    /// The same promises, for programs that link this crate.
+    #[serde(skip)]
+    pub broken: Vec<Promise>,
+    /// The median wait from due to verified.
+    pub p50_ms: Option<f64>,
+    /// Its 99th percentile.
+    pub p99_ms: Option<f64>,
+    /// The longest time with transactions waiting and none confirmed.
+    pub max_gap_ms: u64,
+    /// When that began.
+    pub max_gap_at_ms: u64,
+    /// Over the load's duration.
+    pub confirmed_per_s: f64,
+    /// The mean member's CPU over confirmed transactions. Only `bench` can see it.
+    pub cpu_us_per_tx: Option<f64>,
+    /// The largest member's memory. Only `bench` can see it.
+    pub max_rss_mib: Option<f64>,
+    /// The largest pre-confirmation, without its transaction.
+    pub max_preconfirmation_bytes: u64,
+    /// Every five seconds.
+    pub windows: Vec<Window>,
+    /// Every second, for plots.
+    pub seconds: Vec<Window>,
+    /// The most that were sent and not yet answered.
+    pub peak_in_flight: u64,
+    /// How long after they were due rows were sent. This is part of every wait.
+    pub late_p99_ms: f64,
+    /// The longest such time.
+    pub late_max_ms: f64,
+    /// Refused `submit` rows, by code.
+    pub refusals: BTreeMap<String, u64>,
+    /// The rows of every other kind.
+    pub other_rows: BTreeMap<Kind, Counts>,
+    /// How many entries of the settled log were checked.
+    pub log_entries: u64,
+    /// Repeats the traffic.
+    pub seed: u64,
+    /// When the load started.
+    pub start_unix_ms: u64,
+    /// The shares of the load that the report covers.
+    pub shares: Vec<Share>,
+    /// What `bench` saw of its cluster.
+    #[serde(flatten)]
+    pub cluster: Option<ClusterReport>,
+}
+
+/// The `submit` rows that were due in one span of time.
+#[derive(Clone, Debug, Serialize)]
+pub struct Window {
+    /// When it starts.
+    pub start_s: u64,
+    /// The rows, and how they ended.
+    #[serde(flatten)]
+    pub counts: Counts,
+    /// The median wait; 0 if nothing was due.
+    pub p50_ms: Option<f64>,
+    /// Its 99th percentile.
+    pub p99_ms: Option<f64>,
+    /// The most that were in flight during it.
+    pub peak_in_flight: u64,
+}
+
+/// What only the one who runs the processes can see.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ClusterReport {
+    /// The members that were killed before the load.
+    pub down: Vec<u8>,
+    /// The faults as they were played.
+    pub faults: Vec<PlayedFault>,
+    /// Whether a power loss really dropped unsynced writes. `None` if there was none.
+    pub power_loss_dropped_unsynced_writes: Option<bool>,
+    /// Processes that ended by themselves, each with the end of its log.
+    pub unexpected_exits: Vec<String>,
+    /// How much each counter of `/metrics` rose during the load, in the mean member.
+    pub member_counters: BTreeMap<String, f64>,
+    /// The cores that the load generator and the proxy used during the load.
+    pub harness_cores: f64,
+}
+
+/// One fault, as it was played.
+#[derive(Clone, Debug, Serialize)]
+pub struct PlayedFault {
+    /// Its line in a fault file.
+    pub fault: String,
+    /// Whom it hit.
+    pub members: Vec<u8>,
+    /// When it began. A slow fault delays those after it.
+    pub at_ms: u64,
+    /// How long it took to play.
+    pub took_ms: u64,
+    /// Transactions sent and not yet answered when it began.
+    pub in_flight: u64,
+    /// From when it began until the first confirmation after it had been played.
+    pub next_confirmation_ms: Option<u64>,
+}
+
+impl Report {
+    /// P3 is judged in every window but those that overlap `beyond_f_ms`: the times when more
+    /// than f members were faulty, and it promises nothing.
+    pub fn new(mut tally: Tally, beyond_f_ms: &[Range<u64>]) -> Self {
+        let duration_s = tally.run.duration_us as f64 / 1e6;
+        let spans = tally.seconds.len().max(duration_s.ceil() as usize);
+        tally.seconds.resize_with(spans, Span::default);
+        let windows = windows_of(&tally, WINDOW_SECONDS);
+        for window in windows.iter().filter(|window| window.breaks_p3(beyond_f_ms)) {
+            let (p50, p99) = (text::wait(window.p50_ms), text::wait(window.p99_ms));
+            let case = format_args!("from {} s, p50 was {p50} and p99 {p99}", window.start_s);
+            tally.violations.add(Promise::Fast, case);
+        }
+        let mut counts = Counts::default();
+        windows.iter().for_each(|window| counts.merge(window.counts));
+        let (gap_ms, forced) = (tally.timeline.max_gap_ms(), tally.forced);
+        let all_behind_head = forced.behind_head == forced.accepted;
+        Self {
+            counts,
+            settled: tally.settled,
+            forced: forced.accepted,
+            forced_settled: forced.settled,
+            forced_max_rounds: forced.max_rounds,
+            forced_max_rounds_to_head: all_behind_head.then_some(forced.max_rounds_to_head),
+            violations: tally.violations.lines(),
+            broken: tally.violations.promises(),
+            p50_ms: tally.waits.percentile_ms(50, counts.offered),
+            p99_ms: tally.waits.percentile_ms(99, counts.offered),
+            max_gap_ms: gap_ms.end - gap_ms.start,
+            max_gap_at_ms: gap_ms.start,
+            confirmed_per_s: counts.confirmed as f64 / duration_s,
+            cpu_us_per_tx: None,
+            max_rss_mib: None,
+            max_preconfirmation_bytes: tally.max_preconfirmation_bytes,
+            windows,
+            seconds: windows_of(&tally, 1),
+            peak_in_flight: tally.timeline.peaks_in_flight().into_iter().max().unwrap_or(0),
+            late_p99_ms: tally.lateness.finite_percentile_ms(99),
+            late_max_ms: tally.lateness.finite_percentile_ms(100),
+            refusals: tally.refusals,
+            other_rows: tally.other_rows,
+            log_entries: tally.log_entries,
+            seed: tally.run.seed,
+            start_unix_ms: tally.run.start_unix_us / 1000,
+            shares: tally.shares,
+            cluster: None,
+        }
+    }
+
+    /// Whether every promise other than P3 was kept.
+    pub fn passed(&self) -> bool {
+        self.broken.iter().all(|&promise| promise == Promise::Fast)
+    }
+}
+
+impl Window {
+    fn breaks_p3(&self, beyond_f_ms: &[Range<u64>]) -> bool {
+        // A row due at the window's very end may take until the limit to be answered.
+        let start_ms = self.start_s * 1000;
+        let end_ms = start_ms + WINDOW_SECONDS as u64 * 1000 + P99_LIMIT_MS as u64;
+        let excused = beyond_f_ms.iter().any(|span| span.start < end_ms && start_ms < span.end);
+        let under = |wait_ms: Option<f64>, limit_ms| wait_ms.is_some_and(|ms| ms < limit_ms);
+        !(excused || under(self.p50_ms, P50_LIMIT_MS) && under(self.p99_ms, P99_LIMIT_MS))
+    }
+}
+
+fn windows_of(tally: &Tally, seconds: usize) -> Vec<Window> {
+    let peaks = tally.timeline.peaks_in_flight();
+    let window = |(spans, start_s): (&[Span], usize)| {
+        let mut all = Span::default();
+        spans.iter().for_each(|span| all.merge(span));
+        Window {
+            start_s: start_s as u64,
+            counts: all.counts,
+            p50_ms: all.waits.percentile_ms(50, all.counts.offered),
+            p99_ms: all.waits.percentile_ms(99, all.counts.offered),
+            peak_in_flight: peaks.iter().skip(start_s).take(seconds).copied().max().unwrap_or(0),
+        }
+    };
+    tally.seconds.chunks(seconds).zip((0..).step_by(seconds)).map(window).collect()
+}

@@ -1,0 +1,185 @@
+//! All that a report needs from some of a run's histories: small, and able to be added up.
+
+use std::{collections::BTreeMap, fs, io::Read, path::Path};
+
+use flate2::{Compression, read::GzDecoder, write::GzEncoder};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    timeline::{Timeline, slot},
+    violations::Violations,
+    waits::Waits,
+};
+use crate::{
+    Error,
+    error::Doing,
+    history::{Ended, Outcome, Run},
+    load::{Kind, Share},
+};
+
+const MAGIC: &[u8; 5] = b"LKTA\x01";
+const MAX_UNPACKED_BYTES: u64 = 1 << 30;
+
+/// Rows, and how they ended. The last three add up to the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// All of them.
+    pub offered: u64,
+    /// With a verified pre-confirmation, or the ledger's receipt.
+    pub confirmed: u64,
+    /// With an explicit refusal.
+    pub refused: u64,
+    /// With neither.
+    pub unknown: u64,
+}
+
+impl Counts {
+    fn record(&mut self, outcome: &Outcome) {
+        self.offered += 1;
+        match outcome {
+            Outcome::Refused(_) => self.refused += 1,
+            Outcome::Unknown(_) | Outcome::Unanswered => self.unknown += 1,
+            _ => self.confirmed += 1,
+        }
+    }
+
+    pub(super) fn merge(&mut self, other: Self) {
+        self.offered += other.offered;
+        self.confirmed += other.confirmed;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+    }
+}
+
+/// The `submit` rows that were due in some span of time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Span {
+    pub counts: Counts,
+    pub waits: Waits<2>,
+}
+
+impl Span {
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.counts.merge(other.counts);
+        self.waits.merge(&other.waits);
+    }
+}
+
+/// What became of the transactions that the ledger accepted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Forced {
+    pub accepted: u64,
+    pub settled: u64,
+    pub max_rounds: u64,
+    /// How many the gap-free settled head has passed.
+    pub behind_head: u64,
+    pub max_rounds_to_head: u64,
+}
+
+/// What the checker found in some shares of a run. An hour of it takes about 2 MiB on disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tally {
+    pub(crate) run: Run,
+    pub(super) shares: Vec<Share>,
+    pub(super) seconds: Vec<Span>,
+    pub(super) waits: Waits<3>,
+    pub(super) lateness: Waits<2>,
+    pub(crate) timeline: Timeline,
+    pub(super) other_rows: BTreeMap<Kind, Counts>,
+    pub(super) refusals: BTreeMap<String, u64>,
+    pub(crate) settled: u64,
+    pub(crate) forced: Forced,
+    pub(crate) max_preconfirmation_bytes: u64,
+    pub(crate) log_entries: u64,
+    pub(crate) violations: Violations,
+}
+
+impl Tally {
+    pub(crate) fn new(run: Run, shares: Vec<Share>) -> Self {
+        Self {
+            run,
+            shares,
+            seconds: Vec::new(),
+            waits: Waits::default(),
+            lateness: Waits::default(),
+            timeline: Timeline::default(),
+            other_rows: BTreeMap::new(),
+            refusals: BTreeMap::new(),
+            settled: 0,
+            forced: Forced::default(),
+            max_preconfirmation_bytes: 0,
+            log_entries: 0,
+            violations: Violations::default(),
+        }
+    }
+
+    /// Counts and times a row. It does not judge it.
+    pub(crate) fn record(&mut self, row: &Ended) {
+        self.lateness.record(row.late_us, 1);
+        if row.kind != Kind::Submit {
+            return self.other_rows.entry(row.kind).or_default().record(&row.outcome);
+        }
+        let second = slot(&mut self.seconds, row.due_us / 1_000_000);
+        second.counts.record(&row.outcome);
+        let confirmed = matches!(row.outcome, Outcome::Confirmed { .. });
+        if confirmed {
+            second.waits.record(row.wait_us, 1);
+            self.waits.record(row.wait_us, 1);
+        } else if let Outcome::Refused(code) = &row.outcome {
+            *self.refusals.entry(code.clone()).or_default() += 1;
+        }
+        let after_ms = |us: u64| (row.due_us + us) / 1000;
+        self.timeline.record(after_ms(0), after_ms(row.late_us), after_ms(row.wait_us), confirmed);
+    }
+
+    /// Adds other shares of the same run.
+    pub fn merge(&mut self, other: Self) -> Result<(), Error> {
+        if self.run != other.run {
+            return Err(Error::Input("the shares are of different runs".into()));
+        }
+        if let Some(twice) = other.shares.iter().find(|share| self.shares.contains(share)) {
+            return Err(Error::Input(format!("{twice} is given twice")));
+        }
+        self.shares.extend(other.shares);
+        (0..).zip(&other.seconds).for_each(|(at, span)| slot(&mut self.seconds, at).merge(span));
+        self.waits.merge(&other.waits);
+        self.lateness.merge(&other.lateness);
+        self.timeline.merge(&other.timeline);
+        for (kind, counts) in other.other_rows {
+            self.other_rows.entry(kind).or_default().merge(counts);
+        }
+        for (code, count) in other.refusals {
+            *self.refusals.entry(code).or_default() += count;
+        }
+        self.settled += other.settled;
+        let (ours, theirs) = (&mut self.forced, other.forced);
+        ours.accepted += theirs.accepted;
+        ours.settled += theirs.settled;
+        ours.behind_head += theirs.behind_head;
+        ours.max_rounds = ours.max_rounds.max(theirs.max_rounds);
+        ours.max_rounds_to_head = ours.max_rounds_to_head.max(theirs.max_rounds_to_head);
+        self.max_preconfirmation_bytes =
+            self.max_preconfirmation_bytes.max(other.max_preconfirmation_bytes);
+        self.log_entries = self.log_entries.max(other.log_entries);
+        self.violations.merge(other.violations);
+        Ok(())
+    }
+
+    /// Writes it to a file, for the same build to [`load`](Self::load) elsewhere.
+    pub fn save(&self, path: &Path) -> Result<(), Error> {
+        let packer = GzEncoder::new(MAGIC.to_vec(), Compression::best());
+        let packer = postcard::to_io(self, packer).expect("a tally can be encoded");
+        packer.finish().and_then(|bytes| fs::write(path, bytes)).doing_to("write", path)
+    }
+
+    /// Reads what [`save`](Self::save) wrote.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let bytes = fs::read(path).doing_to("read", path)?;
+        let unpack = || {
+            let (packed, mut plain) = (bytes.strip_prefix(MAGIC)?, Vec::new());
+            GzDecoder::new(packed).take(MAX_UNPACKED_BYTES).read_to_end(&mut plain).ok()?;
+            postcard::from_bytes(&plain).ok()
+        };
+        unpack().ok_or_else(|| Error::Input(format!("{} is not a tally", path.display())))
+    }
+}

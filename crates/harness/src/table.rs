@@ -1,0 +1,53 @@
+//! Reads the CSV files that describe a run, one record at a time.
+
+use std::{io::Read, str::FromStr};
+
+use crate::Error;
+
+/// A CSV file. Its header line is optional, as are empty fields at the end of a line.
+pub(crate) struct Table<R> {
+    name: String,
+    first_column: &'static str,
+    reader: csv::Reader<R>,
+    record: csv::StringRecord,
+}
+
+impl<R: Read> Table<R> {
+    /// A line that starts with `first_column` is the header. `name` goes into error messages.
+    pub(crate) fn new(name: &str, first_column: &'static str, input: R) -> Self {
+        let mut builder = csv::ReaderBuilder::new();
+        builder.has_headers(false).flexible(true).comment(Some(b'#')).buffer_capacity(1 << 16);
+        let (reader, record) = (builder.from_reader(input), csv::StringRecord::new());
+        Self { name: name.to_owned(), first_column, reader, record }
+    }
+
+    /// Moves to the next record, and says whether there is one.
+    pub(crate) fn advance(&mut self) -> Result<bool, Error> {
+        while self.reader.read_record(&mut self.record).map_err(|error| self.error(error))? {
+            let blank = self.record.iter().all(|field| field.trim().is_empty());
+            if !blank && self.text(0) != self.first_column {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(crate) fn width(&self) -> usize {
+        self.record.len()
+    }
+
+    pub(crate) fn text(&self, column: usize) -> &str {
+        self.record.get(column).unwrap_or_default().trim()
+    }
+
+    pub(crate) fn number<T: FromStr>(&self, column: usize, name: &str) -> Result<T, Error> {
+        let text = self.text(column);
+        text.parse().map_err(|_| self.error(format!("{text:?} is not a valid {name}")))
+    }
+
+    /// An error that points at the current record.
+    pub(crate) fn error(&self, problem: impl std::fmt::Display) -> Error {
+        let line = self.record.position().map_or(0, csv::Position::line);
+        Error::Input(format!("{}, line {line}: {problem}", self.name))
+    }
+}
