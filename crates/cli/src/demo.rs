@@ -43,7 +43,10 @@ async fn show(output: Output) -> Result {
     say(output, "\n2. Pay. Each answer fixes a position in the order, for ever.")?;
     payer.pay(&["Ada pays Bo 5", "Bo pays Cy 3", "Cy pays Ada 1"]).await?;
 
-    say(output, "\n3. Verify an answer as a merchant would: offline, with only the committee file.")?;
+    say(
+        output,
+        "\n3. Verify an answer as a merchant would: offline, with only the committee file.",
+    )?;
     verify_offline(&payer.paid[0], cluster.committee(), output)?;
 
     say(output, "\n4. Kill the leader, and go on paying.")?;
@@ -57,7 +60,10 @@ async fn show(output: Output) -> Result {
     let slot = payer.client.force(&forced).await?.position();
     say(output, format!("   {:16} has the ledger's receipt for {slot}", "Ed withdraws 40"))?;
 
-    say(output, "\n6. Wait for settlement. A round takes 2 seconds here, and 12 minutes at Larkspur.")?;
+    say(
+        output,
+        "\n6. Wait for settlement. A round takes 2 seconds here, and 12 minutes at Larkspur.",
+    )?;
     for payment in &payer.paid {
         let position = payer.client.wait_honoured(payment).await?.position();
         say(output, format!("   {:16} settled at {position}, as promised", payload(payment)))?;
@@ -77,11 +83,14 @@ struct Payer {
 impl Payer {
     async fn pay(&mut self, payments: &[&str]) -> Result {
         for payment in payments {
-            let (transaction, sent) = (self.client.sign(payment.as_bytes(), &self.key), Instant::now());
+            let (transaction, sent) =
+                (self.client.sign(payment.as_bytes(), &self.key), Instant::now());
             let confirmed = match self.client.submit(transaction).await {
                 Outcome::Confirmed(confirmed) => confirmed,
                 Outcome::Refused(refusal) => return Err(Failure::new(Exit::Refused, refusal)),
-                Outcome::Unknown { .. } => return Err(Failure::new(Exit::Unknown, anyhow!("no answer"))),
+                Outcome::Unknown { .. } => {
+                    return Err(Failure::new(Exit::Unknown, anyhow!("no answer")));
+                }
             };
             let (position, ms) = (confirmed.position(), sent.elapsed().as_millis());
             say(self.output, format!("   {payment:16} confirmed at {position} in {ms} ms"))?;
@@ -96,7 +105,10 @@ fn verify_offline(payment: &Preconfirmation, committee: &Committee, output: Outp
     let (bytes, mut received) = (file.len(), Preconfirmation::from_bytes(file)?);
     let (position, took) = (received.verify(committee)?, started.elapsed());
     let (what, signers) = (payload(&received), received.certified.certificate.signers.len());
-    say(output, format!("   {what:16} is at {position}, say {signers} members ({bytes} bytes, {took:.1?})"))?;
+    say(
+        output,
+        format!("   {what:16} is at {position}, say {signers} members ({bytes} bytes, {took:.1?})"),
+    )?;
 
     received.entry += 1;
     let why = received.verify(committee).err().context("a forgery was accepted")?;

@@ -44,7 +44,8 @@ pub struct Args {
 pub fn run(args: Args, output: Output) -> Result {
     let data = args.data.map(std::path::absolute).transpose()?;
     let member = |(m, host): (u8, &String)| {
-        let seat = Seat::numbered(&host.replace("{m}", &m.to_string()), args.base_port, MemberId(m));
+        let seat =
+            Seat::numbered(&host.replace("{m}", &m.to_string()), args.base_port, MemberId(m));
         let disk = data.as_ref().map(|dir| format!("{}/member-{m}", dir.display()));
         let disk = disk.map(|path| Setting::new("data", path));
         (seat, args.set.iter().cloned().chain(disk).collect())

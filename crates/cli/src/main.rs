@@ -1,13 +1,20 @@
 //! The `larkspur` binary. Each command is one file here; what they share is in `frame`.
 
+mod bench;
+mod check;
 mod completions;
+mod demo;
+mod dev;
 mod follow;
 mod force;
 mod frame;
+mod init;
 mod ledger;
+mod load;
 mod sender_key;
 mod status;
 mod submit;
+mod trial;
 mod user;
 mod verify;
 
@@ -48,6 +55,12 @@ enum Command {
     // For operators.
     Ledger(ledger::Args),
     // For trying and testing.
+    Demo(demo::Args),
+    Dev(dev::Args),
+    Init(init::Args),
+    Bench(bench::Args),
+    Load(load::Args),
+    Check(check::Args),
 }
 
 fn main() -> ExitCode {
@@ -66,6 +79,12 @@ fn main() -> ExitCode {
         // For operators.
         Command::Ledger(args) => ledger::run(args),
         // For trying and testing.
+        Command::Demo(args) => demo::run(args, output),
+        Command::Dev(args) => dev::run(args, output),
+        Command::Init(args) => init::run(args, output),
+        Command::Bench(args) => bench::run(args, output),
+        Command::Load(args) => load::run(args, output),
+        Command::Check(args) => check::run(args, output),
     };
     result.map_or_else(|failure| failure.report(output), |()| ExitCode::SUCCESS)
 }

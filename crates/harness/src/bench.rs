@@ -56,14 +56,19 @@ pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Resu
     if down >= setup.members {
         return Err(Error::Input(format!("{down} of {} members cannot be down", setup.members)));
     }
-    progress(format!("Starting a ledger and {} members in {}.", setup.members, setup.dir.display()));
+    progress(format!(
+        "Starting a ledger and {} members in {}.",
+        setup.members,
+        setup.dir.display()
+    ));
     let mut cluster = Cluster::start(&setup).await?;
     let down = take_down(&mut cluster, down.into(), down_region, &setup.topology).await?;
 
     progress(format!("Signing ahead, with seed {seed}."));
     let (duration, regions) = (trace.duration(), setup.topology.regions() as u32);
     let share = |region| (Share::all_of(region), cluster.client_options(region as usize));
-    let (shares, latest_start) = ((0..regions).map(share).collect(), SystemTime::now() + MAX_SIGNING_AHEAD);
+    let (shares, latest_start) =
+        ((0..regions).map(share).collect(), SystemTime::now() + MAX_SIGNING_AHEAD);
     let load = load::Options { trace, seed, regions, shares, latest_start, ahead_mib };
     let load = Load::prepare(cluster.committee().clone(), load).await?;
     let left = latest_start.duration_since(SystemTime::now()).unwrap_or_default();
@@ -74,7 +79,8 @@ pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Resu
     let before = Meter::read(&mut cluster).await;
     let (start, path) = (SystemTime::now() + HEAD_START, history.clone());
     let mut director = Director::new(cluster, load.in_flight(), start, before, progress);
-    let playing = AbortOnDropHandle::new(tokio::spawn(async move { load.play(start, &path).await }));
+    let playing =
+        AbortOnDropHandle::new(tokio::spawn(async move { load.play(start, &path).await }));
     let used = director.direct(faults, playing).await?;
 
     director.cluster.mend().await?;
@@ -140,7 +146,8 @@ impl Meter {
 
     /// The mean over those that ran all the time since `before`.
     fn mean_counters(&self, before: &Self) -> BTreeMap<String, f64> {
-        let pairs = self.counters.iter().filter_map(|(pid, now)| Some((now, before.counters.get(pid)?)));
+        let pairs =
+            self.counters.iter().filter_map(|(pid, now)| Some((now, before.counters.get(pid)?)));
         let (members, mut means) = (pairs.clone().count() as f64, BTreeMap::new());
         for (now, then) in pairs {
             for (name, value) in now {
@@ -166,10 +173,25 @@ struct Director<'a> {
 }
 
 impl<'a> Director<'a> {
-    fn new(cluster: Cluster, in_flight: InFlight, start: SystemTime, before: Meter, progress: &'a (dyn Fn(String) + Sync)) -> Self {
+    fn new(
+        cluster: Cluster,
+        in_flight: InFlight,
+        start: SystemTime,
+        before: Meter,
+        progress: &'a (dyn Fn(String) + Sync),
+    ) -> Self {
         let start = load::instant_of(start).into();
         let (played, dropped_unsynced_writes, beyond_f_ms) = Default::default();
-        Self { cluster, progress, in_flight, start, before, played, dropped_unsynced_writes, beyond_f_ms }
+        Self {
+            cluster,
+            progress,
+            in_flight,
+            start,
+            before,
+            played,
+            dropped_unsynced_writes,
+            beyond_f_ms,
+        }
     }
 
     fn now_ms(&self) -> u64 {
@@ -234,7 +256,14 @@ impl<'a> Director<'a> {
         }
         self.note_quorum(at_ms);
         let (fault, next_confirmation_ms) = (fault.to_string(), None);
-        self.played.push(PlayedFault { fault, members, at_ms, took_ms, in_flight, next_confirmation_ms });
+        self.played.push(PlayedFault {
+            fault,
+            members,
+            at_ms,
+            took_ms,
+            in_flight,
+            next_confirmation_ms,
+        });
         Ok(())
     }
 
@@ -265,7 +294,8 @@ impl<'a> Director<'a> {
             power_loss_dropped_unsynced_writes: self.dropped_unsynced_writes,
             unexpected_exits: self.cluster.unexpected_exits().to_vec(),
             member_counters: after.mean_counters(before),
-            harness_cores: (after.harness.cpu - before.harness.cpu).div_duration_f64(after.at - before.at),
+            harness_cores: (after.harness.cpu - before.harness.cpu)
+                .div_duration_f64(after.at - before.at),
         });
         report
     }

@@ -146,13 +146,15 @@ impl Cluster {
         let process = |name, command| Process::new(name, command, &logs, killer.group());
         let member = |id: MemberId| {
             let binary = options.other_binaries.get(&id).unwrap_or(&options.binary);
-            let command = vec![binary.into(), "member".into(), "--config".into(), layout.config(id).into()];
+            let command =
+                vec![binary.into(), "member".into(), "--config".into(), layout.config(id).into()];
             let config = Config::load(&layout.config(id)).map_err(failed)?;
             let snapshot = layout.dir().join(format!("snapshots/member-{id}"));
             Ok(Member {
                 process: process(format!("member-{id}"), command),
                 disk: Disk { data: config.data, snapshot, volume: volumes.remove(&id) },
-                api: larkspur_api::member_client(&network::url(config.api_listen)).map_err(failed)?,
+                api: larkspur_api::member_client(&network::url(config.api_listen))
+                    .map_err(failed)?,
             })
         };
         Ok(Self {

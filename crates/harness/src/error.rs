@@ -21,7 +21,9 @@ pub enum Error {
     #[error("could not read the ledger: {0}")]
     Ledger(String),
     /// The run was stopped before it filled the disk.
-    #[error("only {free_mib} MiB of disk are left; use fewer members, a lower rate or shorter rounds")]
+    #[error(
+        "only {free_mib} MiB of disk are left; use fewer members, a lower rate or shorter rounds"
+    )]
     DiskNearlyFull {
         /// What was left.
         free_mib: u64,

@@ -109,7 +109,9 @@ impl fmt::Display for Fault {
         let target = match self.target {
             Target::Leader => "leader".to_owned(),
             Target::All => "all".to_owned(),
-            Target::Members(set) => set.iter().map(|id| id.to_string()).collect::<Vec<_>>().join(" "),
+            Target::Members(set) => {
+                set.iter().map(|id| id.to_string()).collect::<Vec<_>>().join(" ")
+            }
         };
         write!(f, "{},{action},{target},{arg}", self.at_ms)
     }
@@ -167,7 +169,10 @@ mod tests {
     fn the_header_and_empty_last_fields_are_optional() {
         let file = "at_ms,action,target,arg\n5,kill,leader,power_loss\n6,heal\n7,restart,\"1 2\"\n";
         let faults = parse("f", file.as_bytes(), 4).unwrap();
-        assert_eq!(faults[0], Fault { at_ms: 5, action: Action::PowerLoss, target: Target::Leader });
+        assert_eq!(
+            faults[0],
+            Fault { at_ms: 5, action: Action::PowerLoss, target: Target::Leader }
+        );
         assert_eq!((faults[1].action, faults[2].target), (Action::Heal, Target::members([1, 2])));
     }
 

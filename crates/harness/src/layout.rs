@@ -78,7 +78,8 @@ impl FromStr for Setting {
 
     /// A value that is not TOML is taken as a string, so that paths need no quotes.
     fn from_str(text: &str) -> Result<Self, Error> {
-        let (path, value) = text.split_once('=').ok_or(Error::Input("expected KEY=VALUE".into()))?;
+        let (path, value) =
+            text.split_once('=').ok_or(Error::Input("expected KEY=VALUE".into()))?;
         Ok(Self::new(path, value.parse().unwrap_or_else(|_| toml::Value::from(value))))
     }
 }
@@ -117,7 +118,8 @@ impl Layout {
         let key = larkspur_ledger::generate_key(&self.ledger_key()).map_err(failed)?;
         let keys: Vec<_> = plan.members.iter().map(|_| Keys::generate()).collect();
         let entry = |(number, (keys, (seat, _))): (usize, (&Keys, &(Seat, _)))| {
-            let (peer, api) = [seat.peer_port, seat.api_port].map(|port| format!("{}:{port}", seat.host)).into();
+            let (peer, api) =
+                [seat.peer_port, seat.api_port].map(|port| format!("{}:{port}", seat.host)).into();
             keys.entry(format!("member-{number}"), peer, format!("http://{api}"))
         };
         let file = CommitteeFile {
@@ -202,7 +204,8 @@ mod tests {
         let seat = |m| (Seat::numbered("far", 7000, MemberId(m)), vec![setting.parse().unwrap()]);
         let (members, ledger_url) = ((0..4).map(seat).collect(), "http://far:7000".into());
         let layout = Layout::claim(dir)?;
-        let committee = layout.write(&Plan { members, ledger_url, parameters: Default::default() })?;
+        let committee =
+            layout.write(&Plan { members, ledger_url, parameters: Default::default() })?;
         Ok((layout, committee))
     }
 
@@ -216,7 +219,10 @@ mod tests {
         let copy = Committee::from_json(&fs::read_to_string(&config.committee).unwrap()).unwrap();
         assert_eq!(copy.fingerprint(), committee.fingerprint());
         assert_eq!(Keys::load(&config.key).unwrap().member_in(&copy), Some(MemberId(2)));
-        assert_eq!((config.api_listen.to_string(), config.limits.max_feeds), ("0.0.0.0:7202".into(), 3));
+        assert_eq!(
+            (config.api_listen.to_string(), config.limits.max_feeds),
+            ("0.0.0.0:7202".into(), 3)
+        );
         assert!(lay_out(dir.path(), "limits.max_feeds=3").is_err(), "keys are never replaced");
     }
 

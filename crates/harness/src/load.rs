@@ -116,8 +116,12 @@ impl Load {
         let mut clients = Vec::new();
         for options in client_options {
             let (certificates, max_in_flight) = (certificates.clone(), MAX_IN_FLIGHT);
-            let options =
-                larkspur_client::Options { certificates, max_in_flight, send_invalid: true, ..options };
+            let options = larkspur_client::Options {
+                certificates,
+                max_in_flight,
+                send_invalid: true,
+                ..options
+            };
             let client = Client::new(committee.clone(), options);
             clients.push(client.map_err(|error| Error::Input(error.to_string()))?);
         }

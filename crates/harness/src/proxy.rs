@@ -80,7 +80,8 @@ impl Routes {
             let routes = self.0.extract_if(.., |_| place.next().is_some_and(|n| n % left == 0));
             let worker = Worker::new(routes.collect()).doing("start the proxy")?;
             let stop = proxy.stop.clone();
-            let thread = thread::Builder::new().name("proxy".into()).spawn(move || worker.run(&stop));
+            let thread =
+                thread::Builder::new().name("proxy".into()).spawn(move || worker.run(&stop));
             proxy.threads.push(thread.doing("start the proxy")?);
         }
         Ok(proxy)
@@ -123,7 +124,8 @@ impl Worker {
                 thread::sleep(TICK);
             }
             // The only failure of a valid poll is an interruption, which leaves no events.
-            let _ = self.poll.poll(&mut events, Some(if busy { Duration::ZERO } else { IDLE_TICK }));
+            let _ =
+                self.poll.poll(&mut events, Some(if busy { Duration::ZERO } else { IDLE_TICK }));
             for event in &events {
                 let Token(token) = event.token();
                 if let Some(route) = token.checked_sub(FIRST_LISTENER) {

@@ -97,7 +97,9 @@ impl<'a> Judge<'a> {
                 *self.unknown_s.entry(seconds).or_default() += 1;
             }
             Outcome::Refused(code) => self.refused(row, code),
-            _ if !valid => self.broke(Promise::Authentic, row, format_args!("is invalid, yet taken")),
+            _ if !valid => {
+                self.broke(Promise::Authentic, row, format_args!("is invalid, yet taken"))
+            }
             &Outcome::Confirmed { height, entry } => {
                 let first = self.heights.get_mut(&height).ok_or("a row has no certificate")?;
                 first.get_or_insert(ended_us);
@@ -138,7 +140,8 @@ impl<'a> Judge<'a> {
 
     fn accepted(&mut self, row: &Ended, receipt: Bytes) {
         self.tally.forced.accepted += 1;
-        let slot = ForcedReceipt::from_bytes(receipt).and_then(|it| it.verify(self.log.committee()));
+        let slot =
+            ForcedReceipt::from_bytes(receipt).and_then(|it| it.verify(self.log.committee()));
         let Some(slot) = slot.ok().filter(|&slot| self.log.forces(slot, row.id)) else {
             return self.broke(Promise::Forced, row, format_args!("is not where its receipt says"));
         };
@@ -185,7 +188,8 @@ impl<'a> Judge<'a> {
                 self.tally.violations.add(Promise::Answered, case);
             }
         }
-        let (certificates, committee) = (std::mem::take(&mut self.certificates), self.log.committee());
+        let (certificates, committee) =
+            (std::mem::take(&mut self.certificates), self.log.committee());
         let verdicts: Vec<_> = certificates.par_iter().map(|one| one.verify(committee)).collect();
         for (certified, verdict) in certificates.iter().zip(verdicts) {
             match verdict {

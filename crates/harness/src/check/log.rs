@@ -72,7 +72,8 @@ impl Log {
             self.violations.add(Promise::Settled, case);
         }
         for why in faults_of(&self.committee, entries.transactions()) {
-            self.violations.add(Promise::Authentic, format_args!("in round {}, {why}", header.round));
+            self.violations
+                .add(Promise::Authentic, format_args!("in round {}, {why}", header.round));
         }
         let ids: Vec<_> = entries.transactions().iter().map(|tx| ShortId::from(tx.id())).collect();
         self.forced.extend(ids.iter().map(|&id| (id, None)));

@@ -108,7 +108,8 @@ impl World {
         let (fingerprint, start_unix_us) = (committee.fingerprint(), START_MS * 1000);
         let run = Run { fingerprint, start_unix_us, duration_us: 10_000_000, seed: 0 };
         let mut records = vec![Record::Start { run, shares: vec![Share::all_of(region)] }];
-        records.extend(self.certificates.iter().map(|it| Record::Certificate(it.to_bytes().into())));
+        records
+            .extend(self.certificates.iter().map(|it| Record::Certificate(it.to_bytes().into())));
         records.extend(self.rows[rows.clone()].iter().cloned().map(Record::Row));
         records.push(Record::End { rows: rows.len() as u64, max_preconfirmation_bytes: 500 });
         let mut writer = Writer::create(file.path()).unwrap();
@@ -226,7 +227,8 @@ fn p5_a_position_for_a_forged_oversized_or_expired_transaction() {
         TransactionDraft { network, ledger_only: false, expiry_ms, salt: 9, payload }
     };
     breaks(&[Authentic], |world| {
-        let forged = draft(world, b"").sign_with(world.fixture.sender.public(), |_| Signature([7; 64]));
+        let forged =
+            draft(world, b"").sign_with(world.fixture.sender.public(), |_| Signature([7; 64]));
         world.sequence(vec![world.tx(8), forged]);
     });
     breaks(&[Authentic], |world| {

@@ -42,7 +42,9 @@ impl Volume {
         let size = free_mib(mount_point)? << 20;
         File::create(&image).and_then(|file| file.set_len(size)).doing_to("create", &image)?;
         let lazily = "lazy_itable_init=1,lazy_journal_init=1,nodiscard";
-        run(Command::new("mkfs.ext4").args(["-qF", "-m0", "-Tlargefile", "-E", lazily]).arg(image))?;
+        run(Command::new("mkfs.ext4")
+            .args(["-qF", "-m0", "-Tlargefile", "-E", lazily])
+            .arg(image))?;
         volume.mount()?;
         Ok(volume)
     }
@@ -111,7 +113,8 @@ impl Disk {
 }
 
 fn remove(dir: &Path) -> io::Result<()> {
-    fs::remove_dir_all(dir).or_else(|e| if e.kind() == ErrorKind::NotFound { Ok(()) } else { Err(e) })
+    fs::remove_dir_all(dir)
+        .or_else(|e| if e.kind() == ErrorKind::NotFound { Ok(()) } else { Err(e) })
 }
 
 fn copy(from: &Path, to: &Path) -> io::Result<()> {

@@ -62,12 +62,16 @@ impl Network {
     pub(super) fn new(options: &Options) -> Result<Self, Error> {
         // A hundred members have 4,950 links, and the proxy needs three descriptors for each.
         let limit = rustix::process::getrlimit(Resource::Nofile);
-        let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        let _ = rustix::process::setrlimit(
+            Resource::Nofile,
+            Rlimit { current: limit.maximum, ..limit },
+        );
 
         let mut reserved = Reserved::default();
         let base = options.base_port.unwrap_or_default();
         let mut reserve = |port| reserved.add(options.base_port.map_or(0, |_| port));
-        let (ledger, ledger_admin) = (local(reserve(base)?), local(reserve(base.saturating_add(1))?));
+        let (ledger, ledger_admin) =
+            (local(reserve(base)?), local(reserve(base.saturating_add(1))?));
         let mut members = Vec::new();
         for member in options.ids() {
             let mut seat = Seat::numbered("127.0.0.1", base, member);
@@ -78,8 +82,16 @@ impl Network {
         }
         let clients = vec![larkspur_client::Options::default(); options.topology.regions()];
         let (peer_cuts, ledger_cuts, proxy) = Default::default();
-        let mut network =
-            Self { ledger, ledger_admin, members, clients, peer_cuts, ledger_cuts, proxy, _reserved: reserved };
+        let mut network = Self {
+            ledger,
+            ledger_admin,
+            members,
+            clients,
+            peer_cuts,
+            ledger_cuts,
+            proxy,
+            _reserved: reserved,
+        };
         if options.cuttable || options.topology.has_delays() {
             let mut routes = Routes::default();
             network.route_members(options, &mut routes)?;
@@ -114,7 +126,8 @@ impl Network {
         let topology = &options.topology;
         for (region, client) in self.clients.iter_mut().enumerate() {
             for (member, (seat, _)) in options.ids().zip(&self.members) {
-                let route = route(topology, region, topology.region_of(member), local(seat.api_port));
+                let route =
+                    route(topology, region, topology.region_of(member), local(seat.api_port));
                 client.member_urls.insert(member, url(routes.add(route)?));
             }
             let route = route(topology, region, Topology::LEDGER_REGION, self.ledger);
@@ -124,7 +137,10 @@ impl Network {
     }
 
     /// Cuts the links between those members for which `apart` holds, and mends all others.
-    pub(super) fn cut_peers(&self, apart: impl Fn(MemberId, MemberId) -> bool) -> Result<(), Error> {
+    pub(super) fn cut_peers(
+        &self,
+        apart: impl Fn(MemberId, MemberId) -> bool,
+    ) -> Result<(), Error> {
         self.peer_cuts.iter().for_each(|(&(from, to), cut)| cut.set(apart(from, to)));
         self.need_proxy()
     }

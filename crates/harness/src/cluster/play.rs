@@ -106,7 +106,9 @@ impl Cluster {
             (Target::All, _) => self.committee.ids().collect(),
             (Target::Members(members), _) => members,
             (Target::Leader, _) if restarts || action == Action::Resume => self.faults.leaders,
-            (Target::Leader, Some(saved)) if action == Action::RollbackDisk => [saved].into_iter().collect(),
+            (Target::Leader, Some(saved)) if action == Action::RollbackDisk => {
+                [saved].into_iter().collect()
+            }
             (Target::Leader, _) => {
                 let leader = self.leader().await;
                 self.faults.leaders.0 |= MemberSet::from_iter(leader).0;

@@ -67,7 +67,15 @@ impl Recorder {
         let mut writer = Writer::create(path)?;
         writer.write(&Record::Start { run, shares })?;
         let (waiting, certificates, rows, max_preconfirmation_bytes) = Default::default();
-        Ok(Self { writer, start, in_flight, waiting, certificates, rows, max_preconfirmation_bytes })
+        Ok(Self {
+            writer,
+            start,
+            in_flight,
+            waiting,
+            certificates,
+            rows,
+            max_preconfirmation_bytes,
+        })
     }
 
     /// Records events until nobody is left to send any.
@@ -78,7 +86,9 @@ impl Recorder {
                     self.rows += rows.len() as u64;
                     self.waiting.extend(rows.into_iter().map(|row| (row.number, row)));
                 }
-                Event::Answered(answers) => answers.into_iter().try_for_each(|it| self.answer(it))?,
+                Event::Answered(answers) => {
+                    answers.into_iter().try_for_each(|it| self.answer(it))?
+                }
                 Event::Forced { token, at, outcome } => self.end(token, at, outcome)?,
             }
         }
@@ -92,7 +102,9 @@ impl Recorder {
     fn answer(&mut self, Answer { token, at, outcome, .. }: Answer) -> Result<(), Error> {
         let outcome = match outcome {
             larkspur_client::Outcome::Confirmed(confirmed) => self.confirmed(&confirmed)?,
-            larkspur_client::Outcome::Refused(refusal) => Outcome::Refused(refusal.code.to_string()),
+            larkspur_client::Outcome::Refused(refusal) => {
+                Outcome::Refused(refusal.code.to_string())
+            }
             larkspur_client::Outcome::Unknown { last_refusal } => {
                 Outcome::Unknown(last_refusal.map(|code| code.to_string()))
             }
@@ -110,7 +122,8 @@ impl Recorder {
             self.certificates.insert(height, (certified.clone(), None));
         }
         let path_len = Some(confirmed.path.0.len());
-        if let Some((_, longest)) = self.certificates.get_mut(&height).filter(|it| it.1 < path_len) {
+        if let Some((_, longest)) = self.certificates.get_mut(&height).filter(|it| it.1 < path_len)
+        {
             *longest = path_len;
             let bytes = confirmed.to_bytes().len() as u64;
             self.max_preconfirmation_bytes = self.max_preconfirmation_bytes.max(bytes);

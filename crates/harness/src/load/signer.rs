@@ -161,7 +161,8 @@ impl Signer {
         let mut payload = vec![0; self.payload_bytes(origin)];
         Xoshiro256PlusPlus::seed_from_u64(self.run.seed ^ origin.number).fill_bytes(&mut payload);
         // Half the limit leaves room for an early start, and for clocks that differ.
-        let lifetime_ms = LIFETIME_MS.min(u64::from(self.committee.parameters().max_lifetime_ms) / 2);
+        let lifetime_ms =
+            LIFETIME_MS.min(u64::from(self.committee.parameters().max_lifetime_ms) / 2);
         let draft = TransactionDraft {
             network: self.committee.network(),
             ledger_only: false,
@@ -186,7 +187,7 @@ impl Signer {
             let (_, key) = kept.get_or_insert_with(|| {
                 let secret = [self.run.seed, account, 0, 0].map(u64::to_be_bytes);
                 let key = SigningKey::decode(Copying(secret.as_flattened()));
-(account, key.expect("32 bytes are a key"))
+                (account, key.expect("32 bytes are a key"))
             });
             work(key)
         })
@@ -208,7 +209,8 @@ mod tests {
 
     fn sign(trace: Trace, shares: Vec<Share>) -> Vec<Signed> {
         let committee = Fixture::new(7).committee;
-        let run = Run { fingerprint: committee.fingerprint(), start_unix_us: 0, duration_us: 1, seed: 5 };
+        let run =
+            Run { fingerprint: committee.fingerprint(), start_unix_us: 0, duration_us: 1, seed: 5 };
         let ahead = Signer { committee, run, regions: 4, shares }.start(trace.rows, 1).unwrap();
         ahead.into_chunks().flat_map(Result::unwrap).collect()
     }
@@ -241,7 +243,9 @@ mod tests {
         assert!(!repeats.is_empty());
         for pair in repeats {
             assert_eq!(pair[0].transaction, pair[1].transaction);
-            assert!(matches!((pair[0].route, pair[1].route), (Route::First(a), Route::First(b)) if a != b));
+            assert!(
+                matches!((pair[0].route, pair[1].route), (Route::First(a), Route::First(b)) if a != b)
+            );
         }
     }
 }

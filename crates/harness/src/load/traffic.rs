@@ -61,7 +61,8 @@ impl Traffic {
         let span_us = second * 1_000_000..(second + 1) * 1_000_000;
         let mut arrivals = Vec::new();
         while (arrivals.len() as u64) < self.rate / 2 {
-            let size = random.random_range(1..=MAX_BURST).min(self.rate / 2 - arrivals.len() as u64);
+            let size =
+                random.random_range(1..=MAX_BURST).min(self.rate / 2 - arrivals.len() as u64);
             let burst = (random.random_range(span_us.clone()), market_maker(random));
             arrivals.extend((0..size).map(|_| burst));
         }

@@ -120,7 +120,8 @@ impl Flow {
             self.read_to_end = len == 0;
             self.held_bytes += len;
             // The clock is read after the bytes, so that no delay is ever too short.
-            self.held.push_back((Instant::now() + self.delay, Bytes::copy_from_slice(&buffer[..len])));
+            self.held
+                .push_back((Instant::now() + self.delay, Bytes::copy_from_slice(&buffer[..len])));
         }
     }
 

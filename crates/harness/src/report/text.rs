@@ -25,15 +25,24 @@ impl Display for Report {
         if self.forced > 0 {
             let (accepted, settled, rounds) =
                 (self.forced, self.forced_settled, self.forced_max_rounds);
-            writeln!(f, "forced      {accepted} accepted, {settled} settled within {rounds} rounds")?;
+            writeln!(
+                f,
+                "forced      {accepted} accepted, {settled} settled within {rounds} rounds"
+            )?;
         }
         let (p50, p99) = (wait(self.p50_ms), wait(self.p99_ms));
         let (gap_ms, gap_at_s) = (self.max_gap_ms, self.max_gap_at_ms as f64 / 1e3);
-        writeln!(f, "wait        p50 {p50}, p99 {p99}; longest gap {gap_ms} ms, at {gap_at_s:.1} s")?;
+        writeln!(
+            f,
+            "wait        p50 {p50}, p99 {p99}; longest gap {gap_ms} ms, at {gap_at_s:.1} s"
+        )?;
         let (rate, peak) = (self.confirmed_per_s, self.peak_in_flight);
         writeln!(f, "throughput  {rate:.0} confirmed a second; at most {peak} in flight")?;
         if let (Some(cpu_us), Some(rss_mib)) = (self.cpu_us_per_tx, self.max_rss_mib) {
-            writeln!(f, "members     {cpu_us:.1} us of CPU a transaction; at most {rss_mib:.0} MiB")?;
+            writeln!(
+                f,
+                "members     {cpu_us:.1} us of CPU a transaction; at most {rss_mib:.0} MiB"
+            )?;
         }
         let (p99, max, seed) = (self.late_p99_ms, self.late_max_ms, self.seed);
         writeln!(f, "generator   late by {p99} ms at p99 and {max} ms at most; seed {seed}")?;
@@ -75,7 +84,9 @@ impl Display for ClusterReport {
         }
         match self.power_loss_dropped_unsynced_writes {
             Some(true) => writeln!(f, "power loss  dropped unsynced writes")?,
-            Some(false) => writeln!(f, "power loss  was only a kill: this host cannot drop writes")?,
+            Some(false) => {
+                writeln!(f, "power loss  was only a kill: this host cannot drop writes")?
+            }
             None => {}
         }
         self.unexpected_exits.iter().try_for_each(|exit| writeln!(f, "\nEXITED  {exit}"))
