@@ -5,7 +5,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use larkspur_client::{Client, Outcome};
+use larkspur_client::{Client, Key, Outcome};
 use larkspur_harness::{
     cluster::{Cluster, Options},
     faults::{Action, Target},
@@ -68,7 +68,7 @@ async fn show(output: Output) -> Result {
         let position = payer.client.wait_honoured(payment).await?.position();
         say(output, format!("   {:16} settled at {position}, as promised", payload(payment)))?;
     }
-    let position = payer.client.wait_settled(*forced.id()).await?.position();
+    let position = payer.client.wait_settled(Key::Id(*forced.id())).await?.position();
     say(output, format!("   {:16} settled at {position}", "Ed withdraws 40"))?;
     say(output, "\nEvery promise was kept. For a committee of your own to play with: larkspur dev")
 }

@@ -132,7 +132,7 @@ impl Cluster {
             let metrics = admin::call(Method::GET, address, "/metrics").await.ok()?;
             Some((self.pid(id)?, admin::counters(&metrics)))
         };
-        join_all(self.awake().iter().map(|id| scrape(id))).await.into_iter().flatten().collect()
+        join_all(self.awake().iter().map(scrape)).await.into_iter().flatten().collect()
     }
 }
 

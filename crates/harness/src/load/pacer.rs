@@ -60,7 +60,7 @@ impl Outlet {
                 let outcome = outcome.unwrap_or(Outcome::Unknown(None));
                 let _ = forced.send(Event::Forced { token, at: Instant::now(), outcome }).await;
             };
-            ReceiverStream::new(queue).for_each_concurrent(FORCED_AT_ONCE, |it| one(it)).await;
+            ReceiverStream::new(queue).for_each_concurrent(FORCED_AT_ONCE, one).await;
         });
         Self { submitter, forcer }
     }
