@@ -3,6 +3,7 @@
 
 mod channel;
 mod code;
+pub mod json;
 mod refusal;
 pub mod server;
 

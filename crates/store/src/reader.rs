@@ -61,12 +61,6 @@ impl Reader {
         Ok(batch.filter(|batch| position < batch.first.plus(batch.count)).map(|batch| batch.height))
     }
 
-    /// The last batch whose log time is below `log_time_ms`.
-    pub fn last_before(&self, log_time_ms: u64) -> Result<Option<Height>, Error> {
-        let line = self.last_where(|batch| batch.log_time_ms < log_time_ms)?;
-        Ok(line.map(|line| line.batch.height))
-    }
-
     /// Lets go of the batches up to `settled` whose log time is below `retain_from_log_time_ms`.
     /// Does not block: they go in the background, by whole files, once their ids have expired.
     pub fn prune(&self, settled: Height, retain_from_log_time_ms: u64) {

@@ -1,12 +1,12 @@
 //! The two feeds: final rounds, and the settled log. Each reads the disk only as fast as its
 //! follower reads it, so a slow follower holds one piece and no more.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use larkspur_api::{Code, Refusal};
-use larkspur_proof::{FinalRound, Height, Inbox, Position, Round, codec::Codec};
+use larkspur_proof::{CertifiedHeader, FinalRound, Height, Inbox, Position, Round};
 
 use super::{Ledger, clerk::Tip};
 
@@ -21,56 +21,61 @@ pub(super) enum Start {
     Position(Position),
 }
 
-/// An item of the settled feed. Batches and headers stay in their encodings.
-pub(super) enum Item {
-    Round(Box<FinalRound>),
-    Batch(Bytes),
-    Header(Bytes),
+/// An item of the settled feed.
+pub(super) enum Item<'a> {
+    Round(&'a FinalRound),
+    /// With the batch's encoding, unless only headers were asked for.
+    Batch(&'a CertifiedHeader, Option<Bytes>),
 }
 
-struct Follower {
+struct Follower<T> {
     next: Start,
     /// The newest round that it has been sent.
     round: Round,
     headers_only: bool,
+    encode: fn(Item) -> T,
 }
 
 impl Ledger {
     /// Every final round from `from` on.
-    pub(super) fn inboxes(
+    pub(super) fn inboxes<T: Send + 'static>(
         self: &Arc<Self>,
+        address: IpAddr,
         from: Round,
-    ) -> impl Stream<Item = Result<Inbox, Refusal>> + use<> {
-        stream::try_unfold((self.clone(), from.max(Round(1))), |(ledger, round)| async move {
+        encode: fn(Inbox) -> T,
+    ) -> Result<impl Stream<Item = Result<T, Refusal>> + use<T>, Refusal> {
+        let start = (self.clone(), from.max(Round(1)), self.round_feeds.take(address, 1)?);
+        Ok(stream::try_unfold(start, move |(ledger, round, place)| async move {
             ledger.tip_when(|tip| tip.round() >= round).await?;
-            let read = move |ledger: &Self| Ok(ledger.rounds.inbox(round)?);
+            let read = move |ledger: &Self| Ok(encode(ledger.rounds.inbox(round)?));
             let inbox = ledger.blocking(&ledger.feeders, read).await?;
-            Ok(Some((inbox, (ledger, round.next()))))
-        })
+            Ok(Some((inbox, (ledger, round.next(), place))))
+        }))
     }
 
-    /// The settled log. Each batch comes after a round that settles it.
-    pub(super) fn follow(
+    /// The settled log, by default from its newest batch. A batch comes after a round that
+    /// settles it.
+    pub(super) fn follow<T: Send + 'static>(
         self: &Arc<Self>,
-        start: Start,
+        address: IpAddr,
+        start: Option<Start>,
         headers_only: bool,
-    ) -> impl Stream<Item = Result<Item, Refusal>> + use<> {
-        let next = match start {
+        encode: fn(Item) -> T,
+    ) -> Result<impl Stream<Item = Result<T, Refusal>> + use<T>, Refusal> {
+        let next = match start.unwrap_or(Start::Height(self.tip.borrow().settled_height())) {
             Start::Height(height) => Start::Height(height.max(Height(1))),
             start => start,
         };
-        let follower = Follower { next, round: Round(0), headers_only };
-        let pieces =
-            stream::try_unfold((self.clone(), follower), |(ledger, follower)| async move {
-                let tip = ledger.tip_when(|tip| follower.has_news(tip)).await?;
-                let read = move |ledger: &Self| follower.read_piece(ledger, tip);
-                let (piece, follower) = ledger.blocking(&ledger.feeders, read).await?;
-                Ok::<_, Refusal>(Some((
-                    stream::iter(piece.into_iter().map(Ok)),
-                    (ledger, follower),
-                )))
-            });
-        pieces.try_flatten()
+        let follower = Follower { next, round: Round(0), headers_only, encode };
+        let start = (self.clone(), follower, self.log_feeds.take(address, 1)?);
+        let pieces = stream::try_unfold(start, |(ledger, follower, place)| async move {
+            let tip = ledger.tip_when(|tip| follower.has_news(tip)).await?;
+            let read = move |ledger: &Self| follower.read_piece(ledger, &tip);
+            let (piece, follower) = ledger.blocking(&ledger.feeders, read).await?;
+            let piece = stream::iter(piece.into_iter().map(Ok));
+            Ok::<_, Refusal>(Some((piece, (ledger, follower, place))))
+        });
+        Ok(pieces.try_flatten())
     }
 
     async fn tip_when(&self, ready: impl FnMut(&Tip) -> bool) -> Result<Tip, Refusal> {
@@ -78,13 +83,13 @@ impl Ledger {
     }
 }
 
-impl Follower {
+impl<T> Follower<T> {
     fn has_news(&self, tip: &Tip) -> bool {
         let has_batch = matches!(self.next, Start::Height(next) if next <= tip.settled_height());
         has_batch || tip.round() > self.round
     }
 
-    fn read_piece(mut self, ledger: &Ledger, tip: Tip) -> Result<(Vec<Item>, Self), Refusal> {
+    fn read_piece(mut self, ledger: &Ledger, tip: &Tip) -> Result<(Vec<T>, Self), Refusal> {
         let (last, mut piece, mut bytes) = (tip.settled_height(), Vec::new(), 0);
         if let Start::Position(position) = self.next
             && position < tip.settled_head()
@@ -93,22 +98,17 @@ impl Follower {
         }
         if tip.round() > self.round {
             self.round = tip.round();
-            piece.extend(tip.final_round.map(Box::new).map(Item::Round));
+            piece.extend(tip.final_round.as_ref().map(Item::Round).map(self.encode));
         }
         while let Start::Height(height) = self.next
             && height <= last
             && bytes < PIECE_BYTES
         {
-            let encoding = match self.headers_only {
-                true => ledger.batches.certified_header(height)?.to_bytes().into(),
-                false => ledger.batches.batch_bytes(height)?,
-            };
-            bytes += encoding.len();
-            piece.push(if self.headers_only {
-                Item::Header(encoding)
-            } else {
-                Item::Batch(encoding)
-            });
+            let header = ledger.batches.certified_header(height)?;
+            let batch =
+                (!self.headers_only).then(|| ledger.batches.batch_bytes(height)).transpose()?;
+            bytes += batch.as_ref().map_or(size_of::<CertifiedHeader>(), Bytes::len);
+            piece.push((self.encode)(Item::Batch(&header, batch)));
             self.next = Start::Height(height.next());
         }
         Ok((piece, self))

@@ -4,7 +4,7 @@ use std::{net::IpAddr, sync::Arc};
 
 use axum::Router;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use larkspur_api::{
     Code, MAX_MESSAGE_BYTES, Refusal,
     server::Connection,
@@ -14,18 +14,18 @@ use larkspur_api::{
     },
 };
 use larkspur_proof::{Height, Round, TxId, codec::Codec};
-use tonic::{Request, Response, Result, service::Routes};
+use tonic::{Request, Response, Result};
 
 use super::{
     Ledger,
     feeds::{Item, Start},
-    quota::Portion,
     standing::{ForceAnswer, Standing},
 };
 
 pub(super) fn router(ledger: Arc<Ledger>) -> Router {
     let server = ledger_server::LedgerServer::new(Grpc(ledger));
-    Routes::new(server.max_decoding_message_size(MAX_MESSAGE_BYTES)).into_axum_router()
+    let server = server.max_decoding_message_size(MAX_MESSAGE_BYTES);
+    Router::new().route_service("/larkspur.v1.Ledger/{call}", server)
 }
 
 struct Grpc(Arc<Ledger>);
@@ -68,29 +68,30 @@ impl ledger_server::Ledger for Grpc {
         &self,
         request: Request<v1::RoundsRequest>,
     ) -> Result<Response<Self::RoundsStream>> {
-        let seat = self.0.round_feeds.take(address(&request)?, 1)?;
-        let inboxes = self.0.inboxes(Round(request.get_ref().from_round));
-        Ok(feed(seat, inboxes, |inbox| v1::RoundsResponse { inbox: encode(&inbox) }))
+        let message = |inbox| v1::RoundsResponse { inbox: encode(&inbox) };
+        let rounds =
+            self.0.inboxes(address(&request)?, Round(request.get_ref().from_round), message)?;
+        Ok(Response::new(rounds.err_into().boxed()))
     }
 
     async fn follow(
         &self,
         request: Request<v1::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>> {
-        let seat = self.0.log_feeds.take(address(&request)?, 1)?;
+        let address = address(&request)?;
         let v1::FollowRequest { from, headers_only } = request.into_inner();
-        let start = match from {
-            Some(follow_request::From::Height(height)) => Start::Height(Height(height)),
-            Some(follow_request::From::Position(position)) => Start::Position(position.into()),
-            None => Start::Height(self.0.tip.borrow().settled_height()),
-        };
-        Ok(feed(seat, self.0.follow(start, headers_only), |item| v1::FollowResponse {
+        let start = from.map(|from| match from {
+            follow_request::From::Height(height) => Start::Height(Height(height)),
+            follow_request::From::Position(position) => Start::Position(position.into()),
+        });
+        let message = |item: Item| v1::FollowResponse {
             item: Some(match item {
-                Item::Round(round) => follow_response::Item::FinalRound(encode(&*round)),
-                Item::Batch(bytes) => follow_response::Item::Batch(bytes),
-                Item::Header(bytes) => follow_response::Item::CertifiedHeader(bytes),
+                Item::Round(round) => follow_response::Item::FinalRound(encode(round)),
+                Item::Batch(_, Some(batch)) => follow_response::Item::Batch(batch),
+                Item::Batch(header, None) => follow_response::Item::CertifiedHeader(encode(header)),
             }),
-        }))
+        };
+        Ok(Response::new(self.0.follow(address, start, headers_only, message)?.err_into().boxed()))
     }
 
     async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
@@ -124,17 +125,4 @@ fn encode(value: &impl Codec) -> Bytes {
 
 fn address<T>(request: &Request<T>) -> Result<IpAddr> {
     Ok(request.extensions().get::<Connection>().ok_or(Code::Internal)?.address.ip())
-}
-
-/// An answer that keeps its `seat` for as long as it is read.
-fn feed<T: 'static, M: 'static>(
-    seat: Portion,
-    items: impl Stream<Item = Result<T, Refusal>> + Send + 'static,
-    message: fn(T) -> M,
-) -> Response<BoxStream<'static, Result<M>>> {
-    let messages = items.map(move |item| {
-        let _seat = &seat;
-        Ok(message(item?))
-    });
-    Response::new(messages.boxed())
 }

@@ -4,7 +4,9 @@ mod admin;
 mod clerk;
 mod feeds;
 mod grpc;
+mod http;
 mod intake;
+mod json;
 mod posting;
 mod quota;
 mod standing;
@@ -23,6 +25,7 @@ use tokio::{
     task::{JoinError, spawn_blocking},
     time::{Instant, MissedTickBehavior, interval_at},
 };
+use tower_http::cors::CorsLayer;
 
 use self::{
     admin::Metrics,
@@ -135,7 +138,10 @@ impl Service {
             }
         }
         .shared();
-        let router = intake::bound(grpc::router(ledger.clone()));
+        let router =
+            intake::bound(http::router(ledger.clone()).merge(grpc::router(ledger.clone())))
+                // Outermost, so that a page can read refusals too. Nothing depends on who asks.
+                .layer(CorsLayer::permissive().max_age(Duration::from_secs(3_600)));
         let api = server::serve(
             api,
             router,

@@ -2,6 +2,7 @@
 
 mod feeds;
 mod forcing;
+mod http;
 mod posters;
 mod posting;
 mod restart;

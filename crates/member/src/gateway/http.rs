@@ -16,7 +16,7 @@ use axum::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::StreamExt;
-use larkspur_api::{Code, ErrorBody, MAX_SUBMIT_BYTES, Refusal, v1};
+use larkspur_api::{Code, ErrorBody, MAX_SUBMIT_BYTES, Refusal, json::FeedLine, v1};
 use larkspur_proof::{Height, Position, Preconfirmation, Transaction, codec::Codec};
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -26,7 +26,7 @@ use utoipa::{IntoParams, OpenApi};
 use super::{
     Shared,
     feed::{self, Cursor},
-    json::{Confirmation, FeedLine, MemberStatus, SubmitBody},
+    json::{Confirmation, MemberStatus, SubmitBody},
     lookup::{self, Key},
     shares::Client,
     submit::Stream,

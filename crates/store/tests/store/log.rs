@@ -14,11 +14,6 @@ fn assert_serves_the_chain(reader: &Reader) {
         let height = header.height;
         assert_eq!(reader.batch_bytes(height).unwrap().unwrap(), batch.to_bytes());
         assert_eq!(reader.certified_header(height).unwrap().unwrap(), batch.certified);
-        assert_eq!(reader.last_before(header.log_time_ms + 1).unwrap(), Some(height));
-        assert_eq!(
-            reader.last_before(header.log_time_ms).unwrap().map_or(0, |h| h.0),
-            height.0 - 1
-        );
         for slot in 0..header.count {
             let index = header.first_index + u64::from(slot);
             assert_eq!(reader.height_of_index(index).unwrap(), Some(height));

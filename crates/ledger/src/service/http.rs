@@ -1,0 +1,191 @@
+//! The ledger's HTTP/JSON face, and its OpenAPI document. Posting is by gRPC only.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    Extension, Json, Router,
+    body::Body,
+    extract::{
+        Path, Query, State,
+        rejection::{BytesRejection, PathRejection, QueryRejection},
+    },
+    http::header::CONTENT_TYPE,
+    response::IntoResponse,
+    routing::{get, post},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use futures::StreamExt;
+use larkspur_api::{
+    Code, ErrorBody, Refusal,
+    json::{BatchSummary, FeedLine},
+    server::Connection,
+};
+use larkspur_proof::{Height, Position, Round};
+use serde::Deserialize;
+use utoipa::{IntoParams, OpenApi};
+
+use super::{
+    Ledger,
+    feeds::{Item, Start},
+    json::{ForceBody, LedgerStatus, RoundBody, StandingBody},
+};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Larkspur ledger API",
+        version = "1",
+        description = "Force a transaction past the committee, and get proofs of settlement.",
+        license(name = "MIT OR Apache-2.0")
+    ),
+    paths(force, by_id, by_position, round, follow, status)
+)]
+struct Document;
+
+pub(super) fn router(ledger: Arc<Ledger>) -> Router {
+    let document = Document::openapi().to_pretty_json().expect("the document is valid JSON") + "\n";
+    Router::new()
+        .route("/v1/forced", post(force))
+        .route("/v1/transactions/{id}", get(by_id))
+        .route("/v1/positions/{position}", get(by_position))
+        .route("/v1/rounds/{round}", get(round))
+        .route("/v1/feed", get(follow))
+        .route("/v1/status", get(status))
+        .route(
+            "/v1/openapi.json",
+            get(([(CONTENT_TYPE, "application/json")], Bytes::from(document))),
+        )
+        .fallback(async || malformed("No such path. See /v1/openapi.json."))
+        .method_not_allowed_fallback(async || malformed("Wrong method. See /v1/openapi.json."))
+        .with_state(ledger)
+}
+
+fn malformed(why: impl ToString) -> Refusal {
+    Refusal::new(Code::Malformed, why.to_string())
+}
+
+/// Force a transaction
+///
+/// Gives it a slot in the open round (`accepted`), unless it is `settled` already. Sending the
+/// same bytes again is always safe, and never takes a second slot.
+#[utoipa::path(post, path = "/v1/forced", tag = "ledger", request_body = ForceBody, responses(
+    (status = 200, description = "It has a slot, or is settled.", body = StandingBody),
+    (status = "default", description = "Refused.", body = ErrorBody),
+))]
+async fn force(
+    State(ledger): State<Arc<Ledger>>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Json<StandingBody>, Refusal> {
+    let body: ForceBody = serde_json::from_slice(&body.map_err(malformed)?).map_err(malformed)?;
+    let transaction = BASE64_STANDARD.decode(body.transaction);
+    let transaction = transaction.map_err(|error| malformed(format!("not base64: {error}")))?;
+    Ok(Json(ledger.force(&transaction).await?.into()))
+}
+
+/// Look a transaction up by its id
+#[utoipa::path(get, path = "/v1/transactions/{id}", tag = "ledger",
+    params(("id" = String, Path, description = "The id: 40 bytes in hexadecimal.")),
+    responses(
+        (status = 200, description = "Where it stands.", body = StandingBody),
+        (status = "default", description = "Not found or refused.", body = ErrorBody),
+    ),
+)]
+async fn by_id(
+    State(ledger): State<Arc<Ledger>>,
+    id: Result<Path<String>, PathRejection>,
+) -> Result<Json<StandingBody>, Refusal> {
+    Ok(Json(ledger.look_up_id(id.map_err(malformed)?.parse()?).await?.into()))
+}
+
+/// Look a transaction up by its position
+///
+/// A forced slot is found once its round is final.
+#[utoipa::path(get, path = "/v1/positions/{position}", tag = "ledger",
+    params(("position" = String, Path, description = "Written like `1042.17`.")),
+    responses(
+        (status = 200, description = "Where its transaction stands.", body = StandingBody),
+        (status = "default", description = "Not found, void or refused.", body = ErrorBody),
+    ),
+)]
+async fn by_position(
+    State(ledger): State<Arc<Ledger>>,
+    position: Result<Path<String>, PathRejection>,
+) -> Result<Json<StandingBody>, Refusal> {
+    Ok(Json(ledger.look_up_position(position.map_err(malformed)?.parse()?).await?.into()))
+}
+
+/// A final round, with its forced transactions
+#[utoipa::path(get, path = "/v1/rounds/{round}", tag = "ledger",
+    params(("round" = u64, Path, description = "Its number, from 1.")),
+    responses(
+        (status = 200, description = "The round.", body = RoundBody),
+        (status = "default", description = "Not final yet, or refused.", body = ErrorBody),
+    ),
+)]
+async fn round(
+    State(ledger): State<Arc<Ledger>>,
+    Extension(connection): Extension<Connection>,
+    round: Result<Path<u64>, PathRejection>,
+) -> Result<impl IntoResponse, Refusal> {
+    let round = Round(round.map_err(malformed)?.0);
+    if !(Round(1)..=ledger.tip.borrow().round()).contains(&round) {
+        return Err(Refusal::new(Code::NotFound, format!("round {round} is not final")));
+    }
+    // As a feed of one, so that an answer of megabytes counts against the feeds' quota.
+    let encode = |inbox| serde_json::to_vec(&RoundBody::from(inbox)).expect("it is valid JSON");
+    let body = ledger.inboxes(connection.address.ip(), round, encode)?.take(1);
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(body)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct FeedQuery {
+    /// Start at this height.
+    height: Option<u64>,
+    /// Start at the batch that holds this position, or else at the first one after it.
+    #[param(value_type = Option<String>, example = "1042.17")]
+    position: Option<Position>,
+    /// Leave the batches' data out.
+    #[serde(default)]
+    headers_only: bool,
+}
+
+/// Follow the settled log
+///
+/// One JSON object a line, without end. With no `height` or `position`, it starts at the newest
+/// settled batch. A batch comes after a round that settles it.
+#[utoipa::path(get, path = "/v1/feed", tag = "ledger", params(FeedQuery), responses(
+    (status = 200, description = "The feed.", body = FeedLine, content_type = "application/x-ndjson"),
+    (status = "default", description = "Refused.", body = ErrorBody),
+))]
+async fn follow(
+    State(ledger): State<Arc<Ledger>>,
+    Extension(connection): Extension<Connection>,
+    query: Result<Query<FeedQuery>, QueryRejection>,
+) -> Result<impl IntoResponse, Refusal> {
+    let Query(FeedQuery { height, position, headers_only }) = query.map_err(malformed)?;
+    if height.is_some() && position.is_some() {
+        return Err(malformed("Give a height or a position, not both."));
+    }
+    let start = height.map(Height).map(Start::Height).or(position.map(Start::Position));
+    let encode = |item: Item| match item {
+        Item::Round(round) => FeedLine::Round(round.into()).encode(),
+        Item::Batch(header, batch) => {
+            FeedLine::Batch(BatchSummary::new(header, batch.as_deref())).encode()
+        }
+    };
+    let lines = ledger.follow(connection.address.ip(), start, headers_only, encode)?.map(|line| {
+        Ok::<_, Infallible>(line.unwrap_or_else(|end| FeedLine::Error(end.into()).encode()))
+    });
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
+}
+
+/// How far the ledger is
+#[utoipa::path(get, path = "/v1/status", tag = "ledger", responses(
+    (status = 200, description = "Its status.", body = LedgerStatus),
+))]
+async fn status(State(ledger): State<Arc<Ledger>>) -> Json<LedgerStatus> {
+    Json((&*ledger).into())
+}

@@ -1,0 +1,100 @@
+//! The HTTP/JSON API, as a browser sees it.
+
+use std::{env, fs};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use larkspur_api::json::base64;
+use larkspur_proof::{codec::Codec, *};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+};
+
+use crate::support::*;
+
+async fn call(ledger: &TestLedger, request: &str, body: &str) -> (u16, Value) {
+    let answer = http(ledger.address(), request, body).await;
+    let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+    assert!(head.contains("access-control-allow-origin: *"), "{head}");
+    (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap())
+}
+
+async fn get(ledger: &TestLedger, path: &str) -> Value {
+    call(ledger, &format!("GET /v1/{path}"), "").await.1
+}
+
+fn decode<T: Codec>(field: &Value) -> T {
+    T::from_bytes(BASE64_STANDARD.decode(field.as_str().unwrap()).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn a_page_forces_a_transaction_and_follows_it_to_the_head() {
+    let ledger = TestLedger::new();
+    let ([forced], committee) = (ledger.transactions(), &ledger.fixture.committee);
+    let body = json!({ "transaction": base64(&forced) }).to_string();
+    let (_, accepted) = call(&ledger, "POST /v1/forced", &body).await;
+    assert_eq!([&accepted["stage"], &accepted["position"]], ["accepted", "1.0"]);
+    assert_eq!(decode::<ForcedReceipt>(&accepted["proof"]).verify(committee), Ok(at(1, 0)));
+    assert_eq!(get(&ledger, "rounds/1").await["code"], "not_found");
+
+    let inbox = ledger.close().await;
+    assert_eq!(decode::<Inbox>(&get(&ledger, "rounds/1").await["inbox"]), inbox);
+    let ahead = get(&ledger, &format!("transactions/{}", forced.id())).await;
+    assert_eq!(ahead["stage"], "settled_ahead");
+    assert_eq!(decode::<ForcedProof>(&ahead["proof"]).verify(committee), Ok(at(1, 0)));
+    assert_eq!(get(&ledger, "status").await["settled_ahead"], 1);
+
+    let batch = ledger.fixture.log().absorb(1, &inbox, vec![]);
+    ledger.post(&[&batch]).await.unwrap();
+    ledger.close().await;
+    let settled = get(&ledger, "positions/1.0").await;
+    assert_eq!([&settled["stage"], &settled["id"]], ["settled", &forced.id().to_string()]);
+    assert_eq!(decode::<SettlementProof>(&settled["proof"]).verify(committee), Ok(at(1, 0)));
+    assert_eq!(call(&ledger, "POST /v1/forced", &body).await, (200, settled));
+
+    let mut socket = TcpStream::connect(ledger.address()).await.unwrap();
+    socket.write_all(b"GET /v1/feed?position=0.0 HTTP/1.0\r\n\r\n").await.unwrap();
+    let (mut lines, mut items) = (BufReader::new(socket).lines(), Vec::new());
+    while items.len() < 2 {
+        items.extend(serde_json::from_str::<Value>(&lines.next_line().await.unwrap().unwrap()));
+    }
+    assert_eq!([&items[0]["type"], &items[0]["settled_head"]], ["round", "1.1"]);
+    assert_eq!(decode::<Batch>(&items[1]["batch"]), batch);
+}
+
+#[tokio::test]
+async fn every_bad_request_gets_a_code() {
+    let ledger = TestLedger::new();
+    for (request, body, status, code) in [
+        ("POST /v1/forced", "{", 400, "malformed"),
+        ("POST /v1/forced", r#"{"transaction":"*"}"#, 400, "malformed"),
+        ("POST /v1/forced", r#"{"transaction":"AAAA"}"#, 400, "malformed"),
+        ("GET /v1/forced", "", 400, "malformed"),
+        ("GET /v1/transactions/12", "", 400, "malformed"),
+        ("GET /v1/positions/18446744073709551615.4294967295", "", 404, "not_found"),
+        ("GET /v1/rounds/0", "", 404, "not_found"),
+        ("GET /v1/feed?height=1&position=0.0", "", 400, "malformed"),
+        ("POST /stall", "", 400, "malformed"),
+    ] {
+        let (found, answer) = call(&ledger, request, body).await;
+        assert_eq!((found, answer["code"].as_str()), (status, Some(code)), "{request}");
+    }
+    let preflight = http(ledger.address(), "OPTIONS /v1/forced", "").await;
+    assert!(preflight.contains("access-control-allow-headers: *"), "{preflight}");
+    ledger.admin("GET /livez").await;
+    ledger.admin("GET /readyz").await;
+}
+
+#[tokio::test]
+async fn the_committed_openapi_document_is_current() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/integrate/ledger-openapi.json");
+    let ledger = TestLedger::new();
+    let answer = http(ledger.address(), "GET /v1/openapi.json", "").await;
+    let served = answer.split_once("\r\n\r\n").unwrap().1;
+    if env::var_os("UPDATE_DOCS").is_some() {
+        fs::write(path, served).unwrap();
+    }
+    let committed = fs::read_to_string(path).unwrap();
+    assert!(served == committed, "{path} is stale: run this test with UPDATE_DOCS=1");
+}
