@@ -10,7 +10,11 @@ mod force;
 mod frame;
 mod init;
 mod ledger;
+<<<<<<< HEAD
 mod load;
+=======
+mod member;
+>>>>>>> 95dec39 (Run a member: pinned TLS links, one sync at a time, and the ledger off the voting path)
 mod sender_key;
 mod status;
 mod submit;
@@ -53,6 +57,7 @@ enum Command {
     SenderKey(sender_key::Args),
     Completions(completions::Args),
     // For operators.
+    Member(member::Args),
     Ledger(ledger::Args),
     // For trying and testing.
     Demo(demo::Args),
@@ -77,6 +82,7 @@ fn main() -> ExitCode {
         Command::SenderKey(args) => sender_key::run(args, output),
         Command::Completions(args) => completions::run(args),
         // For operators.
+        Command::Member(args) => member::run(args),
         Command::Ledger(args) => ledger::run(args),
         // For trying and testing.
         Command::Demo(args) => demo::run(args, output),

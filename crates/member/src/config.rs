@@ -8,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use larkspur_protocol::Tuning;
 use serde::{Deserialize, Serialize};
 
 /// A member's settings, in TOML. An unknown key is an error, so that a misspelt one is noticed.
@@ -34,6 +35,9 @@ pub struct Config {
     /// With less disk free than this, the member refuses transactions.
     #[serde(default = "default_min_free_disk_mib")]
     pub min_free_disk_mib: u64,
+    /// Threads for the protocol and the links to other members.
+    #[serde(default = "default_link_threads")]
+    pub link_threads: NonZero<usize>,
     /// By member number, addresses that replace those in the committee file.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<u8, String>,
@@ -42,6 +46,13 @@ pub struct Config {
     /// What clients may use.
     #[serde(default)]
     pub limits: Limits,
+    /// The protocol's timing.
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+fn default_link_threads() -> NonZero<usize> {
+    NonZero::<usize>::MIN
 }
 
 fn default_retention_seconds() -> u64 {
@@ -114,9 +125,11 @@ impl Config {
             ledger_url: None,
             retention_seconds: default_retention_seconds(),
             min_free_disk_mib: default_min_free_disk_mib(),
+            link_threads: default_link_threads(),
             dial: BTreeMap::new(),
             tls: None,
             limits: Limits::default(),
+            tuning: Tuning::default(),
         }
     }
 

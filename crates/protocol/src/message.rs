@@ -97,9 +97,10 @@ impl Message {
         )
     }
 
-    /// The encoding of [`Message::Batch`], from the batch's own.
-    pub fn batch_encoding(batch: &[u8]) -> Vec<u8> {
-        [&[20], batch].concat()
+    /// Writes a [`Message::Batch`] from the batch's own encoding, which saves hashing it.
+    pub fn write_batch(batch: &[u8], out: &mut Vec<u8>) {
+        out.push(20);
+        out.extend_from_slice(batch);
     }
 }
 

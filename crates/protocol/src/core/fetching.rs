@@ -165,14 +165,16 @@ impl Core {
     }
 
     /// A round proves itself by the ledger's signature, whoever brings it.
-    pub(super) fn on_inbox(&mut self, inbox: Arc<Inbox>) {
+    pub(super) fn on_inbox(&mut self, from: Option<MemberId>, inbox: Arc<Inbox>) {
         let (round, absorbed) = (inbox.round.header.round, self.chain.root().round);
-        if round > absorbed
-            && round <= absorbed.plus(Status::INBOX_WINDOW)
-            && !self.inboxes.contains_key(&round)
-            && inbox.round.verify(&self.committee).is_ok()
-        {
+        let is_near = round > absorbed && round <= absorbed.plus(Status::INBOX_WINDOW);
+        if !is_near || self.inboxes.contains_key(&round) {
+            return;
+        }
+        if inbox.round.verify(&self.committee).is_ok() {
             self.inboxes.insert(round, inbox);
+        } else if let Some(peer) = from {
+            self.blame(peer, "a round that the ledger did not sign");
         }
     }
 }

@@ -137,9 +137,10 @@ impl Core {
             vote.map(|vote| (self.me, Statement::Vote(vote.ballot), vote.signature)),
             timeout.map(|t| (self.me, Statement::Timeout(t.view, t.high), t.signature)),
         ];
-        if self.signer.is_trusted()
-            && forgotten.into_iter().flatten().any(|own| self.judge.all([own]))
-        {
+        if let Some(own) = forgotten.into_iter().flatten().find(|_| self.signer.is_trusted()) {
+            if !self.judge.all([own]) {
+                return self.blame(from, "a forgery of this member's signature");
+            }
             self.distrust_disk();
         }
         if let Phase::Asking { nonce: asked, answered } = &mut self.joining.phase

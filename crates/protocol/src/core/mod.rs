@@ -180,7 +180,7 @@ impl Core {
                 }
             }
             Event::Checked(checked) => self.on_own_check(&checked),
-            Event::Inbox(inbox) => self.on_inbox(Arc::new(inbox)),
+            Event::Inbox(inbox) => self.on_inbox(None, Arc::new(inbox)),
             Event::Settled(batch) => self.on_batch(None, batch),
             Event::Retire => self.retiring = true,
         }
@@ -209,7 +209,7 @@ impl Core {
                 self.on_contents_request(from, block, &places, inbox);
             }
             Message::FetchedBundle(block, bundle) => self.on_fetched_bundle(block, &bundle),
-            Message::FetchedInbox(inbox) => self.on_inbox(inbox),
+            Message::FetchedInbox(inbox) => self.on_inbox(Some(from), inbox),
             Message::BatchesRequest(first, count) => self.on_batches_request(from, first, count),
             Message::Batch(batch) => self.on_batch(Some(from), batch),
             Message::Lacking(height) => self.on_lacking(from, height),

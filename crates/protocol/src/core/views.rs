@@ -14,6 +14,8 @@ use crate::{
 const MAX_BACKOFF_MS: u64 = 5_000;
 /// How long after the last bundle a member goes on watching for silent peers.
 const BUSY_MS: u64 = 2_000;
+/// What checking a peer's timeout takes from its allowance. A liar can sign ever higher ones.
+const CHECK_COST_BYTES: usize = 32 << 10;
 /// How many QCs are kept. Older ones are not needed to commit, as a later commit covers them.
 const KEPT_QCS: usize = 64;
 
@@ -115,6 +117,9 @@ impl Core {
             return;
         }
         if self.timeouts.of(from).front().is_some_and(|known| known.view >= timeout.view) {
+            return;
+        }
+        if from != self.me && !self.peers.spend(from, CHECK_COST_BYTES, self.clock.now_ms) {
             return;
         }
         let signed = (from, Statement::Timeout(timeout.view, timeout.high), timeout.signature);

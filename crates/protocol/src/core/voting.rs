@@ -19,7 +19,9 @@ impl Core {
         if from != leaders::leader(&self.committee, block.view) {
             return self.blame(from, "a proposal out of turn");
         }
-        let justifies = block.view >= self.turn.view && progress.qc.ballot.block == block.parent;
+        let justifies = block.view >= self.turn.view
+            && block.parent.height >= self.chain.height()
+            && progress.qc.ballot.block == block.parent;
         if !self.learn(from, progress, justifies) || self.is_far_behind() {
             return;
         }

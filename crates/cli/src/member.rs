@@ -1,0 +1,38 @@
+use std::path::PathBuf;
+
+use larkspur_member::{Config, RunError};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+use crate::frame::{Advise, Result};
+
+/// Run one member of the committee. On SIGTERM or Ctrl-C it hands over the lead, then stops
+#[derive(clap::Args)]
+pub struct Args {
+    /// The member's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result {
+    let config = Config::load(&args.config).advise("every key is described in docs/operate")?;
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop = CancellationToken::new();
+    let stopper = stop.clone();
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        stopper.cancel();
+    });
+    let ended = tokio::task::spawn_blocking(move || larkspur_member::run(&config, &stop)).await?;
+    let advice = match &ended {
+        Err(RunError::Halt(_)) => "keep the data as it is, and see docs/operate/evidence.md",
+        Err(RunError::Disk(_)) => "make room or mend the disk, then start the member again",
+        _ => "nothing has been changed on disk: correct this, then start the member again",
+    };
+    ended.advise(advice)
+}

@@ -1,0 +1,205 @@
+//! Work that must never hold up a vote, on a runtime of its own: following the ledger, posting,
+//! pruning, watching the disk, and serving batches to peers that are behind.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::StreamExt;
+use larkspur_ledger::{BaseLedger, poster};
+use larkspur_proof::{Committee, Height, MemberId, Round};
+use larkspur_protocol::{Event, Message};
+use larkspur_store::Reader;
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, mpsc, watch},
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Config, Status,
+    driver::Input,
+    links::{Frame, Links, Queue},
+    metrics::Metrics,
+};
+
+/// Requests for batches beyond this many, from one peer or to the ledger, are dropped.
+const MAX_REQUESTS: usize = 16;
+const LEDGER_READ_TIME: Duration = Duration::from_secs(3);
+/// A peer is served at most this fast, and only while its link has little else waiting.
+const SERVED_BYTES_PER_S: u32 = 64 << 20;
+const SERVE_BELOW_BYTES: usize = 1 << 20;
+const DISK_WATCH_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Background {
+    runtime: Handle,
+    ledger: BaseLedger,
+    ledger_reads: Arc<Semaphore>,
+    inputs: mpsc::Sender<Input>,
+    /// By member number.
+    servers: Vec<mpsc::Sender<(Height, u8)>>,
+    absorbed: watch::Sender<Round>,
+    is_disk_full: Arc<AtomicBool>,
+}
+
+/// What the background work is given.
+pub struct Context<'a> {
+    pub committee: &'a Committee,
+    pub me: MemberId,
+    pub config: &'a Config,
+    pub ledger: BaseLedger,
+    pub reader: &'a Reader,
+    pub links: &'a Links,
+    pub inputs: &'a mpsc::Sender<Input>,
+    pub status: &'a watch::Sender<Status>,
+    pub metrics: &'a Arc<Metrics>,
+    /// The last round that the log on disk has absorbed.
+    pub absorbed: Round,
+}
+
+impl Background {
+    pub fn start(runtime: &Handle, context: Context<'_>) -> Self {
+        let Context {
+            committee,
+            me,
+            config,
+            ledger,
+            reader,
+            links,
+            inputs,
+            status,
+            metrics,
+            absorbed,
+        } = context;
+        let (absorbed, is_disk_full) = (watch::Sender::new(absorbed), Arc::default());
+        let rounds = Rounds {
+            ledger: ledger.clone(),
+            absorbed: absorbed.subscribe(),
+            inputs: inputs.clone(),
+            status: status.clone(),
+            reader: reader.clone(),
+            retention_ms: config.retention_seconds.saturating_mul(1_000),
+        };
+        runtime.spawn(rounds.follow());
+        runtime.spawn(poster::run(ledger.clone(), reader.clone(), poster::Seat::Member(me)));
+        let least_bytes = config.min_free_disk_mib.saturating_mul(1 << 20);
+        runtime.spawn(watch_disk(
+            reader.clone(),
+            least_bytes,
+            Arc::clone(&is_disk_full),
+            metrics.clone(),
+        ));
+        let server = |peer| {
+            let (server, requests) = mpsc::channel(MAX_REQUESTS);
+            runtime.spawn(serve(reader.clone(), links.queue(peer).clone(), requests));
+            server
+        };
+        Self {
+            runtime: runtime.clone(),
+            ledger,
+            ledger_reads: Arc::new(Semaphore::new(MAX_REQUESTS)),
+            inputs: inputs.clone(),
+            servers: committee.ids().map(server).collect(),
+            absorbed,
+            is_disk_full,
+        }
+    }
+
+    pub fn serve(&self, to: MemberId, from: Height, count: u8) {
+        _ = self.servers[to.index()].try_send((from, count));
+    }
+
+    pub fn read_ledger(&self, from: Height, count: u8) {
+        let Ok(turn) = self.ledger_reads.clone().try_acquire_owned() else { return };
+        let (ledger, inputs) = (self.ledger.clone(), self.inputs.clone());
+        let read = async move {
+            let mut batches = ledger.batches(from).take(count.into());
+            while let Some(Ok(batch)) = batches.next().await {
+                _ = inputs.send(Event::Settled(batch).into()).await;
+            }
+            drop(turn);
+        };
+        self.runtime.spawn(async { timeout(LEDGER_READ_TIME, read).await });
+    }
+
+    pub fn note_absorbed(&self, round: Round) {
+        self.absorbed.send_if_modified(|absorbed| std::mem::replace(absorbed, round) != round);
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full.load(Relaxed)
+    }
+}
+
+struct Rounds {
+    ledger: BaseLedger,
+    absorbed: watch::Receiver<Round>,
+    inputs: mpsc::Sender<Input>,
+    status: watch::Sender<Status>,
+    reader: Reader,
+    retention_ms: u64,
+}
+
+impl Rounds {
+    /// Hands the core each final round once it has room for it. Only what such a round has
+    /// settled is ever pruned.
+    async fn follow(mut self) -> Option<()> {
+        let window = larkspur_protocol::Status::INBOX_WINDOW;
+        loop {
+            let mut rounds = self.ledger.rounds(*self.absorbed.borrow());
+            while let Some(inbox) = rounds.next().await {
+                let header = inbox.round.header.clone();
+                self.status.send_modify(|status| status.final_round = Some(inbox.round.clone()));
+                let retain_from_ms = header.closed_ms.saturating_sub(self.retention_ms);
+                self.reader.prune(header.settled_height, retain_from_ms);
+                let has_room = |absorbed: &Round| header.round <= absorbed.plus(window);
+                let absorbed = *self.absorbed.wait_for(has_room).await.ok()?;
+                if absorbed > header.round.plus(window) {
+                    // Catching up has taken the log far past this stream.
+                    break;
+                }
+                self.inputs.send(Event::Inbox(inbox).into()).await.ok()?;
+            }
+        }
+    }
+}
+
+async fn watch_disk(
+    reader: Reader,
+    least_bytes: u64,
+    is_full: Arc<AtomicBool>,
+    metrics: Arc<Metrics>,
+) {
+    loop {
+        let free_bytes = reader.free_bytes().unwrap_or(0);
+        is_full.store(free_bytes < least_bytes, Relaxed);
+        metrics.free_disk_bytes.set(free_bytes.try_into().unwrap_or(i64::MAX));
+        sleep(DISK_WATCH_INTERVAL).await;
+    }
+}
+
+/// Serves one peer's requests, one at a time. Damage that a read finds stops the next commit.
+async fn serve(reader: Reader, queue: Arc<Queue>, mut requests: mpsc::Receiver<(Height, u8)>) {
+    while let Some((from, count)) = requests.recv().await {
+        let mut sent_bytes = 0;
+        for height in (0..count).map(|step| from.plus(step.into())) {
+            while queue.waiting_bytes() > SERVE_BELOW_BYTES {
+                sleep(Duration::from_millis(2)).await;
+            }
+            let reader = reader.clone();
+            let Ok(Ok(Some(batch))) = spawn_blocking(move || reader.batch_bytes(height)).await
+            else {
+                queue.push(Frame::of(&Message::Lacking(height)));
+                break;
+            };
+            sent_bytes += batch.len() as u64;
+            queue.push(Frame::of_batch(&batch));
+        }
+        sleep(Duration::from_secs(sent_bytes) / SERVED_BYTES_PER_S).await;
+    }
+}

@@ -1,0 +1,219 @@
+//! The loop around the core: events in from links, clients, the disk and the ledger; actions out.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use larkspur_api::Code;
+use larkspur_proof::{MemberId, Transaction};
+use larkspur_protocol::{
+    Action, Check, Core, Event, Halt, Load, Now, PendingSync, Reason, batch_check,
+};
+use larkspur_store::Writer;
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc, watch},
+    time::{Instant, sleep_until},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    RunError, Status, background::Background, gateway::Gateway, links::Links, metrics::Metrics,
+};
+
+/// How long a member that is told to stop may take to hand over and finish its lane.
+const RETIREMENT: Duration = Duration::from_secs(2);
+/// After that, time for its last answers and shares to go out.
+const LAST_WORDS: Duration = Duration::from_millis(200);
+
+/// An event, and the room that it takes from its sender's bound until the core has seen it.
+pub struct Input {
+    pub event: Event,
+    pub _room: Option<OwnedSemaphorePermit>,
+}
+
+impl From<Event> for Input {
+    fn from(event: Event) -> Self {
+        Self { event, _room: None }
+    }
+}
+
+/// The two clocks, as the core wants them.
+#[derive(Clone, Copy)]
+pub struct Clocks {
+    start: Instant,
+}
+
+impl Clocks {
+    pub fn start() -> Self {
+        Self { start: Instant::now() }
+    }
+
+    pub fn now(self) -> Now {
+        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { steady_ms: self.start.elapsed().as_millis() as u64, unix_ms: unix.as_millis() as u64 }
+    }
+}
+
+/// The thread that writes. The core asks for one sync at a time, so it never waits for room.
+pub struct Disk {
+    syncs: mpsc::Sender<PendingSync>,
+    failure: mpsc::Receiver<larkspur_store::Error>,
+}
+
+impl Disk {
+    /// The thread ends when this is dropped.
+    pub fn start(
+        mut writer: Writer,
+        inputs: mpsc::Sender<Input>,
+        metrics: Arc<Metrics>,
+    ) -> std::io::Result<(Self, std::thread::JoinHandle<()>)> {
+        let (syncs, mut pending) = mpsc::channel::<PendingSync>(1);
+        let (fail, failure) = mpsc::channel(1);
+        let thread = std::thread::Builder::new().name("disk".into()).spawn(move || {
+            while let Some(sync) = pending.blocking_recv() {
+                let began = Instant::now();
+                match sync.sync(|write| writer.commit(&write)) {
+                    Ok(synced) => _ = inputs.blocking_send(Event::Synced(synced).into()),
+                    Err(error) => _ = fail.try_send(error),
+                }
+                metrics.sync_seconds.observe(began.elapsed().as_secs_f64());
+            }
+        })?;
+        Ok((Self { syncs, failure }, thread))
+    }
+}
+
+pub struct Driver {
+    pub me: MemberId,
+    pub core: Core,
+    pub clocks: Clocks,
+    pub inputs: mpsc::Receiver<Input>,
+    pub input_sender: mpsc::Sender<Input>,
+    pub submissions: mpsc::Receiver<Vec<Transaction>>,
+    pub links: Links,
+    pub disk: Disk,
+    pub background: Background,
+    pub gateway: Gateway,
+    pub status: watch::Sender<Status>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Driver {
+    /// Runs until `stop`, or until the member cannot safely go on.
+    pub async fn run(mut self, stop: CancellationToken) -> Result<(), RunError> {
+        let (mut inputs, mut submissions) = (Vec::new(), Vec::new());
+        let mut retire_by = None;
+        let mut wake = std::pin::pin!(sleep_until(self.clocks.start));
+        let mut stopping = std::pin::pin!(stop.cancelled());
+        loop {
+            tokio::select! {
+                _ = self.inputs.recv_many(&mut inputs, usize::MAX) => {}
+                Some(submitted) = self.submissions.recv() => submissions.push(submitted),
+                () = &mut wake => {}
+                Some(error) = self.disk.failure.recv() => return Err(error.into()),
+                () = &mut stopping, if retire_by.is_none() => {
+                    retire_by = Some(Instant::now() + RETIREMENT);
+                    inputs.push(Event::Retire.into());
+                }
+            }
+            submissions.extend(std::iter::from_fn(|| self.submissions.try_recv().ok()));
+            inputs.extend(submissions.drain(..).map(|submitted| Event::Submit(submitted).into()));
+            let status = self.turn(inputs.drain(..), retire_by.is_some())?;
+
+            let mut wake_at = self.clocks.start + Duration::from_millis(self.core.wake_ms());
+            if let Some(deadline) = &mut retire_by {
+                if status.leader != self.me && status.lane == Load::default() {
+                    *deadline = (*deadline).min(Instant::now() + LAST_WORDS);
+                }
+                if *deadline <= Instant::now() {
+                    return Ok(());
+                }
+                wake_at = wake_at.min(*deadline);
+            }
+            if wake_at != wake.deadline() || wake.is_elapsed() {
+                wake.as_mut().reset(wake_at);
+            }
+        }
+    }
+
+    fn turn(
+        &mut self,
+        inputs: impl Iterator<Item = Input>,
+        is_retiring: bool,
+    ) -> Result<larkspur_protocol::Status, Halt> {
+        let (began, now) = (Instant::now(), self.clocks.now());
+        inputs.for_each(|input| self.core.handle(input.event, now));
+        for action in self.core.step(now)? {
+            self.act(action);
+        }
+        let status = self.core.status();
+        self.report(&status, is_retiring);
+        self.metrics.step_seconds.observe(began.elapsed().as_secs_f64());
+        Ok(status)
+    }
+
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Send(to, message) => self.links.send(to, &message),
+            Action::Sync(sync) => self.disk.syncs.try_send(sync).expect("one sync at a time"),
+            Action::Check(check) => self.check(check),
+            Action::Serve { to, from, count } => self.background.serve(to, from, count),
+            Action::ReadLedger { from, count } => self.background.read_ledger(from, count),
+            Action::Publish(batch) => self.gateway.publish(batch),
+            Action::Refuse(reason, ids) => self.gateway.dropped(ids, code(reason)),
+            Action::Blame(peer, what) => {
+                self.metrics.lies.inc();
+                tracing::warn!(%peer, what, "a member has lied, and is ignored for a while");
+            }
+        }
+    }
+
+    /// The core bounds how many checks are under way.
+    fn check(&self, check: Check) {
+        self.metrics.signatures_checked.inc_by(check.transactions() as u64);
+        let inputs = self.input_sender.clone();
+        tokio::task::spawn_blocking(move || {
+            let checked = check.run(|all| batch_check::transactions(all, &mut rand::rng()));
+            _ = inputs.blocking_send(Event::Checked(checked).into());
+        });
+    }
+
+    fn report(&mut self, core: &larkspur_protocol::Status, is_retiring: bool) {
+        let refusing = (is_retiring.then_some(Code::ShuttingDown))
+            .or(core.refusing.map(code))
+            .or(self.background.is_disk_full().then_some(Code::DiskFull));
+        self.metrics.observe(core);
+        self.background.note_absorbed(core.absorbed);
+        self.status.send_if_modified(|status| {
+            let before = (status.refusing, status.voting);
+            (status.refusing, status.voting) = (refusing, core.voting);
+            (status.view, status.leader) = (core.view.0, core.leader);
+            (status.connected, status.lane) = (core.connected, core.lane);
+            let changed = before != (refusing, core.voting);
+            if changed {
+                let (height, view) = (core.certified.0, core.view.0);
+                tracing::info!(
+                    ?refusing,
+                    core.voting,
+                    height,
+                    view,
+                    "the member's standing changed"
+                );
+            }
+            changed
+        });
+    }
+}
+
+fn code(reason: Reason) -> Code {
+    match reason {
+        Reason::CatchingUp => Code::CatchingUp,
+        Reason::Stalled => Code::Stalled,
+        Reason::Overloaded => Code::Overloaded,
+        Reason::SegmentFull => Code::SegmentFull,
+        Reason::Expired => Code::Expired,
+        Reason::LifetimeTooLong => Code::LifetimeTooLong,
+        Reason::Unfit => Code::Malformed,
+    }
+}

@@ -1,0 +1,140 @@
+//! One live link: frames out, messages in, until either end is silent or misbehaves.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use larkspur_proof::{MemberId, codec::Codec};
+use larkspur_protocol::{Event, Message};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::{Semaphore, mpsc},
+    time::{Instant, sleep, sleep_until},
+};
+
+use super::{
+    handshake::Stream,
+    queue::{Frame, Queue},
+};
+use crate::{driver::Input, metrics::Metrics};
+
+/// How often a quiet link shows that it is alive, and after how many misses it counts as dead.
+const HEARTBEAT: Duration = Duration::from_secs(2);
+const MISSED_HEARTBEATS: u32 = 3;
+/// A peer's messages may take this much while they wait for the core, each counted as at least a
+/// 128th of it. Beyond that the link is not read, so a flood holds up only its sender.
+const WAITING_BYTES: usize = Message::MAX_BYTES;
+pub const WAITING_MESSAGES: usize = 128;
+/// The least that a message counts toward a peer's rate, and how far it may run ahead of that.
+const LEAST_RATE_BYTES: usize = 2 << 10;
+const BURST: Duration = Duration::from_millis(500);
+/// A larger message takes so long to hash that it is decoded on another thread.
+const INLINE_DECODE_BYTES: usize = 512 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Broken {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("it sent what is not a message: {0}")]
+    Malformed(#[from] larkspur_proof::Error),
+    #[error("it does not read what it is sent")]
+    Overflow,
+    #[error("it has gone silent")]
+    Silent,
+}
+
+/// This member's side of its links to one peer, one after another.
+pub struct Link {
+    pub peer: MemberId,
+    pub queue: Arc<Queue>,
+    pub inputs: mpsc::Sender<Input>,
+    pub metrics: Arc<Metrics>,
+    /// The most that is read from the peer.
+    pub bytes_per_s: u32,
+}
+
+impl Link {
+    pub async fn run(&self, stream: Stream) -> Broken {
+        let (reader, writer) = tokio::io::split(stream);
+        let (heard, spoke) = (AtomicBool::new(false), AtomicBool::new(false));
+        let Err(broken) = tokio::select! {
+            biased;
+            ended = self.write(writer, &spoke) => ended,
+            ended = self.read(reader, &heard) => ended,
+            ended = self.watch(&heard, &spoke) => ended,
+        };
+        broken
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin, spoke: &AtomicBool) -> Ended {
+        let mut buffer = Vec::new();
+        loop {
+            let frames = self.queue.take(&mut buffer).await.ok_or(Broken::Overflow)?;
+            writer.write_all(&buffer).await?;
+            writer.flush().await?;
+            spoke.store(true, Relaxed);
+            self.metrics.sent(frames, buffer.len());
+            buffer.clear();
+            buffer.shrink_to(INLINE_DECODE_BYTES);
+        }
+    }
+
+    async fn read(&self, mut reader: impl AsyncRead + Unpin, heard: &AtomicBool) -> Ended {
+        let room = Arc::new(Semaphore::new(WAITING_BYTES));
+        let mut paid_until = Instant::now();
+        loop {
+            let length = reader.read_u32().await? as usize;
+            heard.store(true, Relaxed);
+            if length > Message::MAX_BYTES {
+                return Err(larkspur_proof::Error::Malformed("too long").into());
+            }
+            let now = Instant::now();
+            let cost = Duration::from_secs(length.max(LEAST_RATE_BYTES) as u64) / self.bytes_per_s;
+            paid_until = paid_until.max(now) + cost;
+            if paid_until > now + BURST {
+                sleep_until(paid_until - BURST).await;
+            }
+            if length == 0 {
+                continue;
+            }
+            let share = length.max(WAITING_BYTES / WAITING_MESSAGES) as u32;
+            let room = room.clone().acquire_many_owned(share).await.map_err(io::Error::other)?;
+            let mut bytes = Vec::with_capacity(length);
+            let mut rest = (&mut reader).take(length as u64);
+            while bytes.len() < length {
+                if rest.read_buf(&mut bytes).await? == 0 {
+                    return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+                }
+            }
+            let decode = || Message::from_bytes(bytes);
+            let message = match length <= INLINE_DECODE_BYTES {
+                true => decode(),
+                false => tokio::task::spawn_blocking(decode).await.map_err(io::Error::other)?,
+            };
+            let input = Input { event: Event::Message(self.peer, message?), _room: Some(room) };
+            self.inputs
+                .send(input)
+                .await
+                .map_err(|_| io::Error::other("the member has stopped"))?;
+        }
+    }
+
+    async fn watch(&self, heard: &AtomicBool, spoke: &AtomicBool) -> Ended {
+        let mut missed = 0;
+        while missed < MISSED_HEARTBEATS {
+            sleep(HEARTBEAT).await;
+            missed = if heard.swap(false, Relaxed) { 0 } else { missed + 1 };
+            if !spoke.swap(false, Relaxed) {
+                self.queue.push(Frame::empty());
+            }
+        }
+        Err(Broken::Silent)
+    }
+}
+
+type Ended = Result<std::convert::Infallible, Broken>;

@@ -1,0 +1,168 @@
+//! One authenticated, encrypted TCP link to every other member. The lower number dials.
+
+mod handshake;
+mod link;
+mod queue;
+mod tls;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use larkspur_proof::{Committee, MemberId};
+use larkspur_protocol::{Event, Load, Message, Recipient};
+use tokio::{net::TcpListener, sync::mpsc, task::AbortHandle, time::sleep};
+
+use self::{
+    handshake::{Handshaker, Stream},
+    link::Link,
+};
+pub use self::{
+    link::WAITING_MESSAGES,
+    queue::{Frame, Queue},
+};
+use crate::{Config, Keys, driver::Input, metrics::Metrics};
+
+/// The pause before dialling again doubles from the first to the second.
+const REDIAL: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(400));
+/// With this many strangers in the middle of a handshake, the oldest is dropped.
+const MAX_HANDSHAKES: usize = 512;
+/// Peers together may send this much, and each at least the second number.
+const READ_BYTES_PER_S: (u32, u32) = (800 << 20, 32 << 20);
+
+/// The sending side of all links.
+#[derive(Clone)]
+pub struct Links {
+    /// By member number. The member's own is never open.
+    queues: Arc<[Arc<Queue>]>,
+}
+
+/// What the links are made from.
+pub struct Context<'a> {
+    pub committee: &'a Arc<Committee>,
+    pub me: MemberId,
+    pub keys: &'a Keys,
+    pub config: &'a Config,
+    pub inputs: &'a mpsc::Sender<Input>,
+    pub metrics: &'a Arc<Metrics>,
+}
+
+impl Links {
+    /// Keeps the links up, on the current runtime, for as long as that lasts.
+    pub fn start(listener: TcpListener, context: &Context<'_>) -> Self {
+        let Context { committee, me, keys, config, inputs, metrics } = *context;
+        let handshaker = Arc::new(Handshaker::new(committee.clone(), keys));
+        // A new link starts with all of the lane's unsequenced bundles.
+        let limit_bytes = Load::lane_limit(committee).bytes + 2 * Message::MAX_BYTES;
+        let queues: Arc<[_]> = committee.ids().map(|_| Arc::new(Queue::new(limit_bytes))).collect();
+        let bytes_per_s = (READ_BYTES_PER_S.0 / committee.size() as u32).max(READ_BYTES_PER_S.1);
+        let mut callers = Vec::new();
+        for (peer, entry) in committee.ids().zip(&committee.file().members) {
+            let (queue, inputs, metrics) =
+                (queues[peer.index()].clone(), inputs.clone(), metrics.clone());
+            let link = Link { peer, queue, inputs, metrics, bytes_per_s };
+            if peer < me {
+                let (caller, calls) = mpsc::channel(1);
+                callers.push(caller);
+                tokio::spawn(answer(link, calls));
+            } else if peer > me {
+                let address = config.dial.get(&peer.0).unwrap_or(&entry.peer_address).clone();
+                tokio::spawn(dial(link, handshaker.clone(), address));
+            }
+        }
+        tokio::spawn(accept(listener, handshaker, callers.into()));
+        Self { queues }
+    }
+
+    /// Queues a message. It is lost if the link is down, or breaks first.
+    pub fn send(&self, to: Recipient, message: &Message) {
+        let frame = Frame::of(message);
+        match to {
+            Recipient::One(peer) => self.queue(peer).push(frame),
+            Recipient::All => self.queues.iter().for_each(|queue| queue.push(frame.clone())),
+        }
+    }
+
+    pub fn queue(&self, peer: MemberId) -> &Arc<Queue> {
+        &self.queues[peer.index()]
+    }
+}
+
+async fn dial(link: Link, handshaker: Arc<Handshaker>, address: String) {
+    let (mut pause, mut has_warned) = (REDIAL.0, false);
+    loop {
+        match handshaker.dial(link.peer, &address).await {
+            Ok(stream) => {
+                serve(&link, stream, std::future::pending()).await;
+                (pause, has_warned) = (REDIAL.0, false);
+            }
+            Err(error) if error.is_misconfiguration() && !has_warned => {
+                tracing::error!(peer = %link.peer, address, %error, "cannot link to a member");
+                has_warned = true;
+            }
+            Err(error) => tracing::debug!(peer = %link.peer, address, %error, "cannot link yet"),
+        }
+        sleep(pause).await;
+        pause = (2 * pause).min(REDIAL.1);
+    }
+}
+
+/// A new call replaces the old link, which the caller evidently thinks is dead.
+async fn answer(link: Link, mut calls: mpsc::Receiver<Stream>) {
+    let mut next = calls.recv().await;
+    while let Some(stream) = next {
+        next = match serve(&link, stream, calls.recv()).await {
+            None => calls.recv().await,
+            replacement => replacement,
+        };
+    }
+}
+
+/// Runs one link until it breaks, or until its replacement comes, which is then returned.
+async fn serve(
+    link: &Link,
+    stream: Stream,
+    replacement: impl Future<Output = Option<Stream>>,
+) -> Option<Stream> {
+    link.queue.reset(true);
+    tracing::debug!(peer = %link.peer, "a link is up");
+    link.inputs.send(Event::LinkUp(link.peer).into()).await.ok()?;
+    let replacement = tokio::select! {
+        replacement = replacement => replacement,
+        cause = link.run(stream) => {
+            tracing::info!(peer = %link.peer, %cause, "a link is down");
+            None
+        }
+    };
+    link.queue.reset(false);
+    link.inputs.send(Event::LinkDown(link.peer).into()).await.ok()?;
+    // So that a peer cannot keep this member busy with sending its lane again and again.
+    sleep(REDIAL.0).await;
+    replacement
+}
+
+async fn accept(
+    listener: TcpListener,
+    handshaker: Arc<Handshaker>,
+    callers: Arc<[mpsc::Sender<Stream>]>,
+) {
+    let mut handshakes = VecDeque::<AbortHandle>::new();
+    loop {
+        let Ok((socket, address)) = listener.accept().await else {
+            sleep(REDIAL.0).await;
+            continue;
+        };
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if handshakes.len() >= MAX_HANDSHAKES
+            && let Some(oldest) = handshakes.pop_front()
+        {
+            oldest.abort();
+        }
+        let (handshaker, callers) = (handshaker.clone(), callers.clone());
+        let handshake = tokio::spawn(async move {
+            match handshaker.accept(socket).await {
+                Ok((peer, stream)) => drop(callers.get(peer.index()).map(|c| c.try_send(stream))),
+                Err(error) => tracing::debug!(%address, %error, "refused a caller"),
+            }
+        });
+        handshakes.push_back(handshake.abort_handle());
+    }
+}

@@ -1,0 +1,115 @@
+//! What waits to go to one peer.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use larkspur_proof::codec::{self, Codec};
+use larkspur_protocol::Message;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// Once this much bulk data has been taken for one write, the rest waits for the next.
+const BULK_PER_WRITE_BYTES: usize = 128 << 10;
+
+/// An encoded message behind its length. One is shared by all the peers that it goes to.
+#[derive(Clone)]
+pub struct Frame {
+    bytes: Bytes,
+    is_bulk: bool,
+}
+
+impl Frame {
+    pub fn of(message: &Message) -> Self {
+        Self::new(message.is_bulk(), |out| message.write(out))
+    }
+
+    /// A [`Message::Batch`], from the batch's encoding.
+    pub fn of_batch(batch: &[u8]) -> Self {
+        Self::new(true, |out| Message::write_batch(batch, out))
+    }
+
+    /// Says nothing, and shows that the link is alive.
+    pub fn empty() -> Self {
+        Self::new(false, |_| ())
+    }
+
+    fn new(is_bulk: bool, write: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let mut bytes = Vec::with_capacity(160);
+        0u32.write(&mut bytes);
+        write(&mut bytes);
+        let length = codec::length(bytes.len() - 4);
+        bytes[..4].copy_from_slice(&length.to_be_bytes());
+        Self { bytes: bytes.into(), is_bulk }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    is_open: bool,
+    urgent: VecDeque<Bytes>,
+    bulk: VecDeque<Bytes>,
+    bytes: usize,
+}
+
+pub struct Queue {
+    state: Mutex<State>,
+    changed: Notify,
+    limit_bytes: usize,
+}
+
+impl Queue {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { state: Mutex::default(), changed: Notify::new(), limit_bytes }
+    }
+
+    /// Empties the queue. While it is not open, what is pushed is dropped.
+    pub fn reset(&self, is_open: bool) {
+        *self.state.lock() = State { is_open, ..State::default() };
+    }
+
+    /// At the bound the queue closes, which breaks the link: the peer then knows to catch up,
+    /// whereas a message dropped from a live link would be missed in silence.
+    pub fn push(&self, frame: Frame) {
+        let mut state = self.state.lock();
+        if !state.is_open {
+            return;
+        }
+        state.bytes += frame.bytes.len();
+        if state.bytes > self.limit_bytes {
+            *state = State::default();
+        } else if frame.is_bulk {
+            state.bulk.push_back(frame.bytes);
+        } else {
+            state.urgent.push_back(frame.bytes);
+        }
+        self.changed.notify_one();
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.state.lock().bytes
+    }
+
+    /// Waits for frames and moves them to `out`, the urgent ones first. Returns how many, or
+    /// `None` once the queue has closed.
+    pub async fn take(&self, out: &mut Vec<u8>) -> Option<usize> {
+        loop {
+            match self.take_now(out)? {
+                0 => self.changed.notified().await,
+                frames => return Some(frames),
+            }
+        }
+    }
+
+    fn take_now(&self, out: &mut Vec<u8>) -> Option<usize> {
+        let (mut state, mut frames) = (self.state.lock(), 0);
+        while let Some(frame) = state.urgent.pop_front().or_else(|| {
+            let has_room = out.len() < BULK_PER_WRITE_BYTES;
+            state.bulk.pop_front_if(|_| has_room)
+        }) {
+            out.extend_from_slice(&frame);
+            state.bytes -= frame.len();
+            frames += 1;
+        }
+        state.is_open.then_some(frames)
+    }
+}

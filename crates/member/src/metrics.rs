@@ -1,0 +1,66 @@
+//! What the core, its links and its disk count.
+
+use larkspur_protocol::Status;
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::{Metric, Registry},
+};
+
+pub struct Metrics {
+    peer_messages: Counter,
+    peer_writes: Counter,
+    peer_bytes: Counter,
+    failed_views: Counter,
+    view: Gauge,
+    links: Gauge,
+    pub lies: Counter,
+    pub signatures_checked: Counter,
+    pub sync_seconds: Histogram,
+    pub step_seconds: Histogram,
+    pub free_disk_bytes: Gauge,
+}
+
+impl Metrics {
+    pub fn new(registry: &mut Registry) -> Self {
+        fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+            registry.register(format!("larkspur_{name}"), help, metric.clone());
+            metric
+        }
+        let mut counter = |name, help| add(registry, name, help, Counter::default());
+        let seconds = || Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
+        Self {
+            peer_messages: counter("peer_messages", "Messages sent to other members"),
+            peer_writes: counter("peer_writes", "Writes to links, each of one or more messages"),
+            peer_bytes: counter("peer_bytes", "Bytes sent to other members, before encryption"),
+            failed_views: counter("failed_views", "Views that ended by timeouts"),
+            lies: counter("lies", "Times that a peer sent what no honest member sends"),
+            signatures_checked: counter("signatures_checked", "Signatures checked for other lanes"),
+            view: add(registry, "view", "The current view", Gauge::default()),
+            links: add(registry, "links", "Members that this one has a link to", Gauge::default()),
+            free_disk_bytes: add(
+                registry,
+                "free_disk_bytes",
+                "Room left for data",
+                Gauge::default(),
+            ),
+            sync_seconds: add(registry, "sync_seconds", "Time to write and sync", seconds()),
+            step_seconds: add(registry, "step_seconds", "Time of one turn of the core", seconds()),
+        }
+    }
+
+    pub fn sent(&self, messages: usize, bytes: usize) {
+        self.peer_writes.inc();
+        self.peer_messages.inc_by(messages as u64);
+        self.peer_bytes.inc_by(bytes as u64);
+    }
+
+    pub fn observe(&self, status: &Status) {
+        self.failed_views.inc_by(status.failed_views - self.failed_views.get());
+        self.view.set(status.view.0 as i64);
+        self.links.set(status.connected.len() as i64);
+    }
+}

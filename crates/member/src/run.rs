@@ -1,0 +1,224 @@
+//! Putting a member together, and taking it apart again.
+
+use std::{
+    fs, io,
+    net::SocketAddr,
+    num::NonZero,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use larkspur_ledger::BaseLedger;
+use larkspur_proof::{Committee, MemberId, codec::Codec};
+use larkspur_protocol::{Core, Halt, Setup, Verifier, founding_promises};
+use larkspur_store::{OpenError, Store};
+use prometheus_client::registry::Registry;
+use tokio::{
+    net::TcpListener,
+    runtime::{self, Runtime},
+    sync::{mpsc, watch},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Config, Keys, KeysError, Status,
+    background::{self, Background},
+    driver::{Clocks, Disk, Driver},
+    gateway::{self, Gateway},
+    links::{self, Links, WAITING_MESSAGES},
+    metrics::Metrics,
+};
+
+/// Chunks of checked transactions on their way to the core. Beyond this, the gateway waits.
+const WAITING_SUBMISSIONS: usize = 512;
+
+/// Why a member did not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// The committee file cannot be read.
+    #[error("cannot read the committee file {0}")]
+    ReadCommittee(PathBuf, #[source] io::Error),
+    /// The committee file is wrong.
+    #[error(transparent)]
+    Committee(#[from] larkspur_proof::Error),
+    /// The key file cannot be used.
+    #[error(transparent)]
+    Keys(#[from] KeysError),
+    /// The keys are not those of any member.
+    #[error("the keys in {0} belong to no member of this committee")]
+    NotAMember(PathBuf),
+    /// The ledger's URL is not one.
+    #[error(transparent)]
+    LedgerUrl(#[from] larkspur_api::ChannelError),
+    /// The address for peers is in use, or is not this machine's.
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+    /// The client API did not start.
+    #[error(transparent)]
+    Gateway(#[from] gateway::StartError),
+    /// The data directory cannot be opened.
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    /// A write failed.
+    #[error(transparent)]
+    Disk(#[from] larkspur_store::Error),
+    /// The protocol cannot safely go on.
+    #[error(transparent)]
+    Halt(#[from] Halt),
+    /// The operating system refused a thread.
+    #[error("cannot start a thread")]
+    Thread(#[from] io::Error),
+}
+
+/// Makes a data directory from which a member may vote at once. Call it only for keys that have
+/// never signed: a member that has lost its disk must start on an empty one instead.
+pub fn init_data(dir: &Path, committee: &Committee) -> Result<(), OpenError> {
+    Store::create(dir, committee, founding_promises())
+}
+
+/// Runs a member until `stop`. If its data turns out to be damaged, it sets that aside and comes
+/// back as a member with an empty disk.
+pub fn run(config: &Config, stop: &CancellationToken) -> Result<(), RunError> {
+    let text = fs::read_to_string(&config.committee)
+        .map_err(|error| RunError::ReadCommittee(config.committee.clone(), error))?;
+    let (committee, keys) = (Arc::new(Committee::from_json(&text)?), Keys::load(&config.key)?);
+    let me = keys.member_in(&committee).ok_or_else(|| RunError::NotAMember(config.key.clone()))?;
+    tracing::info!(member = %me, fingerprint = %committee.fingerprint(), "starting");
+    let member = Member { config, committee, keys, me };
+    loop {
+        let store = match Store::open(&config.data, member.committee.clone(), Default::default()) {
+            Err(OpenError::Damaged(damage)) => {
+                tracing::error!(%damage, "setting the data aside, to start from an empty disk");
+                Store::set_aside(&config.data)?;
+                continue;
+            }
+            opened => opened?,
+        };
+        let reader = store.reader.clone();
+        match member.run(store, stop) {
+            Err(_) if reader.damage().is_some() => {}
+            Err(RunError::Halt(halt)) => return Err(publish(&config.data, halt).into()),
+            ended => return ended,
+        }
+    }
+}
+
+/// Leaves a certificate that contradicts this member's log beside its data, as half of the evidence.
+fn publish(data: &Path, halt: Halt) -> Halt {
+    if let Halt::Forked { height, rival: Some(rival) } = &halt {
+        let path = data.with_file_name(format!("rival-{height}.certificate"));
+        let (bytes, file) = (rival.to_bytes(), path.display());
+        let saved = fs::write(&path, &bytes).is_ok();
+        tracing::error!(%file, saved, certificate = hex::encode(bytes), "the committee has forked");
+    }
+    halt
+}
+
+struct Member<'a> {
+    config: &'a Config,
+    committee: Arc<Committee>,
+    keys: Keys,
+    me: MemberId,
+}
+
+impl Member<'_> {
+    /// Returns only once every thread has ended, and the store is unlocked.
+    fn run(&self, store: Store, stop: &CancellationToken) -> Result<(), RunError> {
+        let (Self { config, committee, keys, me }, Store { writer, reader, ids, recovered }) =
+            (self, store);
+        let (me, clocks) = (*me, Clocks::start());
+        if recovered.promises.is_none() {
+            tracing::warn!(
+                "the disk is empty: this member will sign nothing until it has recovered"
+            );
+        }
+        let setup = Setup {
+            committee: committee.clone(),
+            me,
+            tuning: config.tuning,
+            keys: Box::new(larkspur_protocol::Keys {
+                identity: keys.identity(),
+                certifying: keys.certifying(),
+            }),
+            verify: Box::new(Verifier::new(committee.clone(), rand::random())),
+            ids: Box::new(ids.clone()),
+            recovered,
+            seed: rand::random(),
+        };
+        let core = Core::new(setup, clocks.now())?;
+
+        let mut registry = Registry::default();
+        let metrics = &Arc::new(Metrics::new(&mut registry));
+        let (input_sender, inputs) = mpsc::channel(WAITING_MESSAGES * (committee.size() + 1));
+        let (submitter, submissions) = mpsc::channel(WAITING_SUBMISSIONS);
+        let status = watch::Sender::new(Status::default());
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let main = threads("core", config.link_threads.get(), cores.min(4))?;
+        let side = threads("background", 1, 2)?;
+
+        let listener = main.block_on(TcpListener::bind(config.peer_listen));
+        let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
+        let ledger = {
+            let _inside = side.enter();
+            let url = config.ledger_url.as_ref().unwrap_or(&committee.file().ledger.url);
+            BaseLedger::new(url, committee.clone())?
+        };
+        let gateway = Gateway::start(gateway::Context {
+            committee: committee.clone(),
+            me,
+            config: (*config).clone(),
+            reader: reader.clone(),
+            ids,
+            submissions: submitter,
+            status: status.subscribe(),
+            registry,
+        })?;
+        let links = {
+            let _inside = main.enter();
+            let context =
+                links::Context { committee, me, keys, config, inputs: &input_sender, metrics };
+            Links::start(listener, &context)
+        };
+        let context = background::Context {
+            committee,
+            me,
+            config,
+            ledger,
+            reader: &reader,
+            links: &links,
+            inputs: &input_sender,
+            status: &status,
+            metrics,
+            absorbed: core.status().absorbed,
+        };
+        let background = Background::start(side.handle(), context);
+        let (disk, disk_thread) = Disk::start(writer, input_sender.clone(), metrics.clone())?;
+
+        let metrics = metrics.clone();
+        let driver = Driver {
+            me,
+            core,
+            clocks,
+            inputs,
+            input_sender,
+            submissions,
+            links,
+            disk,
+            background,
+            gateway,
+            status,
+            metrics,
+        };
+        // As a task, the core shares a thread with the links, and a message wakes no other.
+        let ended = main.block_on(main.spawn(driver.run(stop.clone())));
+        drop((main, side));
+        disk_thread.join().expect("a panic ends the process");
+        ended.expect("a panic ends the process")
+    }
+}
+
+fn threads(name: &str, workers: usize, blocking: usize) -> io::Result<Runtime> {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(workers).max_blocking_threads(blocking);
+    builder.enable_all().build()
+}
