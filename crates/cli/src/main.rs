@@ -10,11 +10,8 @@ mod force;
 mod frame;
 mod init;
 mod ledger;
-<<<<<<< HEAD
 mod load;
-=======
 mod member;
->>>>>>> 95dec39 (Run a member: pinned TLS links, one sync at a time, and the ledger off the voting path)
 mod sender_key;
 mod status;
 mod submit;
