@@ -9,8 +9,10 @@ use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 #[allow(clippy::disallowed_methods, reason = "the protocol reads no clock, but its benchmark must")]
 fn main() {
     let network = Fixture::new(4).committee.network();
-    let draft = TransactionDraft { network, ledger_only: false, expiry_ms: 0, salt: 0, payload: b"" };
-    let signed: Vec<_> = (0..=255).map(|key| draft.sign(&SecretKey::from_seed(&[key; 32]))).collect();
+    let draft =
+        TransactionDraft { network, ledger_only: false, expiry_ms: 0, salt: 0, payload: b"" };
+    let signed: Vec<_> =
+        (0..=255).map(|key| draft.sign(&SecretKey::from_seed(&[key; 32]))).collect();
     let mut rng = ChaCha20Rng::seed_from_u64(0);
     for size in [1, 2, 3, 4, 6, 8, 12, 16, 32, 64, 256] {
         let time = |_| {

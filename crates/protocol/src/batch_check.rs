@@ -7,6 +7,9 @@ use commonware_parallel::Sequential;
 use larkspur_proof::{Digest, Domain, PublicKey, Signature, Transaction};
 use rand_chacha::rand_core::CryptoRng;
 
+/// Fewer signatures than this are cheaper one by one, as a batch has a large fixed cost.
+const WORTH_A_BATCH: usize = 6;
+
 /// Whether every transaction's signature is good. Senders must be unable to predict `rng`.
 pub fn transactions<'a>(
     transactions: impl IntoIterator<Item = &'a Transaction>,
@@ -27,16 +30,22 @@ pub fn signatures(
         Some((key, digest, signing::Signature::decode(Copying(&signature.0[..])).ok()?))
     };
     let Some(signed) = signed.map(decode).collect::<Option<Vec<_>>>() else { return false };
-    signed.is_empty()
-        || signing::VerifyingKey::verify_batch(
-            rng,
-            &signed,
-            |_, (public_key, digest, signature)| BatchEntry {
-                namespace: domain.name(),
-                message: &digest.0,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        )
+    let namespace = domain.name();
+    if signed.len() < WORTH_A_BATCH {
+        let good = |(key, digest, signature): &(signing::VerifyingKey, Digest, _)| {
+            key.verify(namespace, &digest.0, signature)
+        };
+        return signed.iter().all(good);
+    }
+    signing::VerifyingKey::verify_batch(
+        rng,
+        &signed,
+        |_, (public_key, digest, signature)| BatchEntry {
+            namespace,
+            message: &digest.0,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
 }

@@ -23,8 +23,6 @@ use super::{
 const TURN_GAP: Duration = Duration::from_millis(2);
 /// How long to wait for the core to take more, before refusing.
 const CORE_PATIENCE: Duration = Duration::from_millis(250);
-/// A group that fails its check is split into this many.
-const FAN_OUT: usize = 8;
 
 type Core = mpsc::Sender<Vec<Transaction>>;
 
@@ -45,49 +43,36 @@ pub(super) fn spawn(shared: Arc<Shared>, core: Core) -> io::Result<thread::JoinH
 /// Refuses the wrongly signed, and leaves the rest in their slices, in order. Known forgers are
 /// checked apart, so that they cannot spoil the others' check again.
 fn check_signatures(slices: &mut [Slice]) {
+    let (forgers, mut others): (Vec<_>, Vec<_>) = slices.iter_mut().partition(|it| it.forger);
+    check_together(&mut others);
+    forgers.into_iter().for_each(|forger| check_together(&mut [forger]));
+}
+
+/// Checks the slices as one batch. If that fails, then each slice; and within one, each signature.
+fn check_together(slices: &mut [&mut Slice]) {
     let began = Instant::now();
-    let trusted = || slices.iter().filter(|slice| !slice.forger);
-    let count = trusted().map(|slice| slice.submissions.len()).sum::<usize>();
-    let alone = trusted().count() == 1;
-    let all_good = all_signed(trusted().flat_map(|slice| &slice.submissions));
+    let good = all_signed(slices.iter().flat_map(|slice| &slice.submissions));
+    let count = slices.iter().map(|slice| slice.submissions.len()).sum::<usize>();
     let cost_each = began.elapsed() / count.max(1) as u32;
-    for slice in slices {
-        let began = Instant::now();
-        let good = match slice.forger {
-            false if all_good || alone => all_good,
-            _ => all_signed(&slice.submissions),
-        };
-        if !slice.forger {
-            slice.cost += cost_each * slice.submissions.len() as u32;
-        }
-        if !good {
-            let mut bad = Vec::new();
-            slice.submissions = sift(mem::take(&mut slice.submissions), &mut bad);
-            submit::refuse(bad.into_iter().map(|forged| forged.ticket), Code::BadSignature);
-            slice.client.record.lock().note_forgery(Instant::now());
-        }
-        slice.cost += began.elapsed();
+    slices.iter_mut().for_each(|slice| slice.cost += cost_each * slice.submissions.len() as u32);
+    match slices {
+        _ if good => {}
+        [slice] => refuse_forgeries(slice),
+        _ => slices.chunks_mut(1).for_each(check_together),
     }
+}
+
+fn refuse_forgeries(slice: &mut Slice) {
+    let began = Instant::now();
+    let forged = slice.submissions.extract_if(.., |submission| !all_signed([&*submission]));
+    submit::refuse(forged.map(|submission| submission.ticket), Code::BadSignature);
+    slice.client.record.lock().note_forgery(began);
+    slice.cost += began.elapsed();
 }
 
 fn all_signed<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> bool {
     let transactions = submissions.into_iter().map(|submission| &submission.transaction);
     batch_check::transactions(transactions, &mut rand::rng())
-}
-
-/// Splits a group that has failed its check. The good ones are returned in their order.
-fn sift(failed: Vec<Submission>, bad: &mut Vec<Submission>) -> Vec<Submission> {
-    if failed.len() == 1 {
-        bad.extend(failed);
-        return Vec::new();
-    }
-    let part_len = failed.len().div_ceil(FAN_OUT);
-    let (mut good, mut rest) = (Vec::new(), failed.into_iter());
-    while rest.len() > 0 {
-        let part: Vec<_> = rest.by_ref().take(part_len).collect();
-        good.extend(if all_signed(&part) { part } else { sift(part, bad) });
-    }
-    good
 }
 
 /// Gives the core whatever has no position yet and may get one, and sees to the rest.
