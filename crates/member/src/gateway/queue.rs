@@ -23,6 +23,8 @@ const FORGER_TURN: usize = 64;
 const PATIENCE: Duration = Duration::from_millis(500);
 /// How long it may wait otherwise: enough to check a burst that fills the largest lane.
 const BURST_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a line may be, if its client has lately been told that the member is overloaded.
+const OVERLOADED_LINE: usize = 16 * TURN;
 const LATELY: Duration = Duration::from_secs(1);
 
 /// How a client has used the checkers.
@@ -47,9 +49,12 @@ impl Record {
         self.forged_at.is_some_and(|at| now - at < LATELY)
     }
 
+    fn is_overloading(&self, now: Instant) -> bool {
+        self.overloaded_at.is_some_and(|at| now - at < LATELY)
+    }
+
     fn patience(&self, now: Instant) -> Duration {
-        let refused = self.overloaded_at.max(self.forged_at).is_some_and(|at| now - at < LATELY);
-        if refused { PATIENCE } else { BURST_PATIENCE }
+        if self.is_forger(now) || self.is_overloading(now) { PATIENCE } else { BURST_PATIENCE }
     }
 }
 
@@ -86,6 +91,17 @@ pub(super) struct Queue {
 }
 
 impl Queue {
+    /// How many more `client` may queue. A long line absorbs a burst, but under lasting overload
+    /// it would only make every answer late, refusals included.
+    pub(super) fn room(&self, client: &Client, now: Instant) -> usize {
+        if !client.record.lock().is_overloading(now) {
+            return usize::MAX;
+        }
+        let lines = self.lines.lock();
+        let line = lines.by_connection.get(&client.connection.id);
+        OVERLOADED_LINE.saturating_sub(line.map_or(0, |line| line.waiting.len()))
+    }
+
     /// Adds one client's submissions to the end of its line.
     pub(super) fn push(&self, submissions: Vec<Submission>) {
         let Some(client) = submissions.first().map(|first| first.ticket.client().clone()) else {
@@ -242,6 +258,15 @@ mod tests {
         backlog(&queue, &clients[1..], 5_000);
         assert_eq!(served(&queue, &clients, 1), [0, TURN]);
         assert_eq!(served(&queue, &clients, 4), [2 * TURN, 2 * TURN]);
+    }
+
+    #[test]
+    fn a_line_is_kept_short_for_as_long_as_its_client_is_being_refused() {
+        let (queue, client, start) = (Queue::default(), client(&shares(), 1, 1), Instant::now());
+        queue.push(Submission::dummies(&client, 96, start));
+        client.record.lock().note_overload(start);
+        assert_eq!(queue.room(&client, start), OVERLOADED_LINE - 96);
+        assert_eq!(queue.room(&client, start + LATELY), usize::MAX);
     }
 
     #[test]

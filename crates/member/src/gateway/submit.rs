@@ -151,9 +151,11 @@ impl Stream {
     /// Refuses what can be refused cheaply, and queues the rest for the checkers.
     pub(super) fn submit(&mut self, transactions: &[Bytes]) {
         let arrived = Instant::now();
+        let room = self.shared.queue.room(&self.outbox.client, arrived);
         let (mut taken, mut overloaded) = (Vec::new(), Vec::new());
         for (number, bytes) in (self.received..).zip(transactions) {
-            let Some(ticket) = Ticket::issue(&self.outbox, number, bytes.len(), arrived) else {
+            let issue = || Ticket::issue(&self.outbox, number, bytes.len(), arrived);
+            let Some(ticket) = (taken.len() < room).then(issue).flatten() else {
                 overloaded.push(number);
                 continue;
             };
