@@ -51,7 +51,10 @@ impl From<Code> for Refusal {
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         let code = match error {
-            Error::Malformed(_) | Error::Version { .. } | Error::Committee(_) => Code::Malformed,
+            Error::Malformed(_)
+            | Error::Version { .. }
+            | Error::Committee(_)
+            | Error::NoConflict => Code::Malformed,
             Error::WrongNetwork { .. } | Error::WrongEpoch { .. } => Code::WrongNetwork,
             Error::Oversized { .. } => Code::Oversized,
             Error::BadSignature("transaction") => Code::BadSignature,

@@ -54,6 +54,9 @@ pub enum Error {
     /// Data is not what a signed root or digest commits to.
     #[error("{0} does not match what was signed")]
     Mismatch(&'static str),
+    /// What was offered as evidence shows no contradiction.
+    #[error("the two claims show no conflict")]
+    NoConflict,
     /// The committee file cannot be used.
     #[error("bad committee file: {0}")]
     Committee(String),

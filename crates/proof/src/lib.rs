@@ -9,6 +9,7 @@ mod certificate;
 pub mod codec;
 mod committee;
 mod error;
+mod evidence;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod hash;
@@ -24,6 +25,7 @@ pub use batch::{Batch, Entries};
 pub use certificate::{Certificate, CertifiedHeader, Voucher};
 pub use committee::{Committee, CommitteeFile, LedgerEntry, MemberEntry, Parameters};
 pub use error::Error;
+pub use evidence::{Claim, ClaimedEntry, Conflict, Evidence, Verdict};
 pub use hash::{Digest, Domain, Hasher};
 pub use header::Header;
 pub use keys::{
