@@ -1,0 +1,149 @@
+//! The commands for trying and testing, run as a user runs them, on real processes.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Child, Command, Stdio},
+    thread::sleep,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use larkspur_client::Outcome;
+use larkspur_harness::{
+    cluster::{Cluster, Options},
+    history::{self, Record},
+};
+use larkspur_proof::{MemberSet, SecretKey};
+use serde_json::{Value, json};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_larkspur");
+
+/// A command with `dir` as its working and temporary directory.
+fn start(dir: &Path, arguments: &str) -> Child {
+    let mut command = Command::new(BINARY);
+    command.arg("--json").args(arguments.split_whitespace()).current_dir(dir).env("TMPDIR", dir);
+    command.stdout(Stdio::piped()).spawn().unwrap()
+}
+
+/// The last line that it printed.
+#[track_caller]
+fn finish(child: Child, exit_code: i32) -> Value {
+    let output = child.wait_with_output().unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(exit_code), "{printed}");
+    serde_json::from_str(printed.lines().last().unwrap()).unwrap()
+}
+
+fn files_in(dir: &Path) -> usize {
+    fs::read_dir(dir).unwrap().count()
+}
+
+fn has_processes_in(dir: &Path) -> bool {
+    let working_dirs = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path().join("cwd"));
+    working_dirs.filter_map(|link| fs::read_link(link).ok()).any(|working| working == dir)
+}
+
+#[test]
+fn the_demo_succeeds_and_leaves_nothing_behind() {
+    let dir = tempfile::tempdir().unwrap();
+    finish(start(dir.path(), "demo"), 0);
+    assert!(files_in(dir.path()) == 0 && !has_processes_in(dir.path()));
+}
+
+#[test]
+fn dev_leaves_nothing_behind_however_it_is_stopped() {
+    for signal in ["INT", "KILL"] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut dev = start(dir.path(), "dev --base-port 0");
+        BufReader::new(dev.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        finish(start(dir.path(), "submit hello"), 0);
+
+        Command::new("sh").arg("-c").arg(format!("kill -s {signal} {}", dev.id())).status().unwrap();
+        assert_eq!(dev.wait().unwrap().success(), signal == "INT");
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while files_in(dir.path()) > 0 || has_processes_in(dir.path()) {
+            assert!(Instant::now() < deadline, "something is left after SIG{signal}");
+            sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+#[test]
+fn bench_plays_every_kind_of_row_and_every_fault_and_no_promise_is_broken() {
+    let dir = tempfile::tempdir().unwrap();
+    let rows = (0..200).map(|step| {
+        let (at_us, first) = (step * 50_000, step * 6);
+        format!(
+            "{at_us},{step},100,submit,\n{at_us},{step},100,resubmit,{first}\n\
+             {at_us},{step},100,forced,\n{at_us},{step},100,forced_resubmit,{}\n\
+             {at_us},{step},100,bad_signature,\n{at_us},{step},100,oversized,\n",
+            first / 12 * 6
+        )
+    });
+    fs::write(dir.path().join("trace.csv"), rows.collect::<String>()).unwrap();
+    let faults = "500,snapshot_disk,3\n1000,kill,leader,power_loss\n2000,restart,all\n\
+                  3000,pause,leader\n4000,resume,leader\n4500,ledger_stall\n5000,partition,0\n\
+                  6000,heal\n6500,ledger_resume\n7000,rollback_disk,3\n8500,wipe,3\n";
+    fs::write(dir.path().join("faults.csv"), faults).unwrap();
+
+    let arguments = "bench --members 4 --round-seconds 1 --topology continent --trace trace.csv \
+                     --faults faults.csv --report report.json";
+    let report = finish(start(dir.path(), arguments), 0);
+    assert_eq!(report["offered"], 200);
+    assert!(report["confirmed"] != 0 && report["settled"] == report["confirmed"], "{report}");
+    assert_eq!((&report["forced"], &report["forced_settled"]), (&json!(400), &json!(400)));
+    for invalid in ["bad_signature", "oversized"] {
+        let rows = &report["other_rows"][invalid];
+        assert!(rows["confirmed"] == 0 && rows["refused"] != 0, "{report}");
+    }
+    assert_eq!(report["faults"].as_array().unwrap().len(), 11);
+    assert_eq!(report["unexpected_exits"], json!([]));
+    assert_eq!(files_in(dir.path()), 3, "only the two inputs and the report are left");
+}
+
+#[tokio::test]
+async fn shares_of_a_load_are_checked_apart_and_added_up_and_a_doctored_one_fails() {
+    let cluster = Cluster::start(&Options::new(BINARY, 4)).await.unwrap();
+    let (dir, committee) = (cluster.layout().dir(), "--committee committee.json");
+    let start_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() + 8000;
+    let load = format!("load {committee} --rate 300 --seconds 2 --seed 1 --start-unix-ms {start_ms}");
+    let load = |it| start(dir, &format!("{load} --regions 2 --region {it} --history {it}.history"));
+    for load in [0, 1].map(load) {
+        finish(load, 0);
+    }
+    for region in [0, 1] {
+        finish(start(dir, &format!("check {committee} {region}.history --tally {region}.tally")), 0);
+    }
+    let merged = finish(start(dir, "check --merge 0.tally 1.tally"), 0);
+    let whole = finish(start(dir, &format!("check {committee} 0.history 1.history")), 0);
+    assert_eq!(merged, whole);
+    assert!(whole["offered"] == 600 && whole["settled"] == whole["confirmed"], "{whole}");
+
+    let mut doctored = history::Writer::create(&dir.join("doctored.history")).unwrap();
+    let doctor = |mut record| {
+        if let Record::Row(row) = &mut record {
+            row.id.0[7] ^= 1;
+        }
+        doctored.write(&record)
+    };
+    history::read(&dir.join("0.history"), doctor).unwrap();
+    let report = finish(start(dir, &format!("check {committee} doctored.history")), 6);
+    assert!(report["violations"][0].as_str().unwrap().starts_with("P1 unique"), "{report}");
+}
+
+#[tokio::test]
+async fn a_committee_cut_off_from_the_ledger_confirms_and_settles_after_the_heal() {
+    let options = Options { cuttable: true, ..Options::new(BINARY, 4) };
+    let mut cluster = Cluster::start(&options).await.unwrap();
+    cluster.cut_from_ledger(MemberSet(0b1111)).unwrap();
+    let client = cluster.client().unwrap();
+    let outcome = client.submit(client.sign(b"pay 5 to Bo", &SecretKey::from_seed(&[1; 32]))).await;
+    let Outcome::Confirmed(confirmed) = outcome else { panic!("{outcome:?}") };
+
+    cluster.kill_ledger().await;
+    cluster.mend().await.unwrap();
+    let settled = tokio::time::timeout(Duration::from_secs(120), client.wait_honoured(&confirmed));
+    assert_eq!(settled.await.unwrap().unwrap().position(), confirmed.position());
+    assert_eq!(cluster.unexpected_exits(), [""; 0]);
+}
