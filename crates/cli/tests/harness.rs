@@ -59,7 +59,11 @@ fn dev_leaves_nothing_behind_however_it_is_stopped() {
         BufReader::new(dev.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         finish(start(dir.path(), "submit hello"), 0);
 
-        Command::new("sh").arg("-c").arg(format!("kill -s {signal} {}", dev.id())).status().unwrap();
+        Command::new("sh")
+            .arg("-c")
+            .arg(format!("kill -s {signal} {}", dev.id()))
+            .status()
+            .unwrap();
         assert_eq!(dev.wait().unwrap().success(), signal == "INT");
         let deadline = Instant::now() + Duration::from_secs(60);
         while files_in(dir.path()) > 0 || has_processes_in(dir.path()) {
@@ -107,13 +111,17 @@ async fn shares_of_a_load_are_checked_apart_and_added_up_and_a_doctored_one_fail
     let cluster = Cluster::start(&Options::new(BINARY, 4)).await.unwrap();
     let (dir, committee) = (cluster.layout().dir(), "--committee committee.json");
     let start_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() + 8000;
-    let load = format!("load {committee} --rate 300 --seconds 2 --seed 1 --start-unix-ms {start_ms}");
+    let load =
+        format!("load {committee} --rate 300 --seconds 2 --seed 1 --start-unix-ms {start_ms}");
     let load = |it| start(dir, &format!("{load} --regions 2 --region {it} --history {it}.history"));
     for load in [0, 1].map(load) {
         finish(load, 0);
     }
     for region in [0, 1] {
-        finish(start(dir, &format!("check {committee} {region}.history --tally {region}.tally")), 0);
+        finish(
+            start(dir, &format!("check {committee} {region}.history --tally {region}.tally")),
+            0,
+        );
     }
     let merged = finish(start(dir, "check --merge 0.tally 1.tally"), 0);
     let whole = finish(start(dir, &format!("check {committee} 0.history 1.history")), 0);

@@ -156,7 +156,7 @@ impl Layout {
         fs::write(&path, table.to_string()).doing_to("write", &path)?;
         let config = Config::load(&path).map_err(failed)?;
         keys.save(&config.key).map_err(failed)?;
-        init_data(&config.data, committee)
+        larkspur_member::init_data(&config.data, committee).map_err(failed)
     }
 
     /// The directory itself.
@@ -188,11 +188,6 @@ impl Layout {
     pub fn ledger_key(&self) -> PathBuf {
         self.ledger().join("ledger.key")
     }
-}
-
-/// Makes a member's first disk.
-pub(crate) fn init_data(dir: &Path, committee: &Committee) -> Result<(), Error> {
-    larkspur_store::Store::create(dir, committee, bytes::Bytes::new()).map_err(failed)
 }
 
 /// Keeps the whole chain of causes, whichever crate it comes from.

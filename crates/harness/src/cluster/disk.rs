@@ -10,7 +10,7 @@ use std::{
 use larkspur_proof::Committee;
 
 use super::process::Will;
-use crate::{Error, error::Doing, layout::init_data};
+use crate::{Error, error::Doing, layout::failed};
 
 /// Unmounts the cluster's volumes, and then removes `$2` unless it is empty. A killed member may
 /// take a moment to stop making files.
@@ -102,7 +102,7 @@ impl Disk {
         if self.snapshot.exists() {
             copy(&self.snapshot, &self.data).doing_to("copy", &self.snapshot)?;
         } else {
-            init_data(&self.data, committee)?;
+            larkspur_member::init_data(&self.data, committee).map_err(failed)?;
         }
         self.volume.as_ref().map_or(Ok(()), Volume::sync)
     }
