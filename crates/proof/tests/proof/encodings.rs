@@ -1,0 +1,77 @@
+//! Every value has one encoding, and no bit of a proof can change without notice.
+
+use std::fmt::Debug;
+
+use larkspur_proof::{
+    Batch, Error, Evidence, Inbox, Preconfirmation, Transaction, Verifier, codec::Codec,
+    fixtures::Fixture,
+};
+
+use crate::{forgeries, support::*};
+
+/// `bytes` with one bit flipped, for each of its bytes in turn.
+fn flips(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    (0..bytes.len()).map(|at| {
+        let mut flipped = bytes.to_vec();
+        flipped[at] ^= 1 << (at % 8);
+        flipped
+    })
+}
+
+fn assert_canonical<T: Codec + PartialEq + Debug>(value: &T) {
+    let bytes = value.to_bytes();
+    assert_eq!(T::from_bytes(bytes.clone()).as_ref(), Ok(value));
+    assert_eq!(T::from_bytes([&bytes[..], &[0]].concat()), Err(Error::Malformed("trailing bytes")));
+    (0..bytes.len()).for_each(|len| assert!(T::from_bytes(bytes[..len].to_vec()).is_err()));
+    for flipped in flips(&bytes) {
+        if let Ok(other) = T::from_bytes(flipped.clone()) {
+            assert_eq!(other.to_bytes(), flipped, "two encodings of one value");
+        }
+    }
+}
+
+#[test]
+fn every_format_has_one_encoding() {
+    let story = Story::new(4);
+    let proof = confirmed(&vouched(&story.batches, 0, 4), 2);
+    assert_canonical::<Transaction>(proof.transaction.as_ref().unwrap());
+    assert_canonical::<Preconfirmation>(&proof);
+    story.batches.iter().for_each(assert_canonical::<Batch>);
+    story.rounds.iter().for_each(assert_canonical::<Inbox>);
+    let second = forgeries::signed_by(&story, &[1, 2, 3]).certified.into();
+    assert_canonical(&Evidence { first: proof.into(), second });
+}
+
+#[test]
+fn every_byte_of_a_preconfirmation_matters() {
+    let story = Story::new(4);
+    let mut verifier = Verifier::new(story.fixture.committee.clone());
+    for batch in [story.batches[4].clone(), vouched(&story.batches, 0, 4)] {
+        let proof = confirmed(&batch, 2);
+        assert_eq!(verifier.verify(&proof), Ok(batch.header().first.plus(2)));
+        for flipped in flips(&proof.to_bytes()) {
+            let verified = Preconfirmation::from_bytes(flipped).and_then(|it| verifier.verify(&it));
+            assert!(verified.is_err());
+        }
+    }
+}
+
+#[test]
+fn every_byte_of_a_batch_matters() {
+    let story = Story::new(4);
+    let mut verifier = Verifier::new(story.fixture.committee.clone());
+    for flipped in flips(&story.batches[3].to_bytes()) {
+        let batch = Batch::from_bytes(flipped);
+        assert!(batch.and_then(|batch| verifier.verify_header(&batch.certified)).is_err());
+    }
+}
+
+#[test]
+fn a_preconfirmation_from_a_batch_of_8192_fits_in_a_kibibyte() {
+    let fixture = Fixture::new(31);
+    let batch = fixture.log().append(NOW_MS, transactions(&fixture, 0..8192));
+    let sizes = (0..8192).map(|entry| batch.preconfirmation(entry).unwrap().to_bytes().len());
+    let largest = sizes.max().unwrap();
+    assert!(largest <= 1024);
+    assert_eq!(largest, 369 + 32 * 13, "the size that the specification states");
+}

@@ -1,0 +1,9 @@
+//! The formats under attack, against plain definitions, and pinned to the published vectors.
+
+mod attacks;
+mod encodings;
+mod evidence;
+mod forgeries;
+mod merkle;
+mod support;
+mod vectors;

@@ -1,0 +1,124 @@
+//! What the ledger signs, and the proofs that hang on it.
+
+use std::sync::Arc;
+
+use larkspur_proof::{
+    Entries, FinalRound, ForcedProof, ForcedReceipt, Inbox, NetworkId, Position, Round,
+    RoundHeader, SettlementProof,
+};
+
+use super::{Case, GOOD, case, certified::spoil_signature};
+use crate::{forgeries, support::*};
+
+const TESTNET: NetworkId = NetworkId(*b"testnet1");
+
+/// The round, signed by somebody who is not the ledger.
+fn impostor(story: &Story, round: &FinalRound) -> FinalRound {
+    round.header.clone().sign(&story.fixture.sender)
+}
+
+pub fn final_rounds(story: &Story) -> Vec<Case> {
+    let good = &story.rounds[0].round;
+    let foreign =
+        RoundHeader { network: TESTNET, ..good.header.clone() }.sign(&story.fixture.ledger);
+    let mut changed = good.clone();
+    changed.header.settled_head.offset += 1;
+    vec![
+        case("the first", good, GOOD),
+        case("the second", &story.rounds[1].round, GOOD),
+        case("another network", &foreign, "wrong_network"),
+        case("another signer", &impostor(story, good), "bad_signature"),
+        case("a changed settled head", &changed, "bad_signature"),
+        case("a trailing byte", good, "malformed").edit(|it| it.push(0)),
+    ]
+}
+
+pub fn inboxes(story: &Story) -> Vec<Case> {
+    let good = &story.rounds[0];
+    let with = |salts| Inbox {
+        entries: Arc::new(Entries::new(transactions(&story.fixture, salts), Vec::new())),
+        ..good.clone()
+    };
+    let unsigned = Inbox { round: impostor(story, &good.round), ..good.clone() };
+    vec![
+        case("three forced transactions", good, GOOD),
+        case("none", &story.rounds[1], GOOD),
+        case("other transactions", &with(0..3), "mismatch"),
+        case("one too few", &with(0..2), "malformed"),
+        case("a changed sender's signature", good, "mismatch").edit(spoil_signature),
+        case("another signer", &unsigned, "bad_signature"),
+    ]
+}
+
+pub fn receipts(story: &Story) -> Vec<Case> {
+    let (fixture, position) = (&story.fixture, Position { round: Round(1), offset: 2 });
+    let id = *story.rounds[0].entries.transactions()[2].id();
+    let sign = |network, key| ForcedReceipt::sign(network, id, position, key);
+    let good = sign(fixture.committee.network(), &fixture.ledger);
+    let moved = ForcedReceipt { position: position.plus(1), ..good.clone() };
+    vec![
+        case("plain", &good, GOOD),
+        case("a changed position", &moved, "bad_signature"),
+        case("a changed id", &good, "bad_signature").edit(|it| it[20] ^= 1),
+        case("another network", &sign(TESTNET, &fixture.ledger), "bad_signature"),
+        case(
+            "another signer",
+            &sign(fixture.committee.network(), &fixture.sender),
+            "bad_signature",
+        ),
+        case("version 2", &good, "version").edit(|it| it[4] = 2),
+    ]
+}
+
+pub fn forced_proofs(story: &Story) -> Vec<Case> {
+    let Inbox { round, entries } = &story.rounds[0];
+    let of = |entry: u32| ForcedProof {
+        round: round.clone(),
+        id: *entries.transactions()[entry as usize].id(),
+        entry,
+        path: entries.tree().path(entry as usize),
+    };
+    let unsigned = ForcedProof { round: impostor(story, round), ..of(0) };
+    let elsewhere = ForcedProof { round: story.rounds[1].round.clone(), ..of(0) };
+    vec![
+        case("the first slot", &of(0), GOOD),
+        case("a slot that turned out void", &of(1), GOOD),
+        case("an odd last slot", &of(2), GOOD),
+        case("a changed slot", &ForcedProof { entry: 1, ..of(2) }, "mismatch"),
+        case("a changed id", &ForcedProof { id: of(1).id, ..of(0) }, "mismatch"),
+        case("another round", &elsewhere, "mismatch"),
+        case("another signer", &unsigned, "bad_signature"),
+    ]
+}
+
+pub fn settlement_proofs(story: &Story) -> Vec<Case> {
+    let of = |round: usize, batch: usize, entry| {
+        let (round, proof) = (&story.rounds[round].round, confirmed(&story.batches[batch], entry));
+        let settled = &story.batches[..round.header.settled_height.0 as usize];
+        SettlementProof {
+            round: round.clone(),
+            header: proof.certified.header.clone(),
+            header_path: history_path(settled, batch),
+            id: proof.id,
+            entry,
+            path: proof.path,
+        }
+    };
+    let (good, void) = (of(0, 0, 3), forgeries::void_slot_as_entry(story));
+    let void = SettlementProof { id: void.id, entry: 1, path: void.path, ..of(1, 3, 0) };
+    let unsigned = SettlementProof { round: impostor(story, &good.round), ..good.clone() };
+    let mut moved = good.clone();
+    moved.header.first.offset += 1;
+    vec![
+        case("in the round that settled it", &good, GOOD),
+        case("in a later round", &of(1, 0, 3), GOOD),
+        case("in the last settled batch", &of(1, 4, 5), GOOD),
+        case("a forced entry", &of(1, 3, 2), GOOD),
+        case("a batch that is not yet settled", &of(0, 4, 0), "mismatch"),
+        case("a changed first position", &moved, "mismatch"),
+        case("a changed entry", &SettlementProof { entry: 2, ..good.clone() }, "mismatch"),
+        case("a void slot", &void, "mismatch"),
+        case("another signer", &unsigned, "bad_signature"),
+        case("truncated", &good, "malformed").edit(|it| it.truncate(it.len() - 1)),
+    ]
+}

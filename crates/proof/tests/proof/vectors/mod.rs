@@ -1,0 +1,114 @@
+//! `docs/spec/vectors.json`, which other verifiers are tested against.
+//!
+//! After a deliberate change, rewrite it with `LARKSPUR_WRITE_VECTORS=1 cargo test -p larkspur-proof`.
+
+mod certified;
+mod committees;
+mod ledger;
+mod outcome;
+mod transactions;
+
+use std::{env, fs};
+
+use larkspur_proof::{Committee, codec::Codec};
+use serde_json::{Value, json};
+
+use crate::support::Story;
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/spec/vectors.json");
+/// In place of an error, for a case that must verify.
+const GOOD: &str = "";
+
+/// One input. Its error is written by hand, so the verifier cannot be the judge of itself.
+struct Case {
+    name: String,
+    /// The size of the committee to verify it against.
+    members: usize,
+    bytes: Vec<u8>,
+    error: &'static str,
+}
+
+fn case(name: &str, value: &impl Codec, error: &'static str) -> Case {
+    Case { name: name.into(), members: 4, bytes: value.to_bytes(), error }
+}
+
+impl Case {
+    fn edit(mut self, edit: impl FnOnce(&mut Vec<u8>)) -> Self {
+        edit(&mut self.bytes);
+        self
+    }
+
+    fn among(self, members: usize) -> Self {
+        Self { members, ..self }
+    }
+
+    fn to_json(&self, kind: &str, committees: &Value) -> Value {
+        let committee = format!("of_{}", self.members);
+        let found = outcome::of_bytes(kind, &parse(&committees[&committee]), self.bytes.clone());
+        let vector = json!({ "committee": committee, "hex": hex::encode(&self.bytes) });
+        finish(vector, &self.name, found, self.error)
+    }
+}
+
+fn parse(committee: &Value) -> Committee {
+    Committee::from_json(&committee.to_string()).unwrap()
+}
+
+fn finish(mut vector: Value, name: &str, found: outcome::Outcome, error: &str) -> Value {
+    assert_eq!(found.as_ref().err().copied().unwrap_or(GOOD), error, "{name}");
+    vector["name"] = name.into();
+    match found {
+        Ok(expect) => vector["expect"] = expect,
+        Err(error) => vector["error"] = error.into(),
+    }
+    vector
+}
+
+fn generate() -> Value {
+    let [four, five, thirteen] = [4, 5, 13].map(Story::new);
+    let file = |story: &Story| json!(story.fixture.committee.file());
+    let committees = json!({ "of_4": file(&four), "of_5": file(&five), "of_13": file(&thirteen) });
+    let committee_file = |(name, text, error): (&str, String, &str)| {
+        finish(json!({ "text": text }), name, outcome::of_committee(&text), error)
+    };
+    let mut all = json!({
+        "version": 1,
+        "committees": committees,
+        "committee_files": Vec::from_iter(committees::files(&four).into_iter().map(committee_file)),
+        "signing": transactions::signing(&four.fixture),
+        "small_order_points": Vec::from_iter(transactions::small_order_points().map(hex::encode)),
+    });
+    let preconfirmations =
+        certified::preconfirmations(&four).into_iter().chain(certified::quorums(&five, &thirteen));
+    let sections = [
+        ("transactions", transactions::cases(&four.fixture)),
+        ("certified_headers", certified::headers(&four)),
+        ("preconfirmations", preconfirmations.collect()),
+        ("batches", certified::batches(&four)),
+        ("evidence", certified::evidence(&four)),
+        ("final_rounds", ledger::final_rounds(&four)),
+        ("inboxes", ledger::inboxes(&four)),
+        ("forced_receipts", ledger::receipts(&four)),
+        ("forced_proofs", ledger::forced_proofs(&four)),
+        ("settlement_proofs", ledger::settlement_proofs(&four)),
+    ];
+    for (kind, cases) in sections {
+        all[kind] = cases.iter().map(|case| case.to_json(kind, &committees)).collect();
+    }
+    all
+}
+
+/// Generating a vector runs the verifier on its bytes, so this also checks every published one.
+#[test]
+fn the_published_vectors_are_what_this_build_writes_and_verifies() {
+    let generated = format!("{:#}\n", generate());
+    if env::var_os("LARKSPUR_WRITE_VECTORS").is_some() {
+        fs::write(PATH, &generated).unwrap();
+    }
+    let published: Value = serde_json::from_str(&fs::read_to_string(PATH).unwrap()).unwrap();
+    let generated: Value = serde_json::from_str(&generated).unwrap();
+    for (section, vectors) in generated.as_object().unwrap() {
+        assert!(published[section] == *vectors, "{section} have drifted: bytes are API");
+    }
+    assert!(published == generated, "the file has a section that nothing checks");
+}

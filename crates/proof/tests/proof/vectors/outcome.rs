@@ -1,0 +1,103 @@
+//! What the verifier makes of a vector, in the words of `docs/spec/formats.md`.
+
+use larkspur_proof::{codec::Codec, *};
+use serde_json::{Value, json};
+
+/// What a good input says, or the name of the error.
+pub type Outcome = Result<Value, &'static str>;
+
+pub fn of_committee(text: &str) -> Outcome {
+    let it = Committee::from_json(text).map_err(name)?;
+    let (members, max_faulty, quorum) = (it.size(), it.max_faulty(), it.quorum());
+    Ok(json!({
+        "members": members, "max_faulty": max_faulty, "quorum": quorum,
+        "fingerprint": it.fingerprint(),
+    }))
+}
+
+pub fn of_bytes(kind: &str, committee: &Committee, bytes: Vec<u8>) -> Outcome {
+    let placed = |id: TxId, position: Position| json!({ "id": id, "position": position });
+    let outcome = match kind {
+        "transactions" => decode(bytes, |it: Transaction| {
+            it.verify(committee)?;
+            Ok(json!({
+                "id": it.id(), "sender": it.sender(), "ledger_only": it.is_ledger_only(),
+                "expiry_ms": it.id().expiry_ms().to_string(), "payload": hex::encode(it.payload()),
+            }))
+        }),
+        "certified_headers" => decode(bytes, |it| header(&it, committee)),
+        "preconfirmations" => {
+            decode(bytes, |it: Preconfirmation| Ok(placed(it.id, it.verify(committee)?)))
+        }
+        "batches" => decode(bytes, |it: Batch| {
+            let mut says = header(&it.certified, committee)?;
+            says["entries"] = it.positions().map(|(at, tx)| placed(*tx.id(), at)).collect();
+            Ok(says)
+        }),
+        "evidence" => decode(bytes, |it: Evidence| {
+            let Verdict { conflict, culprits } = it.verify(committee)?;
+            Ok(json!({ "conflict": json!(conflict)["kind"], "culprits": members(culprits) }))
+        }),
+        "final_rounds" => decode(bytes, |it| round(&it, committee)),
+        "inboxes" => decode(bytes, |it: Inbox| {
+            let mut says = round(&it.round, committee)?;
+            says["ids"] = it.entries.transactions().iter().map(|tx| json!(tx.id())).collect();
+            Ok(says)
+        }),
+        "forced_receipts" => {
+            decode(bytes, |it: ForcedReceipt| Ok(placed(it.id, it.verify(committee)?)))
+        }
+        "forced_proofs" => {
+            decode(bytes, |it: ForcedProof| Ok(placed(it.id, it.verify(committee)?)))
+        }
+        "settlement_proofs" => {
+            decode(bytes, |it: SettlementProof| Ok(placed(it.id, it.verify(committee)?)))
+        }
+        _ => panic!("no vectors are called {kind}"),
+    };
+    outcome.map_err(name)
+}
+
+fn decode<T: Codec>(
+    bytes: Vec<u8>,
+    verify: impl FnOnce(T) -> Result<Value, Error>,
+) -> Result<Value, Error> {
+    T::from_bytes(bytes).and_then(verify)
+}
+
+fn members(set: MemberSet) -> Vec<MemberId> {
+    set.iter().collect()
+}
+
+fn header(it: &CertifiedHeader, committee: &Committee) -> Result<Value, Error> {
+    it.verify(committee)?;
+    Ok(json!({
+        "digest": it.header.digest(), "height": it.header.height.to_string(),
+        "first": it.header.first, "count": it.header.count,
+        "signers": members(it.certificate.signers),
+    }))
+}
+
+fn round(it: &FinalRound, committee: &Committee) -> Result<Value, Error> {
+    it.verify(committee)?;
+    Ok(json!({
+        "digest": it.header.digest(), "round": it.header.round.to_string(),
+        "settled_height": it.header.settled_height.to_string(),
+        "settled_head": it.header.settled_head,
+    }))
+}
+
+fn name(error: Error) -> &'static str {
+    match error {
+        Error::Malformed(_) => "malformed",
+        Error::Version { .. } => "version",
+        Error::WrongNetwork { .. } => "wrong_network",
+        Error::WrongEpoch { .. } => "wrong_epoch",
+        Error::Oversized { .. } => "oversized",
+        Error::TooFewSigners { .. } => "too_few_signers",
+        Error::BadSignature(_) => "bad_signature",
+        Error::Mismatch(_) => "mismatch",
+        Error::NoConflict => "no_conflict",
+        Error::Committee(_) => "bad_committee",
+    }
+}
