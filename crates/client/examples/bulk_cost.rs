@@ -16,6 +16,9 @@ use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use tokio::{net::TcpListener, runtime::Builder, time::sleep_until};
 use tonic::{Request, Response, Result, Status, Streaming, service::Routes};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SECONDS: usize = 4;
 const BATCHES_PER_S: usize = 50;
 const CLIENT_THREADS: &str = "client";
@@ -101,7 +104,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let forever = std::future::pending();
         members.spawn(larkspur_api::server::serve(listener, router, Default::default(), forever));
     }
-    let clients = runtime(CLIENT_THREADS, 2)?;
+    let clients = runtime(CLIENT_THREADS, 4)?;
     let client = clients.block_on(async { Client::new(fixture.committee.clone(), options) })?;
     let mut waits = clients.block_on(clients.spawn(play(client, transactions, rate / 1_000)))?;
     waits.sort_unstable();

@@ -26,6 +26,7 @@ use crate::client::Network;
 const FRAMING_BYTES: usize = 4;
 /// The largest transaction that fits in a request.
 pub const MAX_TRANSACTION_BYTES: usize = MAX_SUBMIT_BYTES - FRAMING_BYTES;
+const YIELD_AFTER_PATHS: usize = 32;
 const PING_EVERY: Duration = Duration::from_secs(2);
 /// The round trip is the least of this many pings, since queues only ever add to it.
 const PINGS_KEPT: usize = 16;
@@ -179,8 +180,13 @@ impl Session {
             let certified = certified.clone();
             Ok((number, Preconfirmation { certified, id, entry, path, transaction: None }))
         };
+        let is_long = batch.entries.len() >= YIELD_AFTER_PATHS;
         let confirmed = batch.entries.into_iter().map(verify).collect::<Result<_, Fault>>()?;
         self.report(Event::Confirmed(confirmed)).await;
+        if is_long {
+            // If one session kept the thread, the others' members would look silent.
+            tokio::task::yield_now().await;
+        }
         Ok(())
     }
 

@@ -25,6 +25,11 @@ const SLOWER_BY: u64 = 4;
 const CLOCK_RUNS_FOR: Duration = Duration::from_millis(40);
 /// Several seconds' worth. What older batches confirm counts as seen with the oldest kept.
 const HEIGHTS_KEPT: usize = 256;
+/// How many transactions convictions may move before the budget has to be earned back. It is over
+/// a second of peak load, and bounds the harm when the rules misjudge, as on a starved machine.
+const BUDGET: f64 = 65_536.0;
+const EARNED_PER_CONFIRMATION: f64 = 0.1;
+const EARNED_PER_S: f64 = 4_096.0;
 
 /// How things stood when a trial began, and when it ends.
 pub struct Trial {
@@ -45,6 +50,7 @@ pub struct Watchdog {
     frontier: Option<Instant>,
     /// How many transactions each member has confirmed from new batches.
     confirmed: Vec<u64>,
+    budget: f64,
     clock: Duration,
     clock_read_at: Instant,
 }
@@ -57,6 +63,7 @@ impl Watchdog {
             progress_at: now,
             frontier: None,
             confirmed: vec![0; members],
+            budget: BUDGET,
             clock: Duration::ZERO,
             clock_read_at: now,
         }
@@ -78,6 +85,7 @@ impl Watchdog {
         if self.heights[first_sight].1 >= sent_at {
             self.frontier = self.frontier.max(Some(sent_at));
             self.confirmed[member.index()] += 1;
+            self.budget += EARNED_PER_CONFIRMATION;
         }
     }
 
@@ -94,7 +102,10 @@ impl Watchdog {
             Some(trial) => {
                 let gains =
                     self.confirmed.iter().zip(&trial.confirmed).map(|(now, then)| now - then);
-                if number - trial.oldest <= gains.max().unwrap_or(0) / SLOWER_BY {
+                if number - trial.oldest <= gains.max().unwrap_or(0) / SLOWER_BY
+                    && self.budget > 0.0
+                {
+                    self.budget -= link.attempts.len() as f64;
                     return true;
                 }
             }
@@ -114,6 +125,8 @@ impl Watchdog {
     fn advance(&mut self, now: Instant) {
         let stopped_at = now.min(self.progress_at + CLOCK_RUNS_FOR);
         self.clock += stopped_at.saturating_duration_since(self.clock_read_at);
+        self.budget =
+            BUDGET.min(self.budget + (now - self.clock_read_at).as_secs_f64() * EARNED_PER_S);
         self.clock_read_at = now;
     }
 }

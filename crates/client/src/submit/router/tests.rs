@@ -128,6 +128,18 @@ fn a_burst_with_no_load_after_it_still_leaves_members_that_freeze_or_drip() {
 }
 
 #[test]
+fn ten_members_that_freeze_under_a_burst_are_all_left_in_the_end() {
+    let mut model = Model::new();
+    model.batch_limit = 2_000;
+    model.run(200, 2_000);
+    model.set(WORST_TEN, Conduct::Frozen);
+    model.finish();
+    report("frozen under a burst", &model, 0);
+    assert!(model.wait_ms(0, 1.0) < 10_000);
+    assert!(model.copies() < 1.5);
+}
+
+#[test]
 fn ten_times_peak_load_is_refused_promptly_and_without_a_storm() {
     let mut model = Model::new();
     (model.batch_limit, model.lane_limit) = (2_000, 2_000);
