@@ -71,7 +71,8 @@ impl Waiters {
         refusing: Option<Code>,
     ) -> Admitted {
         let mut admitted = Admitted::default();
-        let (mut table, indexes) = match self.look_up_and_lock(log, &submissions) {
+        let (mut table, indexes) = match self.look_up_and_lock(&submissions, |id| log.index_of(id))
+        {
             Ok(found) => found,
             Err(failure) => {
                 submit::refuse(submissions.into_iter().map(|failed| failed.ticket), failure);
@@ -110,15 +111,15 @@ impl Waiters {
     /// An id that had expired by then can no longer be sequenced, and is not looked up twice.
     fn look_up_and_lock(
         &self,
-        log: &Log,
         submissions: &[Submission],
+        mut index_of: impl FnMut(&TxId) -> Result<Option<u64>, Refusal>,
     ) -> Result<(MutexGuard<'_, Table>, Vec<Option<u64>>), Refusal> {
         let mut indexes = vec![None; submissions.len()];
         let (mut head, mut final_before_ms) = (self.0.lock().head, 0);
         loop {
             for (index, Submission { transaction, .. }) in indexes.iter_mut().zip(submissions) {
                 if index.is_none() && transaction.id().expiry_ms() >= final_before_ms {
-                    *index = log.index_of(transaction.id())?;
+                    *index = index_of(transaction.id())?;
                 }
             }
             let table = self.0.lock();
@@ -210,4 +211,28 @@ pub(super) async fn answer(shared: Arc<Shared>) {
 
 fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+    use crate::gateway::shares::tests::{client, shares};
+
+    #[test]
+    fn a_batch_that_is_matched_during_a_look_up_is_not_missed() {
+        let waiters = Waiters::new(Head::default());
+        let submissions = Submission::dummies(&client(&shares(), 1, 1), 1, Instant::now());
+        let batch = Fixture::new(4).log().append(1, vec![submissions[0].transaction.clone()]);
+        let mut claimed = None;
+        let overtaken = |_: &TxId| {
+            let seen = claimed.replace(0);
+            waiters.match_batch(&batch);
+            Ok(seen)
+        };
+        assert_eq!(waiters.look_up_and_lock(&submissions, overtaken).unwrap().1, [Some(0)]);
+    }
 }

@@ -139,17 +139,17 @@ async fn submissions_that_race_with_their_own_batches_are_all_confirmed() {
 #[tokio::test]
 async fn a_waiter_expires_only_once_certified_log_time_is_past_its_expiry() {
     let mut rig = Rig::new();
-    let sent = rig.transactions(2);
-    let expiry_ms = sent[0].id().expiry_ms();
+    let expiry_ms = rig.log_time_ms + 60_000;
+    let sent = [expiry_ms - 1, expiry_ms].map(|expiry_ms| rig.fixture.transaction(99, expiry_ms));
     let mut stream = rig.stream().await;
     stream.send(&sent).await;
     rig.take(2).await;
-    rig.pass_ms(expiry_ms - 2 - rig.log_time_ms).await;
-    assert_eq!(rig.certify(&sent[..1]).header().log_time_ms, expiry_ms);
+    rig.log_time_ms = expiry_ms - 1;
+    assert_eq!(rig.certify(&[]).header().log_time_ms, expiry_ms);
     stream.read(1).await;
-    assert_eq!(stream.answered.len(), 1);
+    assert_eq!(Vec::from_iter(stream.answered.keys()), [&0]);
     rig.certify(&[]);
-    assert_eq!(stream.outcomes().await, [Ok(at(0, 1)), Err(Code::Expired)]);
+    assert_eq!(stream.outcomes().await, [Err(Code::Expired); 2]);
 }
 
 #[tokio::test]
