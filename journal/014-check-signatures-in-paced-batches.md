@@ -23,7 +23,8 @@ has a vectorised single check too, and its batches have a fixed cost of about 85
 
 A checker begins a turn at once if it has been idle, and otherwise no sooner than `TURN_GAP` after
 its last. `cargo bench -p larkspur-member --bench gateway -- peak-of-31 capacity-of-31`, two runs
-of each, on a machine with a load average of 23 to 32. CPU is that of all the gateway's threads, for
+of each, on a machine with a load average of 23 to 32, and with groups of up to three checked
+singly. CPU is that of all the gateway's threads, for
 each transaction that this member took in. The median includes about 15 ms in the stand-in core.
 
 | gap | us at 1,300/s | us at 8,000/s | median ms at 1,300/s |

@@ -1,12 +1,13 @@
 //! What a signature costs in groups of each size: `cargo bench -p larkspur-protocol`.
 
+#![allow(clippy::disallowed_types, reason = "the protocol reads no clock, but its benchmark must")]
+
 use std::time::Instant;
 
 use larkspur_proof::{SecretKey, TransactionDraft, fixtures::Fixture};
 use larkspur_protocol::batch_check;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
-#[allow(clippy::disallowed_methods, reason = "the protocol reads no clock, but its benchmark must")]
 fn main() {
     let network = Fixture::new(4).committee.network();
     let draft =

@@ -167,7 +167,7 @@ impl Rig {
             assert!(self.store.ids.claim(transaction.id(), index).unwrap());
         }
         let draft = Draft { header, carry: batch.carry.clone(), entries: batch.entries.clone() };
-        self.unsynced.push(Record::Batch(draft.into(), Source::Inline));
+        self.unsynced.push(Record::Batch(draft, Source::Inline));
         self.unsynced.push(Record::Certificate(batch.certified.clone()));
         batch
     }
