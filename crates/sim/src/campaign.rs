@@ -1,0 +1,110 @@
+//! Many seeds, on many threads.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    ops::Range,
+    panic::{self, AssertUnwindSafe},
+    sync::atomic::{AtomicU64, Ordering},
+    thread,
+};
+
+use parking_lot::Mutex;
+
+use crate::{Coverage, Options, Outcome, Promise, Scenario, Violation, run};
+
+/// A range of seeds to play.
+#[derive(Clone, Debug)]
+pub struct Campaign {
+    /// The seeds.
+    pub seeds: Range<u64>,
+    /// How many to play at a time.
+    pub threads: usize,
+    /// No more are begun once this many have failed.
+    pub max_failures: usize,
+    /// How to watch each.
+    pub options: Options,
+}
+
+/// What a campaign found.
+#[derive(Clone, Debug, Default)]
+pub struct Summary {
+    /// The seeds that failed.
+    pub failures: BTreeMap<u64, Violation>,
+    /// How many seeds were played with each size of committee.
+    pub sizes: BTreeMap<usize, u64>,
+    /// The rare paths taken.
+    pub coverage: Coverage,
+    simulated_ms: u64,
+    batches: u64,
+    transactions: usize,
+    /// The longest time from healing to recovery, and its seed.
+    slowest: (u64, u64),
+}
+
+impl Campaign {
+    /// Plays each seed's [`Scenario::draw`].
+    pub fn run(&self) -> Summary {
+        let (next, summary) = (AtomicU64::new(self.seeds.start), Mutex::new(Summary::default()));
+        let work = || {
+            while summary.lock().failures.len() < self.max_failures {
+                let seed = next.fetch_add(1, Ordering::Relaxed);
+                if seed >= self.seeds.end {
+                    break;
+                }
+                let scenario = Scenario::draw(seed);
+                let outcome = self.play(seed, &scenario);
+                summary.lock().add(seed, &scenario, outcome);
+            }
+        };
+        thread::scope(|scope| (0..self.threads).for_each(|_| drop(scope.spawn(work))));
+        summary.into_inner()
+    }
+
+    /// Plays on a thread named after the seed, as a release build aborts on a panic and says no
+    /// more than the thread's name.
+    fn play(&self, seed: u64, scenario: &Scenario) -> Outcome {
+        let played = thread::scope(|scope| {
+            let named = thread::Builder::new().name(replay_command(seed));
+            let play = || panic::catch_unwind(AssertUnwindSafe(|| run(scenario, self.options)));
+            named.spawn_scoped(scope, play).expect("a thread can be started").join()
+        });
+        played.flatten().unwrap_or_else(|_| Outcome {
+            violation: Some(Violation { promise: Promise::Contract, what: "a panic".into() }),
+            ..Outcome::default()
+        })
+    }
+}
+
+fn replay_command(seed: u64) -> String {
+    format!("cargo run --release -p larkspur-sim -- replay {seed}")
+}
+
+impl Summary {
+    fn add(&mut self, seed: u64, scenario: &Scenario, outcome: Outcome) {
+        *self.sizes.entry(scenario.size).or_default() += 1;
+        self.coverage += &outcome.coverage;
+        self.simulated_ms += outcome.ended_ms;
+        self.batches += outcome.height.0;
+        self.transactions += outcome.transactions;
+        match outcome.violation {
+            Some(violation) => drop(self.failures.insert(seed, violation)),
+            None => self.slowest = self.slowest.max((outcome.ended_ms - scenario.healed_ms, seed)),
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { sizes, batches, transactions, slowest: (slowest_ms, slowest_seed), .. } = self;
+        write!(f, "{}", self.coverage)?;
+        writeln!(f, "{} seeds; by size {sizes:?}", sizes.values().sum::<u64>())?;
+        let seconds = self.simulated_ms / 1_000;
+        writeln!(f, "{seconds} simulated seconds, {batches} batches, {transactions} transactions")?;
+        writeln!(f, "slowest recovery: {slowest_ms} ms, seed {slowest_seed}")?;
+        for (&seed, violation) in &self.failures {
+            writeln!(f, "FAILED seed {seed}: {violation}\n    {}", replay_command(seed))?;
+        }
+        write!(f, "{} failed", self.failures.len())
+    }
+}

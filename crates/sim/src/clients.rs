@@ -1,0 +1,133 @@
+//! What clients send, and what they are still waiting for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use larkspur_proof::{Batch, Committee, NetworkId, Transaction, TransactionDraft, TxId};
+
+use crate::{Traffic, dice::Dice, keys};
+
+pub struct Clients {
+    dice: Dice,
+    traffic: Traffic,
+    network: NetworkId,
+    lifetime_ms: u64,
+    /// Every transaction made so far that the committee may take.
+    made: Vec<Transaction>,
+    /// What each host has been given since it last started and has not answered, and when.
+    waiting: Vec<BTreeMap<TxId, u64>>,
+    /// The transactions sent since the faults healed, and the hosts that have confirmed one.
+    probes: BTreeSet<TxId>,
+    served: BTreeSet<usize>,
+    /// How long each confirmation took.
+    pub waits_ms: Vec<u64>,
+}
+
+impl Clients {
+    pub fn new(committee: &Committee, traffic: Traffic, hosts: usize, dice: Dice) -> Self {
+        Self {
+            dice,
+            traffic,
+            network: committee.network(),
+            lifetime_ms: committee.parameters().max_lifetime_ms.into(),
+            made: Vec::new(),
+            waiting: vec![BTreeMap::new(); hosts],
+            probes: BTreeSet::new(),
+            served: BTreeSet::new(),
+            waits_ms: Vec::new(),
+        }
+    }
+
+    fn make(&mut self, ledger_only: bool, expiry_ms: u64) -> Transaction {
+        let (network, salt) = (self.network, self.dice.any());
+        let payload = &[7; 16][..self.dice.index(16)];
+        let draft = TransactionDraft { network, ledger_only, expiry_ms, salt, payload };
+        let transaction = keys::well_signed(draft);
+        self.made.extend((!ledger_only).then(|| transaction.clone()));
+        transaction
+    }
+
+    fn fresh(&mut self, unix_ms: u64) -> Transaction {
+        self.make(false, unix_ms + self.lifetime_ms * 3 / 4)
+    }
+
+    /// One made before: just now, so that it is still under way, or at any time.
+    fn again(&mut self) -> Transaction {
+        let reach = self.dice.one_of(&[3, 30, usize::MAX]).min(self.made.len());
+        self.made[self.made.len() - 1 - self.dice.index(reach)].clone()
+    }
+
+    pub fn submission(&mut self, unix_ms: u64) -> Vec<Transaction> {
+        let count = self.dice.within(1..=self.traffic.burst);
+        let one = |_| {
+            if self.made.is_empty() || !self.dice.percent(self.traffic.odd_percent) {
+                return self.fresh(unix_ms);
+            }
+            let margin_ms = self.dice.within(0..=200);
+            match self.dice.within(1..=4) {
+                1 => self.make(false, unix_ms + margin_ms),
+                2 => self.make(false, unix_ms + self.lifetime_ms + margin_ms),
+                _ => self.again(),
+            }
+        };
+        (0..count).map(one).collect()
+    }
+
+    /// Perhaps a transaction for the ledger. Call it only after a submission.
+    pub fn forced(&mut self, unix_ms: u64) -> Option<Transaction> {
+        self.dice.percent(self.traffic.forced_percent).then(|| match self.dice.within(1..=4) {
+            1 => self.make(true, unix_ms + self.lifetime_ms),
+            2 => self.fresh(unix_ms),
+            _ => self.again(),
+        })
+    }
+
+    /// A transaction that shows whether `host` serves clients again, unless one is under way or
+    /// has shown it.
+    pub fn probe(&mut self, host: usize, unix_ms: u64) -> Option<Transaction> {
+        let is_probing = self.waiting[host].keys().any(|id| self.probes.contains(id));
+        (!is_probing && !self.is_served_by(host)).then(|| {
+            let probe = self.fresh(unix_ms);
+            self.probes.insert(*probe.id());
+            probe
+        })
+    }
+
+    pub fn is_served_by(&self, host: usize) -> bool {
+        self.served.contains(&host)
+    }
+
+    pub fn expect(&mut self, host: usize, id: TxId, now_ms: u64) {
+        self.waiting[host].entry(id).or_insert(now_ms);
+    }
+
+    pub fn awaited(&self, host: usize) -> impl Iterator<Item = &TxId> {
+        self.waiting[host].keys()
+    }
+
+    /// As a member's gateway does, answers for what the batch holds and for what it has outlived.
+    pub fn on_published(&mut self, host: usize, batch: &Batch, now_ms: u64) {
+        let waiting = &mut self.waiting[host];
+        for (_, transaction) in batch.entries.live() {
+            match waiting.remove(transaction.id()) {
+                Some(_) if self.probes.contains(transaction.id()) => drop(self.served.insert(host)),
+                Some(since_ms) => self.waits_ms.push(now_ms - since_ms),
+                None => {}
+            }
+        }
+        let log_time_ms = batch.header().log_time_ms;
+        while waiting.first_key_value().is_some_and(|(id, _)| id.expiry_ms() < log_time_ms) {
+            waiting.pop_first();
+        }
+    }
+
+    pub fn on_refused(&mut self, host: usize, ids: &[TxId]) {
+        for id in ids {
+            self.waiting[host].remove(id);
+        }
+    }
+
+    /// The host's clients have lost their connections, and know it.
+    pub fn on_crash(&mut self, host: usize) {
+        self.waiting[host].clear();
+    }
+}

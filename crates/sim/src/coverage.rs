@@ -1,0 +1,103 @@
+//! Counts how often each rare path is taken. A campaign that never takes one has not tested it.
+
+use std::{fmt, ops::AddAssign};
+
+/// Declares an enum of plain variants, and `ALL`, which lists them.
+macro_rules! listed {
+    ($(#[$meta:meta])* $name:ident { $($(#[$doc:meta])* $variant:ident,)* }) => {
+        $(#[$meta])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum $name {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl $name {
+            /// Every one.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+        }
+    };
+}
+
+pub(crate) use listed;
+
+listed! {
+    /// Something that an honest member, or the ledger, does only now and then.
+    Path {
+        /// A view ended by a TC.
+        Tc,
+        /// A batch was certified through a later one.
+        Voucher,
+        /// A missing block was fetched.
+        FetchedBlock,
+        /// A missing bundle was fetched.
+        FetchedBundle,
+        /// A round came from a peer.
+        FetchedRound,
+        /// A batch was served to a peer.
+        ServedBatch,
+        /// A batch was read from the ledger.
+        LedgerBatch,
+        /// A batch was asked for that had been pruned.
+        PrunedBatch,
+        /// A member checked more of a block than its own share.
+        FallbackCheck,
+        /// A check found a forged transaction.
+        ForgeryFound,
+        /// A liar was blamed.
+        Blame,
+        /// A member restarted with promises newer than its records.
+        TornWrite,
+        /// A member signed again after a wipe.
+        RecoveredFromWipe,
+        /// A member noticed a rollback, and later signed again.
+        RecoveredFromRollback,
+        /// An empty disk started after height 1.
+        MidwayStart,
+        /// A member opened a second incarnation of its lane without a restart.
+        LaneReopened,
+        /// A forced slot was void.
+        Void,
+        /// A transaction was forced that had already settled.
+        ForcedSettled,
+        /// A transaction was refused as its segment was full.
+        SegmentFull,
+        /// A transaction expired on the way.
+        Expired,
+    }
+}
+
+/// How often each path was taken.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage([u64; Path::ALL.len()]);
+
+impl Coverage {
+    pub(crate) fn note(&mut self, path: Path) {
+        self.note_if(true, path);
+    }
+
+    pub(crate) fn note_if(&mut self, is_taken: bool, path: Path) {
+        self.0[path as usize] += u64::from(is_taken);
+    }
+
+    /// How often `path` was taken.
+    pub fn count(&self, path: Path) -> u64 {
+        self.0[path as usize]
+    }
+
+    /// The paths that were never taken.
+    pub fn missed(&self) -> Vec<Path> {
+        Path::ALL.iter().copied().filter(|&path| self.count(path) == 0).collect()
+    }
+}
+
+impl AddAssign<&Self> for Coverage {
+    fn add_assign(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(count, more)| *count += more);
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Path::ALL.iter().try_for_each(|&path| writeln!(f, "{:>12} {path:?}", self.count(path)))
+    }
+}

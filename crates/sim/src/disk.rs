@@ -1,0 +1,139 @@
+//! A disk that keeps exactly what the store promises, and insists on what the store requires.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use larkspur_proof::{Batch, Digest, Header, Height, TxId};
+use larkspur_protocol::{
+    Body, Draft, IdIndex, IndexFailure, Record, Recovered, Source, Write, founding_promises,
+};
+
+use crate::oracle::{Promise, Verdict, ensure};
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    promises: Option<Bytes>,
+    bodies: Vec<Body>,
+    certified: VecDeque<Batch>,
+    drafts: VecDeque<Draft>,
+}
+
+impl Disk {
+    /// A disk as set-up leaves it.
+    pub fn founding() -> Self {
+        Self { promises: Some(founding_promises()), ..Self::default() }
+    }
+
+    pub fn commit(&mut self, write: Write) -> Verdict {
+        self.promises = Some(write.promises);
+        write.records.into_iter().try_for_each(|record| self.append(record))
+    }
+
+    fn append(&mut self, record: Record) -> Verdict {
+        match record {
+            Record::Body(body) => self.bodies.push(body),
+            Record::Batch(draft, source) => {
+                let height = draft.header.height;
+                let follows = self.last().is_none_or(|last| draft.header.follows(last));
+                ensure!(follows, Promise::Contract, "batch {height} was written out of turn");
+                if let Source::Body(key, ranges) = source {
+                    let body = self.body(height, key).unwrap_or_default();
+                    let named = ranges.into_iter().flat_map(|at| body.get(at).unwrap_or_default());
+                    let meant = draft.entries.transactions().iter().flat_map(|tx| tx.bytes());
+                    ensure!(
+                        named.eq(meant),
+                        Promise::Contract,
+                        "batch {height} is not in its body"
+                    );
+                }
+                self.drafts.push_back(draft);
+            }
+            Record::Certificate(certified) => {
+                let height = certified.header.height;
+                let draft = self.drafts.pop_front_if(|draft| draft.header == certified.header);
+                let Some(Draft { carry, entries, .. }) = draft else {
+                    return Promise::Contract.broken(format!("certificate {height} has no batch"));
+                };
+                self.certified.push_back(Batch { certified, carry, entries });
+                self.bodies.retain(|body| body.height > height);
+            }
+        }
+        Ok(())
+    }
+
+    fn body(&self, height: Height, key: Digest) -> Option<Vec<u8>> {
+        let body = self.bodies.iter().find(|body| (body.height, body.key) == (height, key))?;
+        Some(body.parts.concat())
+    }
+
+    pub fn last(&self) -> Option<&Header> {
+        self.drafts.back().map(|draft| &draft.header).or(self.certified.back().map(Batch::header))
+    }
+
+    /// The height of the oldest certified batch.
+    pub fn first(&self) -> Option<Height> {
+        self.certified.front().map(|batch| batch.header().height)
+    }
+
+    pub fn batch(&self, height: Height) -> Option<&Batch> {
+        self.certified.get(height.0.checked_sub(self.first()?.0)? as usize)
+    }
+
+    /// Whether the batch is here, with or without its certificate.
+    pub fn holds(&self, header: &Header) -> bool {
+        self.batch(header.height).is_some_and(|batch| batch.header() == header)
+            || self.drafts.iter().any(|draft| draft.header == *header)
+    }
+
+    /// Drops the batches up to `settled` whose ids all expired before `forget_before_ms`.
+    pub fn prune(&mut self, settled: Height, forget_before_ms: u64) {
+        let is_spent = |batch: &Batch| {
+            let mut transactions = batch.entries.transactions().iter();
+            batch.header().height <= settled
+                && transactions.all(|tx| tx.id().expiry_ms() < forget_before_ms)
+        };
+        while self.certified.len() > 1 && is_spent(&self.certified[0]) {
+            self.certified.pop_front();
+        }
+    }
+
+    pub fn open(&self) -> (Recovered, Ids) {
+        let certified = self.certified.iter().map(|batch| (batch.header(), &batch.entries));
+        let drafts = self.drafts.iter().map(|draft| (&draft.header, &draft.entries));
+        let mut ids = Ids::default();
+        for (header, entries) in certified.chain(drafts) {
+            let index = |entry| header.first_index + u64::from(entry);
+            ids.indexes.extend(entries.live().map(|(entry, tx)| (*tx.id(), index(entry))));
+        }
+        let recovered = Recovered {
+            promises: self.promises.clone(),
+            certified: self.certified.back().cloned(),
+            drafts: self.drafts.iter().cloned().collect(),
+            bodies: self.bodies.clone(),
+        };
+        (recovered, ids)
+    }
+}
+
+/// An index that forgets an id the moment that it may.
+#[derive(Default)]
+pub struct Ids {
+    indexes: BTreeMap<TxId, u64>,
+    forgotten_before_ms: u64,
+}
+
+impl IdIndex for Ids {
+    fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
+        if id.expiry_ms() < self.forgotten_before_ms {
+            return Err(IndexFailure(format!("{id} was claimed after it could be forgotten")));
+        }
+        let is_new = !self.indexes.contains_key(id);
+        self.indexes.entry(*id).or_insert(index);
+        Ok(is_new)
+    }
+
+    fn may_forget_before(&mut self, expiry_ms: u64) {
+        self.forgotten_before_ms = self.forgotten_before_ms.max(expiry_ms);
+        self.indexes.retain(|id, _| id.expiry_ms() >= expiry_ms);
+    }
+}

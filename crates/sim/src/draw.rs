@@ -1,0 +1,173 @@
+//! From a seed to a scenario. Each seed uses only a few kinds of fault, but uses them hard: one
+//! that used them all would mostly stall, and never get to where a single kind leads.
+
+use larkspur_proof::{MemberSet, Parameters};
+use larkspur_protocol::Tuning;
+
+use crate::{Fault, Kind, LastWrite, Lie, Planned, Scenario, Target, Traffic, dice::Dice};
+
+/// How many kinds of fault [`fault`] knows.
+const KINDS: u64 = 22;
+
+impl Scenario {
+    /// The scenario of a seed, with at most f members faulty at a time.
+    pub fn draw(seed: u64) -> Self {
+        let dice = &mut Dice::new(seed);
+        // A run costs about the cube of the size, and most bugs need only four members.
+        let size = match dice.within(1..=200) {
+            1 => 31,
+            2..=5 => 10,
+            6..=17 => 5,
+            18..=57 => 7,
+            _ => 4,
+        };
+        let is_long = size < 31 && dice.percent(15);
+        let mut scenario = Self {
+            parameters: Parameters {
+                max_lifetime_ms: dice.one_of(&[1_500, 1_500, 4_000, 300_000, 300_000]),
+                max_segment_length: dice.one_of(&[40, 1 << 28, 1 << 28]),
+                max_forced_per_round: 8,
+                max_payload_bytes: 64,
+            },
+            tuning: tuning(dice),
+            delays_ms: delays_ms(dice),
+            work_ms: dice.one_of(&[0, 1, 3, 15]),
+            round_ms: dice.one_of(&[400, 1_000, 2_500]),
+            prunes: dice.percent(50),
+            traffic: Traffic {
+                gap_ms: dice.one_of(if size < 31 { &[15, 50, 50, 150, 700] } else { &[150, 400] }),
+                burst: dice.one_of(&[1, 3, 6]),
+                odd_percent: dice.one_of(&[0, 10, 40]),
+                forced_percent: dice.one_of(&[0, 5, 30]),
+            },
+            healed_ms: dice.within(if is_long { 8_000..=20_000 } else { 1_500..=6_000 }),
+            ..Self::calm(dice.any(), size)
+        };
+        scenario.draw_dishonest(dice);
+        scenario.draw_faults(dice);
+        scenario
+    }
+
+    fn draw_dishonest(&mut self, dice: &mut Dice) {
+        let most = self.max_faulty() as u64;
+        let count = if dice.percent(70) { most } else { dice.within(1..=most) };
+        let chosen = dice.some_of(self.everyone(), count as usize);
+        match dice.within(1..=100) {
+            1..=40 => self.liars = chosen,
+            41..=50 => self.twins = chosen,
+            51..=55 => (self.liars, self.twins) = (chosen, dice.some_of(chosen, 1)),
+            _ => {}
+        }
+        if !self.liars.is_empty() {
+            self.lies = (0..dice.within(1..=3)).map(|_| dice.one_of(Lie::ALL)).collect();
+        }
+    }
+
+    fn draw_faults(&mut self, dice: &mut Dice) {
+        let kinds: Vec<_> = (0..dice.within(1..=5)).map(|_| dice.within(1..=KINDS)).collect();
+        // Were a quorum's clocks hours ahead, log time would be too, and for good.
+        let far_off = dice.some_of(self.honest(), 1);
+        for _ in 0..dice.within(0..=self.healed_ms / 400) {
+            let at_ms = dice.within(0..=self.healed_ms - 1);
+            let longest_ms = dice.one_of(&[30, 300, 1_500, 1_500, self.healed_ms]);
+            let for_ms = dice.within(1..=longest_ms).min(self.healed_ms - at_ms);
+            let fault = fault(dice.one_of(&kinds), dice);
+            let target = match fault {
+                Fault::WrongClock(by_ms) if by_ms.abs() > 10_000 => Target::Members(far_off),
+                _ => self.draw_target(dice),
+            };
+            self.faults.push(Planned { at_ms, for_ms, target, fault });
+        }
+        let throughout =
+            |target, fault| Planned { at_ms: 0, for_ms: self.healed_ms, target, fault };
+        if dice.percent(25) {
+            self.faults.push(throughout(Target::Members(self.everyone()), Fault::Sieve));
+        }
+        if !self.twins.is_empty() && dice.percent(50) {
+            let side = Target::Members(dice.some_of(self.everyone(), self.size / 2));
+            self.faults.push(throughout(side, Fault::Partition));
+        }
+    }
+
+    fn draw_target(&self, dice: &mut Dice) -> Target {
+        let count = match dice.within(1..=10) {
+            1..=2 => return Target::Leader,
+            3..=5 => 1,
+            6 => self.max_faulty(),
+            7..=8 => 1 + dice.index(self.size),
+            _ => self.size,
+        };
+        Target::Members(dice.some_of(self.everyone(), count))
+    }
+
+    /// The scenario of a seed, but with f+1 twins and real keys, and with the honest members
+    /// parted so that each side has a quorum.
+    pub fn draw_fork(seed: u64) -> Self {
+        let dice = &mut Dice::new(seed);
+        let mut scenario = Self::calm(dice.any(), dice.one_of(&[4, 4, 4, 7]));
+        scenario.tuning = Tuning { block_ms: 100, ..tuning(dice) };
+        (scenario.real_keys, scenario.healed_ms) = (true, 3_000);
+        scenario.twins = dice.some_of(scenario.everyone(), scenario.max_faulty() + 1);
+        scenario.draw_faults(dice);
+        scenario.faults.retain(|planned| !matches!(planned.fault, Fault::WrongClock(_)));
+        let side = dice.some_of(scenario.honest(), scenario.max_faulty());
+        let target = Target::Members(MemberSet(side.0 | scenario.twins.0));
+        let at_ms = dice.within(0..=3_000);
+        scenario.healed_ms = 9_000;
+        let for_ms = scenario.healed_ms - at_ms;
+        scenario.faults.push(Planned { at_ms, for_ms, target, fault: Fault::Partition });
+        scenario
+    }
+}
+
+fn tuning(dice: &mut Dice) -> Tuning {
+    if dice.percent(30) {
+        return Tuning::default();
+    }
+    Tuning {
+        bundle_ms: dice.one_of(&[0, 10, 40]),
+        block_ms: dice.one_of(&[0, 20, 60]),
+        linger_ms: dice.one_of(&[0, 4]),
+        term_ms: dice.one_of(&[0, 0, 100, 300, 1_000]),
+        idle_ms: dice.one_of(&[200, 1_000]),
+        timeout_ms: dice.one_of(&[150, 300, 500]),
+        silence_ms: dice.one_of(&[150, 300]),
+        spare_checkers: dice.one_of(&[0, 0, 2]),
+        check_grace_ms: dice.one_of(&[0, 25, 100]),
+    }
+}
+
+fn delays_ms(dice: &mut Dice) -> Vec<Vec<u64>> {
+    let longest_ms = dice.one_of(&[2, 10, 35, 35, 80]);
+    (0..4).map(|_| (0..4).map(|_| dice.within(1..=longest_ms)).collect()).collect()
+}
+
+fn fault(kind: u64, dice: &mut Dice) -> Fault {
+    let last_write = dice.one_of(&[LastWrite::Lost, LastWrite::Torn, LastWrite::Kept]);
+    let messages = dice.percent(70).then(|| dice.one_of(Kind::ALL));
+    match kind {
+        1 => Fault::Crash(last_write),
+        2 => Fault::CrashWhileVoting(last_write),
+        3 => Fault::Death,
+        4 | 5 => Fault::Wipe,
+        6 => Fault::Rollback,
+        7 => Fault::Retire,
+        8 => Fault::Pause,
+        9 => Fault::SlowDisk(dice.one_of(&[30, 200, 1_500])),
+        10 => Fault::SlowChecks(dice.one_of(&[50, 700])),
+        11 => Fault::WrongClock(
+            dice.one_of(&[1, -1]) * dice.one_of(&[700, 1_900, 4_000, 8_000, 36_000_000]),
+        ),
+        12 => Fault::Partition,
+        13 => Fault::LinksDown,
+        14 => Fault::Deaf(messages),
+        15 => Fault::Mute(messages),
+        16 => Fault::Loss(dice.one_of(&[2, 10, 40])),
+        17 => Fault::Duplication(dice.one_of(&[10, 50])),
+        18 => Fault::Reordering(dice.one_of(&[20, 200, 2_000])),
+        19 => Fault::Delay(dice.one_of(&[50, 300, 1_200])),
+        20 => Fault::Sieve,
+        21 => Fault::LedgerStall,
+        _ => Fault::LedgerCutOff,
+    }
+}

@@ -1,0 +1,116 @@
+//! Signatures that cost nothing. Each is simply the signer and what it signed, so anybody could
+//! forge one; the liars in this crate only ever use their own.
+
+use std::sync::Arc;
+
+use larkspur_proof::{
+    Digest, MemberId, MemberSet, MultiSignature, NetworkId, Parameters, PublicKey, Share,
+    Signature, Transaction, TransactionDraft, fixtures::Fixture,
+};
+use larkspur_protocol::{Keys, Sign, Verifier, Verify};
+use parking_lot::Mutex;
+
+/// A committee and its members' keys.
+#[derive(Clone)]
+pub struct Keyring {
+    pub fixture: Arc<Fixture>,
+    is_real: bool,
+}
+
+impl Keyring {
+    pub fn new(size: usize, parameters: Parameters, is_real: bool) -> Self {
+        // Proofs of possession take longer than most runs, so each committee is made once.
+        static MADE: Mutex<Vec<Arc<Fixture>>> = Mutex::new(Vec::new());
+        let mut made = MADE.lock();
+        let known = made.iter().find(|fixture| {
+            (fixture.committee.size(), *fixture.committee.parameters()) == (size, parameters)
+        });
+        let fixture = known.cloned().unwrap_or_else(|| {
+            let fixture = Arc::new(Fixture::with(size, NetworkId(*b"simulate"), parameters));
+            made.push(fixture.clone());
+            fixture
+        });
+        Self { fixture, is_real }
+    }
+
+    pub fn sign(&self, member: MemberId) -> Box<dyn Sign> {
+        if !self.is_real {
+            return Box::new(CheapKeys(member));
+        }
+        Box::new(Keys {
+            identity: self.fixture.identities[member.index()].clone(),
+            certifying: self.fixture.certifiers[member.index()].clone(),
+        })
+    }
+
+    pub fn verify(&self, seed: [u8; 32]) -> Box<dyn Verify> {
+        match self.is_real {
+            true => Box::new(Verifier::new(self.fixture.committee.clone(), seed)),
+            false => Box::new(CheapVerifier { size: self.fixture.committee.size() }),
+        }
+    }
+}
+
+/// The digest, then the signer as a set, then zeros.
+fn stamp<const N: usize>(digest: &Digest, signers: u128) -> [u8; N] {
+    let mut bytes = [0; N];
+    bytes[..32].copy_from_slice(&digest.0);
+    bytes[32..48].copy_from_slice(&signers.to_be_bytes());
+    bytes
+}
+
+struct CheapKeys(MemberId);
+
+impl Sign for CheapKeys {
+    fn sign(&self, statement: &Digest) -> Signature {
+        Signature(stamp(statement, 1 << self.0.0))
+    }
+
+    fn share(&self, header: &Digest) -> Share {
+        Share(stamp(header, 1 << self.0.0))
+    }
+}
+
+struct CheapVerifier {
+    size: usize,
+}
+
+impl Verify for CheapVerifier {
+    fn signatures(&mut self, signed: &[(MemberId, Digest, Signature)]) -> bool {
+        signed.iter().all(|(member, digest, signature)| {
+            member.index() < self.size && *signature == CheapKeys(*member).sign(digest)
+        })
+    }
+
+    fn sum(&mut self, shares: &[Share]) -> Option<MultiSignature> {
+        let header = Digest(*shares.first()?.0.first_chunk()?);
+        let mut signers = 0;
+        for share in shares {
+            let signer = u128::from_be_bytes(*share.0[32..].first_chunk()?);
+            // A share that names several members, or one twice, must not pass for theirs.
+            if !signer.is_power_of_two() || signers >= signer || share.0 != stamp(&header, signer) {
+                return None;
+            }
+            signers |= signer;
+        }
+        Some(MultiSignature(stamp(&header, signers)))
+    }
+
+    fn signed(&mut self, signers: MemberSet, header: &Digest, sum: &MultiSignature) -> bool {
+        signers.0 >> self.size == 0 && sum.0 == stamp(header, signers.0)
+    }
+}
+
+/// A transaction that passes [`is_well_signed`].
+pub fn well_signed(draft: TransactionDraft) -> Transaction {
+    draft.sign_with(PublicKey([0; 32]), |hash| Signature(stamp(&hash, 0)))
+}
+
+/// One with the same id that does not.
+pub fn forged(draft: TransactionDraft) -> Transaction {
+    draft.sign_with(PublicKey([0; 32]), |hash| Signature(stamp(&hash, 1)))
+}
+
+pub fn is_well_signed(transaction: &Transaction) -> bool {
+    transaction.signature().0 == stamp(&transaction.id().hash(), 0)
+}

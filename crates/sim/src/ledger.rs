@@ -1,0 +1,60 @@
+//! The base ledger: the production book, and its rounds so far.
+
+use std::sync::Arc;
+
+use larkspur_ledger::{Book, Forced, MemoryArchive};
+use larkspur_proof::{Batch, Height, Inbox, Round, Transaction, fixtures::Fixture};
+
+use crate::oracle::{Promise, Verdict};
+
+pub struct Ledger {
+    fixture: Arc<Fixture>,
+    book: Book,
+    archive: MemoryArchive,
+    rounds: Vec<Inbox>,
+}
+
+impl Ledger {
+    pub fn new(fixture: Arc<Fixture>) -> Self {
+        let book = Book::new(fixture.committee.clone());
+        Self { fixture, book, archive: MemoryArchive::default(), rounds: Vec::new() }
+    }
+
+    pub fn posted(&self) -> Height {
+        self.book.posted().height
+    }
+
+    /// The ledger must take whatever the committee has certified.
+    pub fn post(&mut self, batch: &Batch) -> Verdict {
+        match self.book.accept(batch, &mut self.archive) {
+            Ok(_) => Ok(()),
+            Err(rejection) => Promise::Settled.broken(format!("the ledger says: {rejection}")),
+        }
+    }
+
+    /// `None` if the ledger refuses.
+    pub fn force(&mut self, transaction: &Transaction, unix_ms: u64) -> Option<Forced> {
+        self.book.force(transaction, unix_ms, &self.archive).ok()
+    }
+
+    pub fn close(&mut self, unix_ms: u64) {
+        self.rounds.push(self.book.close(unix_ms, &self.fixture.ledger));
+    }
+
+    pub fn last_round(&self) -> Round {
+        Round(self.rounds.len() as u64)
+    }
+
+    pub fn round(&self, round: Round) -> Option<&Inbox> {
+        self.rounds.get(round.0.checked_sub(1)? as usize)
+    }
+
+    pub fn settled_height(&self) -> Height {
+        self.book.last_round().map_or(Height(0), |round| round.settled_height)
+    }
+
+    /// The settled batches, from height 1.
+    pub fn settled(&self) -> &[Batch] {
+        &self.archive.batches()[..self.settled_height().0 as usize]
+    }
+}

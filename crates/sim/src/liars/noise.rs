@@ -1,0 +1,166 @@
+//! False answers, and floods.
+
+use std::sync::Arc;
+
+use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
+use larkspur_protocol::{
+    Ballot, Block, BlockId, Bundle, Cursor, Event, Message, Progress, Qc, Rank, Report, Statement,
+    Status, Timeout, View, Vote,
+};
+
+use super::{Attack, Means};
+use crate::keys;
+
+#[derive(Default)]
+pub struct FalseHistorian {
+    /// The first batch that it served, which is true and by now no use.
+    stale: Option<Batch>,
+}
+
+impl FalseHistorian {
+    fn falsify_report(means: &mut Means, report: &mut Report) {
+        match means.dice.within(1..=20) {
+            1 => report.certified.iter_mut().for_each(|c| Arc::make_mut(c).header.height.0 += 99),
+            2 => Arc::make_mut(&mut report.progress.qc).ballot.view.0 += 99,
+            3..=6 => report.your_vote.iter_mut().for_each(|vote| vote.ballot.view.0 += 99),
+            7..=10 => report.your_timeout.iter_mut().for_each(|timeout| timeout.view.0 += 99),
+            _ => {
+                let progress = Progress { qc: Arc::new(Qc::GENESIS), tc: None };
+                *report = Report { progress, certified: None, your_vote: None, your_timeout: None };
+            }
+        }
+    }
+
+    fn falsify_batch(&mut self, means: &mut Means, mut batch: Batch) -> Option<Message> {
+        let stale = self.stale.get_or_insert_with(|| batch.clone());
+        let certified = Arc::make_mut(&mut batch.certified);
+        match means.dice.within(1..=8) {
+            1 => certified.header.log_time_ms += 1,
+            2 => certified.certificate.signers = MemberSet(u128::MAX),
+            3 => batch.entries = stale.entries.clone(),
+            4 => batch = stale.clone(),
+            5 => return Some(Message::Lacking(certified.header.height)),
+            6 => return None,
+            _ => {}
+        }
+        Some(Message::Batch(batch))
+    }
+}
+
+impl Attack for FalseHistorian {
+    fn say(&mut self, means: &mut Means, _: MemberId, mut message: Message) -> Option<Message> {
+        match &mut message {
+            Message::Report(_, report) => Self::falsify_report(means, Arc::make_mut(report)),
+            Message::Batch(batch) => return self.falsify_batch(means, batch.clone()),
+            Message::Blocks(blocks) => {
+                let at = means.dice.index(blocks.len());
+                Arc::make_mut(&mut blocks[at]).log_time_ms += 1;
+            }
+            Message::FetchedBundle(_, bundle) => {
+                let (name, transactions) = (*bundle.name(), [keys::well_signed(means.draft())]);
+                let sign = |statement| means.sign(statement);
+                *bundle = Arc::new(Bundle::new(name.lane, name.cursor, &transactions, sign));
+            }
+            Message::FetchedInbox(inbox) => Arc::make_mut(inbox).round.header.closed_ms += 1,
+            _ => {}
+        }
+        Some(message)
+    }
+}
+
+/// It sends only what gets nobody blamed until `PATIENT_TICKS` have passed, as a flood from a
+/// member that is being ignored tests nothing.
+#[derive(Default)]
+pub struct Flooder {
+    ticks: u64,
+    /// A sample of what its core has said.
+    said: Vec<Message>,
+    proposal: Option<(Arc<Block>, Progress)>,
+}
+
+impl Flooder {
+    const PATIENT_TICKS: u64 = 60;
+    const PER_TICK: usize = 12;
+
+    fn make_up(&self, means: &mut Means, status: Status) -> Option<Message> {
+        let dice = &mut means.dice;
+        let mut near = |at: u64| {
+            let choices = [at + dice.within(0..=20), dice.within(0..=at + 999), u64::MAX];
+            dice.one_of(&choices)
+        };
+        let (view, height) = (View(near(status.view.0)), Height(near(status.certified.0)));
+        let digest = *keys::forged(means.draft()).id();
+        let block = BlockId { height, digest: digest.hash() };
+        Some(match means.dice.within(1..=13) {
+            1 => Message::ReportRequest(0),
+            2 => Message::BatchesRequest(height, u8::MAX),
+            3 => Message::BlocksRequest(self.proposal.as_ref()?.0.id(), Height(0)),
+            4 => Message::ContentsRequest(self.proposal.as_ref()?.0.id(), vec![0, 0, 9_999], true),
+            5 => Message::OrderVote(Rank { view, height }),
+            6 => Message::Checked(block, MemberSet(u128::MAX)),
+            7 => Message::Share(height, block.digest, means.keys.share(&block.digest)),
+            8 => Message::Marker(means.dice.any().into()),
+            9 => {
+                let ballot = Ballot { view, block, next_view: None };
+                Message::Vote(Vote { ballot, signature: means.sign(Statement::Vote(ballot)) })
+            }
+            10 => {
+                let (high, qc) = (Rank::default(), Arc::new(Qc::GENESIS));
+                let signature = means.sign(Statement::Timeout(view, high));
+                Message::Timeout(Timeout { view, high, signature }, Progress { qc, tc: None })
+            }
+            11 => {
+                let cursor = Cursor { incarnation: view.0.max(1 << 60), sequence: height.0 };
+                let transactions = [keys::well_signed(means.draft())];
+                let bundle = Bundle::new(means.me, cursor, &transactions, |s| means.sign(s));
+                Message::Bundle(Arc::new(bundle))
+            }
+            12 => {
+                let (proposed, progress) = self.proposal.clone()?;
+                let orphan = Block { parent: block, ..Arc::unwrap_or_clone(proposed) };
+                Message::Proposal(Arc::new(orphan), progress)
+            }
+            _ if self.said.is_empty() => return None,
+            _ => means.dice.one_of(&self.said),
+        })
+    }
+}
+
+impl Attack for Flooder {
+    fn hear(&mut self, means: &mut Means, event: &Event) -> bool {
+        // It passes honest members' messages back to them as its own.
+        if let Event::Message(from, message) = event
+            && self.ticks > Self::PATIENT_TICKS
+            && means.honest.contains(*from)
+            && means.dice.percent(1)
+        {
+            means.messages.push((*from, message.clone()));
+        }
+        true
+    }
+
+    fn say(&mut self, means: &mut Means, _: MemberId, message: Message) -> Option<Message> {
+        if let Message::Proposal(block, progress) = &message {
+            self.proposal = Some((block.clone(), progress.clone()));
+        }
+        self.said.extend(means.dice.percent(5).then(|| message.clone()));
+        Some(message)
+    }
+
+    fn tick(&mut self, means: &mut Means, status: Status) {
+        self.ticks += 1;
+        for _ in 0..Self::PER_TICK {
+            let Some(message) = self.make_up(means, status) else { continue };
+            let mut bytes = message.to_bytes();
+            if self.ticks > Self::PATIENT_TICKS && means.dice.percent(10) {
+                let at = means.dice.index(bytes.len());
+                bytes[at] = means.dice.one_of(&[0, 1, 0xff, !bytes[at]]);
+            }
+            if let Ok(message) = Message::from_bytes(bytes) {
+                let count = means.dice.one_of(&[1, 3]);
+                let targets = means.dice.some_of(means.honest, count);
+                means.messages.extend(targets.iter().map(|to| (to, message.clone())));
+            }
+        }
+    }
+}

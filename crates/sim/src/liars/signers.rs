@@ -1,0 +1,110 @@
+//! Lies about what a member has signed or checked.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use larkspur_proof::{Digest, MemberId, MemberSet, Signature};
+use larkspur_protocol::{
+    Bundle, Event, Message, Progress, Qc, Rank, Report, Statement, Timeout, View, Vote,
+};
+
+use super::{Attack, Means};
+
+/// What it has repeated already, as it says each thing once.
+#[derive(Default)]
+pub struct YesMan {
+    signed: BTreeSet<Digest>,
+    ordered: BTreeSet<Rank>,
+    timed_out: BTreeSet<View>,
+}
+
+fn timeout_without_qc(means: &Means, view: View) -> Message {
+    let high = Rank::default();
+    let timeout = Timeout { view, high, signature: means.sign(Statement::Timeout(view, high)) };
+    Message::Timeout(timeout, Progress { qc: Arc::new(Qc::GENESIS), tc: None })
+}
+
+impl Attack for YesMan {
+    fn hear(&mut self, means: &mut Means, event: &Event) -> bool {
+        let Event::Message(from, heard) = event else { return true };
+        let echo = match *heard {
+            _ if !means.honest.contains(*from) => return true,
+            Message::Vote(Vote { ballot, .. }) if self.signed.insert(ballot.block.digest) => {
+                Message::Vote(Vote { ballot, signature: means.sign(Statement::Vote(ballot)) })
+            }
+            Message::OrderVote(rank) if self.ordered.insert(rank) => Message::OrderVote(rank),
+            Message::Timeout(Timeout { view, .. }, _) if self.timed_out.insert(view) => {
+                timeout_without_qc(means, view)
+            }
+            Message::Share(height, header, _) if self.signed.insert(header) => {
+                Message::Share(height, header, means.keys.share(&header))
+            }
+            _ => return true,
+        };
+        means.broadcast(&echo);
+        true
+    }
+
+    fn say(&mut self, means: &mut Means, _: MemberId, message: Message) -> Option<Message> {
+        match message {
+            Message::Timeout(timeout, _) => Some(timeout_without_qc(means, timeout.view)),
+            _ => Some(message),
+        }
+    }
+}
+
+pub struct FalseWitness;
+
+impl Attack for FalseWitness {
+    fn hear(&mut self, means: &mut Means, event: &Event) -> bool {
+        if let Event::Message(_, Message::Proposal(block, _)) = event {
+            means.broadcast(&Message::Checked(block.id(), MemberSet(u128::MAX)));
+        }
+        true
+    }
+
+    fn say(&mut self, _: &mut Means, _: MemberId, message: Message) -> Option<Message> {
+        match message {
+            Message::Checked(block, _) => Some(Message::Checked(block, MemberSet(u128::MAX))),
+            _ => Some(message),
+        }
+    }
+}
+
+pub struct BadSigner;
+
+impl Attack for BadSigner {
+    fn say(&mut self, means: &mut Means, to: MemberId, mut message: Message) -> Option<Message> {
+        const BAD: Signature = Signature([1; 64]);
+        if means.victims.contains(to) && means.dice.percent(10) {
+            match &mut message {
+                Message::Vote(vote) => vote.signature = BAD,
+                Message::Timeout(timeout, _) => timeout.signature = BAD,
+                Message::Share(_, _, share) => *share = means.keys.share(&Digest::ZERO),
+                Message::Bundle(bundle) => {
+                    let (cursor, transactions) = (bundle.name().cursor, bundle.transactions());
+                    *bundle = Arc::new(Bundle::new(means.me, cursor, transactions, |_| BAD));
+                }
+                _ => {}
+            }
+        }
+        Some(message)
+    }
+}
+
+pub struct Secretive;
+
+impl Attack for Secretive {
+    fn say(&mut self, means: &mut Means, to: MemberId, message: Message) -> Option<Message> {
+        match message {
+            _ if !means.victims.contains(to) => Some(message),
+            Message::Vote(_) | Message::OrderVote(_) | Message::Share(..) | Message::Batch(_) => {
+                None
+            }
+            Message::Report(nonce, report) => {
+                let report = Report { certified: None, ..Arc::unwrap_or_clone(report) };
+                Some(Message::Report(nonce, Arc::new(report)))
+            }
+            _ => Some(message),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The simulator's command line.
+
+use std::{num::NonZero, process::ExitCode, thread};
+
+use clap::Parser;
+use larkspur_sim::{Campaign, Options, Scenario, run};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs the production protocol under seeded faults and liars, and checks its promises.
+#[derive(Parser)]
+enum Command {
+    /// Plays many seeds. Fails if one breaks a promise, or a rare path is never taken.
+    Campaign {
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// How many seeds.
+        #[arg(long, default_value_t = 5_000)]
+        seeds: u64,
+        /// How many to play at a time [default: one for each core].
+        #[arg(long)]
+        threads: Option<NonZero<usize>>,
+        /// Stop once this many seeds have failed.
+        #[arg(long, default_value_t = 10)]
+        max_failures: usize,
+        /// Play on past a broken voting rule, to see whether harm comes of it.
+        #[arg(long)]
+        harm_only: bool,
+    },
+    /// Plays one seed, and prints all that happens.
+    Replay {
+        /// The seed.
+        seed: u64,
+        /// Play on past a broken voting rule, to see whether harm comes of it.
+        #[arg(long)]
+        harm_only: bool,
+    },
+}
+
+fn main() -> ExitCode {
+    let has_passed = match Command::parse() {
+        Command::Campaign { from, seeds, threads, max_failures, harm_only } => {
+            let threads = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+            let (seeds, options) = (from..from + seeds, Options { harm_only, trace: false });
+            let summary = Campaign { seeds, threads, max_failures, options }.run();
+            let missed = summary.coverage.missed();
+            println!("{summary}; paths never taken: {missed:?}");
+            summary.failures.is_empty() && missed.is_empty()
+        }
+        Command::Replay { seed, harm_only } => {
+            let scenario = Scenario::draw(seed);
+            println!("{scenario:?}");
+            let violation = run(&scenario, Options { harm_only, trace: true }).violation;
+            println!("{}", violation.as_ref().map_or("passed".into(), ToString::to_string));
+            violation.is_none()
+        }
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,51 @@
+//! All that one honest member has signed, over all its restarts and wipes.
+
+use std::collections::BTreeMap;
+
+use larkspur_proof::{Digest, Height, MemberId};
+use larkspur_protocol::{Ballot, Message, Rank, View};
+
+use super::{Promise, Verdict, ensure};
+
+#[derive(Clone, Default)]
+pub struct Conduct {
+    votes: BTreeMap<Rank, Ballot>,
+    shares: BTreeMap<Height, Digest>,
+    timed_out: View,
+    ordered: Rank,
+}
+
+impl Conduct {
+    /// Takes in a message as it leaves the member.
+    pub fn observe(&mut self, member: MemberId, message: &Message) -> Verdict {
+        match *message {
+            Message::Vote(vote) => {
+                let rank = vote.ballot.rank();
+                let is_only = *self.votes.entry(rank).or_insert(vote.ballot) == vote.ballot;
+                ensure!(is_only, Promise::Blameless, "{member} voted for two blocks at {rank:?}");
+                let is_open = rank.view > self.timed_out;
+                ensure!(is_open, Promise::Rules, "{member} voted at {rank:?} after a timeout");
+            }
+            Message::OrderVote(rank) => {
+                self.ordered = self.ordered.max(rank);
+                let is_open = rank.view > self.timed_out;
+                ensure!(
+                    is_open,
+                    Promise::Rules,
+                    "{member} order-voted at {rank:?} after a timeout"
+                );
+            }
+            Message::Timeout(timeout, _) => {
+                self.timed_out = self.timed_out.max(timeout.view);
+                let is_newest = timeout.high >= self.ordered;
+                ensure!(is_newest, Promise::Rules, "{member} hid the QC of {:?}", self.ordered);
+            }
+            Message::Share(height, header, _) => {
+                let is_only = *self.shares.entry(height).or_insert(header) == header;
+                ensure!(is_only, Promise::Blameless, "{member} signed two headers at {height}");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! Everything that could be certified, whether or not anybody has added the shares up.
+//!
+//! Dishonest members are taken to have signed every header, so a header counts once enough honest
+//! shares have left their members. It then brings in all headers before it, for which it vouches.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use larkspur_proof::{
+    Batch, Committee, Digest, Header, Height, MemberId, MemberSet, Position, Transaction, TxId,
+    merkle::History,
+};
+use larkspur_protocol::Draft;
+
+use super::{Promise, Verdict, ensure};
+use crate::keys;
+
+/// One start of one host.
+pub type Stream = (usize, u32);
+
+pub struct CertifiedLog {
+    committee: Arc<Committee>,
+    dishonest: MemberSet,
+    /// Every batch that an honest member has written, with the honest members who signed it.
+    written: BTreeMap<Digest, (Draft, MemberSet)>,
+    headers: Vec<(Header, Digest)>,
+    history: History,
+    positions: BTreeMap<TxId, Position>,
+    receipts: BTreeMap<Position, TxId>,
+    /// Each transaction's stream and number, unless it was also sent some other way.
+    sent: BTreeMap<TxId, Option<(Stream, usize)>>,
+    /// The number of each stream's last transaction in the log.
+    streams: BTreeMap<Stream, usize>,
+    /// The first header that an honest member wrote at each height.
+    first_written: BTreeMap<Height, (MemberId, Digest)>,
+}
+
+impl CertifiedLog {
+    pub fn new(committee: Arc<Committee>, dishonest: MemberSet) -> Self {
+        Self {
+            committee,
+            dishonest,
+            written: BTreeMap::new(),
+            headers: Vec::new(),
+            history: History::default(),
+            positions: BTreeMap::new(),
+            receipts: BTreeMap::new(),
+            sent: BTreeMap::new(),
+            streams: BTreeMap::new(),
+            first_written: BTreeMap::new(),
+        }
+    }
+
+    pub fn height(&self) -> Height {
+        Height(self.headers.len() as u64)
+    }
+
+    pub fn headers_after(&self, height: Height) -> impl Iterator<Item = &Header> {
+        self.headers.iter().skip(height.0 as usize).map(|(header, _)| header)
+    }
+
+    pub fn has(&self, id: &TxId) -> bool {
+        self.positions.contains_key(id)
+    }
+
+    pub fn transactions(&self) -> usize {
+        self.positions.len()
+    }
+
+    /// A client has sent `id`, in a stream to an honest member or in some other way.
+    pub fn on_sent(&mut self, id: TxId, stream: Option<Stream>) {
+        let place = stream.map(|stream| (stream, self.sent.len()));
+        self.sent.entry(id).and_modify(|sole| *sole = None).or_insert(place);
+    }
+
+    pub fn on_receipt(&mut self, id: TxId, slot: Position) {
+        self.receipts.insert(slot, id);
+        self.on_sent(id, None);
+    }
+
+    pub fn on_written(&mut self, member: MemberId, draft: &Draft) -> Verdict {
+        let (height, digest) = (draft.header.height, draft.header.digest());
+        self.written.entry(digest).or_insert_with(|| (draft.clone(), MemberSet::default()));
+        let (first, known) = *self.first_written.entry(height).or_insert((member, digest));
+        ensure!(known == digest, Promise::Agreement, "{first} and {member} differ at {height}");
+        Ok(())
+    }
+
+    pub fn on_share(&mut self, member: MemberId, digest: Digest) -> Verdict {
+        let Some((_, signers)) = self.written.get_mut(&digest) else {
+            return Promise::Durable.broken(format!("{member} signed a batch that is on no disk"));
+        };
+        signers.insert(member);
+        if signers.len() + self.dishonest.len() < self.committee.quorum() {
+            return Ok(());
+        }
+        let (mut unknown, mut at) = (Vec::new(), digest);
+        while let Some((draft, _)) = self.written.get(&at) {
+            let height = draft.header.height;
+            if let Some((_, known)) = self.headers.get(height.0 as usize - 1) {
+                ensure!(*known == at, Promise::Unique, "two headers are certified at {height}");
+                break;
+            }
+            unknown.push(draft.clone());
+            at = draft.header.parent;
+        }
+        unknown.iter().rev().try_for_each(|draft| self.append(draft))
+    }
+
+    /// Checks that a batch which a member has published, or the ledger has settled, is in the log.
+    pub fn includes(&self, batch: &Batch, promise: Promise) -> Verdict {
+        let header = batch.header();
+        let known = self.headers.get(header.height.0 as usize - 1).map(|(known, _)| known);
+        ensure!(known == Some(header), promise, "batch {} is not the certified one", header.height);
+        Ok(())
+    }
+
+    fn append(&mut self, Draft { header, entries, .. }: &Draft) -> Verdict {
+        let (genesis, height) = (Header::genesis(&self.committee), header.height);
+        let last = self.headers.last().map_or(&genesis, |(last, _)| last);
+        let is_next = header.check(&self.committee).is_ok()
+            && header.follows(last)
+            && header.history_root == self.history.root()
+            && header.count as usize == entries.transactions().len()
+            && header.entries_root == entries.tree().root();
+        ensure!(is_next, Promise::Unique, "batch {height} does not extend the log");
+        if header.round() > last.round() {
+            let is_whole = !self.receipts.contains_key(&header.first.plus(header.forced));
+            ensure!(is_whole, Promise::Forced, "batch {height} leaves a forced transaction out");
+        }
+        self.history.push(&header.digest());
+        self.headers.push((header.clone(), header.digest()));
+
+        for (entry, transaction) in (0..).zip(entries.transactions()) {
+            let (id, position) = (*transaction.id(), header.first.plus(entry));
+            if entry < header.forced {
+                let is_kept = self.receipts.get(&position) == Some(&id);
+                ensure!(is_kept, Promise::Forced, "{position} is not as its receipt says");
+            } else {
+                self.check_authentic(transaction, header, position)?;
+                self.check_order(&id, position)?;
+            }
+            if entries.is_void(entry) {
+                ensure!(self.has(&id), Promise::Forced, "{position} is void for no reason");
+            } else if let Some(earlier) = self.positions.insert(id, position) {
+                return Promise::Unique.broken(format!("{earlier} is again at {position}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_authentic(&self, tx: &Transaction, header: &Header, position: Position) -> Verdict {
+        ensure!(keys::is_well_signed(tx), Promise::Authentic, "{position} is forged");
+        let fits = tx.check_fits(&self.committee).is_ok() && !tx.is_ledger_only();
+        ensure!(fits, Promise::Authentic, "{position} is not for the committee");
+        let lifetime_ms = u64::from(self.committee.parameters().max_lifetime_ms);
+        let alive = header.log_time_ms..=header.log_time_ms + lifetime_ms;
+        ensure!(alive.contains(&tx.id().expiry_ms()), Promise::Authentic, "{position} is untimely");
+        Ok(())
+    }
+
+    fn check_order(&mut self, id: &TxId, position: Position) -> Verdict {
+        if let Some(&Some((stream, number))) = self.sent.get(id) {
+            let is_later = self.streams.insert(stream, number).is_none_or(|last| last <= number);
+            ensure!(is_later, Promise::StreamOrder, "{position} was overtaken in {stream:?}");
+        }
+        Ok(())
+    }
+}

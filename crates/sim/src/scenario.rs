@@ -1,0 +1,186 @@
+//! All that a run depends on: who the members are, and what goes wrong when.
+
+use larkspur_proof::{MemberId, MemberSet, Parameters};
+use larkspur_protocol::Tuning;
+
+use crate::{Kind, Lie};
+
+/// One run. Draw one with [`Scenario::draw`], or tell a story starting from [`Scenario::calm`].
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Decides all that the rest leaves open.
+    pub seed: u64,
+    /// How many members there are.
+    pub size: usize,
+    /// The network's limits.
+    pub parameters: Parameters,
+    /// Every honest member's timing.
+    pub tuning: Tuning,
+    /// Whether members use real keys, which cost a hundred times more.
+    pub real_keys: bool,
+    /// One-way delays between regions. Member `m` is in region `m` modulo their number.
+    pub delays_ms: Vec<Vec<u64>>,
+    /// The most that a sync, or a check of signatures, usually takes.
+    pub work_ms: u64,
+    /// The time between the ledger's rounds.
+    pub round_ms: u64,
+    /// Whether members prune all that they may, as soon as they may.
+    pub prunes: bool,
+    /// What clients send.
+    pub traffic: Traffic,
+    /// The members that lie, from start to finish.
+    pub liars: MemberSet,
+    /// How they all lie.
+    pub lies: Vec<Lie>,
+    /// The members that run twice with one key. A partition always parts the two.
+    pub twins: MemberSet,
+    /// What goes wrong.
+    pub faults: Vec<Planned>,
+    /// When every fault but [`Fault::Death`] ends, and the load with it.
+    pub healed_ms: u64,
+}
+
+/// What clients send until the faults heal.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    /// The mean time between submissions.
+    pub gap_ms: u64,
+    /// The most transactions in one.
+    pub burst: u64,
+    /// The share of repeated, barely alive and too long-lived transactions.
+    pub odd_percent: u64,
+    /// The share of submissions that come with a forced transaction.
+    pub forced_percent: u64,
+}
+
+/// A fault, whom it hits, and when.
+#[derive(Clone, Copy, Debug)]
+pub struct Planned {
+    /// When it begins.
+    pub at_ms: u64,
+    /// How long it lasts.
+    pub for_ms: u64,
+    /// Whom it hits.
+    pub target: Target,
+    /// What it is.
+    pub fault: Fault,
+}
+
+/// Whom a fault hits.
+#[derive(Clone, Copy, Debug)]
+pub enum Target {
+    /// These members.
+    Members(MemberSet),
+    /// Whoever leads when it begins.
+    Leader,
+}
+
+/// What a crash leaves of the write that was under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LastWrite {
+    /// Nothing.
+    Lost,
+    /// Its promises, without its records.
+    Torn,
+    /// All of it, though the member never hears so.
+    Kept,
+}
+
+/// Something that goes wrong for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The targets lose power.
+    Crash(LastWrite),
+    /// Each target loses power in the middle of its next write of a block.
+    CrashWhileVoting(LastWrite),
+    /// The targets crash for good, as far as f allows.
+    Death,
+    /// The targets come back with empty disks, as far as f allows.
+    Wipe,
+    /// The targets' disks are copied now and put back at the end, as far as f allows.
+    Rollback,
+    /// The targets hand over the lead, and are restarted at the end.
+    Retire,
+    /// The targets do nothing, and then find all that was sent to them.
+    Pause,
+    /// The targets' syncs take up to this long.
+    SlowDisk(u64),
+    /// The targets' checks of signatures take up to this long.
+    SlowChecks(u64),
+    /// The targets' wall clocks are off by this many milliseconds.
+    WrongClock(i64),
+    /// Nothing passes between the targets and the rest, though the links seem up.
+    Partition,
+    /// The links between the targets and the rest are down.
+    LinksDown,
+    /// The targets hear nothing, or nothing of one kind.
+    Deaf(Option<Kind>),
+    /// Nothing that the targets send arrives, or nothing of one kind.
+    Mute(Option<Kind>),
+    /// This percentage of what the targets send is lost.
+    Loss(u64),
+    /// This percentage of what the targets send arrives twice.
+    Duplication(u64),
+    /// What the targets send is delayed by up to this much, each message on its own.
+    Reordering(u64),
+    /// What the targets send is delayed by this much, and stays in order.
+    Delay(u64),
+    /// In each view, some kinds of message reach only some members, or reach them late.
+    Sieve,
+    /// The ledger closes no round.
+    LedgerStall,
+    /// The targets cannot reach the ledger.
+    LedgerCutOff,
+}
+
+impl Scenario {
+    /// A committee of `size` with default settings, a light load, and nothing going wrong.
+    pub fn calm(seed: u64, size: usize) -> Self {
+        Self {
+            seed,
+            size,
+            parameters: Parameters::default(),
+            tuning: Tuning::default(),
+            real_keys: false,
+            delays_ms: vec![vec![5]],
+            work_ms: 2,
+            round_ms: 1_000,
+            prunes: false,
+            traffic: Traffic { gap_ms: 40, burst: 3, odd_percent: 0, forced_percent: 0 },
+            liars: MemberSet::default(),
+            lies: Vec::new(),
+            twins: MemberSet::default(),
+            faults: Vec::new(),
+            healed_ms: 3_000,
+        }
+    }
+
+    /// Adds a fault that hits these members from `at_ms` for `for_ms`.
+    #[must_use]
+    pub fn with(mut self, at_ms: u64, for_ms: u64, members: &[u8], fault: Fault) -> Self {
+        let target = Target::Members(members.iter().copied().map(MemberId).collect());
+        self.faults.push(Planned { at_ms, for_ms, target, fault });
+        self.healed_ms = self.healed_ms.max(at_ms + for_ms);
+        self
+    }
+
+    /// Every member.
+    pub fn everyone(&self) -> MemberSet {
+        MemberSet((1 << self.size) - 1)
+    }
+
+    /// The liars and the twins.
+    pub fn dishonest(&self) -> MemberSet {
+        MemberSet(self.liars.0 | self.twins.0)
+    }
+
+    /// All the others.
+    pub fn honest(&self) -> MemberSet {
+        MemberSet(self.everyone().0 & !self.dishonest().0)
+    }
+
+    /// f.
+    pub fn max_faulty(&self) -> usize {
+        (self.size - 1) / 3
+    }
+}

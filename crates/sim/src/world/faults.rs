@@ -1,0 +1,171 @@
+//! Beginning and ending faults, and keeping the faulty members within f.
+
+use larkspur_proof::MemberSet;
+use larkspur_protocol::{Event, Write};
+
+use super::{World, host::Amnesia};
+use crate::{Fault, LastWrite, Path, Target, disk::Disk, network::Condition};
+
+impl World<'_> {
+    /// The faults that a host is under.
+    pub(super) fn faults_of(&self, host: usize) -> impl Iterator<Item = Fault> {
+        let member = self.hosts[host].address.member;
+        let hitting = self.conditions.iter().filter(move |c| c.targets.contains(member));
+        hitting.map(|condition| condition.fault)
+    }
+
+    pub(super) fn wall_clock_ms(&self, host: usize) -> u64 {
+        let errors_ms = self.faults_of(host).filter_map(|fault| match fault {
+            Fault::WrongClock(by_ms) => Some(by_ms),
+            _ => None,
+        });
+        self.unix_ms().saturating_add_signed(errors_ms.last().unwrap_or(0))
+    }
+
+    pub(super) fn begin_fault(&mut self, number: usize) {
+        let planned = self.scenario.faults[number];
+        let (fault, mut targets) = (planned.fault, self.resolve(planned.target));
+        for host in targets.iter().map(|member| member.index()) {
+            match fault {
+                Fault::Crash(last_write) => self.crash(host, last_write),
+                Fault::Death | Fault::Wipe if !self.may_be_faulty(host) => {
+                    targets.remove(self.hosts[host].address.member);
+                }
+                Fault::Death => {
+                    self.crash(host, LastWrite::Lost);
+                    self.hosts[host].is_dead = true;
+                }
+                Fault::Wipe => self.replace_disk(host, Disk::default(), Amnesia::Wiped),
+                Fault::Rollback => {
+                    let host = &mut self.hosts[host];
+                    host.snapshot = Some((host.disk.clone(), host.conduct.clone()));
+                }
+                Fault::Retire => self.send_event(0, host, Event::Retire),
+                _ => {}
+            }
+        }
+        self.trace(format_args!("begins: {fault:?} of {:?}", Vec::from_iter(targets.iter())));
+        self.conditions.push(Condition { number, fault, targets });
+        self.relink();
+    }
+
+    pub(super) fn end_fault(&mut self, number: usize) {
+        let at = self.conditions.iter().position(|condition| condition.number == number);
+        let Condition { fault, targets, .. } = self.conditions.remove(at.expect("it has begun"));
+        self.trace(format_args!("ends: {fault:?} of {:?}", Vec::from_iter(targets.iter())));
+        for host in targets.iter().map(|member| member.index()) {
+            match fault {
+                Fault::Retire => self.crash(host, LastWrite::Kept),
+                Fault::Rollback if self.may_be_faulty(host) => {
+                    if let Some((disk, conduct)) = self.hosts[host].snapshot.take() {
+                        self.replace_disk(host, disk, Amnesia::RolledBack);
+                        self.hosts[host].conduct = conduct;
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.restart_hosts();
+    }
+
+    fn resolve(&self, target: Target) -> MemberSet {
+        match target {
+            Target::Members(members) => members,
+            Target::Leader => {
+                let statuses = self.hosts.iter().filter_map(|host| host.process.as_ref());
+                let newest = statuses.map(|process| process.status).max_by_key(|s| s.view);
+                newest.map(|status| status.leader).into_iter().collect()
+            }
+        }
+    }
+
+    fn may_be_faulty(&self, host: usize) -> bool {
+        let faulty = self.hosts[..self.scenario.size].iter().filter(|host| host.is_faulty());
+        !self.is_beyond_f()
+            && (self.hosts[host].is_faulty() || faulty.count() < self.scenario.max_faulty())
+    }
+
+    fn replace_disk(&mut self, host: usize, disk: Disk, amnesia: Amnesia) {
+        self.trace(format_args!("{host} is {amnesia:?}"));
+        self.crash(host, LastWrite::Lost);
+        (self.hosts[host].disk, self.hosts[host].amnesia) = (disk, amnesia);
+        let verdict = self.check_durable(self.ledger.settled_height());
+        self.judge(verdict);
+    }
+
+    /// Says how the host crashes in the write that is ending, if a fault was waiting for it.
+    pub(super) fn take_ambush(&mut self, host: usize, has_block: bool) -> Option<LastWrite> {
+        let member = self.hosts[host].address.member;
+        self.conditions.iter_mut().find_map(|condition| match condition.fault {
+            Fault::CrashWhileVoting(how) if has_block && condition.targets.contains(member) => {
+                condition.targets.remove(member);
+                Some(how)
+            }
+            _ => None,
+        })
+    }
+
+    fn crash(&mut self, host: usize, last_write: LastWrite) {
+        let Some(process) = &mut self.hosts[host].process else { return };
+        if let Some(Err(write)) = process.syncing.take().map(|pending| pending.sync(Err)) {
+            self.cut_short(host, write, last_write);
+        }
+        self.stop(host);
+    }
+
+    pub(super) fn cut_short(&mut self, host: usize, write: Write, last_write: LastWrite) {
+        match last_write {
+            LastWrite::Lost => {}
+            LastWrite::Kept => self.commit(host, write),
+            LastWrite::Torn => {
+                self.outcome.coverage.note_if(!write.records.is_empty(), Path::TornWrite);
+                self.commit(host, Write { records: Vec::new(), ..write });
+            }
+        }
+    }
+
+    pub(super) fn stop(&mut self, host: usize) {
+        self.trace(format_args!("{host} stops"));
+        self.hosts[host].process = None;
+        self.hosts[host].life += 1;
+        self.clients.on_crash(host);
+        self.relink();
+    }
+
+    /// Starts every host that no fault keeps down, and wakes the others.
+    pub(super) fn restart_hosts(&mut self) {
+        for host in 0..self.hosts.len() {
+            let is_kept_down = self.hosts[host].is_dead
+                || self.faults_of(host).any(|f| matches!(f, Fault::Crash(_) | Fault::Wipe));
+            if self.hosts[host].process.is_none() && !is_kept_down {
+                self.trace(format_args!("{host} starts"));
+                let unix_ms = self.wall_clock_ms(host);
+                if let Err(halt) = self.hosts[host].start(&self.keyring, self.now_ms, unix_ms) {
+                    self.on_halt(host, &halt);
+                }
+            }
+            self.wake(host, 0);
+        }
+        self.relink();
+    }
+
+    /// Brings each link up or down as the faults now have it, and tells its ends.
+    fn relink(&mut self) {
+        for (from, to) in
+            (0..self.hosts.len()).flat_map(|a| (0..a).flat_map(move |b| [(a, b), (b, a)]))
+        {
+            let (a, b) = (self.hosts[from].address, self.hosts[to].address);
+            let is_up = a.member != b.member
+                && self.hosts[from].process.is_some()
+                && self.hosts[to].process.is_some()
+                && !self.conditions.iter().any(|c| c.fault == Fault::LinksDown && c.parts(a, b));
+            let link = self.network.link(from, to);
+            if std::mem::replace(&mut link.is_up, is_up) != is_up {
+                link.generation += u32::from(!is_up && self.dice.percent(50));
+                let wait_ms = self.network.in_order(a, b, false, self.now_ms) - self.now_ms;
+                let event = if is_up { Event::LinkUp(a.member) } else { Event::LinkDown(a.member) };
+                self.send_event(wait_ms, to, event);
+            }
+        }
+    }
+}

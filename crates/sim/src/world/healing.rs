@@ -1,0 +1,70 @@
+//! What must hold of members' memory throughout, and of everything soon after the faults heal.
+
+use larkspur_proof::{Height, Round};
+
+use super::World;
+use crate::{
+    Promise,
+    oracle::{Verdict, ensure},
+};
+
+/// How long the committee has to recover. Liars go on lying, and dead members stay dead.
+const RECOVERY_MS: u64 = 60_000;
+
+/// How far the certified log and the ledger were when the faults healed.
+#[derive(Clone, Copy)]
+pub struct Goal {
+    height: Height,
+    round: Round,
+}
+
+impl World<'_> {
+    pub(super) fn check_bounds(&self) -> Verdict {
+        Ok(())
+    }
+
+    /// Once the faults have healed, ends the run when all is well again, or it is too late.
+    pub(super) fn check_healing(&mut self) -> Verdict {
+        if self.now_ms <= self.scenario.healed_ms {
+            return Ok(());
+        }
+        let reached = Goal { height: self.log.height(), round: self.ledger.last_round() };
+        let goal = *self.goal.get_or_insert(reached);
+        let is_live = |host: &usize| self.hosts[*host].is_honest && !self.hosts[*host].is_dead;
+        let live: Vec<_> = (0..self.hosts.len()).filter(is_live).collect();
+        for &host in &live {
+            let process = self.hosts[host].process.as_ref();
+            if process.is_some_and(|process| process.status.refusing.is_none())
+                && let Some(probe) = self.clients.probe(host, self.unix_ms())
+            {
+                self.submit(host, vec![probe]);
+            }
+        }
+        let verdict = live.iter().try_for_each(|&host| self.check_recovered(host, goal));
+        let verdict = verdict.and_then(|()| self.check_settled(goal));
+        self.is_over = verdict.is_ok() || self.is_beyond_f();
+        if self.now_ms < self.scenario.healed_ms + RECOVERY_MS { Ok(()) } else { verdict }
+    }
+
+    fn check_recovered(&self, host: usize, goal: Goal) -> Verdict {
+        let Some(process) = &self.hosts[host].process else {
+            return Promise::Progress.broken(format!("{host} is not running"));
+        };
+        let status = process.status;
+        let is_back = status.voting
+            && status.certified >= goal.height
+            && status.absorbed >= goal.round
+            && status.lane.transactions == 0
+            && self.clients.is_served_by(host);
+        ensure!(is_back, Promise::Progress, "{host} has not recovered: {status:?}");
+        let dropped = self.clients.awaited(host).filter(|id| !self.log.has(id)).count();
+        ensure!(dropped == 0, Promise::Answered, "{host} never answered for {dropped}");
+        Ok(())
+    }
+
+    fn check_settled(&self, goal: Goal) -> Verdict {
+        let settled = self.ledger.settled_height();
+        ensure!(settled >= goal.height, Promise::Settled, "only {settled} batches are settled");
+        Ok(())
+    }
+}

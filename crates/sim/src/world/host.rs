@@ -1,0 +1,150 @@
+//! A machine that runs a member: its disk, and its process while there is one.
+
+use std::collections::BTreeSet;
+
+use larkspur_proof::{Height, Round};
+use larkspur_protocol::{
+    BlockId, Core, Event, Halt, Message, Now, PendingSync, Setup, Status, Tuning,
+};
+
+use crate::{
+    Coverage, Path, Scenario, dice::Dice, disk::Disk, keys::Keyring, liars::Liar, network::Address,
+    oracle::Conduct,
+};
+
+/// Whether a member may have signed something that its disk does not show. While it may, it counts
+/// toward f.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Amnesia {
+    None,
+    Wiped,
+    /// It may never find out.
+    RolledBack,
+    NoticedRollback,
+}
+
+pub struct Host {
+    pub address: Address,
+    pub is_honest: bool,
+    pub liar: Option<Liar>,
+    tuning: Tuning,
+    dice: Dice,
+    pub disk: Disk,
+    /// A copy of the disk, and of what the member had signed when it was taken.
+    pub snapshot: Option<(Disk, Conduct)>,
+    pub amnesia: Amnesia,
+    pub conduct: Conduct,
+    /// It crashed for good, or halted.
+    pub is_dead: bool,
+    /// Counts its crashes.
+    pub life: u32,
+    pub process: Option<Process>,
+}
+
+pub struct Process {
+    pub core: Core,
+    pub status: Status,
+    /// What has come since the last step.
+    pub mailbox: Vec<Event>,
+    pub next_step_ms: u64,
+    /// Added to the time of the run, this gives the steady clock.
+    steady_offset_ms: i64,
+    pub syncing: Option<PendingSync>,
+    /// The last round that the ledger has given it.
+    pub offered: Round,
+    /// The last batch that it published, or had on disk when it started.
+    pub published: Option<Height>,
+    claimed: BTreeSet<BlockId>,
+    incarnations: BTreeSet<u64>,
+}
+
+impl Process {
+    pub fn now(&self, now_ms: u64, unix_ms: u64) -> Now {
+        Now { steady_ms: now_ms.saturating_add_signed(self.steady_offset_ms), unix_ms }
+    }
+}
+
+impl Host {
+    pub fn new(scenario: &Scenario, keyring: &Keyring, address: Address, mut dice: Dice) -> Self {
+        let is_liar = scenario.liars.contains(address.member);
+        let liar = is_liar.then(|| Liar::new(scenario, keyring, address.member, dice.fork()));
+        Self {
+            address,
+            is_honest: scenario.honest().contains(address.member),
+            tuning: liar.as_ref().map_or(scenario.tuning, |liar| liar.tuning(scenario.tuning)),
+            liar,
+            dice,
+            disk: Disk::founding(),
+            snapshot: None,
+            amnesia: Amnesia::None,
+            conduct: Conduct::default(),
+            is_dead: false,
+            life: 0,
+            process: None,
+        }
+    }
+
+    pub fn is_faulty(&self) -> bool {
+        !self.is_honest || self.is_dead || self.amnesia != Amnesia::None
+    }
+
+    pub fn start(&mut self, keyring: &Keyring, now_ms: u64, unix_ms: u64) -> Result<(), Halt> {
+        let (recovered, ids) = self.disk.open();
+        let published = recovered.certified.as_ref().map(|batch| batch.header().height);
+        let setup = Setup {
+            committee: keyring.fixture.committee.clone(),
+            me: self.address.member,
+            tuning: self.tuning,
+            keys: keyring.sign(self.address.member),
+            verify: keyring.verify(self.dice.secret()),
+            ids: Box::new(ids),
+            recovered,
+            seed: self.dice.secret(),
+        };
+        let steady_ms = self.dice.one_of(&[0, 86_400_000]);
+        let core = Core::new(setup, Now { steady_ms, unix_ms })?;
+        self.process = Some(Process {
+            status: core.status(),
+            core,
+            mailbox: Vec::new(),
+            next_step_ms: u64::MAX,
+            steady_offset_ms: steady_ms as i64 - now_ms as i64,
+            syncing: None,
+            offered: Round(0),
+            published,
+            claimed: BTreeSet::new(),
+            incarnations: BTreeSet::new(),
+        });
+        Ok(())
+    }
+
+    /// Learns what it can of an honest member from a message that it sends.
+    pub fn observe(&mut self, message: &Message, coverage: &mut Coverage) {
+        let process = self.process.as_mut().expect("it is sending");
+        match message {
+            Message::Marker(_) if self.amnesia == Amnesia::RolledBack => {
+                self.amnesia = Amnesia::NoticedRollback;
+            }
+            // Its trust in itself is on disk by now. The status rules out a vote that was signed
+            // before it noticed, and sent after.
+            Message::Vote(_) if process.status.voting && self.amnesia != Amnesia::RolledBack => {
+                coverage.note_if(self.amnesia == Amnesia::Wiped, Path::RecoveredFromWipe);
+                let noticed = self.amnesia == Amnesia::NoticedRollback;
+                coverage.note_if(noticed, Path::RecoveredFromRollback);
+                self.amnesia = Amnesia::None;
+            }
+            Message::Checked(block, _) => {
+                coverage.note_if(!process.claimed.insert(*block), Path::FallbackCheck);
+            }
+            Message::Bundle(bundle) => {
+                let is_new = process.incarnations.insert(bundle.name().cursor.incarnation);
+                coverage.note_if(is_new && process.incarnations.len() > 1, Path::LaneReopened);
+            }
+            Message::Blocks(_) => coverage.note(Path::FetchedBlock),
+            Message::FetchedBundle(..) => coverage.note(Path::FetchedBundle),
+            Message::FetchedInbox(_) => coverage.note(Path::FetchedRound),
+            Message::Batch(_) => coverage.note(Path::ServedBatch),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! One run: the hosts, the ledger and the clients, and the agenda that moves them through time.
+
+mod faults;
+mod healing;
+mod host;
+mod outside;
+mod stepping;
+mod trace;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use larkspur_proof::{CertifiedHeader, Digest, Height};
+use larkspur_protocol::{Event, Message, Verify};
+
+use self::{healing::Goal, host::Host};
+use crate::{
+    Coverage, Promise, Scenario, Violation,
+    clients::Clients,
+    dice::{Dice, mix},
+    keys::Keyring,
+    ledger::Ledger,
+    network::{Address, Condition, Network},
+    oracle::{CertifiedLog, Verdict},
+};
+
+/// What every right wall clock shows when a run begins.
+const START_UNIX_MS: u64 = 1_800_000_000_000;
+
+/// How to watch a run. It plays the same way regardless.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Print all that happens.
+    pub trace: bool,
+    /// Play on past a broken [`Promise::Rules`], to see whether harm comes of it.
+    pub harm_only: bool,
+}
+
+/// How a run went.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The first broken promise, which ended the run.
+    pub violation: Option<Violation>,
+    /// When it ended.
+    pub ended_ms: u64,
+    /// How long the certified log is.
+    pub height: Height,
+    /// How many transactions have a position in it.
+    pub transactions: usize,
+    /// The rare paths taken.
+    pub coverage: Coverage,
+    /// How long each transaction of the load took from an honest member's door to its certificate.
+    pub waits_ms: Vec<u64>,
+    /// Each different header that an honest member published.
+    pub published: BTreeMap<(Height, Digest), Arc<CertifiedHeader>>,
+    /// Depends on every step of every member.
+    pub fingerprint: u64,
+}
+
+/// Plays a scenario until a promise is broken, or the committee has recovered from its faults.
+/// With more than f dishonest members, it ends when the faults do, and most promises are off.
+pub fn run(scenario: &Scenario, options: Options) -> Outcome {
+    let mut world = World::new(scenario, options);
+    world.begin();
+    while !world.is_over && world.outcome.violation.is_none() {
+        let mut earliest = world.agenda.first_entry().expect("there is always a next tick");
+        world.now_ms = *earliest.key();
+        match earliest.get_mut().pop_front() {
+            Some(happening) => world.happen(happening),
+            None => drop(earliest.remove()),
+        }
+    }
+    Outcome {
+        ended_ms: world.now_ms,
+        height: world.log.height(),
+        transactions: world.log.transactions(),
+        waits_ms: world.clients.waits_ms,
+        ..world.outcome
+    }
+}
+
+/// What can be on the agenda. A `life` says which start of the host is meant.
+enum Happening {
+    Message { from: Address, to: usize, life: u32, generation: u32, message: Message },
+    Event { host: usize, life: u32, event: Box<Event> },
+    Synced { host: usize, life: u32 },
+    Step { host: usize },
+    FaultBegins(usize),
+    FaultEnds(usize),
+    Submission,
+    RoundCloses,
+    Tick,
+}
+
+struct World<'a> {
+    scenario: &'a Scenario,
+    options: Options,
+    dice: Dice,
+    now_ms: u64,
+    agenda: BTreeMap<u64, VecDeque<Happening>>,
+    conditions: Vec<Condition>,
+    keyring: Keyring,
+    /// Checks certificates as a client would.
+    verify: Box<dyn Verify>,
+    hosts: Vec<Host>,
+    network: Network,
+    ledger: Ledger,
+    clients: Clients,
+    log: CertifiedLog,
+    /// Set when the faults heal.
+    goal: Option<Goal>,
+    is_over: bool,
+    outcome: Outcome,
+}
+
+impl<'a> World<'a> {
+    fn new(scenario: &'a Scenario, options: Options) -> Self {
+        let mut dice = Dice::new(scenario.seed);
+        let keyring = Keyring::new(scenario.size, scenario.parameters, scenario.real_keys);
+        let committee = &keyring.fixture.committee;
+        let members = scenario.everyone().iter().chain(scenario.twins.iter());
+        let addresses = members.enumerate().map(|(host, member)| Address { host, member });
+        let hosts: Vec<_> =
+            addresses.map(|address| Host::new(scenario, &keyring, address, dice.fork())).collect();
+        Self {
+            scenario,
+            options,
+            now_ms: 0,
+            agenda: BTreeMap::new(),
+            conditions: Vec::new(),
+            network: Network::new(scenario, hosts.len(), dice.fork()),
+            ledger: Ledger::new(keyring.fixture.clone()),
+            clients: Clients::new(committee, scenario.traffic, hosts.len(), dice.fork()),
+            log: CertifiedLog::new(committee.clone(), scenario.dishonest()),
+            verify: keyring.verify(dice.secret()),
+            goal: None,
+            is_over: false,
+            outcome: Outcome::default(),
+            keyring,
+            hosts,
+            dice,
+        }
+    }
+
+    fn begin(&mut self) {
+        for (number, planned) in self.scenario.faults.iter().enumerate() {
+            self.after(planned.at_ms, Happening::FaultBegins(number));
+            self.after(planned.at_ms + planned.for_ms, Happening::FaultEnds(number));
+        }
+        self.after(0, Happening::Submission);
+        self.after(0, Happening::Tick);
+        self.after(self.scenario.round_ms, Happening::RoundCloses);
+        self.restart_hosts();
+    }
+
+    fn happen(&mut self, happening: Happening) {
+        match happening {
+            Happening::Message { from, to, life, generation, message } => {
+                if self.network.link(from.host, to).generation == generation {
+                    self.deliver(to, life, Event::Message(from.member, message));
+                }
+            }
+            Happening::Event { host, life, event } => self.deliver(host, life, *event),
+            Happening::Synced { host, life } => self.finish_sync(host, life),
+            Happening::Step { host } => self.step(host),
+            Happening::FaultBegins(number) => self.begin_fault(number),
+            Happening::FaultEnds(number) => self.end_fault(number),
+            Happening::Submission => self.submit_load(),
+            Happening::RoundCloses => self.close_round(),
+            Happening::Tick => self.tick(),
+        }
+    }
+
+    fn after(&mut self, wait_ms: u64, happening: Happening) {
+        self.agenda.entry(self.now_ms + wait_ms).or_default().push_back(happening);
+    }
+
+    /// Gives a host an event after a while, unless it has crashed by then.
+    fn send_event(&mut self, wait_ms: u64, host: usize, event: Event) {
+        let life = self.hosts[host].life;
+        self.after(wait_ms, Happening::Event { host, life, event: Box::new(event) });
+    }
+
+    fn unix_ms(&self) -> u64 {
+        START_UNIX_MS + self.now_ms
+    }
+
+    fn is_beyond_f(&self) -> bool {
+        self.scenario.dishonest().len() > self.scenario.max_faulty()
+    }
+
+    /// Ends the run if the verdict is a violation that counts.
+    fn judge(&mut self, verdict: Verdict) {
+        let Err(violation) = verdict else { return };
+        let is_excused = (self.options.harm_only && violation.promise == Promise::Rules)
+            || (self.is_beyond_f() && !violation.promise.holds_beyond_f());
+        if !is_excused {
+            self.outcome.violation.get_or_insert(violation);
+        }
+    }
+
+    fn fingerprint(&mut self, host: usize, what: u64) {
+        self.outcome.fingerprint = mix(&[self.outcome.fingerprint, self.now_ms, host as u64, what]);
+    }
+}

@@ -1,0 +1,141 @@
+//! What members have to do with clients and the ledger.
+
+use larkspur_ledger::Forced;
+use larkspur_proof::{Height, Transaction, TxId};
+use larkspur_protocol::{Event, Reason, Status};
+
+use super::{Happening, World};
+use crate::{
+    Fault, Path, Promise,
+    oracle::{Verdict, ensure},
+};
+
+/// How often members post, hear of rounds and prune, and liars act unprompted.
+const TICK_MS: u64 = 50;
+/// After the faults heal, a trickle goes on at this pace, so that liars have something to lie about.
+const TRICKLE_MS: u64 = 500;
+
+impl World<'_> {
+    pub(super) fn submit_load(&mut self) {
+        let (host, unix_ms) = (self.dice.index(self.hosts.len()), self.unix_ms());
+        let is_healed = self.goal.is_some();
+        if !(is_healed && self.hosts[host].is_honest) {
+            let transactions = self.clients.submission(unix_ms);
+            self.submit(host, transactions);
+        }
+        if !is_healed && let Some(transaction) = self.clients.forced(unix_ms) {
+            match self.ledger.force(&transaction, unix_ms) {
+                Some(Forced::New(slot)) => self.log.on_receipt(*transaction.id(), slot),
+                Some(Forced::Settled(_)) => self.outcome.coverage.note(Path::ForcedSettled),
+                Some(Forced::Repeat(_)) | None => {}
+            }
+        }
+        let gap_ms = if is_healed { TRICKLE_MS } else { self.scenario.traffic.gap_ms };
+        let wait_ms = self.dice.within(0..=2 * gap_ms);
+        self.after(wait_ms, Happening::Submission);
+    }
+
+    pub(super) fn submit(&mut self, host: usize, transactions: Vec<Transaction>) {
+        let (life, is_honest) = (self.hosts[host].life, self.hosts[host].is_honest);
+        let is_owed = is_honest && self.hosts[host].process.is_some();
+        for &id in transactions.iter().map(Transaction::id) {
+            self.log.on_sent(id, is_honest.then_some((host, life)));
+            if is_owed {
+                self.clients.expect(host, id, self.now_ms);
+            }
+        }
+        self.deliver(host, life, Event::Submit(transactions));
+    }
+
+    pub(super) fn on_refused(&mut self, host: usize, reason: Reason, ids: &[TxId]) {
+        self.trace(format_args!("{host} refuses {}: {reason:?}", ids.len()));
+        self.outcome.coverage.note_if(reason == Reason::SegmentFull, Path::SegmentFull);
+        self.outcome.coverage.note_if(reason == Reason::Expired, Path::Expired);
+        self.clients.on_refused(host, ids);
+    }
+
+    fn reaches_ledger(&self, host: usize) -> bool {
+        self.hosts[host].process.is_some()
+            && !self.faults_of(host).any(|f| matches!(f, Fault::LedgerCutOff | Fault::Pause))
+    }
+
+    pub(super) fn tick(&mut self) {
+        for host in 0..self.hosts.len() {
+            if self.reaches_ledger(host) {
+                self.offer_rounds(host);
+                let verdict = self.post(host);
+                self.judge(verdict);
+            }
+            let unix_ms = self.wall_clock_ms(host);
+            let target = &mut self.hosts[host];
+            if let (Some(liar), Some(process)) = (&mut target.liar, &target.process) {
+                liar.tick(process.status, unix_ms);
+                self.let_liar_act(host);
+            }
+        }
+        let verdict = self.check_bounds().and_then(|()| self.check_healing());
+        self.judge(verdict);
+        self.after(TICK_MS, Happening::Tick);
+    }
+
+    fn offer_rounds(&mut self, host: usize) {
+        loop {
+            let process = self.hosts[host].process.as_mut().expect("it reaches the ledger");
+            let next = process.offered.max(process.status.absorbed).next();
+            let is_welcome = next <= process.status.absorbed.plus(Status::INBOX_WINDOW);
+            let Some(inbox) = self.ledger.round(next).filter(|_| is_welcome) else { return };
+            process.offered = next;
+            let wait_ms = self.dice.within(0..=TICK_MS);
+            self.send_event(wait_ms, host, Event::Inbox(inbox.clone()));
+        }
+    }
+
+    /// An honest member posts what the ledger lacks, and prunes what it has settled.
+    fn post(&mut self, host: usize) -> Verdict {
+        let target = &mut self.hosts[host];
+        while let Some(batch) = target.disk.batch(self.ledger.posted().next())
+            && target.is_honest
+        {
+            self.ledger.post(batch)?;
+        }
+        let absorbed = target.disk.last().and_then(|last| self.ledger.round(last.round()));
+        if let Some(inbox) = absorbed.filter(|_| self.scenario.prunes) {
+            target.disk.prune(self.ledger.settled_height(), inbox.round.header.closed_ms);
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_ledger(&mut self, host: usize, from: Height, count: u8) {
+        if !self.reaches_ledger(host) {
+            return;
+        }
+        let settled = self.ledger.settled().iter().skip(from.0.saturating_sub(1) as usize);
+        let wait_ms = self.dice.within(1..=TICK_MS);
+        for batch in settled.take(count.into()).cloned().collect::<Vec<_>>() {
+            self.outcome.coverage.note(Path::LedgerBatch);
+            self.send_event(wait_ms, host, Event::Settled(batch));
+        }
+    }
+
+    pub(super) fn close_round(&mut self) {
+        if !self.conditions.iter().any(|condition| condition.fault == Fault::LedgerStall) {
+            let before = self.ledger.settled().len();
+            self.ledger.close(self.unix_ms());
+            let (round, height) = (self.ledger.last_round(), self.ledger.settled_height());
+            self.trace(format_args!("round {round} settles {height}"));
+            let mut newly = self.ledger.settled()[before..].iter();
+            let verdict = newly.try_for_each(|batch| self.log.includes(batch, Promise::Settled));
+            self.judge(verdict);
+        }
+        self.after(self.scenario.round_ms, Happening::RoundCloses);
+    }
+
+    /// Checks that every batch after `height` that could be certified is on an honest disk.
+    pub(super) fn check_durable(&self, height: Height) -> Verdict {
+        for header in self.log.headers_after(height) {
+            let is_held = self.hosts.iter().any(|host| host.is_honest && host.disk.holds(header));
+            ensure!(is_held, Promise::Durable, "batch {} is on no honest disk", header.height);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,275 @@
+//! What a member's process does round its core: hand it events, and carry out its actions.
+
+use larkspur_proof::{Batch, Height, MemberId, codec::Codec};
+use larkspur_protocol::{Action, Check, Event, Halt, Message, Recipient, Record, Write};
+
+use super::{Happening, World, trace::Brief};
+use crate::{
+    Fault, Path, Promise, keys,
+    oracle::{Verdict, ensure},
+};
+
+/// The share of messages that go through their encoding. The rest are passed as they are.
+const ENCODED_PERCENT: u64 = 5;
+
+impl World<'_> {
+    pub(super) fn deliver(&mut self, host: usize, life: u32, event: Event) {
+        let target = &mut self.hosts[host];
+        let Some(process) = target.process.as_mut().filter(|_| target.life == life) else { return };
+        process.mailbox.push(event);
+        self.wake(host, 0);
+    }
+
+    /// Has the host step within `wait_ms`, after all that is already due by then.
+    pub(super) fn wake(&mut self, host: usize, wait_ms: u64) {
+        let Some(process) = &mut self.hosts[host].process else { return };
+        if self.now_ms + wait_ms < process.next_step_ms {
+            process.next_step_ms = self.now_ms + wait_ms;
+            self.after(wait_ms, Happening::Step { host });
+        }
+    }
+
+    pub(super) fn step(&mut self, host: usize) {
+        let (now_ms, unix_ms) = (self.now_ms, self.wall_clock_ms(host));
+        let is_paused = self.faults_of(host).any(|fault| fault == Fault::Pause);
+        let target = &mut self.hosts[host];
+        let Some(process) = target.process.as_mut().filter(|p| p.next_step_ms == now_ms) else {
+            return;
+        };
+        process.next_step_ms = u64::MAX;
+        if is_paused {
+            return;
+        }
+        let now = process.now(now_ms, unix_ms);
+        for event in process.mailbox.drain(..) {
+            if target.liar.as_mut().is_none_or(|liar| liar.hear(&event, unix_ms)) {
+                process.core.handle(event, now);
+            }
+        }
+        let actions = match process.core.step(now) {
+            Ok(actions) => actions,
+            Err(halt) => return self.on_halt(host, &halt),
+        };
+        let before = std::mem::replace(&mut process.status, process.core.status());
+        let (status, wait_ms) = (process.status, process.core.wake_ms() - now.steady_ms);
+        let has_failed = target.is_honest && status.failed_views > before.failed_views;
+        self.outcome.coverage.note_if(has_failed, Path::Tc);
+        if (status.view, status.voting) != (before.view, before.voting) {
+            self.trace(format_args!("{host} is at {status:?}"));
+        }
+        self.fingerprint(host, actions.len() as u64 ^ wait_ms << 16);
+        self.wake(host, wait_ms.max(1));
+        actions.into_iter().for_each(|action| self.perform(host, action));
+        self.let_liar_act(host);
+    }
+
+    pub(super) fn on_halt(&mut self, host: usize, halt: &Halt) {
+        if self.hosts[host].is_honest {
+            let is_fork = matches!(halt, Halt::Forked { .. });
+            let promise = if is_fork { Promise::Agreement } else { Promise::Contract };
+            self.judge(promise.broken(format!("{host} halted: {halt}")));
+        }
+        self.trace(format_args!("{host} halts: {halt}"));
+        self.hosts[host].is_dead = true;
+        self.stop(host);
+    }
+
+    fn perform(&mut self, host: usize, action: Action) {
+        let is_honest = self.hosts[host].is_honest;
+        match action {
+            Action::Send(to, message) => self.send(host, to, message),
+            Action::Sync(pending) => {
+                let process = self.hosts[host].process.as_mut().expect("it has just stepped");
+                if process.syncing.replace(pending).is_some() {
+                    self.judge(Promise::Contract.broken(format!("{host} has two syncs going")));
+                }
+                let (wait_ms, life) = (self.work_ms(host, true), self.hosts[host].life);
+                self.after(wait_ms, Happening::Synced { host, life });
+            }
+            Action::Check(check) => self.check_signatures(host, check),
+            Action::Serve { to, from, count } => self.serve(host, to, from, count),
+            Action::ReadLedger { from, count } => self.read_ledger(host, from, count),
+            Action::Publish(batch) if is_honest => {
+                let verdict = self.publish(host, &batch);
+                self.judge(verdict);
+            }
+            Action::Refuse(reason, ids) if is_honest => self.on_refused(host, reason, &ids),
+            Action::Blame(peer, what) if is_honest => {
+                self.trace(format_args!("{host} blames {peer} for {what}"));
+                self.outcome.coverage.note(Path::Blame);
+                if self.scenario.honest().contains(peer) {
+                    self.judge(Promise::Blameless.broken(format!("{host} blamed {peer}: {what}")));
+                }
+            }
+            Action::Publish(_) | Action::Refuse(..) | Action::Blame(..) => {}
+        }
+    }
+
+    fn check_signatures(&mut self, host: usize, check: Check) {
+        let mut is_forged = false;
+        let checked = check.run(|transactions| {
+            let is_good = transactions.into_iter().all(keys::is_well_signed);
+            is_forged |= !is_good;
+            is_good
+        });
+        self.outcome.coverage.note_if(is_forged, Path::ForgeryFound);
+        let wait_ms = self.work_ms(host, false);
+        self.send_event(wait_ms, host, Event::Checked(checked));
+    }
+
+    /// How long a sync, or else a check, takes this time.
+    fn work_ms(&mut self, host: usize, is_sync: bool) -> u64 {
+        let slowed_ms = self.faults_of(host).filter_map(|fault| match fault {
+            Fault::SlowDisk(most_ms) if is_sync => Some(most_ms),
+            Fault::SlowChecks(most_ms) if !is_sync => Some(most_ms),
+            _ => None,
+        });
+        let most_ms = slowed_ms.max().unwrap_or(self.scenario.work_ms);
+        self.dice.within(0..=most_ms)
+    }
+
+    pub(super) fn finish_sync(&mut self, host: usize, life: u32) {
+        let target = &mut self.hosts[host];
+        let Some(process) = target.process.as_mut().filter(|_| target.life == life) else { return };
+        let pending = process.syncing.take().expect("one sync is under way");
+        let synced = pending.sync(|write| {
+            let has_block = write.records.iter().any(|record| matches!(record, Record::Body(_)));
+            match self.take_ambush(host, has_block) {
+                Some(last_write) => Err((write, last_write)),
+                None => Ok(self.commit(host, write)),
+            }
+        });
+        match synced {
+            Ok(synced) => self.deliver(host, life, Event::Synced(synced)),
+            Err((write, last_write)) => {
+                self.cut_short(host, write, last_write);
+                self.stop(host);
+            }
+        }
+    }
+
+    pub(super) fn commit(&mut self, host: usize, write: Write) {
+        let (member, is_honest) = (self.hosts[host].address.member, self.hosts[host].is_honest);
+        for record in write.records.iter().filter(|_| is_honest) {
+            if let Record::Batch(draft, _) = record {
+                let verdict = self.log.on_written(member, draft);
+                self.judge(verdict);
+            }
+        }
+        let verdict = self.hosts[host].disk.commit(write);
+        self.judge(verdict);
+    }
+
+    fn serve(&mut self, host: usize, to: MemberId, from: Height, count: u8) {
+        for height in (0..count.into()).map(|steps| from.plus(steps)) {
+            let disk = &self.hosts[host].disk;
+            let Some(batch) = disk.batch(height).cloned() else {
+                let is_pruned = self.scenario.prunes && disk.first() > Some(height);
+                self.outcome.coverage.note_if(is_pruned, Path::PrunedBatch);
+                return self.send(host, Recipient::One(to), Message::Lacking(height));
+            };
+            self.send(host, Recipient::One(to), Message::Batch(batch));
+        }
+    }
+
+    fn publish(&mut self, host: usize, batch: &Batch) -> Verdict {
+        let (header, coverage) = (batch.header(), &mut self.outcome.coverage);
+        let process = self.hosts[host].process.as_mut().expect("it has just stepped");
+        let (height, before) = (header.height, process.published.replace(header.height));
+        coverage.note_if(before.is_none() && height > Height(1), Path::MidwayStart);
+        coverage.note_if(batch.certified.voucher.is_some(), Path::Voucher);
+        coverage.note_if(!batch.entries.voids().is_empty(), Path::Void);
+        self.trace(format_args!("{host} publishes {height}: {}+{}", header.first, header.count));
+        self.clients.on_published(host, batch, self.now_ms);
+        let key = (height, header.digest());
+        self.outcome.published.entry(key).or_insert_with(|| batch.certified.clone());
+
+        let is_next = before.is_none_or(|before| before.next() == height);
+        ensure!(is_next, Promise::Contract, "{host} published {height} after {before:?}");
+        let (committee, certificate) =
+            (&self.keyring.fixture.committee, batch.certified.certificate);
+        let is_certified = certificate.signers.len() >= committee.quorum()
+            && batch.certified.signed_header(committee).is_ok_and(|signed| {
+                self.verify.signed(certificate.signers, &signed.digest(), &certificate.signature)
+            });
+        ensure!(is_certified, Promise::Contract, "{host} published {height} with a bad proof");
+        self.log.includes(batch, Promise::Unique)
+    }
+
+    /// Sends what a core has asked to be sent, or what its liar makes of that.
+    fn send(&mut self, host: usize, to: Recipient, message: Message) {
+        let me = self.hosts[host].address.member;
+        if self.hosts[host].is_honest {
+            self.trace(format_args!("{host} to {to:?}: {}", Brief(&message)));
+            self.observe(host, &message);
+        }
+        let recipients = self.scenario.everyone().iter().filter(|&member| match to {
+            Recipient::All => member != me,
+            Recipient::One(one) => member == one,
+        });
+        match &mut self.hosts[host].liar {
+            Some(liar) => recipients.for_each(|member| liar.say(member, message.clone())),
+            None => {
+                let message = self.perhaps_encoded(message);
+                recipients.for_each(|member| self.transmit(host, member, &message));
+            }
+        }
+    }
+
+    fn observe(&mut self, host: usize, message: &Message) {
+        let target = &mut self.hosts[host];
+        let member = target.address.member;
+        target.observe(message, &mut self.outcome.coverage);
+        let verdict = target.conduct.observe(member, message);
+        self.judge(verdict);
+        if let Message::Share(_, header, _) = *message {
+            let before = self.log.height();
+            let verdict =
+                self.log.on_share(member, header).and_then(|()| self.check_durable(before));
+            self.judge(verdict);
+        }
+    }
+
+    fn perhaps_encoded(&mut self, message: Message) -> Message {
+        if !self.dice.percent(ENCODED_PERCENT) {
+            return message;
+        }
+        let decoded = Message::from_bytes(message.to_bytes()).ok().filter(|same| *same == message);
+        decoded.unwrap_or_else(|| {
+            self.judge(Promise::Contract.broken(format!("its encoding changes {message:?}")));
+            message
+        })
+    }
+
+    pub(super) fn let_liar_act(&mut self, host: usize) {
+        let Some(liar) = &mut self.hosts[host].liar else { return };
+        let (messages, transactions) = liar.take_deeds();
+        for (to, message) in messages {
+            // Whatever a liar makes up must get past the decoder, as it would on a real link.
+            if let Ok(message) = Message::from_bytes(message.to_bytes()) {
+                self.trace(format_args!("{host} (lying) to {to}: {}", Brief(&message)));
+                self.transmit(host, to, &message);
+            }
+        }
+        if !transactions.is_empty() {
+            self.send_event(1, host, Event::Submit(transactions));
+        }
+    }
+
+    fn transmit(&mut self, host: usize, to: MemberId, message: &Message) {
+        let (from, size) = (self.hosts[host].address, self.scenario.size);
+        let Some(view) = self.hosts[host].process.as_ref().map(|p| p.status.view) else { return };
+        let twin = self.scenario.twins.iter().position(|twin| twin == to).map(|nth| size + nth);
+        for to in [Some(to.index()), twin].into_iter().flatten() {
+            let (ends, life) = ((from, self.hosts[to].address), self.hosts[to].life);
+            let generation = self.network.link(host, to).generation;
+            let arrivals =
+                self.network.arrivals(ends, (message, view), &self.conditions, self.now_ms);
+            for at_ms in arrivals.into_iter().flatten() {
+                let message = message.clone();
+                let arrival = Happening::Message { from, to, life, generation, message };
+                self.after(at_ms - self.now_ms, arrival);
+            }
+        }
+    }
+}

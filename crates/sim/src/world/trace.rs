@@ -1,0 +1,70 @@
+//! One short line for each thing that happens, for whoever replays a seed.
+
+use std::fmt;
+
+use larkspur_protocol::{BlockId, Message, Progress, Rank};
+
+use super::World;
+
+impl World<'_> {
+    pub(super) fn trace(&self, what: fmt::Arguments) {
+        if self.options.trace {
+            println!("{:>6} {what}", self.now_ms);
+        }
+    }
+}
+
+/// A message without its signatures and transactions. `v3h7` is a rank, and `h7:ab12` a block.
+pub struct Brief<'a>(pub &'a Message);
+
+fn rank(rank: Rank) -> String {
+    format!("v{}h{}", rank.view, rank.height)
+}
+
+fn block(id: BlockId) -> String {
+    format!("h{}:{:.4}", id.height, id.digest.to_string())
+}
+
+fn proofs(Progress { qc, tc }: &Progress) -> String {
+    let tc = tc.as_ref().map(|tc| format!(" tc v{} over {}", tc.view(), rank(tc.high())));
+    format!("qc v{}{}{}", qc.ballot.view, block(qc.ballot.block), tc.unwrap_or_default())
+}
+
+impl fmt::Display for Brief<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Message::Bundle(bundle) => write!(f, "bundle {:?}", bundle.name().cursor),
+            Message::Proposal(proposed, progress) => {
+                let (id, parent) = (block(proposed.id()), block(proposed.parent));
+                let lanes: Vec<_> = proposed.bundles.iter().map(|bundle| bundle.lane.0).collect();
+                write!(f, "proposal v{}{id} on {parent}, lanes {lanes:?}", proposed.view)?;
+                write!(f, ", {} markers, next {:?}", proposed.markers.len(), proposed.next_view)?;
+                write!(f, ", {}", proofs(progress))
+            }
+            Message::Vote(vote) => {
+                write!(f, "vote v{}{}", vote.ballot.view, block(vote.ballot.block))
+            }
+            Message::OrderVote(ordered) => write!(f, "order vote {}", rank(*ordered)),
+            Message::Timeout(timeout, progress) => {
+                write!(f, "timeout v{}, {}", timeout.view, proofs(progress))
+            }
+            Message::Checked(id, lanes) => write!(f, "checked {} {:b}", block(*id), lanes.0),
+            Message::Share(height, header, _) => {
+                write!(f, "share h{height} {:.4}", header.to_string())
+            }
+            Message::Report(_, report) => {
+                let certified = report.certified.as_ref().map(|proof| proof.header.height);
+                write!(f, "report {certified:?}, {}", proofs(&report.progress))
+            }
+            Message::BlocksRequest(id, above) => write!(f, "wants {} above {above}", block(*id)),
+            Message::Blocks(blocks) => write!(f, "{} fetched blocks", blocks.len()),
+            Message::ContentsRequest(id, places, round) => {
+                write!(f, "wants of {} {places:?}, round {round}", block(*id))
+            }
+            Message::FetchedBundle(id, _) => write!(f, "fetched bundle of {}", block(*id)),
+            Message::FetchedInbox(inbox) => write!(f, "fetched round {}", inbox.round.header.round),
+            Message::Batch(batch) => write!(f, "batch {}", batch.header().height),
+            other => write!(f, "{other:?}"),
+        }
+    }
+}
