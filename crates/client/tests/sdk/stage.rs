@@ -27,9 +27,12 @@ use crate::{
     member::{Conduct, Member},
 };
 
+/// Each transaction's batch and entry.
+type Places = HashMap<TxId, (usize, u32)>;
+
 /// A certified log that takes any transaction, once.
 pub struct Chain {
-    log: Mutex<(Log, HashMap<TxId, (usize, u32)>)>,
+    log: Mutex<(Log, Places)>,
     pub batches: watch::Sender<Vec<Batch>>,
 }
 
