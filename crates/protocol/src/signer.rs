@@ -1,7 +1,8 @@
 //! Holds a member's keys, and the rules for using them. Nothing else can sign.
 //!
 //! Whatever the rest of the member does, a committee in which 2f+1 members keep these rules never
-//! commits two conflicting blocks, and such a member never signs two conflicting headers.
+//! commits two conflicting blocks, and such a member never signs two conflicting headers. There is one
+//! exception: R3 is safe only if the caller of `time_out` keeps T3.
 
 use std::sync::Arc;
 
@@ -167,6 +168,7 @@ impl Signer {
     }
 
     /// V6: a timeout gives up every view up to its own, and names the newest QC.
+    /// T3: `view` must have begun, or the timeout could outlast a lost disk and its recovery.
     pub fn time_out(&mut self, view: View, tc: Option<Arc<Tc>>) -> Option<Unsynced> {
         if !self.trusted {
             return None;

@@ -1,0 +1,48 @@
+//! The protocol's rules, restated small enough for a model checker to try every order of events.
+//!
+//! [`voting`] asks whether two conflicting blocks can commit. [`segments`] takes that as settled,
+//! and asks whether forcing can contradict a certificate. Each lists its rules and can leave any
+//! out, so the tests show which rules safety needs, and that the checks can fail.
+//!
+//! The models share no code with the member. Whoever changes a rule there must change it here.
+
+pub mod segments;
+pub mod voting;
+
+use std::{collections::BTreeMap, fmt::Debug, hash::Hash};
+
+use stateright::{Checker, CheckerBuilder, Expectation, HasDiscoveries, Model};
+
+/// What an exploration found. It is exhaustive unless something is `broken`.
+#[derive(Debug)]
+pub struct Findings {
+    /// How many different states it visited.
+    pub states: usize,
+    /// The promises that were broken, each with the steps that break it.
+    pub broken: BTreeMap<&'static str, Vec<String>>,
+    /// The situations that the model is meant to reach, and did not.
+    pub unreached: Vec<&'static str>,
+}
+
+fn explore<M>(checker: CheckerBuilder<M>, threads: usize) -> Findings
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq,
+{
+    let checker = checker.threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    let checker = checker.spawn_dfs().join();
+    let mut paths = checker.discoveries();
+    let (mut broken, mut unreached) = (BTreeMap::new(), Vec::new());
+    for property in checker.model().properties() {
+        match (property.expectation, paths.remove(property.name)) {
+            (Expectation::Always, Some(path)) => {
+                let steps = path.into_actions().iter().map(|step| format!("{step:?}")).collect();
+                broken.insert(property.name, steps);
+            }
+            (Expectation::Sometimes, None) => unreached.push(property.name),
+            _ => {}
+        }
+    }
+    Findings { states: checker.unique_state_count(), broken, unreached }
+}

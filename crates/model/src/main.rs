@@ -1,0 +1,41 @@
+//! Explores a model with any bounds, and prints the steps of any run that breaks a promise.
+
+use std::{process::ExitCode, time::Instant};
+
+use clap::{Parser, Subcommand};
+use larkspur_model::{segments::Segments, voting::Voting};
+
+/// Tries every run of a model within the given bounds.
+#[derive(Parser)]
+struct Args {
+    #[command(subcommand)]
+    model: Model,
+    /// How many threads explore.
+    #[arg(long, global = true, default_value_t = 4)]
+    threads: usize,
+}
+
+#[derive(Subcommand)]
+enum Model {
+    /// The voting rules, with a liar and wiped disks.
+    Voting(Voting),
+    /// The segment rules, with forcing.
+    Segments(Segments),
+}
+
+fn main() -> ExitCode {
+    let (Args { model, threads }, started) = (Args::parse(), Instant::now());
+    let findings = match model {
+        Model::Voting(voting) => voting.explore(threads),
+        Model::Segments(segments) => segments.explore(threads),
+    };
+    println!("{} states in {:.1?}", findings.states, started.elapsed());
+    for (promise, steps) in &findings.broken {
+        println!("broken: {promise}\n  {}", steps.join("\n  "));
+    }
+    if !findings.broken.is_empty() {
+        return ExitCode::FAILURE;
+    }
+    findings.unreached.iter().for_each(|situation| println!("not reached: {situation}"));
+    ExitCode::SUCCESS
+}

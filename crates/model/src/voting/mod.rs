@@ -1,0 +1,233 @@
+//! Can two conflicting blocks commit? Four members: three that keep the rules, though their disks
+//! may be wiped, and a liar.
+//!
+//! The liar leads every view and runs the network. So any block may be offered to any member at
+//! any time, two honest votes make a QC, and a block counts as committed as soon as any member
+//! could be shown its commit. A liar can act as an honest member too, so this covers a wipe with
+//! no liar, and a member that turns liar after another has recovered.
+//!
+//! Rules that only make a member refuse more are not modelled: V7, B2 to B4, R5 and all timers.
+
+mod block;
+mod rules;
+mod state;
+
+use stateright::{Model, Property};
+
+pub use self::rules::Rule;
+use self::{
+    block::{Block, Link, View},
+    state::{Disk, MAX_VIEWS, Member, Promises, State},
+};
+use crate::Findings;
+
+/// The model, and its bounds.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Voting {
+    /// How many views there are: at most 5.
+    #[arg(long)]
+    pub views: u8,
+    /// How many different blocks get an honest vote, in a tree of any shape: at most 4.
+    #[arg(long)]
+    pub blocks: usize,
+    /// How many times an honest member's disk is wiped.
+    #[arg(long)]
+    pub wipes: u8,
+    /// The rules left out.
+    #[arg(long, value_delimiter = ',')]
+    pub without: Vec<Rule>,
+}
+
+/// What an honest member does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Votes for a block.
+    Vote(Block),
+    /// Records a block's QC, and order-votes. Recording alone would only hinder an attack.
+    OrderVote(Block),
+    /// Gives up a view.
+    TimeOut(View),
+    /// Loses its disk.
+    Wipe,
+    /// Signs again.
+    Recover {
+        /// The block that has its marker.
+        marked: Block,
+        /// The newest QC that it has recorded.
+        qc: Block,
+    },
+}
+
+impl Voting {
+    /// Tries every run within the bounds, or stops at one that breaks the promise.
+    ///
+    /// # Panics
+    /// If a bound is higher than its field allows.
+    pub fn explore(self, threads: usize) -> Findings {
+        assert!(usize::from(self.views) <= MAX_VIEWS && self.blocks <= Block::MAX_HEIGHT);
+        crate::explore(self.checker().symmetry_fn(State::renumbered), threads)
+    }
+
+    /// Every block that a leader could offer: those known, and any valid child of one.
+    fn proposals(&self, state: &State) -> Vec<Block> {
+        let known = state.blocks();
+        let mut proposals = known[1..].to_vec();
+        for parent in known.iter().filter(|_| known.len() <= self.blocks) {
+            for view in 1..=self.views {
+                for next_view in (view + 1..=self.views).map(Some).chain([None]) {
+                    let link = |contents| Link { view, next_view, wipes: state.wipes, contents };
+                    let mut children = (0..).map(|contents| parent.child(link(contents)));
+                    let new = children.find(|child| !known.contains(child));
+                    proposals.extend(new.filter(|&block| self.is_valid(block)));
+                }
+            }
+        }
+        proposals
+    }
+
+    /// Once a quorum has said something, it no longer matters who. Crediting it to every member,
+    /// with no promise made, merges the states that differ only in that.
+    fn with_quorums_shared(&self, mut state: State) -> State {
+        let qcs = self.qcs(&state);
+        for view in 1..=self.views {
+            let (tc, height) = (self.weakest_tc(&state, view), self.ordered_height(&state, view));
+            for Member { sent, .. } in &mut state.members {
+                sent.order_vote((view, height));
+                tc.into_iter().for_each(|high| sent.time_out(view, high));
+            }
+        }
+        for Member { sent, .. } in &mut state.members {
+            qcs[1..].iter().for_each(|&block| sent.vote(block));
+        }
+        state
+    }
+
+    fn commits(&self, state: &State, wanted: impl Fn(Block) -> bool) -> bool {
+        let tips = self.committed(state, &self.qcs(state));
+        tips.iter().any(|tip| (1..=tip.height()).any(|height| wanted(tip.up_to(height))))
+    }
+
+    fn agrees(&self, state: &State) -> bool {
+        let tips = self.committed(state, &self.qcs(state));
+        tips.iter().all(|a| tips.iter().all(|b| a.extends(*b) || b.extends(*a)))
+    }
+}
+
+impl Model for Voting {
+    type State = State;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        let (qcs, proposals) = (self.qcs(state), self.proposals(state));
+        for (who, &Member { promises: me, .. }) in state.members.iter().enumerate() {
+            // Giving up the last view could open no view that giving up the one before cannot.
+            let views = (1..self.views).filter(|&view| self.may_time_out(state, &qcs, me, view));
+            let votes = proposals.iter().filter(|&&block| self.may_vote(state, &qcs, me, block));
+            let ordered = qcs[1..].iter().filter(|&&qc| self.may_order(me, qc));
+            actions.extend((state.wipes < self.wipes).then_some((who, Step::Wipe)));
+            actions.extend(views.map(|view| (who, Step::TimeOut(view))));
+            actions.extend(votes.map(|&block| (who, Step::Vote(block))));
+            actions.extend(ordered.map(|&qc| (who, Step::OrderVote(qc))));
+            let Disk::Lost(wipe) = me.disk else { continue };
+            for marked in self.marked(state, &qcs, wipe) {
+                let adopts = self.keeps(Rule::AdoptMarkedQc);
+                let adopted = qcs.iter().filter(|qc| !adopts || qc.rank() >= marked.rank());
+                actions.extend(adopted.map(|&qc| (who, Step::Recover { marked, qc })));
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, (who, step): Self::Action) -> Option<State> {
+        let mut next = state.clone();
+        let Member { promises: me, sent } = &mut next.members[who];
+        match step {
+            Step::Vote(block) => {
+                me.voted = block;
+                sent.vote(block);
+            }
+            Step::OrderVote(qc) => {
+                if self.keeps(Rule::RecordBeforeOrderVote) {
+                    me.high = qc.rank();
+                }
+                sent.order_vote(qc.rank());
+            }
+            Step::TimeOut(view) => {
+                let covers_vote = self.keeps(Rule::TimeoutCoversVote);
+                me.timed_out = if covers_vote { view.max(me.voted.view()) } else { view };
+                sent.time_out(me.timed_out, me.high);
+            }
+            Step::Wipe => {
+                next.wipes += 1;
+                *me = Promises { disk: Disk::Lost(next.wipes), ..Promises::default() };
+            }
+            Step::Recover { marked, qc } => {
+                if self.keeps(Rule::ResumeInLaterViews) {
+                    me.timed_out = me.timed_out.max(marked.view());
+                }
+                (me.disk, me.high) = (Disk::Recovered, me.high.max(qc.rank()));
+            }
+        }
+        // A message that adds nothing only binds its sender, so no attack needs it.
+        let is_idle =
+            *sent == state.members[who].sent && !matches!(step, Step::Wipe | Step::Recover { .. });
+        (!is_idle).then(|| self.with_quorums_shared(next))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![Property::always("commits lie on one chain", Self::agrees)];
+        if self.without.is_empty() {
+            properties.extend(self.situations());
+        }
+        properties
+    }
+}
+
+impl Voting {
+    /// What the runs must reach, or agreement would say little.
+    fn situations(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::sometimes("a vote runs ahead of QCs", |model: &Self, state: &State| {
+                let qcs = model.qcs(state);
+                state.blocks().iter().any(|block| !qcs.contains(&block.parent()))
+            }),
+            Property::sometimes(
+                "an order vote counts for a lower block",
+                |model: &Self, state: &State| {
+                    let is_lower = |block: Block| {
+                        state
+                            .members
+                            .iter()
+                            .any(|member| member.sent.ordered(block.view()) > block.height())
+                    };
+                    let tips = model.committed(state, &model.qcs(state));
+                    tips.iter().max().is_some_and(|&tip| tip != Block::GENESIS && is_lower(tip))
+                },
+            ),
+            Property::sometimes("a hand-over skips a view", |model: &Self, state: &State| {
+                model.commits(state, |block| {
+                    let parent = block.parent();
+                    parent.next_view() == Some(block.view()) && block.view() > parent.view() + 1
+                })
+            }),
+            Property::sometimes("a take-over abandons a QC", |model: &Self, state: &State| {
+                let qcs = model.qcs(state);
+                let is_rival = |a: Block, b: Block| a.view() < b.view() && !b.extends(a);
+                model.commits(state, |block| qcs.iter().any(|&qc| is_rival(qc, block)))
+            }),
+        ];
+        if self.wipes > 0 {
+            let name = "a block commits by a recovered member's vote";
+            properties.push(Property::sometimes(name, |model: &Self, state: &State| {
+                state.members.iter().any(|Member { promises, .. }| {
+                    promises.disk == Disk::Recovered
+                        && model.commits(state, |block| block == promises.voted)
+                })
+            }));
+        }
+        properties
+    }
+}

@@ -1,0 +1,209 @@
+//! The rules, as `signer.rs`, `state.rs`, `core/views.rs` and `core/voting.rs` have them.
+
+use arrayvec::ArrayVec;
+
+use super::{
+    Voting,
+    block::{Block, Height, Rank, View},
+    state::{Blocks, Disk, Member, Promises, State},
+};
+
+/// A rule that the model can leave out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Rule {
+    /// A QC takes 2f+1 votes, not 2f.
+    QuorumOfVotes,
+    /// A TC takes 2f+1 timeouts.
+    QuorumOfTimeouts,
+    /// A commit takes 2f+1 order votes.
+    QuorumOfOrderVotes,
+    /// B1: views never fall along a chain, and a view's last block has no child in that view.
+    ViewsNeverFall,
+    /// V1: votes rise in rank.
+    RisingRank,
+    /// V1: no vote in a view given up.
+    NoVoteAfterTimeout,
+    /// V1: after a view's last block, no vote before the view to which it hands over.
+    WaitForHandOver,
+    /// V2: a parent in the same view is the block last voted for, or has a QC.
+    OneChainInAView,
+    /// V2: a parent from an earlier view has a QC.
+    OpenOnAQc,
+    /// V3: only a member's first vote in a view may open it.
+    OpenOnce,
+    /// V3: the parent of a block that opens a view is from an earlier view.
+    OpenOnAnEarlierView,
+    /// V3: a last block opens only the view that it names.
+    HandOverToNamedView,
+    /// V3: a TC opens only the view after its own.
+    TcOfViewBefore,
+    /// V3: the parent is as new as any QC that the TC names.
+    Lock,
+    /// V3: "as new" compares heights as well as views.
+    LockOnHeight,
+    /// V4: a member records a QC before its order vote, and so names it in later timeouts.
+    RecordBeforeOrderVote,
+    /// V5: no order vote in a view given up.
+    NoOrderVoteAfterTimeout,
+    /// V6: a timeout also gives up the view last voted in.
+    TimeoutCoversVote,
+    /// V8: order votes add up only within one view.
+    OrderVotesOfOneView,
+    /// V8: they commit the chain of a QC from that same view.
+    QcOfOrderedView,
+    /// V8: they commit it only up to the height that they reach.
+    CommitUpToOrderedHeight,
+    /// T2: a TC is for the lowest view among its timeouts.
+    TcOfLowestView,
+    /// T3: a member gives up only a view that a QC or TC shows to have begun.
+    TimeOutOnlyBegunViews,
+    /// R1: a member with an empty disk signs nothing.
+    DistrustEmptyDisk,
+    /// R3: the marker is new since the wipe.
+    FreshMarker,
+    /// R3: the marker has committed, and is not merely in a block with a QC.
+    CommittedMarker,
+    /// R3: the member first records a QC as new as the marker's block.
+    AdoptMarkedQc,
+    /// R3: it then signs only in views after that block's.
+    ResumeInLaterViews,
+}
+
+impl Voting {
+    pub(super) fn keeps(&self, rule: Rule) -> bool {
+        !self.without.contains(&rule)
+    }
+
+    /// Whether `rule` is met, or is left out.
+    fn obeys(&self, rule: Rule, is_met: bool) -> bool {
+        is_met || !self.keeps(rule)
+    }
+
+    /// How many honest members a quorum needs, as the liar adds whatever is wanted.
+    fn honest_quorum(&self, rule: Rule) -> usize {
+        if self.keeps(rule) { 2 } else { 1 }
+    }
+
+    /// The blocks that have a QC, the genesis among them.
+    pub(super) fn qcs(&self, state: &State) -> Blocks {
+        let (mut blocks, quorum) = (state.blocks(), self.honest_quorum(Rule::QuorumOfVotes));
+        blocks.retain(|&mut block| block == Block::GENESIS || state.voters(block) >= quorum);
+        blocks
+    }
+
+    /// Of all TCs that can be made for `view`, the oldest QC that one names as its newest. The
+    /// liar's own timeout names the genesis, and is for whichever view makes the TC's view right.
+    pub(super) fn weakest_tc(&self, state: &State, view: View) -> Option<Rank> {
+        let lowest = if self.keeps(Rule::TcOfLowestView) { view } else { 1 };
+        let highs = state.members.iter().filter_map(|member| member.sent.oldest_high(lowest));
+        let mut highs: ArrayVec<_, 3> = highs.collect();
+        highs.sort_unstable();
+        highs.get(self.honest_quorum(Rule::QuorumOfTimeouts) - 1).copied()
+    }
+
+    /// B1. B2 is not needed: the model lets a last block hand over to any later view.
+    pub(super) fn is_valid(&self, block: Block) -> bool {
+        let parent = block.parent();
+        let least_view = parent.view() + View::from(parent.next_view().is_some());
+        self.obeys(Rule::ViewsNeverFall, block.view() >= least_view)
+    }
+
+    /// V1 and V2.
+    pub(super) fn may_vote(
+        &self,
+        state: &State,
+        qcs: &[Block],
+        me: Promises,
+        block: Block,
+    ) -> bool {
+        let (view, parent) = (block.view(), block.parent());
+        let in_turn = self.is_trusted(me)
+            && self.obeys(Rule::RisingRank, block.rank() > me.voted.rank())
+            && self.obeys(Rule::NoVoteAfterTimeout, view > me.timed_out)
+            && self.obeys(Rule::WaitForHandOver, me.voted.next_view().is_none_or(|n| view >= n));
+        let has_qc = qcs.contains(&parent);
+        in_turn
+            && ((me.voted.view() == view && me.voted == parent)
+                || (parent.view() == view && self.obeys(Rule::OneChainInAView, has_qc))
+                || (self.obeys(Rule::OpenOnAQc, has_qc) && self.may_open(state, me, view, parent)))
+    }
+
+    /// V3.
+    fn may_open(&self, state: &State, me: Promises, view: View, parent: Block) -> bool {
+        let handed_over = parent
+            .next_view()
+            .is_some_and(|next| self.obeys(Rule::HandOverToNamedView, next == view));
+        let is_new_enough = |high: Rank| {
+            let by_view = !self.keeps(Rule::LockOnHeight) && parent.view() >= high.0;
+            self.obeys(Rule::Lock, parent.rank() >= high || by_view)
+        };
+        let mut tc_views = (1..view).filter(|tc| self.obeys(Rule::TcOfViewBefore, tc + 1 == view));
+        self.obeys(Rule::OpenOnce, me.voted.view() < view)
+            && self.obeys(Rule::OpenOnAnEarlierView, parent.view() < view)
+            && (handed_over
+                || tc_views.any(|tc| self.weakest_tc(state, tc).is_some_and(is_new_enough)))
+    }
+
+    /// V4 and V5: whether the member could record `qc`, and then order-vote for it.
+    pub(super) fn may_order(&self, me: Promises, qc: Block) -> bool {
+        self.is_trusted(me)
+            && qc.rank() >= me.high
+            && self.obeys(Rule::NoOrderVoteAfterTimeout, qc.view() > me.timed_out)
+    }
+
+    /// T3. Joining f+1 others comes to the same, as the first honest one of them had entered it.
+    pub(super) fn may_time_out(
+        &self,
+        state: &State,
+        qcs: &[Block],
+        me: Promises,
+        view: View,
+    ) -> bool {
+        let has_begun = qcs.iter().any(|qc| qc.next_view().unwrap_or(qc.view()) >= view)
+            || self.weakest_tc(state, view - 1).is_some();
+        self.is_trusted(me)
+            && view > me.timed_out
+            && self.obeys(Rule::TimeOutOnlyBegunViews, has_begun)
+    }
+
+    /// V8: for each QC, the highest block that some member could commit by it.
+    pub(super) fn committed(&self, state: &State, qcs: &[Block]) -> Blocks {
+        let tip = |qc: &Block| {
+            let views = (1..=self.views)
+                .filter(|&view| self.obeys(Rule::QcOfOrderedView, view == qc.view()));
+            match views.map(|view| self.ordered_height(state, view)).max().unwrap_or(0) {
+                1.. if !self.keeps(Rule::CommitUpToOrderedHeight) => *qc,
+                height => qc.up_to(height),
+            }
+        };
+        qcs.iter().map(tip).collect()
+    }
+
+    pub(super) fn ordered_height(&self, state: &State, view: View) -> Height {
+        let reach = |member: &Member| match self.keeps(Rule::OrderVotesOfOneView) {
+            true => member.sent.ordered(view),
+            false => (1..=self.views).map(|view| member.sent.ordered(view)).max().unwrap_or(0),
+        };
+        let mut heights = state.members.each_ref().map(reach);
+        heights.sort_unstable();
+        heights[heights.len() - self.honest_quorum(Rule::QuorumOfOrderVotes)]
+    }
+
+    /// R3: the blocks that a member may take as having its marker, made after wipe number `wipe`.
+    pub(super) fn marked(&self, state: &State, qcs: &[Block], wipe: u8) -> Blocks {
+        let committed = self.committed(state, qcs);
+        let tips = if self.keeps(Rule::CommittedMarker) { &committed } else { qcs };
+        let mut blocks = state.blocks();
+        blocks.retain(|&mut block| {
+            block != Block::GENESIS
+                && self.obeys(Rule::FreshMarker, block.link().wipes >= wipe)
+                && tips.iter().any(|tip| tip.extends(block))
+        });
+        blocks
+    }
+
+    /// R1.
+    fn is_trusted(&self, me: Promises) -> bool {
+        self.obeys(Rule::DistrustEmptyDisk, !matches!(me.disk, Disk::Lost(_)))
+    }
+}

@@ -1,0 +1,52 @@
+//! The segment rules keep the promises, and break one when a rule that matters is left out.
+
+use clap::ValueEnum;
+use larkspur_model::{
+    Findings,
+    segments::{Rule, Rule::*, Segments},
+};
+
+/// The rules that the promises survive the loss of. Journal 031 says why each stays.
+const SPARE: [Rule; 2] = [RefuseLongLived, NoSlotOnceSettled];
+
+/// The ledger's checks of a batch, which no honest committee fails.
+const AGAINST_LIARS: [Rule; 8] = [
+    CheckSegmentLength,
+    CheckFollows,
+    CheckFinal,
+    CheckInbox,
+    CheckLedgerOnly,
+    CheckExpiry,
+    CheckVoid,
+    CheckDuplicate,
+];
+
+fn explore(ticks: u8, liars: bool, without: &[Rule]) -> Findings {
+    Segments { rounds: 2, ticks, liars, without: without.to_vec() }.explore(4)
+}
+
+#[test]
+fn forcing_never_contradicts_a_certificate() {
+    let findings = explore(5, false, &[]);
+    assert!(findings.broken.is_empty() && findings.unreached.is_empty(), "{findings:#?}");
+}
+
+#[test]
+fn a_committee_of_liars_cannot_move_a_forced_transaction() {
+    let findings = explore(4, true, &[]);
+    assert!(findings.broken.is_empty() && findings.unreached.is_empty(), "{findings:#?}");
+}
+
+#[test]
+fn each_segment_rule_keeps_a_promise() {
+    for rule in Rule::value_variants().iter().filter(|rule| !SPARE.contains(rule)) {
+        let findings = explore(5, AGAINST_LIARS.contains(rule), &[*rule]);
+        assert!(!findings.broken.is_empty(), "nothing breaks without {rule:?}");
+    }
+}
+
+#[test]
+fn the_spare_rules_are_not_needed() {
+    let findings = explore(4, false, &SPARE);
+    assert!(findings.broken.is_empty(), "{findings:#?}");
+}
