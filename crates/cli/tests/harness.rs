@@ -57,7 +57,8 @@ fn dev_leaves_nothing_behind_however_it_is_stopped() {
         let dir = tempfile::tempdir().unwrap();
         let mut dev = start(dir.path(), "dev --base-port 0");
         BufReader::new(dev.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-        finish(start(dir.path(), "submit hello"), 0);
+        finish(start(dir.path(), "submit hello --out payment"), 0);
+        fs::remove_file(dir.path().join("payment")).unwrap();
 
         Command::new("sh")
             .arg("-c")

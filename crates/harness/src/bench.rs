@@ -25,7 +25,8 @@ use crate::{
 const MAX_SIGNING_AHEAD: Duration = Duration::from_secs(10);
 /// The load's threads need a moment to start.
 const HEAD_START: Duration = Duration::from_millis(50);
-const WATCH_EVERY: Duration = Duration::from_millis(500);
+/// Often, since a member counts as faulty until it is seen to have recovered.
+const WATCH_EVERY: Duration = Duration::from_millis(50);
 /// Members prune soon after settlement, or a long run would fill the disk.
 const RETENTION_SECONDS: i64 = 5;
 
@@ -152,7 +153,9 @@ impl Meter {
         for (now, then) in pairs {
             for (name, value) in now {
                 let rise = value - then.get(name).unwrap_or(&0.0);
-                *means.entry(name.clone()).or_default() += rise / members;
+                if rise != 0.0 {
+                    *means.entry(name.clone()).or_default() += rise / members;
+                }
             }
         }
         means

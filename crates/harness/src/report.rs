@@ -99,6 +99,8 @@ pub struct Window {
     pub p99_ms: Option<f64>,
     /// The most that were in flight during it.
     pub peak_in_flight: u64,
+    /// Whether more than f members were faulty during it, so that P3 promised nothing.
+    pub beyond_f: bool,
 }
 
 /// What only the one who runs the processes can see.
@@ -142,8 +144,8 @@ impl Report {
         let duration_s = tally.run.duration_us as f64 / 1e6;
         let spans = tally.seconds.len().max(duration_s.ceil() as usize);
         tally.seconds.resize_with(spans, Span::default);
-        let windows = windows_of(&tally, WINDOW_SECONDS);
-        for window in windows.iter().filter(|window| window.breaks_p3(beyond_f_ms)) {
+        let windows = windows_of(&tally, WINDOW_SECONDS, beyond_f_ms);
+        for window in windows.iter().filter(|window| window.breaks_p3()) {
             let (p50, p99) = (text::wait(window.p50_ms), text::wait(window.p99_ms));
             let case = format_args!("from {} s, p50 was {p50} and p99 {p99}", window.start_s);
             tally.violations.add(Promise::Fast, case);
@@ -170,7 +172,7 @@ impl Report {
             max_rss_mib: None,
             max_preconfirmation_bytes: tally.max_preconfirmation_bytes,
             windows,
-            seconds: windows_of(&tally, 1),
+            seconds: windows_of(&tally, 1, beyond_f_ms),
             peak_in_flight: tally.timeline.peaks_in_flight().into_iter().max().unwrap_or(0),
             late_p99_ms: tally.lateness.finite_percentile_ms(99),
             late_max_ms: tally.lateness.finite_percentile_ms(100),
@@ -191,27 +193,27 @@ impl Report {
 }
 
 impl Window {
-    fn breaks_p3(&self, beyond_f_ms: &[Range<u64>]) -> bool {
-        // A row due at the window's very end may take until the limit to be answered.
-        let start_ms = self.start_s * 1000;
-        let end_ms = start_ms + WINDOW_SECONDS as u64 * 1000 + P99_LIMIT_MS as u64;
-        let excused = beyond_f_ms.iter().any(|span| span.start < end_ms && start_ms < span.end);
+    fn breaks_p3(&self) -> bool {
         let under = |wait_ms: Option<f64>, limit_ms| wait_ms.is_some_and(|ms| ms < limit_ms);
-        !(excused || under(self.p50_ms, P50_LIMIT_MS) && under(self.p99_ms, P99_LIMIT_MS))
+        !(self.beyond_f || under(self.p50_ms, P50_LIMIT_MS) && under(self.p99_ms, P99_LIMIT_MS))
     }
 }
 
-fn windows_of(tally: &Tally, seconds: usize) -> Vec<Window> {
+fn windows_of(tally: &Tally, seconds: usize, beyond_f_ms: &[Range<u64>]) -> Vec<Window> {
     let peaks = tally.timeline.peaks_in_flight();
     let window = |(spans, start_s): (&[Span], usize)| {
         let mut all = Span::default();
         spans.iter().for_each(|span| all.merge(span));
+        // A row due at the window's very end may take until the limit to be answered.
+        let start_ms = start_s as u64 * 1000;
+        let end_ms = start_ms + seconds as u64 * 1000 + P99_LIMIT_MS as u64;
         Window {
             start_s: start_s as u64,
             counts: all.counts,
             p50_ms: all.waits.percentile_ms(50, all.counts.offered),
             p99_ms: all.waits.percentile_ms(99, all.counts.offered),
             peak_in_flight: peaks.iter().skip(start_s).take(seconds).copied().max().unwrap_or(0),
+            beyond_f: beyond_f_ms.iter().any(|span| span.start < end_ms && start_ms < span.end),
         }
     };
     tally.seconds.chunks(seconds).zip((0..).step_by(seconds)).map(window).collect()

@@ -126,3 +126,24 @@ fn copy(from: &Path, to: &Path) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_power_loss_keeps_only_what_was_synced() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_cleaner, root) = (will_to_clean_up(dir.path(), false).unwrap(), dir.path().join("m"));
+        let volume = match Volume::create(&root) {
+            Ok(volume) => volume,
+            Err(why) => return eprintln!("this host cannot drop unsynced writes: {why}"),
+        };
+        fs::write(root.join("synced"), "kept").unwrap();
+        volume.sync().unwrap();
+        fs::write(root.join("cached"), "lost").unwrap();
+        volume.lose_power().unwrap();
+        assert_eq!(fs::read(root.join("synced")).unwrap(), b"kept");
+        assert_eq!(fs::read(root.join("cached")).unwrap_or_default(), b"");
+    }
+}

@@ -84,10 +84,9 @@ impl Cluster {
         Ok(())
     }
 
-    /// To be called about once a second in a long run. It notices exits and recoveries, and fails
+    /// To be called now and then in a long run. It notices exits and recoveries, and fails
     /// if the disk is nearly full. Cancelling it loses nothing.
     pub async fn watch(&mut self) -> Result<(), Error> {
-        self.usage();
         self.note_exits();
         let free_mib = disk::free_mib(self.layout.dir())?;
         if free_mib < MIN_FREE_MIB {

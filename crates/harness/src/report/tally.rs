@@ -76,7 +76,7 @@ pub(crate) struct Forced {
     pub max_rounds_to_head: u64,
 }
 
-/// What the checker found in some shares of a run. An hour of it takes about 2 MiB on disk.
+/// What the checker found in some shares of a run. On disk it takes about a kilobyte a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tally {
     pub(crate) run: Run,

@@ -62,7 +62,8 @@ impl Report {
         for window in &self.windows {
             let Counts { offered, confirmed, refused, unknown } = window.counts;
             write!(f, "{:5} s{offered:10}{confirmed:10}{refused:10}{unknown:10}", window.start_s)?;
-            writeln!(f, "{:>12}{:>12}", wait(window.p50_ms), wait(window.p99_ms))?;
+            let note = if window.beyond_f { "  more than f were faulty" } else { "" };
+            writeln!(f, "{:>12}{:>12}{note}", wait(window.p50_ms), wait(window.p99_ms))?;
         }
         Ok(())
     }
