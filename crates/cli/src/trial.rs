@@ -93,11 +93,11 @@ pub fn seconds(text: &str) -> anyhow::Result<Duration> {
 
 /// Prints a report, saves it if asked, and fails if a promise other than P3 was broken.
 pub fn conclude(report: &Report, path: Option<PathBuf>, output: Output) -> Result {
+    let printed = output.print(report, report);
     if let Some(path) = path {
         fs::write(&path, serde_json::to_string_pretty(report)? + "\n")
             .with_context(|| format!("cannot write the report to {}", path.display()))?;
     }
-    let printed = output.print(report, report);
     if report.passed() {
         return printed;
     }

@@ -66,10 +66,11 @@ pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Resu
     let down = take_down(&mut cluster, down.into(), down_region, &setup.topology).await?;
 
     progress(format!("Signing ahead, with seed {seed}."));
+    let signing_ahead = MAX_SIGNING_AHEAD.min(load::lifetime(cluster.committee()) / 2);
     let (duration, regions) = (trace.duration(), setup.topology.regions() as u32);
     let share = |region| (Share::all_of(region), cluster.client_options(region as usize));
     let (shares, latest_start) =
-        ((0..regions).map(share).collect(), SystemTime::now() + MAX_SIGNING_AHEAD);
+        ((0..regions).map(share).collect(), SystemTime::now() + signing_ahead);
     let load = load::Options { trace, seed, regions, shares, latest_start, ahead_mib };
     let load = Load::prepare(cluster.committee().clone(), load).await?;
     let left = latest_start.duration_since(SystemTime::now()).unwrap_or_default();

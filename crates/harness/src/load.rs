@@ -34,6 +34,7 @@ use self::{
 };
 use crate::{Error, blocking, history::Run};
 
+const LIFETIME: Duration = Duration::from_secs(60);
 /// The SDK ends every submission within its deadline. This long after that, a row is unanswered.
 const GRACE: Duration = Duration::from_secs(15);
 /// Beyond this many in flight from one share the pacer waits, which shows as lateness.
@@ -165,6 +166,12 @@ impl Load {
         let _ = timeout(deadline + GRACE, listeners.join_all()).await;
         recording.await
     }
+}
+
+/// How long after it is due a transaction expires. Half the network's limit leaves room for an
+/// early start, and for clocks that differ.
+pub(crate) fn lifetime(committee: &Committee) -> Duration {
+    LIFETIME.min(Duration::from_millis(committee.parameters().max_lifetime_ms.into()) / 2)
 }
 
 /// Machines agree on a start by their wall clocks. From then on, a step in one changes nothing.

@@ -1,6 +1,6 @@
 //! Judges one history against the settled log.
 
-use std::{ops::Range, path::Path};
+use std::{ops::Range, path::Path, time::Duration};
 
 use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
@@ -12,14 +12,12 @@ use super::log::Log;
 use crate::{
     Error,
     history::{self, Ended, Outcome, Record, ShortId},
-    load::Kind,
+    load::{self, Kind},
     report::{Promise, Tally},
 };
 
 /// A history that claims longer times than this is refused, since they size the tally.
 const MAX_TIME_US: u64 = 30 * 24 * 3600 * 1_000_000;
-/// A valid transaction lives for a minute, so it cannot have expired this soon after it was due.
-const SURELY_LIVE_US: u64 = 45_000_000;
 const MAX_FORCED_ROUNDS: u64 = 2;
 
 pub(super) fn judge(path: &Path, log: &Log) -> Result<Tally, Error> {
@@ -114,11 +112,14 @@ impl<'a> Judge<'a> {
     }
 
     fn refused(&mut self, row: &Ended, code: &str) {
+        // A quarter of the lifetime is allowed for clocks that differ.
+        let surely_live =
+            Duration::from_micros(row.wait_us) < load::lifetime(self.log.committee()) * 3 / 4;
         let is_false = match Code::from_name(code) {
             Some(Code::BadSignature) => row.origin != Kind::BadSignature,
             Some(Code::Oversized) => row.origin != Kind::Oversized,
             Some(Code::Malformed | Code::WrongNetwork | Code::LedgerOnly) => row.origin.is_valid(),
-            Some(Code::Expired) => row.kind == row.origin && row.wait_us < SURELY_LIVE_US,
+            Some(Code::Expired) => row.kind == row.origin && surely_live,
             _ => false,
         };
         if is_false {

@@ -23,7 +23,6 @@ use super::{
 };
 use crate::{Error, error::Doing, history::Run};
 
-const LIFETIME_MS: u64 = 60_000;
 /// Rows are signed and queued in chunks of about this much memory.
 const CHUNK_MIB: usize = 2;
 const MAX_THREADS: usize = 16;
@@ -160,9 +159,7 @@ impl Signer {
     fn transaction(&self, origin: &Origin) -> Transaction {
         let mut payload = vec![0; self.payload_bytes(origin)];
         Xoshiro256PlusPlus::seed_from_u64(self.run.seed ^ origin.number).fill_bytes(&mut payload);
-        // Half the limit leaves room for an early start, and for clocks that differ.
-        let lifetime_ms =
-            LIFETIME_MS.min(u64::from(self.committee.parameters().max_lifetime_ms) / 2);
+        let lifetime_ms = super::lifetime(&self.committee).as_millis() as u64;
         let draft = TransactionDraft {
             network: self.committee.network(),
             ledger_only: false,
