@@ -29,6 +29,9 @@ use tokio::{
     time::{sleep, sleep_until},
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BATCHES_PER_S: u32 = 50;
 const MEMBERS: u8 = 31;
 

@@ -30,6 +30,8 @@ const POST_BYTES: usize = 4 << 20;
 /// No post is begun with this much unanswered.
 const WINDOW_BYTES: usize = 32 << 20;
 const WINDOW_POSTS: usize = 16;
+/// This many posts in a row with repeats mean a rival, and not just a member's single challenge.
+const OVERLAPS: u32 = 3;
 /// A turn ends with the first round that closes after this long. The ledger then lags while the
 /// next member steps in, which costs nothing so early in a round.
 const TURN: Duration = Duration::from_secs(60);
@@ -122,7 +124,7 @@ impl<S: Source> Poster<S> {
     /// G15: posts batches as they come, without waiting for answers, until the turn is over.
     async fn take_turn(&mut self, interval: Duration) -> Result<(), Refusal> {
         let (started, mut next) = (Instant::now(), self.status.posted_height.next());
-        let (mut posts, mut unanswered_bytes) = (JoinSet::new(), 0);
+        let (mut posts, mut unanswered_bytes, mut overlaps) = (JoinSet::new(), 0, 0);
         let (mut ticks, mut due) = (tokio::time::interval(interval), self.source.newest());
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -143,7 +145,8 @@ impl<S: Source> Poster<S> {
                     let new_round = posted.status.final_round != self.status.final_round;
                     unanswered_bytes -= bytes;
                     self.status = posted.status;
-                    if posted.repeats > 0 || (new_round && started.elapsed() >= TURN) {
+                    overlaps = if posted.repeats > 0 { overlaps + 1 } else { 0 };
+                    if overlaps >= OVERLAPS || (new_round && started.elapsed() >= TURN) {
                         return Ok(());
                     }
                 }
