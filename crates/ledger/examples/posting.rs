@@ -46,11 +46,13 @@ struct Args {
     /// Seconds of batches that are already certified at the start
     #[arg(long, default_value_t = 0)]
     backlog_seconds: u32,
+    /// Between the posters and the ledger
     #[arg(long, default_value_t = 70)]
     round_trip_ms: u64,
+    /// How long a round lasts
     #[arg(long, default_value_t = 60_000)]
     round_ms: u64,
-    /// Keep killing the poster: this many neighbours are dead, and others each second
+    /// This many neighbours are dead, and each second the next ones instead
     #[arg(long, default_value_t = 0)]
     dead: u8,
 }

@@ -1,4 +1,8 @@
 //! What Larkspur needs from a base ledger, and the stand-in service.
+//!
+//! `docs/spec/ledger.md` numbers the rules (G1 to G15) that the code cites. [`Book`] holds the
+//! ledger's own, and [`Service`] puts a disk and sockets round it. Members use only
+//! [`BaseLedger`] and [`poster`].
 
 mod archive;
 mod base_ledger;

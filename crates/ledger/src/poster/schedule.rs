@@ -9,6 +9,8 @@ use super::Seat;
 /// What the committee as a whole may upload in vain each second while the ledger is behind, and so
 /// the least pace at which a liar must post to keep honest members from taking over.
 const CHALLENGE_BYTES_PER_S: f64 = 32e6;
+/// Every change of poster leaves a backlog this long for the next one to clear.
+const MAX_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Schedule {
@@ -32,7 +34,9 @@ impl Schedule {
         let cycle = step * committee.size() as u32;
         let (phase, patience) = match seat {
             // Half a cycle at most, so that no look makes it miss the next.
-            Seat::Member(member) => (step * member.0.into(), (round / 4).min(cycle / 2)),
+            Seat::Member(member) => {
+                (step * member.0.into(), (round / 4).min(cycle / 2).min(MAX_PATIENCE))
+            }
             // Long enough for the members to have taken over from each other.
             Seat::Outsider => (cycle.mul_f64(rand::random()), (round * 2 / 3).min(cycle * 2)),
         };

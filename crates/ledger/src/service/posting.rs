@@ -72,7 +72,7 @@ impl Ledger {
         self.queued.send_modify(|queued| *queued = last.max(*queued));
         let answer = answer.await.map_err(|_| Code::ShuttingDown)?;
         if let Err(rejection) = &answer {
-            // Short of a poster's race, this takes more than f faulty members.
+            // This takes more than f faulty members.
             tracing::error!(%rejection, "rejected a certified batch");
         }
         Ok(answer?)
