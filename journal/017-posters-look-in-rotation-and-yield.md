@@ -1,0 +1,44 @@
+# Posters look in rotation, and yield on repeats
+
+## The problem
+
+All 31 members have every batch, and the ledger needs one copy. The poster may be dead, slow or lying,
+and so may the next nine. Rounds run from 1 s in tests to 12 minutes.
+
+## The options
+
+Two were dropped on paper, and never built:
+
+- **A rank for each member, and a longer wait for each rank.** After an outage of the ledger, everyone's
+  wait has run out, and all 31 upload the backlog.
+- **Fixed slots, with only the owner posting.** It needs no polling. But ten dead members leave a hole
+  in every cycle, and a 1 s round makes slots shorter than a round trip.
+
+We built G14 and G15 of `docs/spec/ledger.md`. A slot gives only the right to look. A member that finds
+the ledger behind sends one bounded post, and the count of repeats in the answer tells it whether
+somebody else is at work.
+
+## Measured
+
+`cargo run --release -p larkspur-ledger --example posting -- ARGS`: 31 posters and the ledger in one
+process, with a 70 ms round trip. Single runs on a 32-core VM that other work kept at a load average of
+20 to 86. `--dead 10` kills the next ten neighbours every second, which is harsher than f faults.
+
+`--rate 40000 --seconds 10 --round-ms 1000`:
+
+| a turn ends on | dead | copies uploaded | ledger behind, median | at most |
+|---|---|---|---|---|
+| any post with repeats | 0 | 1.56 | 80 ms | 660 ms |
+| | 10 | 1.77 | 360 ms | 1,140 ms |
+| **three in a row** | 0 | 1.19 | 80 ms | 640 ms |
+| | 10 | 1.34 | 100 ms | 920 ms |
+
+The first rule is in "Reach the ledger through one narrow handle, and post without a copy from every
+member". By it, one challenge could make both the poster and the challenger quit. With 60 s rounds, all
+runs uploaded 1.01 to 1.10 copies.
+
+## What we guessed wrong
+
+We thought that one repeat was a clear enough sign of a rival. We also let a member's patience grow to
+half a cycle, 3.9 s. At 250,000 a second the ledger then fell 4.5 to 4.9 s behind before the first
+turn. With patience capped at 1 s it fell 2.3 s behind.
