@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Every check of this repository. It installs what it needs. `./test.sh rust` runs one part.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+export LARKSPUR_BIN=$PWD/target/release/larkspur
+
+lint() {
+  cargo fmt --all --check
+  cargo clippy --locked --workspace --all-targets -- -D warnings
+  RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps
+}
+
+rust() {
+  cargo test --locked --workspace
+}
+
+parts=("$@")
+[ $# -gt 0 ] || parts=(lint rust)
+for part in "${parts[@]}"; do
+  echo "=== $part"
+  began=$SECONDS
+  "$part"
+  echo "=== $part passed in $((SECONDS - began)) s"
+done
