@@ -85,8 +85,9 @@ pub fn run(config: &Config, stop: &CancellationToken) -> Result<(), RunError> {
     let me = keys.member_in(&committee).ok_or_else(|| RunError::NotAMember(config.key.clone()))?;
     tracing::info!(member = %me, fingerprint = %committee.fingerprint(), "starting");
     let member = Member { config, committee, keys, me };
+    let options = larkspur_store::Options { owner: Some(me), ..Default::default() };
     loop {
-        let store = match Store::open(&config.data, member.committee.clone(), Default::default()) {
+        let store = match Store::open(&config.data, member.committee.clone(), options) {
             Err(OpenError::Damaged(damage)) => {
                 tracing::error!(%damage, "setting the data aside, to start from an empty disk");
                 Store::set_aside(&config.data)?;

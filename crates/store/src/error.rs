@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_proof::Digest;
+use larkspur_proof::{Digest, MemberId};
 
 /// Bytes that were once synced are wrong or gone. Nothing on this disk should be trusted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,6 +67,14 @@ pub enum OpenError {
         found: Digest,
         /// The fingerprint of the committee file.
         expected: Digest,
+    },
+    /// The data holds the promises of another member.
+    #[error("the data belongs to member {found}, but the keys are those of member {expected}")]
+    Owner {
+        /// The member that first opened it.
+        found: MemberId,
+        /// The member that tried to now.
+        expected: MemberId,
     },
     /// The disk failed or is full. Never [`Error::Damaged`].
     #[error(transparent)]

@@ -18,6 +18,7 @@ mod tail;
 mod upkeep;
 mod writer;
 
+use larkspur_proof::MemberId;
 use larkspur_protocol::Recovered;
 
 pub use error::{Damage, Error, OpenError};
@@ -37,9 +38,11 @@ pub struct Store {
     pub recovered: Recovered,
 }
 
-/// Sizes, which may change from one start to the next.
+/// Who opens a store, and sizes, which may change from one start to the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
+    /// The first member to open a store owns it. Another's keys would sign under the wrong promises.
+    pub owner: Option<MemberId>,
     /// A log file takes no more frames once it is this long. The log is pruned by whole files.
     pub file_bytes: u64,
     /// Expired ids move from memory to a file once there are this many.
@@ -48,6 +51,6 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { file_bytes: 32 << 20, run_ids: 1 << 18 }
+        Self { owner: None, file_bytes: 32 << 20, run_ids: 1 << 18 }
     }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use bytes::Bytes;
-use larkspur_proof::{Committee, Digest, codec::Codec, codec_of_fields};
+use larkspur_proof::{Committee, Digest, MemberId, codec::Codec, codec_of_fields};
 
 use crate::{
     Error, OpenError,
@@ -21,6 +21,7 @@ const MAGIC: &[u8] = b"LKST";
 #[derive(Clone)]
 pub struct Manifest {
     pub committee: Digest,
+    pub owner: Option<MemberId>,
     pub mark: Mark,
     /// Secret, so that senders cannot choose where their ids land in memory.
     pub id_seed: u128,
@@ -29,12 +30,13 @@ pub struct Manifest {
     pub closed: Closed,
 }
 
-codec_of_fields!(Manifest { committee, mark, id_seed, first_file, closed });
+codec_of_fields!(Manifest { committee, owner, mark, id_seed, first_file, closed });
 
 impl Manifest {
     pub fn new(committee: &Committee) -> Self {
         Self {
             committee: committee.fingerprint(),
+            owner: None,
             mark: rand::random(),
             id_seed: rand::random(),
             first_file: 1,

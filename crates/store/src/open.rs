@@ -55,7 +55,10 @@ impl Store {
         if is_blank(&directory)? {
             create(&directory, &committee, None)?;
         }
-        let manifest = Manifest::load(&directory, &committee)?;
+        let mut manifest = Manifest::load(&directory, &committee)?;
+        if let Some((found, expected)) = manifest.owner.zip(options.owner).filter(|(a, b)| a != b) {
+            return Err(OpenError::Owner { found, expected });
+        }
         directory.check_no_damage_noted()?;
 
         let (file, scan) = newest_file(&directory, &manifest)?;
@@ -74,6 +77,10 @@ impl Store {
         let recovered = recover(&reader, &tail, scan.promises.clone())?;
 
         // Nothing has been changed up to here, so a store that is refused stays as it was found.
+        if manifest.owner.is_none() && options.owner.is_some() {
+            manifest.owner = options.owner;
+            manifest.save(&directory)?;
+        }
         LogFile::to_write(&directory, file.number)?.finish(scan.end)?;
         let head = Head::begin(log.clone(), file.number + 1, tail, scan.promises, options)?;
         remove_leftovers(&directory, &manifest)?;

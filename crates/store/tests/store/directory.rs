@@ -2,7 +2,7 @@
 
 use std::{env, fs, process::Command};
 
-use larkspur_proof::{Height, fixtures::Fixture};
+use larkspur_proof::{Height, MemberId, fixtures::Fixture};
 use larkspur_store::{Error, OpenError, Options, Store};
 
 use crate::support::*;
@@ -46,6 +46,18 @@ fn a_second_process_is_turned_away() {
     assert!(matches!(Store::set_aside(disk.path()), Err(OpenError::Locked(_))));
     drop(reader);
     disk.open();
+}
+
+#[test]
+fn a_store_is_refused_to_all_but_the_first_member_that_opened_it() {
+    let disk = Disk::with(&CHAIN[..5]);
+    let open = |member| {
+        let options = Options { owner: Some(MemberId(member)), ..Options::default() };
+        Store::open(disk.path(), FIXTURE.committee.clone(), options).map(drop)
+    };
+    open(2).unwrap();
+    assert!(matches!(open(1), Err(OpenError::Owner { found: MemberId(2), .. })));
+    open(2).unwrap();
 }
 
 #[test]

@@ -102,7 +102,7 @@ impl Disk {
     }
 
     pub fn try_open(&self) -> Result<Store, OpenError> {
-        let options = Options { file_bytes: 20 << 10, run_ids: 1 };
+        let options = Options { file_bytes: 20 << 10, run_ids: 1, owner: None };
         Store::open(self.path(), FIXTURE.committee.clone(), options)
     }
 
