@@ -19,6 +19,8 @@ pub async fn run(args: Args) -> Result {
     let config = Config::load(&args.config).advise("every key is described in docs/operate")?;
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // Unhandled, a limit on file size would kill the member. Handled, it is a write that fails.
+    let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let stop = CancellationToken::new();
     let stopper = stop.clone();
     tokio::spawn(async move {
