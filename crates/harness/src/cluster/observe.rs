@@ -114,6 +114,12 @@ impl Cluster {
         &self.unexpected_exits
     }
 
+    /// As [`Self::unexpected_exits`], for a caller that expects them: they are then forgotten.
+    pub fn take_exits(&mut self) -> Vec<String> {
+        self.note_exits();
+        std::mem::take(&mut self.unexpected_exits)
+    }
+
     fn fail_on_exits(&mut self) -> Result<(), Error> {
         self.unexpected_exits().first().map_or(Ok(()), |exit| Err(Error::Cluster(exit.clone())))
     }

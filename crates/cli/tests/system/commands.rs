@@ -1,0 +1,142 @@
+//! What users and operators type, against a committee that is running.
+
+use std::{fs, time::Duration};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use larkspur_harness::faults::Action;
+use larkspur_member::Keys;
+use larkspur_proof::{MemberId, NetworkId, SecretKey, TransactionDraft};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::stage::{Stage, committee_of, larkspur, until, within};
+
+/// What a command printed last. It must exit with `code`.
+async fn run(stage: &Stage, code: i32, arguments: &str) -> Value {
+    let (exit, mut lines) =
+        within(arguments, larkspur(stage.cluster.layout().dir(), arguments)).await;
+    assert_eq!(exit, code, "{arguments}: {lines:?}");
+    lines.pop().unwrap()
+}
+
+/// The status and the body of a member's answer to one POST. It asks again while the member says
+/// that it cannot serve, as it may on a busy machine.
+async fn post(stage: &Stage, transaction: &[u8]) -> (u16, Value) {
+    let body = json!({ "transaction": BASE64_STANDARD.encode(transaction) }).to_string();
+    let request =
+        format!("POST /v1/transactions HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let mut answer = String::new();
+    until("the member serves", async || {
+        let mut socket = TcpStream::connect(stage.config(MemberId(1)).api_listen).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        answer.clear();
+        socket.read_to_string(&mut answer).await.unwrap();
+        !["503", "504"].contains(&&answer[9..12])
+    })
+    .await;
+    let (_, body) = answer.split_once("\r\n\r\n").unwrap();
+    (answer[9..12].parse().unwrap(), serde_json::from_str(body).unwrap())
+}
+
+#[tokio::test]
+async fn status_follows_a_payment_from_certified_to_settled() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    run(&stage, 0, "status").await;
+    stage.cluster.kill_ledger().await;
+    let paid = run(&stage, 0, "submit hello --out paid.lkpc --timeout 100").await;
+    let (id, position) = (paid["id"].as_str().unwrap(), paid["position"].as_str().unwrap());
+    let stands = async |stage: &Stage, arguments: &str| {
+        let shown = run(stage, 0, arguments).await;
+        assert_eq!((&shown["id"], &shown["position"]), (&paid["id"], &paid["position"]));
+        shown["standing"].as_str().unwrap().to_owned()
+    };
+    assert_eq!(stands(&stage, "verify paid.lkpc").await, "certified");
+    assert_eq!(stands(&stage, &format!("status {id}")).await, "certified");
+    assert_eq!(stands(&stage, "submit --again paid.lkpc --timeout 100").await, "certified");
+    let followed = run(&stage, 0, &format!("follow --from {position} --limit 1")).await;
+    assert_eq!(followed["id"], id);
+
+    stage.cluster.mend().await.unwrap();
+    assert_eq!(stands(&stage, &format!("status {id} --wait --out paid.lksp")).await, "settled");
+    for arguments in ["verify paid.lksp", "status paid.lkpc", "force --again paid.lkpc"] {
+        assert_eq!(stands(&stage, arguments).await, "settled", "{arguments}");
+    }
+    stage.finish().await;
+}
+
+#[tokio::test]
+async fn force_works_with_every_member_dead_and_the_committee_then_agrees() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    stage.hit_all(Action::Kill).await;
+    run(&stage, 1, "status").await;
+    let forced = run(&stage, 0, "force exit --ledger-only --wait --out exit.lkfp").await;
+    assert_eq!((&forced["standing"], &forced["exact"]), (&json!("settled_ahead"), &json!(true)));
+    assert_eq!(run(&stage, 0, "verify exit.lkfp").await["position"], forced["position"]);
+
+    let [position, id] = ["position", "id"].map(|key| forced[key].as_str().unwrap());
+    stage.till.note(position.parse().unwrap(), id.parse().unwrap());
+    stage.finish().await;
+}
+
+#[tokio::test]
+async fn one_post_is_confirmed_and_each_bad_transaction_gets_its_own_code() {
+    let stage = Stage::start(committee_of(4)).await;
+    let _load = stage.till.keep_paying();
+    stage.till.confirm(1).await;
+    let good = stage.client.draft(b"pay 5 to Bo", Duration::from_secs(200));
+    let sign = |draft: TransactionDraft| draft.sign(&stage.till.key).bytes().to_vec();
+    let forged = good.sign_with(stage.till.key.public(), |hash| {
+        SecretKey::from_seed(&[2; 32]).sign(larkspur_proof::Transaction::DOMAIN, &hash.0)
+    });
+    let expiring = |expiry_ms| sign(TransactionDraft { expiry_ms, ..good });
+    for (transaction, status, code) in [
+        (b"junk".to_vec(), 400, "malformed"),
+        (sign(TransactionDraft { payload: &[0; (64 << 10) + 1], ..good }), 413, "oversized"),
+        (forged.bytes().to_vec(), 400, "bad_signature"),
+        (sign(TransactionDraft { network: NetworkId([9; 8]), ..good }), 400, "wrong_network"),
+        (expiring(good.expiry_ms - 400_000), 410, "expired"),
+        (expiring(good.expiry_ms + 400_000), 400, "lifetime_too_long"),
+        (sign(TransactionDraft { ledger_only: true, ..good }), 400, "ledger_only"),
+    ] {
+        let (answered, body) = post(&stage, &transaction).await;
+        assert_eq!((answered, &body["code"]), (status, &json!(code)));
+    }
+
+    // It has the id of the forged one, which must not have displaced it.
+    let (status, body) = post(&stage, &sign(good)).await;
+    assert_eq!((status, &body["id"]), (200, &json!(forged.id())));
+    let file = BASE64_STANDARD.decode(body["preconfirmation"].as_str().unwrap()).unwrap();
+    fs::write(stage.cluster.layout().dir().join("posted.lkpc"), file).unwrap();
+    assert_eq!(run(&stage, 0, "verify posted.lkpc").await["position"], body["position"]);
+    stage.finish().await;
+}
+
+#[tokio::test]
+async fn a_member_that_is_set_up_wrongly_says_why_and_harms_nothing() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let (member, _load) = (MemberId(2), stage.till.keep_paying());
+    let (dir, config) = (stage.cluster.layout().dir().to_owned(), stage.config(member));
+    let fails = async |stage: &Stage, text: String, words: &str| {
+        fs::write(dir.join("wrong.toml"), text).unwrap();
+        let failure = run(stage, 1, "member --config wrong.toml").await;
+        assert!(failure["error"].as_str().unwrap().contains(words), "{failure}");
+        assert!(failure["advice"].is_string());
+    };
+    let right = config.to_toml().unwrap();
+    fails(&stage, right.clone(), "in use").await;
+
+    stage.hit(Action::Kill, member).await;
+    fails(&stage, right.replace("retention_seconds", "retention"), "`retention`").await;
+    Keys::generate().save(&dir.join("stranger.key")).unwrap();
+    let with_key = |key| larkspur_member::Config { key, ..config.clone() }.to_toml().unwrap();
+    fails(&stage, with_key(dir.join("stranger.key")), "belong to no member").await;
+    fails(&stage, with_key(dir.join("absent.key")), "absent.key").await;
+    fails(&stage, with_key(stage.config(MemberId(0)).key), "member 2").await;
+
+    stage.hit(Action::Restart, member).await;
+    stage.prove_that_it_signs(member).await;
+    stage.finish().await;
+}

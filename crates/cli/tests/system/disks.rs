@@ -1,0 +1,258 @@
+//! Members that come back with an empty, old or damaged disk, and disks that fill or fail.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use larkspur_client::{Code, Outcome, Route};
+use larkspur_harness::{cluster::Options, faults::Action};
+use larkspur_proof::{Height, MemberId, MemberSet, Preconfirmation};
+use rustix::{
+    fs::{FallocateFlags, fallocate, statvfs},
+    process::{Resource, Rlimit, prlimit},
+};
+
+use crate::{
+    settlement::{fill_files, forgetful},
+    stage::{Stage, committee_of, until},
+};
+
+const VICTIM: MemberId = MemberId(3);
+/// What a member logs when it knows that it must not sign until it has recovered.
+const EMPTY: &str = "the disk is empty";
+
+/// Kills a member under load, changes its data, and sees it sign again. Gives its log.
+async fn come_back_after(change: impl FnOnce(&Path)) -> String {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let _load = stage.till.keep_paying();
+    let early = confirm_through_victim(&stage).await;
+    stage.hit(Action::Kill, VICTIM).await;
+    change(&stage.config(VICTIM).data);
+    stage.till.confirm(100).await;
+    stage.hit(Action::Restart, VICTIM).await;
+    see_it_recover(stage, &early).await
+}
+
+/// Enough batches that its log has a beginning, a middle and an end. Gives the first payment.
+async fn confirm_through_victim(stage: &Stage) -> Preconfirmation {
+    let first = stage.till.confirm_by(1, 100, Route::Pinned(VICTIM)).await.remove(0);
+    for _ in 0..20 {
+        stage.till.confirm_by(50, 100, Route::Pinned(VICTIM)).await;
+    }
+    first
+}
+
+/// It signs again, and knows where a payment from before the fault is. Gives its log.
+async fn see_it_recover(mut stage: Stage, early: &Preconfirmation) -> String {
+    stage.prove_that_it_signs(VICTIM).await;
+    let again = stage.till.insist(early.transaction.as_ref().unwrap(), Route::Pinned(VICTIM)).await;
+    assert!(
+        matches!(&again, Outcome::Confirmed(it) if it.position() == early.position()),
+        "{again:?}"
+    );
+    let log = stage.log(VICTIM);
+    stage.finish().await;
+    log
+}
+
+/// The log file that holds most, and where what it holds ends.
+fn fullest_file(data: &Path) -> (PathBuf, u64) {
+    let files = fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path());
+    let end = |path: PathBuf| {
+        let last = fs::read(&path).unwrap().iter().rposition(|&byte| byte != 0);
+        (path, last.map_or(0, |last| last as u64 + 1))
+    };
+    let logs = files.filter(|path| path.extension().is_some_and(|it| it == "log"));
+    logs.map(end).max_by_key(|&(_, end)| end).unwrap()
+}
+
+fn overwrite(path: &Path, at: u64, bytes: &[u8]) {
+    File::options().write(true).open(path).unwrap().write_all_at(bytes, at).unwrap();
+}
+
+/// Flips one bit of the first payload after `offset`, which is sure to be under a checksum.
+fn flip_a_payload_bit(path: &Path, offset: u64) {
+    let bytes = fs::read(path).unwrap();
+    let payload = bytes[offset as usize..].windows(100).position(|window| window == [7; 100]);
+    overwrite(path, offset + payload.unwrap() as u64, &[6]);
+}
+
+#[tokio::test]
+async fn a_wiped_member_signs_again() {
+    let log = come_back_after(|data| fs::remove_dir_all(data).unwrap()).await;
+    assert!(log.contains(EMPTY), "{log}");
+}
+
+#[tokio::test]
+async fn a_member_whose_last_write_is_torn_keeps_its_disk_and_signs_again() {
+    let log = come_back_after(|data| {
+        let (path, end) = fullest_file(data);
+        let last_sector = (end - 1) / 512 * 512;
+        overwrite(&path, last_sector - 512, &[0; 1024]);
+    });
+    assert!(!log.await.contains(EMPTY));
+}
+
+#[tokio::test]
+async fn a_member_with_a_flipped_bit_in_its_log_starts_afresh_and_signs_again() {
+    let log = come_back_after(|data| {
+        let (path, end) = fullest_file(data);
+        flip_a_payload_bit(&path, end / 4);
+    });
+    assert!(log.await.contains(EMPTY));
+}
+
+#[tokio::test]
+async fn a_member_with_a_flipped_bit_in_its_manifest_starts_afresh_and_signs_again() {
+    let log = come_back_after(|data| {
+        let manifest = data.join("manifest");
+        overwrite(&manifest, 50, &[fs::read(&manifest).unwrap()[50] ^ 1]);
+    });
+    assert!(log.await.contains(EMPTY));
+}
+
+#[tokio::test]
+async fn a_member_that_meets_a_flipped_bit_while_it_runs_starts_afresh_and_signs_again() {
+    let stage = Stage::start(committee_of(4)).await;
+    let _load = stage.till.keep_paying();
+    let early = confirm_through_victim(&stage).await;
+    // After this, the first batches are read from disk, not from memory.
+    fill_files(&stage).await;
+    let data = stage.config(VICTIM).data;
+    let first_file = data.join("000000000002.log");
+    let (bytes, paid) =
+        (fs::read(&first_file).unwrap(), early.transaction.as_ref().unwrap().bytes());
+    let offset = bytes.windows(paid.len()).position(|window| window == paid).unwrap();
+    flip_a_payload_bit(&first_file, offset as u64);
+
+    until("it finds the damage", async || {
+        let found = stage.client.lookup(larkspur_client::Key::Id(early.id)).await.ok().flatten();
+        assert!(found.is_none_or(|found| found.transaction == early.transaction));
+        stage.log(VICTIM).contains(EMPTY)
+    })
+    .await;
+    see_it_recover(stage, &early).await;
+}
+
+#[tokio::test]
+async fn a_member_that_is_rolled_back_signs_again() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let _load = stage.till.keep_paying();
+    confirm_through_victim(&stage).await;
+    stage.hit(Action::SnapshotDisk, VICTIM).await;
+    let forgotten = confirm_through_victim(&stage).await;
+    stage.hit(Action::RollbackDisk, VICTIM).await;
+    see_it_recover(stage, &forgotten).await;
+}
+
+#[tokio::test]
+async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_every_live_id() {
+    const LIFETIME_MS: u32 = 12_000;
+    let mut stage = Stage::start(forgetful(LIFETIME_MS)).await;
+    let (till, load) = (stage.till.clone(), stage.till.keep_paying());
+    let mut needless = till.confirm(1).await.remove(0).certified;
+    while needless.header.height < Height(200) {
+        needless = till.confirm(1).await.remove(0).certified;
+    }
+    drop(load);
+    let forgotten_ms = needless.header.log_time_ms + u64::from(LIFETIME_MS);
+    stage.round_once("the first batches are needless", |it| it.closed_ms > forgotten_ms).await;
+
+    // With the ledger stopped here, a newcomer needs these batches, and its peers prune them.
+    let needed = fill_files(&stage).await;
+    let last = till.confirm(1).await[0].position();
+    stage.round_once("they are settled", |round| round.settled_head > last).await;
+    stage.hit_all(Action::LedgerStall).await;
+    let _load = till.keep_paying();
+    let mut kept_by_peers = Height(u64::MAX);
+    for peer in [0, 1, 2].map(MemberId) {
+        let status = stage.status_once(peer, "prunes", |it| it.oldest_height > needed).await;
+        kept_by_peers = kept_by_peers.min(status.oldest_height);
+    }
+    let old = till.confirm(1).await.remove(0);
+
+    stage.configure(VICTIM, |config| config.retention_seconds = 3_600);
+    stage.hit(Action::Wipe, VICTIM).await;
+    stage.cluster.wait_until_ready().await.unwrap();
+    let start = stage.status_once(VICTIM, "has a log", |it| it.oldest_height > Height(0)).await;
+    assert!(Height(1) < start.oldest_height && start.oldest_height < kept_by_peers, "{start:?}");
+    see_it_recover(stage, &old).await;
+}
+
+fn free_mib(dir: &Path) -> u64 {
+    let stats = statvfs(dir).unwrap();
+    (stats.f_bavail * stats.f_frsize) >> 20
+}
+
+/// Takes room on the disk without writing, until the file is dropped.
+fn ballast(dir: &Path, mib: u64) -> File {
+    let file = tempfile::tempfile_in(dir).unwrap();
+    // Asking for more than there is takes all that there is.
+    let _ = fallocate(&file, FallocateFlags::empty(), 0, mib << 20);
+    file
+}
+
+/// The member has a file system of its own if the host allows. If not, only running alone keeps
+/// other tests from moving the level.
+#[tokio::test]
+async fn a_member_short_of_disk_refuses_and_resumes_when_there_is_room() {
+    let options = Options { may_lose_power: MemberSet::from_iter([VICTIM]), ..committee_of(4) };
+    let mut stage = Stage::start_alone(options).await;
+    let (dir, _load) = (stage.cluster.layout().member(VICTIM), stage.till.keep_paying());
+    stage.configure(VICTIM, |config| config.min_free_disk_mib = free_mib(&dir) - 512);
+    stage.hit(Action::Kill, VICTIM).await;
+    stage.hit(Action::Restart, VICTIM).await;
+    let early = confirm_through_victim(&stage).await;
+
+    let ballast = ballast(&dir, 1024);
+    stage.until_refusing(VICTIM, Some(Code::DiskFull)).await;
+    until("a payment is refused as disk_full", async || {
+        match stage.till.submit(&stage.till.sign(1, 100), Route::Pinned(VICTIM)).await.remove(0) {
+            Outcome::Refused(refusal) => refusal.code == Code::DiskFull,
+            taken => panic!("{taken:?}"),
+        }
+    })
+    .await;
+    stage.till.confirm(100).await;
+    drop(ballast);
+    stage.until_refusing(VICTIM, None).await;
+    see_it_recover(stage, &early).await;
+}
+
+#[tokio::test]
+async fn a_member_whose_writes_fail_stops_with_advice_and_has_lost_nothing() {
+    let stage = Stage::start(committee_of(4)).await;
+    stop_on_failed_write(stage, |stage| {
+        // Far beyond the end of its text log, so that its last words can still be written.
+        let limit = Rlimit { current: Some(64 << 10), maximum: None };
+        prlimit(Some(stage.pid(VICTIM)), Resource::Fsize, limit).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_whose_disk_fills_stops_with_advice_and_has_lost_nothing() {
+    let options = Options { may_lose_power: MemberSet::from_iter([VICTIM]), ..committee_of(4) };
+    let stage = Stage::start(options).await;
+    if !stage.cluster.can_lose_power(VICTIM) {
+        return eprintln!("not run: this host gives a member no file system of its own to fill");
+    }
+    let dir = stage.cluster.layout().member(VICTIM);
+    stop_on_failed_write(stage, |_| ballast(&dir, free_mib(&dir) + 64)).await;
+}
+
+/// The member stops cleanly. Once what `spoil` gave is dropped, it carries on from the same disk.
+async fn stop_on_failed_write<T>(mut stage: Stage, spoil: impl FnOnce(&Stage) -> T) {
+    let _load = stage.till.keep_paying();
+    let early = confirm_through_victim(&stage).await;
+    let cause = spoil(&stage);
+    // It has reserved room for two files.
+    fill_files(&stage).await;
+    let exit = stage.exit().await;
+    assert!(exit.contains("exit status: 1") && exit.contains("mend the disk"), "{exit}");
+    drop(cause);
+    stage.hit(Action::Restart, VICTIM).await;
+    assert!(!see_it_recover(stage, &early).await.contains(EMPTY));
+}

@@ -1,0 +1,12 @@
+//! The whole system, as real processes with real sockets and disks.
+//!
+//! These tests wait for conditions, never for times, and assert nothing about speed. Each that
+//! uses a `Stage` ends by checking every pre-confirmation it was given against the settled log.
+
+mod commands;
+mod committees;
+mod disks;
+mod schedules;
+mod settlement;
+mod stage;
+mod till;

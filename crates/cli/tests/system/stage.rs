@@ -1,0 +1,219 @@
+//! A cluster for one test, and the steps that many tests share.
+
+use std::{fs, num::NonZero, path::Path, process::Stdio, sync::LazyLock, time::Duration};
+
+use larkspur_client::{Client, Code, MemberStatus, Route};
+use larkspur_harness::{
+    cluster::{Cluster, Options},
+    faults::{Action, Target},
+};
+use larkspur_member::Config;
+use larkspur_proof::{MemberId, MemberSet, RoundHeader};
+use rustix::process::Pid;
+use serde_json::Value;
+use tokio::{
+    process::Command,
+    sync::{Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
+};
+
+use crate::till::Till;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_larkspur");
+pub const POLL: Duration = Duration::from_millis(20);
+/// Only something that is stuck takes this long, however busy the machine is.
+const PATIENCE: Duration = Duration::from_secs(120);
+const LOG_LINES_SHOWN: usize = 15;
+
+/// Tests take turns, so that about one member runs for each core.
+static SEATS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(all_seats()));
+
+fn all_seats() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Waits for room to run this many members. `usize::MAX` is for a test that must run alone.
+pub async fn seats(members: usize) -> SemaphorePermit<'static> {
+    SEATS.acquire_many(members.min(all_seats()) as u32).await.unwrap()
+}
+
+pub async fn within<T>(what: &str, work: impl Future<Output = T>) -> T {
+    timeout(PATIENCE, work).await.unwrap_or_else(|_| panic!("gave up waiting until {what}"))
+}
+
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    within(what, async {
+        while !holds().await {
+            sleep(POLL).await;
+        }
+    })
+    .await;
+}
+
+/// Runs `larkspur --json`. Gives the exit code, and the lines of stdout and then any failure.
+pub async fn larkspur(dir: &Path, arguments: &str) -> (i32, Vec<Value>) {
+    let mut command = Command::new(BINARY);
+    command.arg("--json").args(arguments.split_whitespace()).current_dir(dir);
+    command.env("TMPDIR", dir).env("LARKSPUR_COMMITTEE", "committee.json");
+    let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await.unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    let objects = text.lines().filter(|line| line.starts_with('{'));
+    (output.status.code().unwrap(), objects.map(|it| serde_json::from_str(it).unwrap()).collect())
+}
+
+pub fn committee_of(members: u8) -> Options {
+    Options::new(BINARY, members)
+}
+
+/// A running cluster with one client. A test that fails prints the end of every log.
+pub struct Stage {
+    pub cluster: Cluster,
+    pub till: Till,
+    pub client: Client,
+    _seats: SemaphorePermit<'static>,
+}
+
+impl Stage {
+    pub async fn start(options: Options) -> Self {
+        Self::seated(seats(options.members.into()).await, options).await
+    }
+
+    /// While no other test runs.
+    pub async fn start_alone(options: Options) -> Self {
+        Self::seated(seats(usize::MAX).await, options).await
+    }
+
+    async fn seated(seats: SemaphorePermit<'static>, options: Options) -> Self {
+        let cluster = Cluster::start(&options).await.unwrap();
+        let client = cluster.client().unwrap();
+        Self { cluster, till: Till::new(client.clone()), client, _seats: seats }
+    }
+
+    pub fn everyone(&self) -> MemberSet {
+        self.cluster.committee().ids().collect()
+    }
+
+    pub async fn hit(&mut self, action: Action, member: MemberId) {
+        self.cluster.apply(action, Target::members([member.0])).await.unwrap();
+    }
+
+    pub async fn hit_all(&mut self, action: Action) {
+        self.cluster.apply(action, Target::All).await.unwrap();
+    }
+
+    pub fn pid(&self, member: MemberId) -> Pid {
+        Pid::from_raw(self.cluster.pid(member).unwrap() as i32).unwrap()
+    }
+
+    pub fn config(&self, member: MemberId) -> Config {
+        Config::load(&self.cluster.layout().config(member)).unwrap()
+    }
+
+    /// Takes effect at the member's next start.
+    pub fn configure(&self, member: MemberId, change: impl FnOnce(&mut Config)) {
+        let mut config = self.config(member);
+        change(&mut config);
+        fs::write(self.cluster.layout().config(member), config.to_toml().unwrap()).unwrap();
+    }
+
+    pub async fn status(&self, member: MemberId) -> MemberStatus {
+        self.status_once(member, "answers", |_| true).await
+    }
+
+    /// The member's first status of which `holds` is true.
+    pub async fn status_once(
+        &self,
+        member: MemberId,
+        what: &str,
+        holds: impl Fn(&MemberStatus) -> bool,
+    ) -> MemberStatus {
+        let mut found = None;
+        until(&format!("member {member} {what}"), async || {
+            found = self.client.member_status(member).await.ok().filter(&holds);
+            found.is_some()
+        })
+        .await;
+        found.unwrap()
+    }
+
+    pub async fn until_refusing(&self, member: MemberId, code: Option<Code>) {
+        let holds = |status: &MemberStatus| status.refusing.as_ref().map(|it| it.code) == code;
+        self.status_once(member, &format!("refuses with {code:?}"), holds).await;
+    }
+
+    /// The ledger's newest round, as soon as `holds` is true of it.
+    pub async fn round_once(
+        &self,
+        what: &str,
+        holds: impl Fn(&RoundHeader) -> bool,
+    ) -> RoundHeader {
+        let mut found = None;
+        until(what, async || {
+            let round = self.client.ledger_status().await.ok().and_then(|it| it.final_round);
+            found = round.map(|round| round.header).filter(&holds);
+            found.is_some()
+        })
+        .await;
+        found.unwrap()
+    }
+
+    pub async fn round(&self) -> RoundHeader {
+        self.round_once("the ledger has a round", |_| true).await
+    }
+
+    /// Waits for one process to end by itself. Gives how it ended, and the end of its log.
+    pub async fn exit(&mut self) -> String {
+        until("a process ends", async || !self.cluster.unexpected_exits().is_empty()).await;
+        let [exit] = self.cluster.take_exits().try_into().expect("only one should end");
+        exit
+    }
+
+    /// Shows that a member votes and signs: with f others killed, no quorum can do without it.
+    pub async fn prove_that_it_signs(&mut self, member: MemberId) {
+        self.cluster.wait_until_ready().await.unwrap();
+        let committee = self.cluster.committee().clone();
+        let others = committee.ids().filter(|&other| other != member);
+        let others = Target::Members(others.take(committee.size() - committee.quorum()).collect());
+        self.cluster.apply(Action::Kill, others).await.unwrap();
+        for confirmed in self.till.confirm_by(20, 100, Route::Pinned(member)).await {
+            assert!(confirmed.certified.certificate.signers.contains(member));
+        }
+        self.cluster.apply(Action::Restart, others).await.unwrap();
+        self.cluster.wait_until_ready().await.unwrap();
+    }
+
+    /// Mends every fault. Then all must be ready, every promise kept, and nobody called a liar.
+    pub async fn finish(mut self) {
+        self.cluster.mend().await.unwrap();
+        self.hit_all(Action::Restart).await;
+        self.cluster.wait_until_ready().await.unwrap();
+        self.till.confirm(1).await;
+        self.till.audit().await;
+        assert_eq!(self.cluster.take_exits(), [""; 0]);
+        for (name, log) in self.logs() {
+            assert!(!log.contains("has lied") && !log.contains("panicked"), "see {name}");
+        }
+    }
+
+    /// All that the member has logged, over all its starts.
+    pub fn log(&self, member: MemberId) -> String {
+        self.logs().find(|(name, _)| *name == format!("member-{member}.log")).unwrap().1
+    }
+
+    fn logs(&self) -> impl Iterator<Item = (String, String)> {
+        let files = fs::read_dir(self.cluster.layout().dir().join("logs")).into_iter().flatten();
+        files.flatten().map(|file| {
+            let log = fs::read_to_string(file.path()).unwrap_or_default();
+            (file.file_name().display().to_string(), log)
+        })
+    }
+}
+
+impl Drop for Stage {
+    fn drop(&mut self) {
+        for (name, log) in self.logs().filter(|_| std::thread::panicking()) {
+            let skipped = log.lines().count().saturating_sub(LOG_LINES_SHOWN);
+            log.lines().skip(skipped).for_each(|line| eprintln!("{name}: {line}"));
+        }
+    }
+}
