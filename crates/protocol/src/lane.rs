@@ -94,15 +94,18 @@ impl Lane {
         bundle
     }
 
-    /// Lets go of what the log has passed.
-    pub fn advance(&mut self, sequenced: Cursor, now_ms: u64) {
+    /// Lets go of the bundles that the log has passed, and returns them.
+    pub fn advance(&mut self, sequenced: Cursor, now_ms: u64) -> Vec<Arc<Bundle>> {
         if self.next.is_some_and(|next| next < sequenced) {
-            return self.reopen();
+            self.reopen();
         }
+        let mut passed = Vec::new();
         while let Some(bundle) = self.sent.pop_front_if(|bundle| bundle.name().cursor < sequenced) {
             self.load -= bundle.load();
             self.moved_ms = now_ms;
+            passed.push(bundle);
         }
+        passed
     }
 
     /// A bundle from before a restart has overtaken this incarnation, which can now never be

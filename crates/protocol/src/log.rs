@@ -1,12 +1,16 @@
 //! The log: what a committed block becomes. Every member derives the same batch from the same
 //! block, and a member that takes a certified batch instead checks that it could have been derived.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, Entries, Header, Height, MemberId, MemberSet, Position,
-    Transaction, TxId, Voucher,
+    Batch, CertifiedHeader, Committee, Entries, Header, Height, MemberSet, Position, Transaction,
+    TxId, Voucher,
     codec::{self, Codec},
     codec_of_fields,
     merkle::History,
@@ -42,13 +46,11 @@ impl Carry {
     }
 }
 
-/// A new batch, and what else came of its block.
+/// A new batch.
 pub struct Derived {
     pub draft: Draft,
     pub source: Source,
     pub carry: Carry,
-    /// The transactions of the member's own lane that got no position, but for duplicates.
-    pub refused: Vec<(Reason, TxId)>,
 }
 
 pub struct Log {
@@ -114,13 +116,7 @@ impl Log {
 
     /// S1 to S4: the batch of the next committed block, which is complete and linked, and is on
     /// disk as `body`. `good` is the lanes whose clients' signatures in it are all good.
-    pub fn derive(
-        &mut self,
-        node: &Node,
-        body: &Body,
-        good: MemberSet,
-        me: MemberId,
-    ) -> Result<Derived, Halt> {
+    pub fn derive(&mut self, node: &Node, body: &Body, good: MemberSet) -> Result<Derived, Halt> {
         let state = node.state.clone().expect("a committed block is linked");
         let first = match node.block.round {
             Some(_) => Position { round: state.round, offset: 0 },
@@ -142,17 +138,16 @@ impl Log {
         }
 
         // S2: a lane with one bad signature in the block loses all that it has there.
-        let mut refused = Vec::new();
+
         for bundle in node.bundles() {
             let (lane, mut inside) = (bundle.name().lane, at + Bundle::HEAD_BYTES);
             for transaction in bundle.transactions().iter().filter(|_| good.contains(lane)) {
-                match self.obstacle(transaction, state.log_time_ms, first.plus(slots.count())) {
-                    Some(reason) if lane == me => refused.push((reason, *transaction.id())),
-                    // S4: a transaction keeps its first position.
-                    None if self.ids.claim(transaction.id(), slots.next_index())? => {
-                        slots.push(transaction, inside);
-                    }
-                    _ => {}
+                let position = first.plus(slots.count());
+                // S4: a transaction keeps its first position.
+                if self.obstacle(transaction, state.log_time_ms, position).is_none()
+                    && self.ids.claim(transaction.id(), slots.next_index())?
+                {
+                    slots.push(transaction, inside);
                 }
                 inside += transaction.bytes().len();
             }
@@ -165,7 +160,29 @@ impl Log {
         let draft = self.draft(first, codec::length(forced.len()), entries, &carry);
         self.append(draft.header.clone(), &carry);
         self.drafts.push_back(draft.clone());
-        Ok(Derived { draft, source: Source::Body(body.key, slots.ranges), carry, refused })
+        Ok(Derived { draft, source: Source::Body(body.key, slots.ranges), carry })
+    }
+
+    /// Which transactions of `bundles` got no position in the last batch, whose block named them,
+    /// and why. One that was merely a duplicate is left out.
+    pub fn refusals(
+        &self,
+        bundles: &[Arc<Bundle>],
+        entries: &Entries,
+    ) -> BTreeMap<Reason, Vec<TxId>> {
+        let mut placed = BTreeSet::<&TxId>::new();
+        if self.is_segment_full() {
+            placed.extend(entries.transactions().iter().map(Transaction::id));
+        }
+        let mut refusals = BTreeMap::<_, Vec<_>>::new();
+        for tx in bundles.iter().flat_map(|bundle| bundle.transactions()) {
+            if let Some(reason) = self.obstacle(tx, self.last.log_time_ms, self.last.end())
+                && !placed.contains(tx.id())
+            {
+                refusals.entry(reason).or_default().push(*tx.id());
+            }
+        }
+        refusals
     }
 
     /// S3: what keeps a lane's transaction from `position`, if anything does.

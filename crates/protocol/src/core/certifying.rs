@@ -1,9 +1,9 @@
 //! From a commit to a certificate: derive the batch, sign its header, add up the shares.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use larkspur_proof::{
-    Batch, Certificate, CertifiedHeader, Digest, Height, MemberId, MemberSet, Share,
+    Batch, Certificate, CertifiedHeader, Digest, Entries, Height, MemberId, MemberSet, Share,
 };
 
 use super::Core;
@@ -51,21 +51,12 @@ impl Core {
                 break;
             }
             let good = MemberSet(node.lanes().0 & !node.checks.bad.0);
-            let Derived { draft, source, carry, refused } =
-                self.log.derive(node, &node.body(id), good, self.me)?;
+            let Derived { draft, source, carry } = self.log.derive(node, &node.body(id), good)?;
             self.signer.extend(&draft.header)?;
             self.write_body(id);
             self.outbox.hold(self.signer.shares([&draft.header].into_iter()));
+            self.move_on(carry, &draft.entries)?;
             self.outbox.write(Record::Batch(draft, source));
-            self.move_on(carry)?;
-
-            let mut by_reason = BTreeMap::<_, Vec<_>>::new();
-            refused
-                .into_iter()
-                .for_each(|(reason, id)| by_reason.entry(reason).or_default().push(id));
-            by_reason
-                .into_iter()
-                .for_each(|(reason, ids)| self.outbox.act(Action::Refuse(reason, ids)));
         }
         Ok(())
     }
@@ -82,13 +73,17 @@ impl Core {
         let (header, entries) = (batch.header().clone(), batch.entries.clone());
         let draft = Draft { header, carry: batch.carry.clone(), entries };
         self.outbox.write(Record::Batch(draft, Source::Inline));
-        self.move_on(carry)?;
+        self.move_on(carry, &batch.entries)?;
         self.publish(batch);
         Ok(())
     }
 
     /// Lets everything else know that the log has grown by a batch.
-    fn move_on(&mut self, Carry { state, markers, .. }: Carry) -> Result<(), Halt> {
+    fn move_on(
+        &mut self,
+        Carry { state, markers, .. }: Carry,
+        entries: &Entries,
+    ) -> Result<(), Halt> {
         let block = state.ballot.block;
         if self.committed.pop_front().is_some_and(|(committed, _)| committed != block) {
             return Err(Halt::Forked {
@@ -101,7 +96,10 @@ impl Core {
                 .retain(|&member, &mut nonce| (member, nonce) != (marker.member, marker.nonce));
             self.on_marker_committed(marker, state.ballot.rank());
         }
-        self.lane.advance(state.cursors[self.me.index()], self.clock.now_ms);
+        let passed = self.lane.advance(state.cursors[self.me.index()], self.clock.now_ms);
+        for (reason, ids) in self.log.refusals(&passed, entries) {
+            self.outbox.act(Action::Refuse(reason, ids));
+        }
         self.pool.advance(&state.cursors);
         self.inboxes.retain(|&round, _| round > state.round);
         self.qcs.retain(|rank, _| rank.height >= block.height);
