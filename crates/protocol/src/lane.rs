@@ -6,8 +6,12 @@ use larkspur_proof::Transaction;
 
 use crate::{Bundle, Cursor, Load, clock::Clock, limits::LANE_BUNDLES};
 
+/// How many bits of an incarnation are random. The other 44 hold the clock for 500 years.
+const SALT_BITS: u32 = 20;
+
 pub struct Lane {
     limit: Load,
+    salt: u64,
     load: Load,
     /// Not in a bundle yet.
     waiting: VecDeque<Transaction>,
@@ -22,9 +26,10 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn new(limit: Load) -> Self {
+    pub fn new(limit: Load, random: u64) -> Self {
         Self {
             limit,
+            salt: random % (1 << SALT_BITS),
             load: Load::default(),
             waiting: VecDeque::new(),
             waiting_load: Load::default(),
@@ -68,16 +73,22 @@ impl Lane {
         !self.waiting_load.fits(Load::BUNDLE_LIMIT)
     }
 
-    /// Makes the next bundle. L1: a start opens an incarnation above the sequenced one; the clock
-    /// keeps it above unsequenced ones too, without a disk.
+    /// L1: a start opens an incarnation above the sequenced one. Without a disk, the clock keeps it
+    /// above unsequenced ones too. Should the clock be wrong, chance still keeps it apart from
+    /// them, or an old bundle could pass for a new one.
+    fn open(&self, sequenced: Cursor, unix_ms: u64) -> Cursor {
+        let after = sequenced.incarnation.max(unix_ms << SALT_BITS);
+        Cursor { incarnation: after.saturating_add(1 + self.salt), sequence: 0 }
+    }
+
+    /// Makes the next bundle.
     pub fn seal(
         &mut self,
         sequenced: Cursor,
         clock: &Clock,
         sign: impl FnOnce(Cursor, &[Transaction]) -> Bundle,
     ) -> Arc<Bundle> {
-        let incarnation = sequenced.incarnation.saturating_add(1).max(clock.unix_ms);
-        let cursor = self.next.unwrap_or(Cursor { incarnation, sequence: 0 });
+        let cursor = self.next.unwrap_or_else(|| self.open(sequenced, clock.unix_ms));
         let mut load = Load::default();
         let fits = |transaction: &&Transaction| {
             load += Load::of(transaction);

@@ -128,7 +128,7 @@ impl Core {
             clock: Clock::new(now),
             outbox: Outbox::default(),
             peers: Peers::new(me, size),
-            lane: Lane::new(Load::lane_limit(&committee)),
+            lane: Lane::new(Load::lane_limit(&committee), rng.next_u64()),
             pool: Pool::new(&committee),
             inboxes: BTreeMap::new(),
             markers: BTreeMap::new(),
