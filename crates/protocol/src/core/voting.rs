@@ -81,6 +81,13 @@ impl Core {
             return false;
         }
         let qc = self.qcs.values().find(|qc| qc.ballot.block == block.parent);
+        // The vote may commit the parent too, whose body a torn write can have lost.
+        let is_parent_safe = qc.is_some()
+            || block.parent.height == self.chain.height()
+            || self.chain.get(&block.parent).is_some_and(|parent| parent.written);
+        if !is_parent_safe {
+            return false;
+        }
         let Some(vote) = self.signer.vote(&block, qc, self.tc.as_ref()) else { return false };
         self.write_body(id);
         self.outbox.hold([vote]);
