@@ -36,6 +36,10 @@ impl Chain {
         self.root.ballot.block.height
     }
 
+    pub fn blocks(&self) -> usize {
+        self.nodes.len()
+    }
+
     pub fn set_root(&mut self, root: Arc<ChainState>) {
         self.root = root;
     }

@@ -178,3 +178,16 @@ impl Status {
     /// How many final rounds a member holds before absorbing them.
     pub const INBOX_WINDOW: u64 = 8;
 }
+
+/// Counts of what a member holds in memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Footprint {
+    /// Blocks that it has or is fetching.
+    pub blocks: usize,
+    /// Unsequenced bundles in the lane that has the most.
+    pub bundles: usize,
+    /// Batches that have no certificate yet.
+    pub drafts: usize,
+    /// Records, or messages if there are more of them, that wait for the next sync.
+    pub unsynced: usize,
+}

@@ -38,7 +38,7 @@ pub use bundle::{Bundle, BundleRef, Cursor};
 pub use clock::Now;
 pub use crypto::{Keys, Sign, Statement, Verifier, Verify};
 pub use durable::{Body, Draft, IdIndex, IndexFailure, Record, Recovered, Source, Write};
-pub use event::{Action, Check, Checked, Event, Halt, Reason, Recipient, Status};
+pub use event::{Action, Check, Checked, Event, Footprint, Halt, Reason, Recipient, Status};
 pub use leaders::leader;
 pub use limits::Load;
 pub use message::{Message, Report};

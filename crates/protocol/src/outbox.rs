@@ -81,8 +81,12 @@ impl Outbox {
         self.urgent = true;
     }
 
+    pub fn backlog(&self) -> usize {
+        self.records.len().max(self.held.len())
+    }
+
     pub fn is_backed_up(&self) -> bool {
-        self.records.len().max(self.held.len()) >= BACKED_UP_RECORDS
+        self.backlog() >= BACKED_UP_RECORDS
     }
 
     pub fn synced(&mut self, synced: Synced) -> Vec<Message> {

@@ -89,6 +89,10 @@ impl Pool {
         self.queues.get(name.lane.index())?.bundles.get(&name.cursor)
     }
 
+    pub fn longest_queue(&self) -> usize {
+        self.queues.iter().map(|queue| queue.bundles.len()).max().unwrap_or(0)
+    }
+
     /// Drops what the log has passed.
     pub fn advance(&mut self, sequenced: &[Cursor]) {
         for (queue, cursor) in self.queues.iter_mut().zip(sequenced) {

@@ -25,8 +25,8 @@ use self::{
     certifying::Certifying, checking::Checking, joining::Joining, sending::Resends, views::Turn,
 };
 use crate::{
-    Action, BlockId, Event, Halt, IdIndex, Load, Message, Now, Qc, Rank, Reason, Recipient,
-    Recovered, Sign, Status, Tc, Timeout, Tuning, Verify, Vote,
+    Action, BlockId, Event, Footprint, Halt, IdIndex, Load, Message, Now, Qc, Rank, Reason,
+    Recipient, Recovered, Sign, Status, Tc, Timeout, Tuning, Verify, Vote,
     chain::Chain,
     clock::Clock,
     crypto::{Judge, Verified},
@@ -266,6 +266,16 @@ impl Core {
             certified: self.log.certified_height(),
             absorbed: self.chain.root().round,
             failed_views: self.failed_views,
+        }
+    }
+
+    /// How much the member holds in memory of all that its peers can add to.
+    pub fn footprint(&self) -> Footprint {
+        Footprint {
+            blocks: self.chain.blocks() + self.missing_blocks.len(),
+            bundles: self.pool.longest_queue(),
+            drafts: self.log.drafts().len(),
+            unsynced: self.outbox.backlog(),
         }
     }
 
