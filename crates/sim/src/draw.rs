@@ -32,6 +32,7 @@ impl Scenario {
             tuning: tuning(dice),
             delays_ms: delays_ms(dice),
             work_ms: dice.one_of(&[0, 1, 3, 15]),
+            skew_ms: dice.one_of(&[0, 20, 1_000]),
             round_ms: dice.one_of(&[400, 1_000, 2_500]),
             prunes: dice.percent(50),
             traffic: Traffic {
@@ -77,6 +78,14 @@ impl Scenario {
                 _ => self.draw_target(dice),
             };
             self.faults.push(Planned { at_ms, for_ms, target, fault });
+            // A member is at its weakest just after a fault, so the next often comes then.
+            let again_ms = at_ms + for_ms + dice.within(0..=300);
+            if dice.percent(30) && again_ms + 50 < self.healed_ms {
+                let fault = self::fault(dice.one_of(&kinds), dice);
+                let is_bearable = !matches!(fault, Fault::WrongClock(_));
+                let again = Planned { at_ms: again_ms, for_ms: dice.within(1..=50), target, fault };
+                self.faults.extend(is_bearable.then_some(again));
+            }
         }
         let throughout =
             |target, fault| Planned { at_ms: 0, for_ms: self.healed_ms, target, fault };

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub delays_ms: Vec<Vec<u64>>,
     /// The most that a sync, or a check of signatures, usually takes.
     pub work_ms: u64,
+    /// At each start, a member's wall clock is set up to this far behind.
+    pub skew_ms: u64,
     /// The time between the ledger's rounds.
     pub round_ms: u64,
     /// Whether members prune all that they may, as soon as they may.
@@ -144,6 +146,7 @@ impl Scenario {
             real_keys: false,
             delays_ms: vec![vec![5]],
             work_ms: 2,
+            skew_ms: 0,
             round_ms: 1_000,
             prunes: false,
             traffic: Traffic { gap_ms: 40, burst: 3, odd_percent: 0, forced_percent: 0 },

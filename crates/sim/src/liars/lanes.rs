@@ -2,18 +2,29 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_proof::{MemberId, NetworkId, Transaction, TransactionDraft, codec::Codec};
+use larkspur_proof::{MemberId, MemberSet, NetworkId, Transaction, TransactionDraft, codec::Codec};
 use larkspur_protocol::{Bundle, Cursor, Event, Message, Status};
 
 use super::{Attack, Means};
 use crate::keys;
 
-pub struct Withholder;
+/// A member that has restarted, and so lost its pool, becomes a victim too.
+#[derive(Default)]
+pub struct Withholder {
+    restarted: MemberSet,
+}
 
 impl Attack for Withholder {
+    fn hear(&mut self, _: &mut Means, event: &Event) -> bool {
+        if let Event::LinkDown(peer) = event {
+            self.restarted.insert(*peer);
+        }
+        true
+    }
+
     fn say(&mut self, means: &mut Means, to: MemberId, message: Message) -> Option<Message> {
         match message {
-            Message::Bundle(_) if means.victims.contains(to) => None,
+            Message::Bundle(_) if means.victims.contains(to) || self.restarted.contains(to) => None,
             Message::FetchedBundle(..) => None,
             _ => Some(message),
         }

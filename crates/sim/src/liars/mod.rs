@@ -164,7 +164,7 @@ fn attacks(lie: Lie) -> Vec<Box<dyn Attack>> {
         Lie::SlowLeader => Vec::new(),
         Lie::LaneCensor => vec![Box::new(leaders::LaneCensor)],
         Lie::InboxCensor => vec![Box::new(leaders::InboxCensor)],
-        Lie::WithholdingLane => vec![Box::new(lanes::Withholder)],
+        Lie::WithholdingLane => vec![Box::<lanes::Withholder>::default()],
         Lie::EquivocatingLane => vec![Box::<lanes::Equivocator>::default()],
         Lie::ForgingLane => vec![Box::new(lanes::Forger)],
         Lie::FalseWitness => vec![Box::new(lanes::Forger), Box::new(signers::FalseWitness)],

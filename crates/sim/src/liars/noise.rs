@@ -82,6 +82,23 @@ impl Flooder {
     const PATIENT_TICKS: u64 = 60;
     const PER_TICK: usize = 12;
 
+    /// Sends one member more bundles and blocks than it may keep.
+    fn swamp(&self, means: &mut Means) {
+        let to = means.victims.iter().next().expect("there is a victim");
+        let transactions = [keys::well_signed(means.draft())];
+        for number in 1..=1_200 {
+            let cursor = Cursor { incarnation: 1 << 62, sequence: number };
+            let bundle = Bundle::new(means.me, cursor, &transactions, |s| means.sign(s));
+            means.messages.push((to, Message::Bundle(Arc::new(bundle))));
+            if let Some((block, progress)) = self.proposal.clone() {
+                let mut rival = Arc::unwrap_or_clone(block);
+                rival.parent.height.0 += number / 2;
+                rival.log_time_ms += number;
+                means.messages.push((to, Message::Proposal(Arc::new(rival), progress)));
+            }
+        }
+    }
+
     fn make_up(&self, means: &mut Means, status: Status) -> Option<Message> {
         let dice = &mut means.dice;
         let mut near = |at: u64| {
@@ -110,7 +127,7 @@ impl Flooder {
                 Message::Timeout(Timeout { view, high, signature }, Progress { qc, tc: None })
             }
             11 => {
-                let cursor = Cursor { incarnation: view.0.max(1 << 60), sequence: height.0 };
+                let cursor = Cursor { incarnation: view.0.max(1 << 62), sequence: height.0 };
                 let transactions = [keys::well_signed(means.draft())];
                 let bundle = Bundle::new(means.me, cursor, &transactions, |s| means.sign(s));
                 Message::Bundle(Arc::new(bundle))
@@ -149,6 +166,9 @@ impl Attack for Flooder {
 
     fn tick(&mut self, means: &mut Means, status: Status) {
         self.ticks += 1;
+        if self.ticks == Self::PATIENT_TICKS / 2 {
+            self.swamp(means);
+        }
         for _ in 0..Self::PER_TICK {
             let Some(message) = self.make_up(means, status) else { continue };
             let mut bytes = message.to_bytes();

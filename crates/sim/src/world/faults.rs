@@ -19,7 +19,8 @@ impl World<'_> {
             Fault::WrongClock(by_ms) => Some(by_ms),
             _ => None,
         });
-        self.unix_ms().saturating_add_signed(errors_ms.last().unwrap_or(0))
+        (self.unix_ms() - self.hosts[host].skew_ms)
+            .saturating_add_signed(errors_ms.last().unwrap_or(0))
     }
 
     pub(super) fn begin_fault(&mut self, number: usize) {
@@ -139,6 +140,7 @@ impl World<'_> {
                 || self.faults_of(host).any(|f| matches!(f, Fault::Crash(_) | Fault::Wipe));
             if self.hosts[host].process.is_none() && !is_kept_down {
                 self.trace(format_args!("{host} starts"));
+                self.hosts[host].skew_ms = self.dice.within(0..=self.scenario.skew_ms);
                 let unix_ms = self.wall_clock_ms(host);
                 if let Err(halt) = self.hosts[host].start(&self.keyring, self.now_ms, unix_ms) {
                     self.on_halt(host, &halt);

@@ -1,6 +1,7 @@
 //! What must hold of members' memory throughout, and of everything soon after the faults heal.
 
 use larkspur_proof::{Height, Round};
+use larkspur_protocol::Footprint;
 
 use super::World;
 use crate::{
@@ -11,6 +12,17 @@ use crate::{
 /// How long the committee has to recover. Liars go on lying, and dead members stay dead.
 const RECOVERY_MS: u64 = 60_000;
 
+/// The most that a member may ever hold, and the most once it has recovered.
+const MOST: Footprint = Footprint { blocks: 512, bundles: 1_024, drafts: 256, unsynced: 512 };
+const MOST_AT_REST: Footprint = Footprint { blocks: 64, drafts: 16, unsynced: 16, ..MOST };
+
+fn fits(held: Footprint, most: Footprint) -> bool {
+    held.blocks <= most.blocks
+        && held.bundles <= most.bundles
+        && held.drafts <= most.drafts
+        && held.unsynced <= most.unsynced
+}
+
 /// How far the certified log and the ledger were when the faults healed.
 #[derive(Clone, Copy)]
 pub struct Goal {
@@ -20,6 +32,11 @@ pub struct Goal {
 
 impl World<'_> {
     pub(super) fn check_bounds(&self) -> Verdict {
+        let honest = self.hosts.iter().filter(|host| host.is_honest);
+        for (host, process) in honest.filter_map(|h| Some((h.address.host, h.process.as_ref()?))) {
+            let held = process.core.footprint();
+            ensure!(fits(held, MOST), Promise::Bounded, "{host} holds {held:?}");
+        }
         Ok(())
     }
 
@@ -57,6 +74,8 @@ impl World<'_> {
             && status.lane.transactions == 0
             && self.clients.is_served_by(host);
         ensure!(is_back, Promise::Progress, "{host} has not recovered: {status:?}");
+        let held = process.core.footprint();
+        ensure!(fits(held, MOST_AT_REST), Promise::Bounded, "{host} still holds {held:?}");
         let dropped = self.clients.awaited(host).filter(|id| !self.log.has(id)).count();
         ensure!(dropped == 0, Promise::Answered, "{host} never answered for {dropped}");
         Ok(())

@@ -38,6 +38,8 @@ pub struct Host {
     pub is_dead: bool,
     /// Counts its crashes.
     pub life: u32,
+    /// How far behind its wall clock was set when it started.
+    pub skew_ms: u64,
     pub process: Option<Process>,
 }
 
@@ -80,6 +82,7 @@ impl Host {
             conduct: Conduct::default(),
             is_dead: false,
             life: 0,
+            skew_ms: 0,
             process: None,
         }
     }

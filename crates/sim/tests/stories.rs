@@ -1,0 +1,116 @@
+//! Hard cases, each played with many seeds. Most of them once broke a promise.
+
+use larkspur_proof::{MemberId, MemberSet};
+use larkspur_sim::{Coverage, Fault, Kind, LastWrite, Lie, Options, Path, Scenario, Traffic, run};
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Plays the story with each seed, and returns the paths that it took.
+fn play(seeds: u64, story: impl Fn(u64) -> Scenario) -> Coverage {
+    let mut coverage = Coverage::default();
+    for seed in 0..seeds {
+        let outcome = run(&story(seed), Options::default());
+        assert_eq!(outcome.violation, None, "with seed {seed}");
+        coverage += &outcome.coverage;
+    }
+    coverage
+}
+
+fn with_liar(mut scenario: Scenario, liar: u8, lies: &[Lie]) -> Scenario {
+    scenario.liars = MemberSet::from_iter([MemberId(liar)]);
+    scenario.lies = lies.to_vec();
+    scenario
+}
+
+#[test]
+fn a_member_that_takes_a_batch_from_a_peer_still_refuses_what_did_not_fit() {
+    let coverage = play(10, |seed| {
+        let mut scenario = Scenario::calm(seed, 4);
+        scenario.parameters.max_segment_length = 20;
+        scenario.parameters.max_forced_per_round = 8;
+        scenario.with(100, 2_900, &[0], Fault::Deaf(Some(Kind::OrderVote)))
+    });
+    assert!(coverage.count(Path::SegmentFull) > 0 && coverage.count(Path::ServedBatch) > 0);
+}
+
+/// Member 0's clock was once an hour ahead, so the clock no longer tells its starts apart.
+#[test]
+fn a_bundle_from_before_a_restart_is_not_taken_for_a_new_one() {
+    play(30, |seed| {
+        let mut scenario = Scenario::calm(seed, 4);
+        scenario.traffic = Traffic { gap_ms: 10, ..scenario.traffic };
+        scenario
+            .with(0, 400, &[0], Fault::WrongClock(HOUR_MS))
+            .with(1_200, 10, &[0], Fault::Crash(LastWrite::Lost))
+            .with(1_200, 400, &[0, 1, 2, 3], Fault::Mute(Some(Kind::OrderVote)))
+            .with(1_400, 10, &[0], Fault::Crash(LastWrite::Lost))
+    });
+}
+
+/// Every honest member remembers voting for a block, but has lost its bundles. The leader
+/// proposes a child, and serves nobody.
+#[test]
+fn a_vote_that_outlived_its_block_does_not_carry_the_blocks_child() {
+    let coverage = play(60, |seed| {
+        let liar = (seed % 4) as u8;
+        let honest = Vec::from_iter((0..4).filter(|&member| member != liar));
+        let scenario = with_liar(Scenario::calm(seed, 4), liar, &[Lie::WithholdingLane]);
+        scenario.with(100 + 7 * seed, 50, &honest, Fault::CrashWhileVoting(LastWrite::Torn))
+    });
+    assert!(coverage.count(Path::TornWrite) > 0);
+}
+
+#[test]
+fn the_whole_committee_restarts_unaided_after_losing_power() {
+    for last_write in [LastWrite::Lost, LastWrite::Torn, LastWrite::Kept] {
+        play(15, |seed| {
+            let scenario = Scenario { work_ms: 15, ..Scenario::calm(seed, 4) };
+            scenario.with(900 + 13 * seed, 500, &[0, 1, 2, 3], Fault::Crash(last_write))
+        });
+    }
+}
+
+#[test]
+fn a_wiped_member_starts_midway_after_its_peers_have_pruned() {
+    let coverage = play(5, |seed| {
+        let mut scenario = Scenario { prunes: true, ..Scenario::calm(seed, 4) };
+        scenario.parameters.max_lifetime_ms = 1_500;
+        scenario.traffic.odd_percent = 30;
+        scenario.with(8_000, 100, &[2], Fault::Wipe).with(0, 10_000, &[], Fault::Pause)
+    });
+    assert_eq!(coverage.count(Path::MidwayStart), 5);
+    assert_eq!(coverage.count(Path::RecoveredFromWipe), 5);
+}
+
+#[test]
+fn a_member_whose_disk_was_rolled_back_notices_and_comes_back() {
+    let coverage = play(5, |seed| Scenario::calm(seed, 4).with(500, 1_500, &[2], Fault::Rollback));
+    assert_eq!(coverage.count(Path::RecoveredFromRollback), 5);
+}
+
+/// The committee certifies what the ledger never sees, and then is silent while clients force.
+#[test]
+fn a_committee_that_returns_from_silence_settles_its_tail_before_what_was_forced() {
+    let coverage = play(10, |seed| {
+        let mut scenario = Scenario::calm(seed, 4);
+        scenario.traffic = Traffic { forced_percent: 50, ..scenario.traffic };
+        let everyone = &[0, 1, 2, 3];
+        scenario.with(1_500, 1_500, everyone, Fault::LedgerCutOff).with(
+            3_000,
+            12_000,
+            everyone,
+            Fault::Crash(LastWrite::Lost),
+        )
+    });
+    assert!(coverage.count(Path::Void) > 0 && coverage.count(Path::ForcedSettled) > 0);
+}
+
+#[test]
+fn no_single_lie_stops_a_committee() {
+    for &lie in Lie::ALL {
+        play(4, |seed| {
+            let scenario = Scenario { healed_ms: 6_000, ..Scenario::calm(seed, 4) };
+            with_liar(scenario, seed as u8, &[lie])
+        });
+    }
+}
