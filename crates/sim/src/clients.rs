@@ -6,6 +6,15 @@ use larkspur_proof::{Batch, Committee, NetworkId, Transaction, TransactionDraft,
 
 use crate::{Traffic, dice::Dice, keys};
 
+/// How a submission ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// When it reached the member.
+    pub sent_ms: u64,
+    /// When that member had its certificate. `None` if it was refused, or expired.
+    pub confirmed_ms: Option<u64>,
+}
+
 pub struct Clients {
     dice: Dice,
     traffic: Traffic,
@@ -18,8 +27,7 @@ pub struct Clients {
     /// The transactions sent since the faults healed, and the hosts that have confirmed one.
     probes: BTreeSet<TxId>,
     served: BTreeSet<usize>,
-    /// How long each confirmation took.
-    pub waits_ms: Vec<u64>,
+    pub answers: Vec<Answer>,
 }
 
 impl Clients {
@@ -33,7 +41,7 @@ impl Clients {
             waiting: vec![BTreeMap::new(); hosts],
             probes: BTreeSet::new(),
             served: BTreeSet::new(),
-            waits_ms: Vec::new(),
+            answers: Vec::new(),
         }
     }
 
@@ -106,23 +114,24 @@ impl Clients {
 
     /// As a member's gateway does, answers for what the batch holds and for what it has outlived.
     pub fn on_published(&mut self, host: usize, batch: &Batch, now_ms: u64) {
-        let waiting = &mut self.waiting[host];
         for (_, transaction) in batch.entries.live() {
-            match waiting.remove(transaction.id()) {
-                Some(_) if self.probes.contains(transaction.id()) => drop(self.served.insert(host)),
-                Some(since_ms) => self.waits_ms.push(now_ms - since_ms),
-                None => {}
-            }
+            self.answer(host, transaction.id(), Some(now_ms));
         }
-        let log_time_ms = batch.header().log_time_ms;
-        while waiting.first_key_value().is_some_and(|(id, _)| id.expiry_ms() < log_time_ms) {
-            waiting.pop_first();
-        }
+        let has_expired = |id: &&TxId| id.expiry_ms() < batch.header().log_time_ms;
+        let expired: Vec<_> = self.awaited(host).take_while(has_expired).copied().collect();
+        self.on_refused(host, &expired);
     }
 
     pub fn on_refused(&mut self, host: usize, ids: &[TxId]) {
-        for id in ids {
-            self.waiting[host].remove(id);
+        ids.iter().for_each(|id| self.answer(host, id, None));
+    }
+
+    fn answer(&mut self, host: usize, id: &TxId, confirmed_ms: Option<u64>) {
+        if let Some(sent_ms) = self.waiting[host].remove(id) {
+            self.answers.push(Answer { sent_ms, confirmed_ms });
+            if confirmed_ms.is_some() && self.probes.contains(id) {
+                self.served.insert(host);
+            }
         }
     }
 

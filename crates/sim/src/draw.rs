@@ -36,6 +36,7 @@ impl Scenario {
             round_ms: dice.one_of(&[400, 1_000, 2_500]),
             prunes: dice.percent(50),
             traffic: Traffic {
+                clients: 1,
                 gap_ms: dice.one_of(if size < 31 { &[15, 50, 50, 150, 700] } else { &[150, 400] }),
                 burst: dice.one_of(&[1, 3, 6]),
                 odd_percent: dice.one_of(&[0, 10, 40]),
@@ -121,7 +122,9 @@ impl Scenario {
         scenario.faults.retain(|planned| !matches!(planned.fault, Fault::WrongClock(_)));
         let side = dice.some_of(scenario.honest(), scenario.max_faulty());
         let target = Target::Members(MemberSet(side.0 | scenario.twins.0));
-        let at_ms = dice.within(0..=3_000);
+        // Twins that hear of each other's signatures stop signing, so a late partition may not fork.
+        let latest_ms = dice.one_of(&[0, 3_000]);
+        let at_ms = dice.within(0..=latest_ms);
         scenario.healed_ms = 9_000;
         let for_ms = scenario.healed_ms - at_ms;
         scenario.faults.push(Planned { at_ms, for_ms, target, fault: Fault::Partition });

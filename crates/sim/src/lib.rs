@@ -20,6 +20,7 @@ mod scenario;
 mod world;
 
 pub use campaign::{Campaign, Summary};
+pub use clients::Answer;
 pub use coverage::{Coverage, Path};
 pub use liars::Lie;
 pub use network::Kind;

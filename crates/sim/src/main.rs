@@ -1,5 +1,7 @@
 //! The simulator's command line.
 
+mod attacks;
+
 use std::{num::NonZero, process::ExitCode, thread};
 
 use clap::Parser;
@@ -37,6 +39,12 @@ enum Command {
         #[arg(long)]
         harm_only: bool,
     },
+    /// Measures the wait that each lie causes, with 10 liars among 31 members on one continent.
+    Attacks {
+        /// How long to measure each, in simulated time.
+        #[arg(long, default_value_t = 40)]
+        seconds: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -56,6 +64,7 @@ fn main() -> ExitCode {
             println!("{}", violation.as_ref().map_or("passed".into(), ToString::to_string));
             violation.is_none()
         }
+        Command::Attacks { seconds } => attacks::measure(seconds),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -22,7 +22,7 @@ pub struct Scenario {
     pub delays_ms: Vec<Vec<u64>>,
     /// The most that a sync, or a check of signatures, usually takes.
     pub work_ms: u64,
-    /// At each start, a member's wall clock is set up to this far behind.
+    /// At each start, a member's wall clock is set up to this far behind, until the faults heal.
     pub skew_ms: u64,
     /// The time between the ledger's rounds.
     pub round_ms: u64,
@@ -45,7 +45,9 @@ pub struct Scenario {
 /// What clients send until the faults heal.
 #[derive(Clone, Copy, Debug)]
 pub struct Traffic {
-    /// The mean time between submissions.
+    /// How many clients there are. Each submission goes to a member drawn at random.
+    pub clients: usize,
+    /// The mean time between one client's submissions.
     pub gap_ms: u64,
     /// The most transactions in one.
     pub burst: u64,
@@ -149,7 +151,13 @@ impl Scenario {
             skew_ms: 0,
             round_ms: 1_000,
             prunes: false,
-            traffic: Traffic { gap_ms: 40, burst: 3, odd_percent: 0, forced_percent: 0 },
+            traffic: Traffic {
+                clients: 1,
+                gap_ms: 40,
+                burst: 3,
+                odd_percent: 0,
+                forced_percent: 0,
+            },
             liars: MemberSet::default(),
             lies: Vec::new(),
             twins: MemberSet::default(),

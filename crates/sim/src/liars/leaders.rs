@@ -118,7 +118,7 @@ impl Attack for Crook {
     fn say(&mut self, means: &mut Means, _: MemberId, message: Message) -> Option<Message> {
         let Message::Proposal(block, progress) = message else { return Some(message) };
         let double = self.doubles.of(&block, |block| match means.dice.within(1..=12) {
-            1 => block.log_time_ms += means.dice.one_of(&[1_900, 60_000, u64::MAX / 2]),
+            1 => block.log_time_ms += means.dice.one_of(&[1_900, 60_000, 1 << 60]),
             2 => block.log_time_ms -= means.dice.one_of(&[100, 60_000]),
             3 => block.next_view = Some(block.view.plus(means.dice.one_of(&[0, 4, u64::MAX]))),
             4 => block.bundles.reverse(),

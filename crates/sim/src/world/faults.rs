@@ -15,12 +15,12 @@ impl World<'_> {
     }
 
     pub(super) fn wall_clock_ms(&self, host: usize) -> u64 {
+        let skew_ms = if self.goal.is_none() { self.hosts[host].skew_ms } else { 0 };
         let errors_ms = self.faults_of(host).filter_map(|fault| match fault {
             Fault::WrongClock(by_ms) => Some(by_ms),
             _ => None,
         });
-        (self.unix_ms() - self.hosts[host].skew_ms)
-            .saturating_add_signed(errors_ms.last().unwrap_or(0))
+        (self.unix_ms() - skew_ms).saturating_add_signed(errors_ms.last().unwrap_or(0))
     }
 
     pub(super) fn begin_fault(&mut self, number: usize) {

@@ -17,7 +17,7 @@ use larkspur_protocol::{Event, Message, Verify};
 
 use self::{healing::Goal, host::Host};
 use crate::{
-    Coverage, Promise, Scenario, Violation,
+    Answer, Coverage, Promise, Scenario, Violation,
     clients::Clients,
     dice::{Dice, mix},
     keys::Keyring,
@@ -51,8 +51,8 @@ pub struct Outcome {
     pub transactions: usize,
     /// The rare paths taken.
     pub coverage: Coverage,
-    /// How long each transaction of the load took from an honest member's door to its certificate.
-    pub waits_ms: Vec<u64>,
+    /// What became of each transaction that an honest member was given, and answered for.
+    pub answers: Vec<Answer>,
     /// Each different header that an honest member published.
     pub published: BTreeMap<(Height, Digest), Arc<CertifiedHeader>>,
     /// Depends on every step of every member.
@@ -76,7 +76,7 @@ pub fn run(scenario: &Scenario, options: Options) -> Outcome {
         ended_ms: world.now_ms,
         height: world.log.height(),
         transactions: world.log.transactions(),
-        waits_ms: world.clients.waits_ms,
+        answers: world.clients.answers,
         ..world.outcome
     }
 }
@@ -149,7 +149,7 @@ impl<'a> World<'a> {
             self.after(planned.at_ms, Happening::FaultBegins(number));
             self.after(planned.at_ms + planned.for_ms, Happening::FaultEnds(number));
         }
-        self.after(0, Happening::Submission);
+        (0..self.scenario.traffic.clients).for_each(|_| self.after(0, Happening::Submission));
         self.after(0, Happening::Tick);
         self.after(self.scenario.round_ms, Happening::RoundCloses);
         self.restart_hosts();

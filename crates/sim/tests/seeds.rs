@@ -1,0 +1,22 @@
+//! A first few seeds. The `campaign` command plays thousands, and insists on the rare paths.
+
+use larkspur_sim::{Campaign, Options, Scenario, run};
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let campaign =
+        Campaign { seeds: 0..300, threads, max_failures: 1, options: Options::default() };
+    let summary = campaign.run();
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn a_seed_always_plays_the_same_way_and_no_two_play_alike() {
+    let play = |seed| run(&Scenario::draw(seed), Options::default());
+    let outcomes: Vec<_> = (0..20).map(play).collect();
+    for (seed, outcome) in (0..).zip(&outcomes) {
+        assert!(play(seed) == *outcome, "seed {seed} played differently");
+        assert_eq!(outcomes.iter().filter(|o| o.fingerprint == outcome.fingerprint).count(), 1);
+    }
+}
