@@ -1,0 +1,25 @@
+# The baseline
+
+This is the first version that does the main job from start to finish: a signed transaction in, a
+verified pre-confirmation out, later settled at that position. It is tagged `baseline`. Later
+versions are measured against it.
+
+## On 31 machines
+
+Four-core AMD EPYC virtual machines on the `continent` topology, one eight-core load machine a region,
+default traffic, rounds of 5 or 10 s, played by `tools/hosts/run.py`. These are single runs of a
+build made eleven minutes before the tag, with the same protocol. Nothing was refused or unknown in
+any, and everything settled at its position.
+
+| case | p50 | p99 | longest gap | worst 5 s | CPU a transaction |
+|---|---|---|---|---|---|
+| 40,000/s, all up | 138 ms | 187 ms | 108 ms | 139/200 ms | 10.0 µs |
+| 10 down (region 1 and two of region 2) | 199 ms | 338 ms | 168 ms | 227/375 ms | 10.0 µs |
+| the same ten, with the leader, killed and back | 163 ms | 292 ms | 113 ms | 226/330 ms | 9.7 µs |
+| ... frozen and back | 157 ms | 390 ms | 344 ms | 225/741 ms | 9.5 µs |
+| ... cut off and back | 161 ms | 461 ms | 364 ms | 227/705 ms | 9.5 µs |
+| 200,000/s | 160 ms | 748 ms | 176 ms | 184/815 ms | 4.6 µs |
+| 250,000/s | 174 ms | 1,063 ms | 203 ms | 451/1,196 ms, outside P3 | 4.3 µs |
+
+Two things stand out. With ten down, the wait steps from 178 to about 225 ms after ten seconds and
+stays there. And the first seconds of a heavy load are slow.
