@@ -7,8 +7,6 @@
 
 use std::{fmt, iter, sync::Arc};
 
-use serde::Serialize;
-
 use crate::{
     CertifiedHeader, Committee, Error, Header, Height, MemberSet, Position, Preconfirmation, TxId,
     codec::file_of_fields,
@@ -84,8 +82,7 @@ impl Claim {
 }
 
 /// How two claims contradict each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "kind", rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the variants explain their fields")]
 pub enum Conflict {
     /// One position has two transactions.
@@ -99,6 +96,16 @@ pub enum Conflict {
 }
 
 impl Conflict {
+    /// Its stable name, for programs.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::TwoTransactions { .. } => "two_transactions",
+            Self::TwoPositions { .. } => "two_positions",
+            Self::TwoHeaders { .. } => "two_headers",
+            Self::BrokenChain { .. } => "broken_chain",
+        }
+    }
+
     fn of_entries((id, position): (TxId, Position), other: (TxId, Position)) -> Option<Self> {
         match (id == other.0, position == other.1) {
             (false, true) => Some(Self::TwoTransactions { position, ids: [id, other.0] }),

@@ -82,8 +82,10 @@ fn vouchers_answer_for_their_own_headers() {
     assert_eq!(conflict(&story, ours, theirs), Ok(Conflict::TwoHeaders { height: Height(3) }));
 }
 
+type Spoil = fn(&mut Header);
+
 /// Ways to spoil height 3 so that it cannot come after height 1. Each breaks one condition only.
-pub const SPOILERS: [(&str, fn(&mut Header)); 6] = [
+pub const SPOILERS: [(&str, Spoil); 6] = [
     ("log time stands still", |it| it.log_time_ms = NOW_MS),
     ("positions overlap", |it| it.first.offset = 4),
     ("the index falls", |it| (it.first, it.first_index) = ("1.0".parse().unwrap(), 4)),
@@ -92,7 +94,7 @@ pub const SPOILERS: [(&str, fn(&mut Header)); 6] = [
     ("the index runs ahead of positions", |it| it.first_index += 1),
 ];
 
-pub fn spoiled(story: &Story, spoil: fn(&mut Header)) -> Batch {
+pub fn spoiled(story: &Story, spoil: Spoil) -> Batch {
     story.forks[2].clone().append_with(NOW_MS + 40, Entries::new(Vec::new(), Vec::new()), spoil)
 }
 

@@ -36,7 +36,7 @@ pub fn of_bytes(kind: &str, committee: &Committee, bytes: Vec<u8>) -> Outcome {
         }),
         "evidence" => decode(bytes, |it: Evidence| {
             let Verdict { conflict, culprits } = it.verify(committee)?;
-            Ok(json!({ "conflict": json!(conflict)["kind"], "culprits": members(culprits) }))
+            Ok(json!({ "conflict": conflict.kind(), "culprits": members(culprits) }))
         }),
         "final_rounds" => decode(bytes, |it| round(&it, committee)),
         "inboxes" => decode(bytes, |it: Inbox| {
