@@ -1,14 +1,9 @@
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use anyhow::Context;
 use larkspur_api::server::Tls;
 use larkspur_ledger::{Config, Service};
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
 
-use crate::frame::{Advise, CommitteeArg, Result};
+use crate::frame::{Advise, CommitteeArg, Result, bind, stop_signal};
 
 /// Run the stand-in base ledger, which settles certified batches and takes forced transactions
 #[derive(clap::Args)]
@@ -58,21 +53,9 @@ pub async fn run(args: Args) -> Result {
         Some(address) => Some(bind(address).await?),
         None => None,
     };
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let stop = async {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    };
+    let stop = stop_signal()?;
     tracing::info!(address = %api.local_addr()?, "the ledger is serving");
     service.serve(api, admin, stop).await.advise("mend the disk, and start the ledger again")
-}
-
-async fn bind(address: SocketAddr) -> Result<TcpListener> {
-    let bound = TcpListener::bind(address).await;
-    bound.with_context(|| format!("cannot listen on {address}")).advise("choose another port")
 }
 
 fn seconds(text: &str) -> anyhow::Result<Duration> {

@@ -5,6 +5,7 @@ mod check;
 mod completions;
 mod demo;
 mod dev;
+mod evidence;
 mod follow;
 mod force;
 mod frame;
@@ -18,6 +19,7 @@ mod submit;
 mod trial;
 mod user;
 mod verify;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -51,11 +53,13 @@ enum Command {
     Status(status::Args),
     Follow(follow::Args),
     Force(force::Args),
+    Evidence(evidence::Args),
     SenderKey(sender_key::Args),
     Completions(completions::Args),
     // For operators.
     Member(member::Args),
     Ledger(ledger::Args),
+    Watch(watch::Args),
     // For trying and testing.
     Demo(demo::Args),
     Dev(dev::Args),
@@ -76,10 +80,12 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args, output),
         Command::Follow(args) => follow::run(args, output),
         Command::Force(args) => force::run(args, output),
+        Command::Evidence(args) => evidence::run(args, output),
         Command::SenderKey(args) => sender_key::run(args, output),
         Command::Completions(args) => completions::run(args),
         // For operators.
         Command::Member(args) => member::run(args),
+        Command::Watch(args) => watch::run(args),
         Command::Ledger(args) => ledger::run(args),
         // For trying and testing.
         Command::Demo(args) => demo::run(args, output),

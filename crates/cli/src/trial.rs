@@ -8,7 +8,6 @@ use larkspur_harness::{
     report::Report,
 };
 use larkspur_proof::Parameters;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::frame::{Exit, Failure, Output, Result};
 
@@ -107,11 +106,9 @@ pub fn conclude(report: &Report, path: Option<PathBuf>, output: Output) -> Resul
 
 /// Runs `work`, unless Ctrl-C or SIGTERM comes first. Then `work` is dropped, and so cleans up.
 pub async fn unless_interrupted<T>(work: impl Future<Output = T>) -> Result<Option<T>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    let stop = crate::frame::stop_signal()?;
     tokio::select! {
         done = work => Ok(Some(done)),
-        _ = interrupt.recv() => Ok(None),
-        _ = terminate.recv() => Ok(None),
+        () = stop => Ok(None),
     }
 }

@@ -1,11 +1,13 @@
 use std::path::PathBuf;
 
+use larkspur_proof::{Evidence, codec::Codec};
+
 use crate::{
     frame::{CommitteeArg, Output, Result},
-    user::{self, Summary},
+    user::{self, Accusation, Summary},
 };
 
-/// Verify a pre-confirmation, a forced receipt or a settlement proof, offline
+/// Verify a pre-confirmation, a forced receipt, a settlement proof or evidence, offline
 ///
 /// It reads the file and the committee file, and connects to nobody.
 #[derive(clap::Args)]
@@ -18,6 +20,13 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result {
     let committee = args.committee.load()?;
+    let bytes = user::read(&args.file)?;
+    if bytes.starts_with(b"LKEV") {
+        let verdict = Evidence::from_bytes(bytes).and_then(|evidence| evidence.verify(&committee));
+        let verdict = verdict.map_err(|error| user::invalid(&args.file, &error))?;
+        let accusation = Accusation::of(&verdict, &committee, &args.file);
+        return output.print(&accusation, format_args!("valid: {accusation}"));
+    }
     let summary = Summary::of(&user::read_proof(&args.file, &committee)?);
     output.print(&summary, format_args!("valid: {summary}"))
 }

@@ -3,7 +3,9 @@
 mod committee;
 mod failure;
 mod output;
+mod serving;
 
 pub use committee::CommitteeArg;
 pub use failure::{Advise, Exit, Failure, Result};
 pub use output::{LogFormat, Output};
+pub use serving::{bind, stop_signal};

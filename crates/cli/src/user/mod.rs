@@ -1,5 +1,6 @@
 //! What the commands for merchants and market makers share.
 
+mod accusation;
 mod proofs;
 mod signing;
 
@@ -10,7 +11,8 @@ use larkspur_client::{Client, Code, Contradiction, Error, Options};
 use larkspur_proof::codec::Codec;
 
 pub use self::{
-    proofs::{Summary, read_proof, write_proof},
+    accusation::Accusation,
+    proofs::{Summary, invalid, read_proof, write_proof},
     signing::TransactionArgs,
 };
 use crate::frame::{Advise, CommitteeArg, Exit, Failure, Result};

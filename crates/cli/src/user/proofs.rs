@@ -16,10 +16,13 @@ use crate::frame::{Exit, Failure, Result};
 
 /// Reads a proof of any kind, and verifies it offline.
 pub fn read_proof(path: &Path, committee: &Committee) -> Result<Standing> {
-    decode_and_verify(read(path)?, committee).map_err(|error| {
-        Failure::new(Exit::Invalid, anyhow!("{} does not verify: {error}", path.display()))
-            .advise("do not rely on it, unless your committee file is the wrong one")
-    })
+    decode_and_verify(read(path)?, committee).map_err(|error| invalid(path, &error))
+}
+
+/// The failure for a file that does not verify.
+pub fn invalid(path: &Path, error: &Error) -> Failure {
+    Failure::new(Exit::Invalid, anyhow!("{} does not verify: {error}", path.display()))
+        .advise("do not rely on it, unless your committee file is the wrong one")
 }
 
 fn decode_and_verify(

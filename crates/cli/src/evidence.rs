@@ -1,0 +1,90 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::anyhow;
+use futures::{StreamExt, stream::FuturesUnordered};
+use larkspur_proof::{CertifiedHeader, Claim, Committee, Evidence, Preconfirmation, codec::Codec};
+use larkspur_watcher::Source;
+
+use crate::{
+    frame::{Advise, CommitteeArg, Exit, Failure, Output, Result},
+    user::{self, Accusation},
+};
+
+/// Turn conflicting pre-confirmations or certificates into one file that names the guilty members
+///
+/// If the files alone show no conflict, it asks the ledger and every member for their headers at
+/// the same heights. That shows a fork whose two sides are at different heights.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A pre-confirmation, or a certified header
+    first: PathBuf,
+    /// Its rival. Without one, the first is held against what the network serves
+    second: Option<PathBuf>,
+    /// Where to write the evidence
+    #[arg(long, value_name = "FILE", default_value = "evidence.lkev")]
+    out: PathBuf,
+    /// Connect to nobody
+    #[arg(long, requires = "second")]
+    offline: bool,
+    #[command(flatten)]
+    committee: CommitteeArg,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args, output: Output) -> Result {
+    let committee = args.committee.load()?;
+    let paths = [&args.first].into_iter().chain(&args.second);
+    let claims = paths.map(|path| read_claim(path, &committee)).collect::<Result<Vec<_>>>()?;
+    let evidence = match &claims[..] {
+        [first, second] if let Some(evidence) = pair(first, second) => evidence,
+        _ if args.offline => {
+            return Err(Failure::new(Exit::Unknown, anyhow!("the two files show no conflict"))
+                .advise("leave out --offline: a fork may show only in another header"));
+        }
+        _ => {
+            output.progress("asking the ledger and the members for their headers");
+            search(&claims, &committee).await?
+        }
+    };
+    let verdict = evidence.verify(&committee)?;
+    user::write(&args.out, &evidence.to_bytes())?;
+    let accusation = Accusation::of(&verdict, &committee, &args.out);
+    output.print(&accusation, &accusation)
+}
+
+fn read_claim(path: &Path, committee: &Committee) -> Result<Claim> {
+    let bytes = user::read(path)?;
+    let claim = match bytes.starts_with(b"LK") {
+        true => Preconfirmation::from_bytes(bytes).map(Claim::from),
+        false => {
+            CertifiedHeader::from_bytes(bytes).map(|it| Claim { certified: it.into(), entry: None })
+        }
+    };
+    let claim = claim.and_then(|claim| claim.verify(committee).map(|()| claim));
+    claim.map_err(|error| user::invalid(path, &error))
+}
+
+fn pair(first: &Claim, second: &Claim) -> Option<Evidence> {
+    first.conflict_with(second).map(|_| Evidence { first: first.clone(), second: second.clone() })
+}
+
+/// A source whose chain has one of two forked claims has a rival to the other at that one's height,
+/// if it has got that far.
+async fn search(claims: &[Claim], committee: &Committee) -> Result<Evidence> {
+    let sources = Source::all(committee).advise("correct the URL in the committee file")?;
+    let heights = || claims.iter().flat_map(Claim::headers).map(|header| header.height);
+    let ask = |source| heights().map(move |height| Source::certified_at(source, height, committee));
+    let mut answers: FuturesUnordered<_> = sources.iter().flat_map(ask).collect();
+    let (asked, mut agreeing) = (answers.len(), 0);
+    while let Some(answer) = answers.next().await {
+        let Ok(theirs) = answer.map(Claim::from) else { continue };
+        if let Some(evidence) = claims.iter().find_map(|claim| pair(claim, &theirs)) {
+            return Ok(evidence);
+        }
+        agreeing += 1;
+    }
+    let error =
+        anyhow!("no conflict: {agreeing} of the {asked} headers asked for came, and all agree");
+    Err(Failure::new(Exit::Unknown, error)
+        .advise("keep the files, or hand them to a watcher: a conflict may still appear"))
+}

@@ -1,0 +1,245 @@
+//! Evidence and the watcher, as a user runs them, against real members.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Child, Command, Stdio},
+    sync::Arc,
+    time::Duration,
+};
+
+use larkspur_client::{Client, Outcome};
+use larkspur_harness::{
+    cluster::{Cluster, Options},
+    layout::{Layout, Plan, Seat},
+};
+use larkspur_member::Config;
+use larkspur_proof::{
+    Committee, Height, MemberId, Parameters, Preconfirmation, SecretKey, codec::Codec,
+    fixtures::Fixture,
+};
+use serde_json::{Value, json};
+use tokio::{
+    net::TcpSocket,
+    time::{sleep, timeout},
+};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_larkspur");
+/// Generous, since a busy machine is no reason to fail.
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(50);
+
+fn command(dir: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.env_clear().current_dir(dir).args(arguments.split(' '));
+    command
+}
+
+/// The exit code, and the object on stdout, if there is one.
+fn run(dir: &Path, arguments: &str) -> (i32, Value) {
+    let mut command = command(dir, arguments);
+    let output = command.args(["--json", "--committee", "committee.json"]).output().unwrap();
+    (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap_or_default())
+}
+
+/// A process that ends with the test.
+struct Process(Child);
+
+impl Process {
+    fn start(dir: &Path, arguments: &str) -> Self {
+        Self(command(dir, arguments).stderr(Stdio::null()).spawn().unwrap())
+    }
+
+    fn watcher(dir: &Path) -> Self {
+        Self::start(dir, "watch --committee committee.json --listen 127.0.0.1:0 --exit-on-alarm")
+    }
+
+    fn exit_code(&mut self) -> Option<i32> {
+        self.0.try_wait().unwrap().map(|status| status.code().unwrap())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+async fn eventually<T>(what: &str, mut found: impl AsyncFnMut() -> Option<T>) -> T {
+    let wait = async {
+        loop {
+            match found().await {
+                Some(found) => return found,
+                None => sleep(POLL).await,
+            }
+        }
+    };
+    timeout(PATIENCE, wait).await.expect(what)
+}
+
+async fn pay(client: &Client, payload: &[u8]) -> Preconfirmation {
+    let transaction = client.draft(payload, PATIENCE).sign(&SecretKey::from_seed(&[7; 32]));
+    eventually("a pre-confirmation", async || match client.submit(transaction.clone()).await {
+        Outcome::Confirmed(proof) => Some(proof),
+        _ => None,
+    })
+    .await
+}
+
+#[test]
+fn evidence_is_made_and_verified_offline_and_never_from_consistent_files() {
+    let (fixture, dir) = (Fixture::new(7), tempfile::tempdir().unwrap());
+    let (dir, mut ours, mut theirs) = (dir.path(), fixture.log(), fixture.log());
+    let write = |name: &str, bytes: Vec<u8>| fs::write(dir.join(name), bytes).unwrap();
+    write("committee.json", serde_json::to_vec(fixture.committee.file()).unwrap());
+    theirs.signers = vec![2, 3, 4, 5, 6];
+    let rival = theirs.append(1, vec![fixture.transaction(9, 9)]);
+    write("rival", rival.preconfirmation(0).unwrap().to_bytes());
+    write("rival-header", rival.certified.to_bytes());
+    for (name, salt) in [("first", 1), ("second", 2)] {
+        let batch = ours.append(salt, vec![fixture.transaction(salt, 9)]);
+        write(name, batch.preconfirmation(0).unwrap().to_bytes());
+    }
+
+    assert_eq!(run(dir, "evidence first second --offline").0, 5);
+    assert_eq!(run(dir, "evidence first committee.json --offline").0, 3);
+    assert!(!dir.join("evidence.lkev").exists());
+    for (rival, conflict) in [("rival", "two_transactions"), ("rival-header", "two_headers")] {
+        assert_eq!(run(dir, &format!("evidence first {rival} --offline")).0, 0);
+        let (code, verdict) = run(dir, "verify evidence.lkev");
+        assert_eq!((code, &verdict["conflict"]), (0, &json!(conflict)));
+        assert_eq!(verdict["names"], json!(["member-2", "member-3", "member-4"]));
+    }
+    let mut changed = fs::read(dir.join("evidence.lkev")).unwrap();
+    changed[40] ^= 1;
+    write("changed", changed);
+    assert_eq!(run(dir, "verify changed").0, 3);
+}
+
+/// Ports that are bound and never listened on: a child may take one, and nobody else is given it.
+#[derive(Default)]
+struct Ports(Vec<TcpSocket>);
+
+impl Ports {
+    fn reserve(&mut self) -> std::net::SocketAddr {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        self.0.push(socket);
+        self.0.last().unwrap().local_addr().unwrap()
+    }
+}
+
+/// Three of four members, which reach only each other.
+struct Half {
+    client: Client,
+    _members: Vec<Process>,
+}
+
+impl Half {
+    /// Members 0 and 1 are twins: each half runs the unchanged program with their keys. `honest`
+    /// runs in this half alone, where the committee file says that it is.
+    fn start(layout: &Layout, committee: &Arc<Committee>, honest: u8, ports: &mut Ports) -> Self {
+        let nowhere = ports.reserve();
+        let mut configure = |member| {
+            let mut config = Config::load(&layout.config(MemberId(member))).unwrap();
+            if member != honest {
+                config.data = layout.dir().join(format!("twin-{member}-beside-{honest}"));
+                larkspur_member::init_data(&config.data, committee).unwrap();
+                [config.peer_listen, config.api_listen, config.admin_listen] =
+                    [(); 3].map(|()| ports.reserve());
+            }
+            (member, config)
+        };
+        let configs = [0, 1, honest].map(&mut configure);
+        let config_of = |member| configs.iter().find(|(id, _)| *id == member).map(|(_, it)| it);
+        let peer =
+            |member| (member, config_of(member).map_or(nowhere, |it| it.peer_listen).to_string());
+        let api = |member| {
+            let address = config_of(member).map_or(nowhere, |it| it.api_listen);
+            (MemberId(member), format!("http://{address}"))
+        };
+        let start = |(member, config): &(u8, Config)| {
+            let dial = (member + 1..4).map(peer).collect();
+            // Each half is kept from learning of the other through the ledger.
+            let ledger_url = Some(format!("http://{nowhere}"));
+            let config = Config { dial, ledger_url, min_free_disk_mib: 0, ..config.clone() };
+            let name = format!("{member}-beside-{honest}.toml");
+            fs::write(layout.dir().join(&name), config.to_toml().unwrap()).unwrap();
+            Process::start(layout.dir(), &format!("member --config {name}"))
+        };
+        let member_urls = (0..4).map(api).collect();
+        let options = larkspur_client::Options { member_urls, ..Default::default() };
+        let client = Client::new(committee.clone(), options).unwrap();
+        Self { client, _members: configs.iter().map(start).collect() }
+    }
+}
+
+#[tokio::test]
+async fn twins_of_f_plus_one_members_really_fork_and_the_evidence_names_only_them() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::default());
+    let (dir, ledger) = (dir.path(), ports.reserve());
+    let mut seat = |_| {
+        let [peer_port, api_port, admin_port] = [(); 3].map(|()| ports.reserve().port());
+        (Seat { host: "127.0.0.1".into(), peer_port, api_port, admin_port }, Vec::new())
+    };
+    let (members, ledger_url) = ((0..4).map(&mut seat).collect(), format!("http://{ledger}"));
+    let (layout, parameters) = (Layout::claim(dir).unwrap(), Parameters::default());
+    let committee = Arc::new(layout.write(&Plan { members, ledger_url, parameters }).unwrap());
+    let files = "--committee committee.json --key ledger/ledger.key --data ledger/data";
+    let _ledger = Process::start(dir, &format!("ledger {files} --listen {ledger}"));
+    let [east, west] = [2, 3].map(|honest| Half::start(&layout, &committee, honest, &mut ports));
+    let mut watcher = Process::watcher(dir);
+
+    let (to_ann, to_bo) =
+        tokio::join!(pay(&east.client, b"all to Ann"), pay(&west.client, b"all to Bo"));
+    assert_eq!(to_ann.position(), to_bo.position());
+    let (mut later, early) = (to_bo.clone(), to_ann.certified.header.height);
+    while later.certified.header.height < early.plus(2) || later.id == to_bo.id {
+        later = pay(&west.client, b"and more").await;
+    }
+    for (name, proof) in [("ann", to_ann), ("bo", to_bo), ("later", later)] {
+        fs::write(dir.join(name), proof.to_bytes()).unwrap();
+    }
+
+    let names_only_the_twins = |file: &str| {
+        let (code, verdict) = run(dir, &format!("verify {file}"));
+        assert_eq!((code, &verdict["culprits"]), (0, &json!([0, 1])), "{verdict}");
+    };
+    let (code, verdict) = run(dir, "evidence ann bo --offline --out same-position");
+    assert_eq!((code, &verdict["conflict"]), (0, &json!("two_transactions")));
+    assert_eq!(run(dir, "evidence ann later --out different-heights").0, 0);
+    assert_eq!(run(dir, "evidence ann --out from-one-file").0, 0);
+    assert_eq!(eventually("the alarm", async || watcher.exit_code()).await, 6);
+    drop((east, west));
+    for file in
+        ["same-position", "different-heights", "from-one-file", "larkspur-watch/alarms/001.lkev"]
+    {
+        names_only_the_twins(file);
+    }
+}
+
+#[tokio::test]
+async fn the_watcher_posts_while_the_committee_is_cut_off_from_the_ledger() {
+    let cluster =
+        Cluster::start(&Options { cuttable: true, ..Options::new(BINARY, 4) }).await.unwrap();
+    let (client, dir) = (cluster.client().unwrap(), cluster.layout().dir());
+    let settled = async || {
+        let round = client.ledger_status().await.unwrap().final_round;
+        round.map_or_else(Default::default, |it| (it.header.round, it.header.settled_height))
+    };
+    eventually("a settlement", async || (settled().await.1 > Height(0)).then_some(())).await;
+    cluster.cut_from_ledger(cluster.committee().ids().collect()).unwrap();
+    let proof = pay(&client, b"pay 5 to Bo").await;
+
+    let (cut_in, _) = settled().await;
+    eventually("three rounds", async || (settled().await.0 >= cut_in.plus(3)).then_some(())).await;
+    assert!(settled().await.1 < proof.certified.header.height, "no member can post it");
+
+    let mut watcher = Process::watcher(dir);
+    let honoured = timeout(PATIENCE, client.wait_honoured(&proof)).await.unwrap().unwrap();
+    assert_eq!(honoured.position(), proof.position());
+    fs::write(dir.join("paid"), proof.to_bytes()).unwrap();
+    assert_eq!(run(dir, "evidence paid").0, 5, "an honest committee gives no evidence");
+    assert_eq!(watcher.exit_code(), None, "and no alarm");
+}

@@ -1,0 +1,131 @@
+//! Holding what the committee signed, whoever brings it, against the chain.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use larkspur_api::{Code, Refusal};
+use larkspur_proof::{CertifiedHeader, Claim, Evidence, Height, MemberId, Verdict};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Error, Shared,
+    held::{Offered, signed_height},
+};
+
+/// A fresh claim is usually a moment ahead of the chain. This is how long it waits for it.
+const CATCH_UP: Duration = Duration::from_secs(2);
+
+/// What the chain says of a claim.
+pub enum Finding {
+    /// The chain has the very same headers.
+    Consistent,
+    /// The chain has not got that far, and nothing speaks against it yet.
+    Ahead,
+    /// The alarm has been raised.
+    Conflict(Box<Evidence>, Verdict),
+    /// It cannot be judged now.
+    Refused(Refusal),
+}
+
+impl Shared {
+    /// Compares a verified claim with the chain as it is now.
+    pub(crate) async fn examine(self: &Arc<Self>, claim: Claim) -> Result<Finding, Error> {
+        let (tip, mut finding) = (self.tip.borrow().height, Finding::Consistent);
+        if tip == Height(0) {
+            return Ok(Finding::Ahead);
+        }
+        let heights: Vec<_> = claim.headers().map(|header| header.height).collect();
+        for height in heights {
+            let ours = match self.certified_at(height.min(tip)).await? {
+                Ok(ours) => Claim::from(ours),
+                Err(refusal) => return Ok(Finding::Refused(refusal)),
+            };
+            if ours.conflict_with(&claim).is_some() {
+                return self.confront_off_thread(ours, claim).await;
+            }
+            if height > tip {
+                finding = Finding::Ahead;
+            }
+        }
+        Ok(finding)
+    }
+
+    /// [`Self::examine`], once the chain has had a moment to get there.
+    pub(crate) async fn examine_soon(self: &Arc<Self>, claim: Claim) -> Result<Finding, Error> {
+        let height = signed_height(&claim);
+        _ = timeout(CATCH_UP, self.tip_when(|tip| tip.height >= height)).await;
+        self.examine(claim).await
+    }
+
+    /// A client may bring its claim only once, so one that is ahead of the chain is kept.
+    pub(crate) async fn take_in(self: &Arc<Self>, claim: Claim) -> Result<Finding, Error> {
+        let finding = self.examine_soon(claim.clone()).await?;
+        let Finding::Ahead = finding else { return Ok(finding) };
+        let offered = claim.clone();
+        match self.off_thread(move |shared| shared.held.offer(&offered)).await? {
+            Offered::Held => Ok(Finding::Ahead),
+            Offered::Rival(rival) => self.confront_off_thread(rival, claim).await,
+            Offered::Full => Ok(Finding::Refused(Code::Overloaded.into())),
+        }
+    }
+
+    /// Judges each held claim once the chain has reached it.
+    pub(crate) async fn release_held(self: &Arc<Self>) -> Result<Infallible, Error> {
+        loop {
+            if let Some(claim) = self.off_thread(|shared| Ok(shared.held.lowest())).await?
+                && let Finding::Consistent | Finding::Conflict(..) =
+                    self.examine(claim.clone()).await?
+            {
+                self.off_thread(move |shared| shared.held.release(&claim)).await?;
+            } else {
+                sleep(self.config.poll_interval).await;
+            }
+        }
+    }
+
+    /// An honest member never leaves its chain, so asking now and then misses no fork that it is on.
+    pub(crate) async fn poll_member(self: &Arc<Self>, id: MemberId) -> Result<Infallible, Error> {
+        loop {
+            match self.client.member_status(id).await {
+                Ok(status) => {
+                    self.answering.lock().insert(id);
+                    if let Some(newest) = status.certified {
+                        self.examine_soon(newest.into()).await?;
+                    }
+                }
+                Err(error) => {
+                    self.answering.lock().remove(id);
+                    tracing::debug!(%id, %error, "a member does not answer");
+                }
+            }
+            sleep(self.config.poll_interval).await;
+        }
+    }
+
+    /// The chain's header at a height that it has reached. The outer error is the disk's.
+    async fn certified_at(
+        self: &Arc<Self>,
+        height: Height,
+    ) -> Result<Result<Arc<CertifiedHeader>, Refusal>, Error> {
+        match self.off_thread(move |shared| Ok(shared.reader.certified_header(height)?)).await? {
+            Some(certified) => Ok(Ok(certified)),
+            None => Ok(self.archive.certified_at(height, &self.config.committee).await),
+        }
+    }
+
+    /// Raises the alarm if the two make evidence. It trusts nothing that was checked before.
+    pub(crate) fn confront(&self, first: Claim, second: Claim) -> Result<Option<Finding>, Error> {
+        let evidence = Evidence { first, second };
+        let Ok(verdict) = evidence.verify(&self.config.committee) else { return Ok(None) };
+        self.alarms.accuse(&evidence, &verdict)?;
+        Ok(Some(Finding::Conflict(Box::new(evidence), verdict)))
+    }
+
+    async fn confront_off_thread(
+        self: &Arc<Self>,
+        first: Claim,
+        second: Claim,
+    ) -> Result<Finding, Error> {
+        let finding = self.off_thread(|shared| shared.confront(first, second)).await?;
+        Ok(finding.unwrap_or_else(|| Finding::Refused(Code::Internal.into())))
+    }
+}

@@ -1,0 +1,136 @@
+//! The watcher's one port. Nothing on it is secret, and nothing that it takes is believed unchecked.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use axum::{
+    Json, Router,
+    body::{Body, to_bytes},
+    extract::{Path, State},
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::IntoResponse,
+    routing::{get, post},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use larkspur_api::{Code, Refusal};
+use larkspur_proof::{Preconfirmation, Verifier, codec::Codec};
+use parking_lot::Mutex;
+use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
+use serde_json::{Value, json};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
+
+use crate::{Error, Shared, claims::Finding};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Room for a pre-confirmation with a voucher and the largest transaction of any network.
+const MAX_BODY_BYTES: usize = 136 << 10;
+const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Beyond this many pre-confirmations at once, more are refused as `overloaded`.
+const MAX_IN_HAND: usize = 256;
+
+struct Desk {
+    shared: Arc<Shared>,
+    in_hand: Arc<Semaphore>,
+    /// One check at a time, so that a flood of false certificates takes one core at most.
+    verifier: Mutex<Verifier>,
+}
+
+pub fn router(shared: Arc<Shared>) -> Router {
+    let verifier = Mutex::new(Verifier::new(shared.config.committee.clone()));
+    Router::new()
+        .route("/v1/preconfirmations", post(take_in))
+        .route("/v1/status", get(status))
+        .route("/v1/alarms/{file}", get(alarm_file))
+        .route("/metrics", get(metrics))
+        .route("/livez", get(async || "alive\n"))
+        .with_state(Arc::new(Desk {
+            shared,
+            in_hand: Semaphore::new(MAX_IN_HAND).into(),
+            verifier,
+        }))
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        tracing::error!(?error, "cannot answer a client");
+        Code::Internal.into()
+    }
+}
+
+async fn take_in(
+    State(desk): State<Arc<Desk>>,
+    body: Body,
+) -> Result<(StatusCode, Json<Value>), Refusal> {
+    let in_hand = desk.in_hand.clone().try_acquire_owned().map_err(|_| Code::Overloaded)?;
+    let bytes = timeout(BODY_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await;
+    let bytes = bytes.map_err(|_| Refusal::new(Code::Malformed, "the body did not arrive"))?;
+    let proof = Preconfirmation::from_bytes(bytes.map_err(|_| Code::Oversized)?)?;
+    // A task of its own, so that a client that hangs up frees no place while its work goes on.
+    let judge = async move {
+        let (shared, _in_hand) = (desk.shared.clone(), in_hand);
+        let verify = move || desk.verifier.lock().verify(&proof).map(|_| proof);
+        let proof = spawn_blocking(verify).await.map_err(Error::from)??;
+        Ok::<_, Refusal>(shared.take_in(proof.into()).await?)
+    };
+    let (status, answer) = match tokio::spawn(judge).await.map_err(Error::from)?? {
+        Finding::Refused(refusal) => return Err(refusal),
+        Finding::Consistent => (StatusCode::OK, json!({ "finding": "consistent" })),
+        Finding::Ahead => (StatusCode::ACCEPTED, json!({ "finding": "held" })),
+        Finding::Conflict(evidence, verdict) => {
+            let answer = json!({
+                "finding": "conflict",
+                "conflict": verdict.conflict.kind(),
+                "culprits": Vec::from_iter(verdict.culprits.iter()),
+                "evidence_base64": BASE64_STANDARD.encode(evidence.to_bytes()),
+            });
+            (StatusCode::CONFLICT, answer)
+        }
+    };
+    Ok((status, Json(answer)))
+}
+
+async fn status(State(desk): State<Arc<Desk>>) -> Json<Value> {
+    let (shared, tip) = (&desk.shared, desk.shared.tip.borrow().clone());
+    Json(json!({
+        "alarms": shared.alarms.all(),
+        "height": tip.height,
+        "log_time_ms": tip.log_time_ms,
+        "checked_round": shared.checked_round.load(Relaxed),
+        "members_answering": Vec::from_iter(shared.answering.lock().iter()),
+        "held": shared.held.len(),
+    }))
+}
+
+/// Only a name that an alarm lists is ever opened.
+async fn alarm_file(
+    State(desk): State<Arc<Desk>>,
+    Path(name): Path<String>,
+) -> Result<Vec<u8>, Refusal> {
+    let alarms = &desk.shared.alarms;
+    if !alarms.all().iter().any(|alarm| alarm.files.contains(&name)) {
+        return Err(Refusal::new(Code::NotFound, "no alarm has such a file"));
+    }
+    let path = alarms.dir().join(name);
+    Ok(tokio::fs::read(&path).await.map_err(|error| Error::File(path, error))?)
+}
+
+async fn metrics(State(desk): State<Arc<Desk>>) -> Result<impl IntoResponse, Refusal> {
+    let (shared, tip) = (&desk.shared, desk.shared.tip.borrow().clone());
+    let mut registry = Registry::with_prefix("larkspur_watcher");
+    registry.register("conflicts", "Conflicts seen, repeats included", shared.alarms.seen.clone());
+    for (name, help, value) in [
+        ("alarms", "Broken promises on record", shared.alarms.all().len() as u64),
+        ("height", "The newest batch on disk", tip.height.0),
+        ("log_timestamp_seconds", "Its log time", tip.log_time_ms / 1_000),
+        ("checked_round", "The last round checked in full", shared.checked_round.load(Relaxed)),
+        ("members_answering", "Members that answer", shared.answering.lock().len() as u64),
+        ("held", "Pre-confirmations ahead of the chain", shared.held.len() as u64),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).map_err(|_| Code::Internal)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
+}

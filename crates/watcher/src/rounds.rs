@@ -1,0 +1,107 @@
+//! Holding what the ledger signed against the chain. A mismatch does not show which of the two is
+//! at fault, so its alarm names nobody, and keeps both sides.
+
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use futures::StreamExt;
+use larkspur_proof::{Batch, FinalRound, Height, Inbox, Round, Transaction, codec::Codec};
+use tokio::time::sleep;
+
+use crate::{Error, Shared, claims::Finding};
+
+impl Shared {
+    /// Checks the newest settlement at once, which needs nothing of the committee.
+    pub(crate) async fn poll_ledger(self: &Arc<Self>) -> Result<Infallible, Error> {
+        let mut examined = Height(0);
+        loop {
+            sleep(self.config.poll_interval).await;
+            let status = self.ledger.status().await;
+            let Some(round) = status.ok().and_then(|status| status.final_round) else { continue };
+            let height = round.header.settled_height;
+            if height != examined
+                && let Ok(settled) = self.archive.certified_at(height, &self.config.committee).await
+                && let Finding::Consistent | Finding::Conflict(..) =
+                    self.examine_soon(settled.into()).await?
+            {
+                examined = height;
+            }
+            self.off_thread(move |shared| shared.check_settlement(&round)).await?;
+        }
+    }
+
+    /// Checks every round in full once the chain has absorbed it, and prunes what it settles.
+    pub(crate) async fn check_absorbed_rounds(self: &Arc<Self>) -> Result<Infallible, Error> {
+        self.tip_when(|tip| tip.height > Height(0)).await;
+        let oldest = self.off_thread(|shared| {
+            let oldest = shared.reader.heights().map_or(Height(0), |kept| *kept.start());
+            Ok(shared.reader.certified_header(oldest)?)
+        });
+        let mut rounds = self.ledger.rounds(oldest.await?.map_or(Round(1), |it| it.header.round()));
+        loop {
+            let inbox = rounds.next().await.expect("the stream of rounds never ends");
+            let (round, settled) = (inbox.round.header.round, inbox.round.header.settled_height);
+            self.tip_when(|tip| tip.round() >= round).await;
+            let check = move |shared: &Self| {
+                shared.check_settlement(&inbox.round)?;
+                shared.check_inbox(&inbox)
+            };
+            self.off_thread(check).await?;
+            self.checked_round.store(round.0, Relaxed);
+            // After an alarm, what the ledger has settled may not be this chain.
+            if self.alarms.all().is_empty() {
+                self.reader.prune(settled, self.retained_from_ms(&self.tip.borrow()));
+            }
+        }
+    }
+
+    /// The settled head must end its batch, and the settled root be the next header's history.
+    fn check_settlement(&self, round: &FinalRound) -> Result<(), Error> {
+        let (says, header_at) = (&round.header, |height| self.reader.certified_header(height));
+        let (last, next) =
+            (header_at(says.settled_height)?, header_at(says.settled_height.next())?);
+        let last = last.filter(|it| it.header.end() != says.settled_head);
+        let next = next.filter(|it| it.header.history_root != says.settled_root);
+        let Some(certified) = last.or(next) else { return Ok(()) };
+        let (number, height) = (says.round, certified.header.height);
+        let summary = format!("round {number} settles a log that contradicts height {height}");
+        let proof = [("round", round.to_bytes()), ("header", certified.to_bytes())];
+        self.alarms.raise("ledger_settlement", summary, Vec::new(), &proof)
+    }
+
+    /// A segment must name the round that opened it, and begin with just what that round forced.
+    fn check_inbox(&self, inbox: &Inbox) -> Result<(), Error> {
+        let says = &inbox.round.header;
+        let Some(batch) = self.first_batch_of(says.round)? else { return Ok(()) };
+        let (header, slots) = (batch.header(), batch.entries.transactions().iter());
+        let certified = slots.take(header.forced as usize).map(Transaction::id);
+        let forced = inbox.entries.transactions().iter().map(Transaction::id);
+        if header.inbox == says.digest() && certified.eq(forced) {
+            return Ok(());
+        }
+        let (number, height) = (says.round, header.height);
+        let summary = format!("height {height} does not absorb the ledger's round {number}");
+        let proof = [("inbox", inbox.to_bytes()), ("batch", batch.to_bytes())];
+        self.alarms.raise("ledger_inbox", summary, Vec::new(), &proof)
+    }
+
+    /// By bisection, as an empty batch has no position to look up. `None` if it is not kept.
+    fn first_batch_of(&self, round: Round) -> Result<Option<Batch>, Error> {
+        let Some(kept) = self.reader.heights() else { return Ok(None) };
+        let (mut low, mut high) = (kept.start().0, kept.end().0);
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.reader.certified_header(Height(middle))? {
+                Some(certified) if certified.header.round() >= round => high = middle,
+                _ => low = middle + 1,
+            }
+        }
+        // The oldest batch that is kept may be from the middle of its segment.
+        let is_first =
+            |batch: &Batch| low > kept.start().0 || low == 1 || batch.header().forced > 0;
+        let batch = self.reader.batch(Height(low))?;
+        Ok(batch.filter(|batch| batch.header().round() == round && is_first(batch)))
+    }
+}

@@ -1,0 +1,78 @@
+//! The watcher and the ledger: posting, and a ledger and a committee that disagree.
+
+use futures::StreamExt;
+use larkspur_proof::{Batch, CertifiedHeader, Entries, FinalRound, Height, Inbox, Position, Round};
+use serde_json::json;
+
+use crate::stage::{Chain, Stage};
+
+async fn round(stage: &Stage, number: u64) -> Inbox {
+    stage.ledger.rounds(Round(number)).next().await.unwrap()
+}
+
+fn absorb<'a>(chain: &'a mut Chain, inbox: &Inbox) -> &'a mut Chain {
+    chain.batches.push(chain.log.absorb(chain.log.last.log_time_ms + 1_000, inbox, Vec::new()));
+    chain
+}
+
+#[tokio::test]
+async fn it_posts_what_no_member_does_and_finds_nothing_wrong() {
+    let (mut stage, mut ours) = Stage::new().await;
+    ours.add(0..2).add(0..0);
+    absorb(&mut ours, &round(&stage, 1).await).add(2..5);
+    stage.serve(0..4, &ours);
+    stage.start();
+    stage.until_settled(&ours).await;
+    stage.serve(0..4, ours.add(5..6));
+    stage.until_settled(&ours).await;
+    stage.until_status("checked_round", json!(1)).await;
+    assert_eq!((stage.alarms().await, stage.metric("conflicts_total").await), (vec![], 0));
+}
+
+#[tokio::test]
+async fn a_ledger_that_settles_the_other_fork_is_noticed() {
+    let (mut stage, mut ours) = Stage::new().await;
+    let mut theirs = ours.add(0..2).fork();
+    stage.serve(0..4, &ours);
+    stage.start();
+    stage.until_settled(&ours).await;
+    stage.stop();
+
+    // The heads are at one position, so only the roots differ.
+    stage.settle(theirs.add(10..12)).await;
+    stage.serve(0..4, ours.add(2..4).add(0..0));
+    stage.start();
+    assert_eq!(stage.until_evidence("two_headers").await, [1, 2]);
+    let alarm = stage.until_alarm("ledger_settlement").await;
+    let round: FinalRound = stage.file(&alarm.files[0]).await;
+    let certified: CertifiedHeader = stage.file(&alarm.files[1]).await;
+    assert_eq!(round.verify(&stage.committee).and(certified.verify(&stage.committee)), Ok(()));
+    assert_eq!((round.header.settled_height, certified.header.height), (Height(2), Height(3)));
+    assert!(alarm.culprits.is_empty());
+}
+
+#[tokio::test]
+async fn a_ledger_that_signed_two_versions_of_a_round_is_noticed() {
+    let (mut stage, mut ours) = Stage::new().await;
+    let mut other = round(&stage, 1).await;
+    other.round.header.closed_ms += 1;
+    other.round = other.round.header.sign(&ours.fixture.ledger);
+    stage.serve(0..4, absorb(ours.add(0..2).add(0..0), &other).add(2..3).add(0..0));
+    stage.start();
+    let alarm = stage.until_alarm("ledger_inbox").await;
+    assert_eq!(stage.file::<Batch>(&alarm.files[1]).await, ours.batches[2]);
+}
+
+#[tokio::test]
+async fn a_committee_that_makes_up_a_forced_transaction_is_noticed() {
+    let (mut stage, mut ours) = Stage::new().await;
+    let (inbox, made_up) = (round(&stage, 1).await, vec![ours.fixture.transaction(0, 9_000)]);
+    ours.batches.push(ours.log.append_with(1_000, Entries::new(made_up, Vec::new()), |header| {
+        header.first = Position { round: Round(1), offset: 0 };
+        (header.forced, header.inbox) = (1, inbox.round.header.digest());
+    }));
+    stage.serve(0..4, &ours);
+    stage.start();
+    let alarm = stage.until_alarm("ledger_inbox").await;
+    assert_eq!(stage.file::<Inbox>(&alarm.files[0]).await, inbox);
+}

@@ -1,0 +1,7 @@
+//! A watcher over real sockets, between scripted members and a real ledger.
+
+mod committee;
+mod ledger;
+mod member;
+mod merchants;
+mod stage;

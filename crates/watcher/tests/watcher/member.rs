@@ -1,0 +1,67 @@
+//! A member that serves whatever chain a test gives it.
+
+use futures::{StreamExt, stream, stream::BoxStream};
+use larkspur_api::{
+    Code,
+    v1::{self, follow_request::From, follow_response::Item, member_server::Member},
+};
+use larkspur_proof::{Batch, Digest, codec::Codec};
+use tokio::sync::watch;
+use tonic::{Request, Response, Result, Streaming};
+
+#[derive(Clone, Default)]
+pub struct Script {
+    /// From height 1.
+    pub chain: Vec<Batch>,
+    /// It shows its newest header, and refuses feeds.
+    pub withholds: bool,
+}
+
+pub struct Scripted {
+    pub fingerprint: Digest,
+    pub script: watch::Receiver<Script>,
+}
+
+#[tonic::async_trait]
+impl Member for Scripted {
+    type SubmitStream = BoxStream<'static, Result<v1::SubmitResponse>>;
+    type FollowStream = BoxStream<'static, Result<v1::FollowResponse>>;
+
+    async fn submit(
+        &self,
+        _: Request<Streaming<v1::SubmitRequest>>,
+    ) -> Result<Response<Self::SubmitStream>> {
+        Err(Code::Stalled.into())
+    }
+
+    async fn lookup(&self, _: Request<v1::LookupRequest>) -> Result<Response<v1::LookupResponse>> {
+        Err(Code::Stalled.into())
+    }
+
+    async fn follow(
+        &self,
+        request: Request<v1::FollowRequest>,
+    ) -> Result<Response<Self::FollowStream>> {
+        let (Some(From::Height(from)), false) =
+            (request.into_inner().from, self.script.borrow().withholds)
+        else {
+            return Err(Code::Stalled.into());
+        };
+        let next = async |(mut script, index): (watch::Receiver<Script>, usize)| {
+            let has_it = script.wait_for(|script| index < script.chain.len()).await.ok()?;
+            let item = Some(Item::Batch(has_it.chain[index].to_bytes().into()));
+            drop(has_it);
+            Some((Ok(v1::FollowResponse { item }), (script, index + 1)))
+        };
+        Ok(Response::new(stream::unfold((self.script.clone(), from as usize - 1), next).boxed()))
+    }
+
+    async fn status(&self, _: Request<v1::StatusRequest>) -> Result<Response<v1::MemberStatus>> {
+        let newest = self.script.borrow().chain.last().map(|batch| batch.certified.to_bytes());
+        Ok(Response::new(v1::MemberStatus {
+            fingerprint: self.fingerprint.to_bytes().into(),
+            certified_header: newest.unwrap_or_default().into(),
+            ..Default::default()
+        }))
+    }
+}

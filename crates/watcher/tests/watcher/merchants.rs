@@ -1,0 +1,78 @@
+//! Pre-confirmations that clients hand in.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use larkspur_proof::{Evidence, Height, MemberSet, Preconfirmation, codec::Codec};
+use serde_json::json;
+
+use crate::stage::Stage;
+
+#[tokio::test]
+async fn a_true_one_is_consistent_and_a_false_one_is_refused() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.serve(0..4, ours.add(0..2).add(2..4));
+    stage.start();
+    stage.until_height(Height(2)).await;
+    assert_eq!(stage.hand_in(&ours.confirmed(1)).await, (200, json!({ "finding": "consistent" })));
+
+    let (status, answer) = stage.hand_in(&Preconfirmation { entry: 1, ..ours.confirmed(1) }).await;
+    assert_eq!((status, &answer["code"]), (400, &json!("bad_data")));
+    assert_eq!(stage.http("POST /v1/preconfirmations", b"LKPC").await.0, 400);
+    assert_eq!(stage.http("GET /v1/alarms/..%2Flog%2Fmanifest", b"").await.0, 404);
+    assert_eq!(stage.alarms().await, []);
+}
+
+#[tokio::test]
+async fn one_from_a_fork_older_than_the_watcher_comes_back_as_evidence() {
+    let (mut stage, mut ours) = Stage::new().await;
+    let mut theirs = ours.fork();
+    stage.settle(ours.add(0..2).add(2..4).add(4..6)).await;
+    stage.serve(0..4, &ours);
+    stage.start();
+    stage.until_height(Height(3)).await;
+    assert_eq!(stage.hand_in(&ours.confirmed(1)).await.0, 200);
+
+    let (status, answer) = stage.hand_in(&theirs.add(10..12).confirmed(1)).await;
+    assert_eq!((status, &answer["culprits"]), (409, &json!([1, 2])));
+    let bytes = BASE64_STANDARD.decode(answer["evidence_base64"].as_str().unwrap()).unwrap();
+    let verdict = Evidence::from_bytes(bytes).unwrap().verify(&stage.committee).unwrap();
+    assert_eq!(verdict.culprits, MemberSet(0b0110));
+    assert_eq!(stage.until_evidence("two_headers").await, [1, 2]);
+}
+
+/// The committee certifies a payment for one merchant's eyes only, and later goes on without it.
+#[tokio::test]
+async fn a_secret_tail_is_held_through_a_restart_until_it_is_contradicted() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.serve(0..4, ours.add(0..2));
+    stage.start();
+    stage.until_height(Height(1)).await;
+    let secret = ours.fork().add(0..0).add(10..11).confirmed(3);
+    assert_eq!(stage.hand_in(&secret).await, (202, json!({ "finding": "held" })));
+
+    stage.start();
+    assert_eq!((stage.metric("held").await, stage.metric("alarms").await), (1, 0));
+    stage.settle(ours.add(0..0).add(2..3)).await;
+    stage.serve(0..4, &ours);
+    assert_eq!(stage.until_evidence("two_headers").await, [1, 2]);
+    stage.until_status("held", json!(0)).await;
+}
+
+#[tokio::test]
+async fn a_true_tail_is_let_go_when_the_chain_reaches_it() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.start();
+    assert_eq!(stage.hand_in(&ours.add(0..2).add(2..4).confirmed(2)).await.0, 202);
+    stage.serve(0..4, &ours);
+    stage.until_status("held", json!(0)).await;
+    assert_eq!(stage.alarms().await, []);
+}
+
+#[tokio::test]
+async fn two_merchants_are_compared_though_no_member_serves_anything() {
+    let (mut stage, mut ours) = Stage::new().await;
+    let mut theirs = ours.fork();
+    stage.start();
+    assert_eq!(stage.hand_in(&ours.add(0..1).confirmed(1)).await.0, 202);
+    assert_eq!(stage.hand_in(&theirs.add(1..2).confirmed(1)).await.0, 409);
+    assert_eq!(stage.until_evidence("two_transactions").await, [1, 2]);
+}

@@ -1,0 +1,245 @@
+//! Four scripted members, a ledger, and a watcher on a runtime of its own, so that stopping it
+//! leaves nothing but its files.
+
+use std::{
+    future::pending,
+    net::SocketAddr,
+    ops::Range,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use larkspur_api::{server, v1::member_server::MemberServer};
+use larkspur_ledger::{BaseLedger, Service};
+use larkspur_proof::{
+    Batch, Committee, Evidence, Height, Preconfirmation,
+    codec::Codec,
+    fixtures::{Fixture, Log},
+};
+use larkspur_watcher::{Alarm, Config, Watcher};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::{oneshot, watch},
+    time::{sleep, timeout},
+};
+use tonic::service::Routes;
+
+use crate::member::{Script, Scripted};
+
+/// A log that members 0, 1 and 2 certify, and that remembers its batches.
+#[derive(Clone)]
+pub struct Chain {
+    pub fixture: Fixture,
+    pub log: Log,
+    pub batches: Vec<Batch>,
+}
+
+impl Chain {
+    /// Adds a batch with a transaction for each salt.
+    pub fn add(&mut self, salts: Range<u64>) -> &mut Self {
+        let transactions = salts.map(|salt| self.fixture.transaction(salt, 200_000)).collect();
+        self.batches.push(self.log.append(self.log.last.log_time_ms + 1_000, transactions));
+        self
+    }
+
+    /// The same so far, and from here on certified by members 1, 2 and 3.
+    pub fn fork(&self) -> Self {
+        let mut fork = self.clone();
+        fork.log.signers = vec![1, 2, 3];
+        fork
+    }
+
+    /// The pre-confirmation of the first entry at `height`.
+    pub fn confirmed(&self, height: usize) -> Preconfirmation {
+        self.batches[height - 1].preconfirmation(0).unwrap()
+    }
+}
+
+pub struct Stage {
+    pub committee: Arc<Committee>,
+    pub ledger: BaseLedger,
+    scripts: Vec<watch::Sender<Script>>,
+    /// Kept across restarts, so that nobody else can take the port.
+    listener: std::net::TcpListener,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    dir: TempDir,
+}
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+impl Stage {
+    /// The watcher is not started yet, and no member has a batch.
+    pub async fn new() -> (Self, Chain) {
+        let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
+        let (mut file, mut scripts) = (fixture.committee.file().clone(), Vec::new());
+        for member in &mut file.members {
+            let ((listener, url), (sender, script)) =
+                (listen().await, watch::channel(Script::default()));
+            let scripted = Scripted { fingerprint: fixture.committee.fingerprint(), script };
+            let router = Routes::new(MemberServer::new(scripted)).into_axum_router();
+            tokio::spawn(server::serve(listener, router, Default::default(), pending()));
+            member.url = url;
+            scripts.push(sender);
+        }
+        let api;
+        (api, file.ledger.url) = listen().await;
+        let committee = Arc::new(Committee::new(file).unwrap());
+        let service = Service::open(larkspur_ledger::Config {
+            committee: committee.clone(),
+            key: fixture.ledger.clone(),
+            data: dir.path().join("ledger"),
+            round_length: Duration::from_millis(200),
+            min_free_disk_bytes: 0,
+            tls: None,
+        });
+        tokio::spawn(service.unwrap().serve(api, None, pending()));
+        let ledger = BaseLedger::new(&committee.file().ledger.url, committee.clone()).unwrap();
+        let listener = listen().await.0.into_std().unwrap();
+        let stage = Self { committee, ledger, scripts, listener, running: None, dir };
+        (stage, Chain { log: fixture.log(), fixture, batches: Vec::new() })
+    }
+
+    /// Starts the watcher, after stopping it if it runs.
+    pub fn start(&mut self) {
+        self.stop();
+        let config = Config {
+            committee: self.committee.clone(),
+            data: self.dir.path().join("watcher"),
+            retention: Duration::from_secs(3_600),
+            poll_interval: Duration::from_millis(50),
+        };
+        let (listener, (stop, stopped)) = (self.listener.try_clone().unwrap(), oneshot::channel());
+        let run = async move {
+            let watcher = Watcher::open(config).unwrap();
+            tokio::select! {
+                _ = stopped => {}
+                Err(error) = watcher.run(TcpListener::from_std(listener).unwrap()) => panic!("{error}"),
+            }
+        };
+        let runtime =
+            || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        self.running = Some((stop, thread::spawn(move || runtime().block_on(run))));
+    }
+
+    pub fn stop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            thread.join().unwrap();
+        }
+    }
+
+    pub fn serve(&self, members: Range<usize>, chain: &Chain) {
+        self.script(members, Script { chain: chain.batches.clone(), withholds: false });
+    }
+
+    /// These members show only the newest header of `chain`.
+    pub fn show(&self, members: Range<usize>, chain: &Chain) {
+        self.script(members, Script { chain: chain.batches.clone(), withholds: true });
+    }
+
+    fn script(&self, members: Range<usize>, script: Script) {
+        self.scripts[members].iter().for_each(|sender| drop(sender.send_replace(script.clone())));
+    }
+
+    /// Posts all of `chain` to the ledger, and waits until it is settled.
+    pub async fn settle(&self, chain: &Chain) {
+        let batches = chain.batches.iter().map(|batch| batch.to_bytes().into());
+        self.ledger.post(batches.collect()).await.unwrap();
+        self.until_settled(chain).await;
+    }
+
+    pub async fn until_settled(&self, chain: &Chain) {
+        eventually("the chain settles", async || {
+            let round = self.ledger.status().await.unwrap().final_round?;
+            (round.header.settled_root == chain.log.history.root()).then_some(())
+        })
+        .await;
+    }
+
+    /// One exchange with the watcher: `request` is like `GET /path`.
+    pub async fn http(&self, request: &str, body: &[u8]) -> (u16, Vec<u8>) {
+        let address: SocketAddr = self.listener.local_addr().unwrap();
+        let (mut socket, mut answer) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+        let head = format!("{request} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
+        socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+        socket.read_to_end(&mut answer).await.unwrap();
+        let body_at = answer.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4;
+        (str::from_utf8(&answer[9..12]).unwrap().parse().unwrap(), answer.split_off(body_at))
+    }
+
+    pub async fn hand_in(&self, proof: &Preconfirmation) -> (u16, Value) {
+        let (status, body) = self.http("POST /v1/preconfirmations", &proof.to_bytes()).await;
+        (status, serde_json::from_slice(&body).unwrap())
+    }
+
+    pub async fn status(&self) -> Value {
+        serde_json::from_slice(&self.http("GET /v1/status", b"").await.1).unwrap()
+    }
+
+    pub async fn until_status(&self, key: &str, value: Value) {
+        eventually(key, async || (self.status().await[key] == value).then_some(())).await;
+    }
+
+    pub async fn until_height(&self, Height(height): Height) {
+        self.until_status("height", height.into()).await;
+    }
+
+    pub async fn alarms(&self) -> Vec<Alarm> {
+        serde_json::from_value(self.status().await["alarms"].take()).unwrap()
+    }
+
+    pub async fn until_alarm(&self, kind: &str) -> Alarm {
+        eventually(kind, async || self.alarms().await.into_iter().find(|it| it.kind == kind)).await
+    }
+
+    pub async fn file<T: Codec>(&self, name: &str) -> T {
+        T::from_bytes(self.http(&format!("GET /v1/alarms/{name}"), b"").await.1).unwrap()
+    }
+
+    /// Waits for an alarm of this kind, and returns whom its evidence names when verified anew.
+    pub async fn until_evidence(&self, kind: &str) -> Vec<u8> {
+        let alarm = self.until_alarm(kind).await;
+        let verdict = self.file::<Evidence>(&alarm.files[0]).await.verify(&self.committee).unwrap();
+        assert_eq!(verdict.conflict.kind(), kind);
+        assert_eq!(Vec::from_iter(verdict.culprits.iter()), alarm.culprits);
+        alarm.culprits.iter().map(|member| member.0).collect()
+    }
+
+    pub async fn metric(&self, name: &str) -> u64 {
+        let metrics = String::from_utf8(self.http("GET /metrics", b"").await.1).unwrap();
+        let name = format!("larkspur_watcher_{name} ");
+        metrics.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
+    }
+
+    pub fn watcher_file(&self, name: &str) -> std::path::PathBuf {
+        self.dir.path().join("watcher").join(name)
+    }
+}
+
+impl Drop for Stage {
+    fn drop(&mut self) {
+        if !thread::panicking() {
+            self.stop();
+        }
+    }
+}
+
+pub async fn eventually<T>(what: &str, mut found: impl AsyncFnMut() -> Option<T>) -> T {
+    let wait = async {
+        loop {
+            match found().await {
+                Some(found) => return found,
+                None => sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    timeout(Duration::from_secs(90), wait).await.expect(what)
+}
