@@ -177,7 +177,11 @@ impl Core {
             .stuck_since_ms()
             .is_some_and(|since_ms| self.clock.passed(since_ms.max(entered_ms), patience_ms));
         let term_ms = self.tuning.term_ms.max(self.tuning.idle_ms);
-        is_gone || is_skipped || is_slow || self.clock.passed(entered_ms, term_ms + patience_ms)
+        // When a whole rotation has failed, the next leader is no better, and haste only spins.
+        let has_hope = view <= view_after(self.signer.high_qc()).plus(self.committee.size() as u64);
+        let is_useless = (is_gone || is_skipped)
+            && (has_hope || self.clock.passed(entered_ms, self.tuning.timeout_ms));
+        is_useless || is_slow || self.clock.passed(entered_ms, term_ms + patience_ms)
     }
 
     fn backoff_ms(&self) -> u64 {
