@@ -66,7 +66,8 @@ impl Campaign {
     fn play(&self, seed: u64, scenario: &Scenario) -> Outcome {
         let played = thread::scope(|scope| {
             let named = thread::Builder::new().name(replay_command(seed));
-            let play = || panic::catch_unwind(AssertUnwindSafe(|| run(scenario, self.options)));
+            let play =
+                || panic::catch_unwind(AssertUnwindSafe(|| run(scenario, self.options.clone())));
             named.spawn_scoped(scope, play).expect("a thread can be started").join()
         });
         played.flatten().unwrap_or_else(|_| Outcome {

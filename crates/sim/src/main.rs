@@ -5,7 +5,7 @@ mod attacks;
 use std::{num::NonZero, process::ExitCode, thread};
 
 use clap::Parser;
-use larkspur_sim::{Campaign, Options, Scenario, run};
+use larkspur_sim::{Campaign, Options, Promise, Scenario, run};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,17 +27,17 @@ enum Command {
         /// Stop once this many seeds have failed.
         #[arg(long, default_value_t = 10)]
         max_failures: usize,
-        /// Play on past a broken voting rule, to see whether harm comes of it.
-        #[arg(long)]
-        harm_only: bool,
+        /// Play on past all broken promises but these.
+        #[arg(long, value_delimiter = ',')]
+        only: Vec<Promise>,
     },
     /// Plays one seed, and prints all that happens.
     Replay {
         /// The seed.
         seed: u64,
-        /// Play on past a broken voting rule, to see whether harm comes of it.
-        #[arg(long)]
-        harm_only: bool,
+        /// Play on past all broken promises but these.
+        #[arg(long, value_delimiter = ',')]
+        only: Vec<Promise>,
     },
     /// Measures the wait that each lie causes, with 10 liars among 31 members on one continent.
     Attacks {
@@ -49,18 +49,18 @@ enum Command {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Campaign { from, seeds, threads, max_failures, harm_only } => {
+        Command::Campaign { from, seeds, threads, max_failures, only } => {
             let threads = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
-            let (seeds, options) = (from..from + seeds, Options { harm_only, trace: false });
+            let (seeds, options) = (from..from + seeds, Options { only, trace: false });
             let summary = Campaign { seeds, threads, max_failures, options }.run();
             let missed = summary.coverage.missed();
             println!("{summary}; paths never taken: {missed:?}");
             summary.failures.is_empty() && missed.is_empty()
         }
-        Command::Replay { seed, harm_only } => {
+        Command::Replay { seed, only } => {
             let scenario = Scenario::draw(seed);
             println!("{scenario:?}");
-            let violation = run(&scenario, Options { harm_only, trace: true }).violation;
+            let violation = run(&scenario, Options { only, trace: true }).violation;
             println!("{}", violation.as_ref().map_or("passed".into(), ToString::to_string));
             violation.is_none()
         }

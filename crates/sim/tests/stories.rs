@@ -60,6 +60,15 @@ fn a_vote_that_outlived_its_block_does_not_carry_the_blocks_child() {
     assert!(coverage.count(Path::TornWrite) > 0);
 }
 
+/// Nobody can lead, so nobody waits for a leader, and each failed view leaves a block behind.
+#[test]
+fn a_committee_that_retires_all_at_once_does_not_spin_through_views() {
+    play(3, |seed| {
+        let scenario = Scenario { delays_ms: vec![vec![1]], work_ms: 0, ..Scenario::calm(seed, 7) };
+        scenario.with(500, 8_000, &[0, 1, 2, 3, 4, 5, 6], Fault::Retire)
+    });
+}
+
 #[test]
 fn the_whole_committee_restarts_unaided_after_losing_power() {
     for last_write in [LastWrite::Lost, LastWrite::Torn, LastWrite::Kept] {

@@ -9,7 +9,7 @@ pub use conduct::Conduct;
 pub use log::CertifiedLog;
 
 /// What a run can break.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Promise {
     /// P1: no two certificates that could be made give a position two transactions, or a
     /// transaction two positions.

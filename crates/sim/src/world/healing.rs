@@ -59,8 +59,9 @@ impl World<'_> {
         }
         let verdict = live.iter().try_for_each(|&host| self.check_recovered(host, goal));
         let verdict = verdict.and_then(|()| self.check_settled(goal));
-        self.is_over = verdict.is_ok() || self.is_beyond_f();
-        if self.now_ms < self.scenario.healed_ms + RECOVERY_MS { Ok(()) } else { verdict }
+        let is_late = self.now_ms >= self.scenario.healed_ms + RECOVERY_MS;
+        self.is_over = verdict.is_ok() || is_late || self.is_beyond_f();
+        if is_late { verdict } else { Ok(()) }
     }
 
     fn check_recovered(&self, host: usize, goal: Goal) -> Verdict {

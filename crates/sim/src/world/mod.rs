@@ -30,12 +30,12 @@ use crate::{
 const START_UNIX_MS: u64 = 1_800_000_000_000;
 
 /// How to watch a run. It plays the same way regardless.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Options {
     /// Print all that happens.
     pub trace: bool,
-    /// Play on past a broken [`Promise::Rules`], to see whether harm comes of it.
-    pub harm_only: bool,
+    /// If any are listed, play on past all other promises that are broken.
+    pub only: Vec<Promise>,
 }
 
 /// How a run went.
@@ -194,7 +194,8 @@ impl<'a> World<'a> {
     /// Ends the run if the verdict is a violation that counts.
     fn judge(&mut self, verdict: Verdict) {
         let Err(violation) = verdict else { return };
-        let is_excused = (self.options.harm_only && violation.promise == Promise::Rules)
+        let only = &self.options.only;
+        let is_excused = !(only.is_empty() || only.contains(&violation.promise))
             || (self.is_beyond_f() && !violation.promise.holds_beyond_f());
         if !is_excused {
             self.outcome.violation.get_or_insert(violation);
