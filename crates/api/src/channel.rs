@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use tokio::net::TcpStream;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+use tower::ServiceExt;
 
 use crate::{
     MAX_MESSAGE_BYTES,
@@ -37,8 +40,14 @@ pub fn channel(url: &str) -> Result<Channel, ChannelError> {
         Some("https") => endpoint.tls_config(ClientTlsConfig::new().with_native_roots())?,
         _ => return Err(bad_url()),
     };
+    let mut connector = HttpConnector::new();
+    connector.enforce_http(false);
+    // Tuning fails only for a socket that is already broken, which its first use will show.
+    let connector = connector.map_response(|socket: TokioIo<TcpStream>| {
+        _ = crate::socket::tune(socket.inner());
+        socket
+    });
     Ok(endpoint
-        .tcp_nodelay(true)
         .connect_timeout(Duration::from_secs(3))
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -46,7 +55,7 @@ pub fn channel(url: &str) -> Result<Channel, ChannelError> {
         .http2_keep_alive_interval(Duration::from_secs(5))
         .keep_alive_timeout(Duration::from_secs(5))
         .keep_alive_while_idle(true)
-        .connect_lazy())
+        .connect_with_connector_lazy(connector))
 }
 
 /// A member's API over a new [`channel`], able to read the largest batch.

@@ -6,6 +6,7 @@ mod code;
 pub mod json;
 mod refusal;
 pub mod server;
+pub mod socket;
 
 pub use channel::{ChannelError, channel, ledger_client, member_client};
 pub use code::{Code, Retry};

@@ -134,7 +134,7 @@ impl Server {
     async fn accept(self, socket: Watched<TcpStream>, connection: Connection) {
         let Connection { address, closed, .. } = connection.clone();
         let served = async {
-            socket.get_ref().set_nodelay(true)?;
+            crate::socket::tune(socket.get_ref())?;
             match self.options.tls.clone() {
                 Some(tls) => {
                     self.speak_http(tls.acceptor().accept(socket).await?, connection).await

@@ -95,7 +95,7 @@ impl Handshaker {
 }
 
 fn tune(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-    socket.set_nodelay(true)?;
+    larkspur_api::socket::tune(&socket)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))

@@ -159,7 +159,11 @@ async fn accept(
         let (handshaker, callers) = (handshaker.clone(), callers.clone());
         let handshake = tokio::spawn(async move {
             match handshaker.accept(socket).await {
-                Ok((peer, stream)) => drop(callers.get(peer.index()).map(|c| c.try_send(stream))),
+                Ok((peer, stream)) => {
+                    if let Some(caller) = callers.get(peer.index()) {
+                        _ = caller.try_send(stream);
+                    }
+                }
                 Err(error) => tracing::debug!(%address, %error, "refused a caller"),
             }
         });
