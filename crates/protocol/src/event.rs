@@ -143,6 +143,9 @@ pub enum Halt {
         /// The certificate that showed it, if one did.
         rival: Option<Arc<CertifiedHeader>>,
     },
+    /// The ledger broke its own rules, and going on could give a transaction a second position.
+    #[error("the ledger's round {0} forces a transaction that had expired before the round began")]
+    ForcedTooLate(Round),
     /// See [`IndexFailure`].
     #[error(transparent)]
     Index(#[from] IndexFailure),

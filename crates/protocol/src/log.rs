@@ -130,6 +130,10 @@ impl Log {
         let forced = node.inbox.as_ref().map_or(&[][..], |inbox| inbox.entries.transactions());
         let mut at = body.parts[0].len() - forced.iter().map(|tx| tx.bytes().len()).sum::<usize>();
         for transaction in forced {
+            // S5 rests on the ledger never doing this: the id may be forgotten already.
+            if transaction.id().expiry_ms() < self.closed_ms {
+                return Err(Halt::ForcedTooLate(state.round));
+            }
             if !self.ids.claim(transaction.id(), slots.next_index())? {
                 voids.push(slots.count());
             }
