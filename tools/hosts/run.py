@@ -30,7 +30,9 @@ DEFAULTS = {
     "load": [],  # more flags for `larkspur load`
     "set": {},  # keys of member.toml, as in {"tuning.block_ms": 10}
     "down": [],  # members that are never started
-    "faults": [],  # {"at_s", "action", "members", "with_leader"}
+    # Each is {"at_s", "action", "members"}. "with_leader" waits until one of those members leads.
+    # "only_leader" spares all but the leader, from this fault and the later ones.
+    "faults": [],
 }
 
 
@@ -161,6 +163,8 @@ class Member(Host):
         for fault in self.run["faults"]:
             if self.args.index in fault.get("members", []):
                 sleep_until(start + fault["at_s"])
+                if fault.get("only_leader") and self.leader() != self.args.index:
+                    break
                 if fault.get("with_leader"):
                     self.wait_for_leader_among(fault["members"])
                 self.events.append([round(time.time() - start, 3), fault["action"]])
@@ -171,11 +175,13 @@ class Member(Host):
         note = {"member": self.args.index, "cpu_s": self.cpu_s, "rss_mib": self.rss_mib}
         return note | {"counters": counters, "events": self.events}
 
+    def leader(self):
+        return json.loads(http(f"{self.api}/v1/status"))["leader"]
+
     def wait_for_leader_among(self, members):
         """All of them see the same view begin, and go a third of the way into its term."""
-        leads = lambda: json.loads(http(f"{self.api}/v1/status"))["leader"] in members
         for awaited in (False, True):
-            while leads() != awaited:
+            while (self.leader() in members) != awaited:
                 time.sleep(0.005)
         time.sleep(0.3)
 
