@@ -51,7 +51,10 @@ async fn serve(options: &Options, output: Output) -> Result<Infallible> {
     let file = cluster.committee().file();
     let urls: Vec<_> = file.members.iter().map(|member| &member.url).collect();
     let committee = cluster.layout().committee();
-    let json = json!({ "committee": committee, "members": urls, "ledger": file.ledger.url });
+    let pids: Vec<_> = cluster.committee().ids().map(|id| cluster.pid(id)).collect();
+    let json = json!({
+        "committee": committee, "members": urls, "pids": pids, "ledger": file.ledger.url
+    });
     output.print(&json, welcome(&cluster, options)?)?;
 
     let mut told = 0;
