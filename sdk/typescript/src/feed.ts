@@ -1,0 +1,194 @@
+// Following the certified log: each batch once, in order, verified, from whichever member serves it.
+
+import { binary, open, parseJson, readLines } from "./http.js";
+import type { Members } from "./members.js";
+import { type Batch, type Entry, readBatch } from "./proof/batch.js";
+import { decode } from "./proof/codec.js";
+import type { Committee } from "./proof/committee.js";
+import { findEvidence } from "./proof/evidence.js";
+import { checkCertifiedHeader, follows, type Header, readCertifiedHeader } from "./proof/header.js";
+import { type FinalRound, verifyFinalRound } from "./proof/settlement.js";
+import { asRefusal, Refusal, refusalIn } from "./refusal.js";
+import { Scope, sleep, within } from "./time.js";
+
+/** How much may be read ahead to share one check of a certificate. */
+const MAX_RUN_LINES = 256;
+const MAX_RUN_CHARS = 4 << 20;
+/** The pause after every member has been tried. */
+const PAUSE_MS = 500;
+
+export interface FollowOptions {
+  /** The first height to give: to resume, your last plus one. By default, a member's newest. */
+  fromHeight?: bigint;
+  /** Leaves `entries` empty, and the batches' data unsent. */
+  headersOnly?: boolean;
+  /** How long a member may send no batch before another is tried. By default 5 s. */
+  silenceMs?: number;
+  /** Told of each member that is given up on, and why. */
+  onFailover?: (url: string, why: Refusal) => void;
+  /** Ends the feed, without an error. */
+  signal?: AbortSignal;
+}
+
+export type FeedEvent =
+  | { readonly type: "batch"; readonly header: Header; readonly entries: readonly Entry[] }
+  | { readonly type: "round"; readonly round: FinalRound };
+
+/** A quorum signed two headers that fit on no one chain. More than f members are faulty. */
+export class ForkError extends Error {
+  override readonly name = "ForkError";
+
+  /** `evidence` is an `.lkev` file. Keep it. */
+  constructor(readonly evidence: Uint8Array) {
+    super("The committee has certified a fork.");
+  }
+}
+
+export class Feed {
+  #last: Batch | undefined;
+  #round = 0n;
+
+  constructor(
+    readonly committee: Committee,
+    readonly members: Members,
+    readonly options: FollowOptions,
+  ) {}
+
+  async *events(): AsyncGenerator<FeedEvent, void> {
+    const { signal, onFailover } = this.options;
+    while (!signal?.aborted) {
+      const before = this.#last;
+      const pruned = [];
+      for (const url of this.members.urls) {
+        const why = yield* this.#fromMember(url);
+        if (signal?.aborted) return;
+        this.members.demote(url);
+        onFailover?.(url, why);
+        if (why.code === "pruned") pruned.push(why);
+      }
+      if (this.#last === before && pruned.length >= this.members.witnesses) throw pruned[0];
+      await sleep(PAUSE_MS, signal);
+    }
+  }
+
+  get #nextHeight(): bigint | undefined {
+    if (this.#last) return this.#last.certified.header.height + 1n;
+    return this.options.fromHeight === 0n ? 1n : this.options.fromHeight;
+  }
+
+  /** Gives what one member has, and returns why that ended. */
+  async *#fromMember(url: string): AsyncGenerator<FeedEvent, Refusal> {
+    const { headersOnly = false, silenceMs = 5_000, signal } = this.options;
+    const from = this.#nextHeight === undefined ? "" : `&height=${this.#nextHeight}`;
+    const scope = new Scope(signal);
+    try {
+      const opening = open(url, `/v1/feed?headers_only=${headersOnly}${from}`, scope.signal);
+      const response = await within(silenceMs, opening);
+      const source = response && new Source(readLines(response));
+      // Only time spent waiting counts as silence, and only a batch ends it.
+      for (let silentMs = 0; source && silentMs < silenceMs;) {
+        const [start, before] = [performance.now(), this.#last];
+        const lines = await source.take(silenceMs - silentMs);
+        silentMs += performance.now() - start;
+        for (const event of this.#verify(lines)) {
+          scope.signal.throwIfAborted();
+          yield event;
+        }
+        if (this.#last !== before) silentMs = 0;
+      }
+      return new Refusal("stalled", "The feed is silent.");
+    } catch (error) {
+      if (error instanceof ForkError) throw error;
+      return asRefusal(error);
+    } finally {
+      scope.close();
+    }
+  }
+
+  /**
+   * A certificate takes longer to check than the next batch takes to come. But each header names
+   * its parent, so in a run of headers that follow each other only the last needs checking.
+   */
+  *#verify(lines: readonly string[]): Generator<FeedEvent, void> {
+    const run: Batch[] = [];
+    for (const line of lines) {
+      const body = parseJson(line);
+      if (body.type === "batch") {
+        const batch = this.options.headersOnly
+          ? {
+              certified: decode(binary(body, "certified_header"), readCertifiedHeader),
+              entries: [],
+            }
+          : decode(binary(body, "batch"), readBatch);
+        if (!this.#comesNext(batch, run.at(-1) ?? this.#last)) {
+          yield* this.#accept(run);
+          throw this.#breakBefore(batch);
+        }
+        run.push(batch);
+        continue;
+      }
+      yield* this.#accept(run.splice(0));
+      if (body.type === "error") throw refusalIn(body);
+      if (body.type === "round") yield* this.#acceptRound(binary(body, "final_round"));
+    }
+    yield* this.#accept(run);
+  }
+
+  #comesNext({ certified: { header } }: Batch, previous: Batch | undefined): boolean {
+    if (previous) return follows(header, previous.certified.header);
+    return header.height === (this.#nextHeight ?? header.height);
+  }
+
+  *#accept(run: readonly Batch[]): Generator<FeedEvent, void> {
+    const last = run.at(-1);
+    if (!last) return;
+    checkCertifiedHeader(this.committee, last.certified);
+    this.#last = last;
+    for (const { certified, entries } of run)
+      yield { type: "batch", header: certified.header, entries };
+  }
+
+  *#acceptRound(bytes: Uint8Array): Generator<FeedEvent, void> {
+    const round = verifyFinalRound(this.committee, bytes);
+    if (round.round <= this.#round) return;
+    this.#round = round.round;
+    yield { type: "round", round };
+  }
+
+  /** Why `batch` does not come next: the committee's fault, or only this member's. */
+  #breakBefore(batch: Batch): Error {
+    checkCertifiedHeader(this.committee, batch.certified);
+    const evidence = this.#last && findEvidence(this.#last, batch);
+    if (evidence) return new ForkError(evidence);
+    const { height } = batch.certified.header;
+    return new Refusal("gap", `The feed gave height ${height} in place of ${this.#nextHeight}.`);
+  }
+}
+
+/** Hands lines over in groups: all that have arrived, with no waiting for more. */
+class Source {
+  /** The read that was under way when the last group was handed over. It never rejects. */
+  #next: Promise<string | Refusal> | undefined;
+
+  constructor(readonly lines: AsyncGenerator<string, void>) {}
+
+  /** Gives no lines if none comes within `patienceMs`. Throws once the feed has ended. */
+  async take(patienceMs: number): Promise<string[]> {
+    const group = [];
+    for (let chars = 0; group.length < MAX_RUN_LINES && chars < MAX_RUN_CHARS;) {
+      this.#next ??= this.lines
+        .next()
+        .then(({ value }) => value ?? new Refusal("unreachable", "The feed ended."), asRefusal);
+      const line: string | Refusal | undefined = await within(
+        group.length === 0 ? patienceMs : 0,
+        this.#next,
+      );
+      if (line instanceof Refusal && group.length === 0) throw line;
+      if (typeof line !== "string") break;
+      this.#next = undefined;
+      group.push(line);
+      chars += line.length;
+    }
+    return group;
+  }
+}

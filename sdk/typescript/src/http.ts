@@ -1,0 +1,112 @@
+// HTTP calls to servers that may lie: every body is bounded, and no field is taken on trust.
+
+import type { Hex } from "./proof/codec.js";
+import { ensure, ProofError } from "./proof/error.js";
+import { Position } from "./proof/position.js";
+import type { Transaction } from "./proof/transaction.js";
+import { Refusal, refusalIn } from "./refusal.js";
+
+/** Room for the largest batch in base64. */
+const MAX_LINE_CHARS = 23 << 20;
+/** Room for a proof with the largest transaction. */
+const MAX_ANSWER_CHARS = 1 << 20;
+
+export type Json = Record<string, unknown>;
+
+/** A transaction's id, or a position. */
+export type Key = Hex | Position;
+
+/** GETs `path`, or POSTs a transaction to it. Throws the server's `Refusal`, if it gives one. */
+export async function open(
+  url: string,
+  path: string,
+  signal: AbortSignal,
+  transaction?: Transaction,
+): Promise<Response> {
+  const post = transaction && {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: JSON.stringify({ transaction: toBase64(transaction.bytes) }),
+  };
+  const response = await fetch(url.replace(/\/$/, "") + path, {
+    signal,
+    redirect: "error",
+    ...post,
+  });
+  if (!response.ok) throw refusalIn(await readJson(response));
+  return response;
+}
+
+export async function readJson(response: Response): Promise<Json> {
+  let text = "";
+  for await (const chunk of chunks(response)) {
+    text += chunk;
+    if (text.length > MAX_ANSWER_CHARS) throw new Refusal("internal", "The answer is too long.");
+  }
+  return parseJson(text);
+}
+
+/** The body's whole lines. */
+export async function* readLines(response: Response): AsyncGenerator<string, void> {
+  let line = "";
+  for await (const chunk of chunks(response)) {
+    for (const [index, piece] of chunk.split("\n").entries()) {
+      if (index > 0) {
+        yield line;
+        line = "";
+      }
+      line += piece;
+    }
+    if (line.length > MAX_LINE_CHARS) throw new Refusal("internal", "A line is too long.");
+  }
+}
+
+async function* chunks(response: Response): AsyncGenerator<string, void> {
+  const reader = response.body?.getReader();
+  const decoder = new TextDecoder();
+  while (reader) {
+    const { done, value } = await reader.read();
+    if (done) return;
+    yield decoder.decode(value, { stream: true });
+  }
+}
+
+export function parseJson(text: string): Json {
+  try {
+    return { ...JSON.parse(text) };
+  } catch {
+    throw new Refusal("internal", "The answer is not JSON.");
+  }
+}
+
+function toBase64(bytes: Uint8Array): string {
+  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+}
+
+/** The bytes of a base64 field. */
+export function binary(body: Json, field: string): Uint8Array {
+  let text;
+  try {
+    text = atob(body[field] as string);
+  } catch {
+    throw new ProofError("malformed", `${field} is not base64`);
+  }
+  const bytes = new Uint8Array(text.length);
+  for (let index = 0; index < text.length; index++) bytes[index] = text.charCodeAt(index);
+  return bytes;
+}
+
+/** Where members and the ledger alike look `key` up. */
+export function pathOf(key: Key): string {
+  if (key instanceof Position) return `/v1/positions/${key}`;
+  ensure(/^[0-9a-f]{80}$/i.test(key), "malformed", "an id has 80 hex digits");
+  return `/v1/transactions/${key}`;
+}
+
+/** A server could answer with a good proof of something else. */
+export function about<T extends { id: Hex; position: Position }>(key: Key, proof: T): T {
+  const asked =
+    key instanceof Position ? key.equals(proof.position) : key.toLowerCase() === proof.id;
+  ensure(asked, "mismatch", "the proof is of another transaction");
+  return proof;
+}

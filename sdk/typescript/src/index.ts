@@ -1,0 +1,46 @@
+// Offline: nothing under proof/ uses the network, and no verifier uses a clock.
+export { type Batch, type Entry, verifyBatch } from "./proof/batch.js";
+export type { Hex } from "./proof/codec.js";
+export type { Member, Parameters } from "./proof/committee-file.js";
+export { Committee } from "./proof/committee.js";
+export { ProofError, type ProofErrorCode } from "./proof/error.js";
+export {
+  type Claim,
+  type Conflict,
+  findEvidence,
+  type Verdict,
+  verifyEvidence,
+} from "./proof/evidence.js";
+export {
+  type CertifiedHeader,
+  end,
+  endIndex,
+  follows,
+  type Header,
+  verifyCertifiedHeader,
+} from "./proof/header.js";
+export { Position } from "./proof/position.js";
+export { type Preconfirmation, verifyPreconfirmation } from "./proof/preconfirmation.js";
+export {
+  type FinalRound,
+  type Inbox,
+  type LedgerProof,
+  verifyFinalRound,
+  verifyForcedProof,
+  verifyForcedReceipt,
+  verifyInbox,
+  verifySettlementProof,
+} from "./proof/settlement.js";
+export {
+  Sender,
+  type SignOptions,
+  type Transaction,
+  verifyTransaction,
+} from "./proof/transaction.js";
+
+// Online.
+export { type CallOptions, Client, type ClientOptions, type Outcome } from "./client.js";
+export { type FeedEvent, type FollowOptions, ForkError } from "./feed.js";
+export type { Key } from "./http.js";
+export { BrokenPromise, Ledger, type Stage, type Standing } from "./ledger.js";
+export { type Code, Refusal, type Retry } from "./refusal.js";

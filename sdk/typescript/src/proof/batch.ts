@@ -1,0 +1,59 @@
+// Section 8: batches.
+
+import { decode, type Reader } from "./codec.js";
+import type { Committee } from "./committee.js";
+import { hash } from "./crypto.js";
+import { ensure } from "./error.js";
+import { type CertifiedHeader, checkCertifiedHeader, readCertifiedHeader } from "./header.js";
+import { entryLeaf, root, voidLeaf } from "./merkle.js";
+import type { Position } from "./position.js";
+import { readTransaction, signaturesHash, type Transaction } from "./transaction.js";
+
+const MAX_BATCH_BYTES = 16 << 20;
+
+export interface Entry {
+  readonly position: Position;
+  readonly transaction: Transaction;
+}
+
+export interface Batch {
+  readonly certified: CertifiedHeader;
+  /** In order, and without the void slots. */
+  readonly entries: readonly Entry[];
+}
+
+/** Checks the data against the header, but not yet the certificate. */
+export function readBatch(reader: Reader): Batch {
+  ensure(reader.left <= MAX_BATCH_BYTES, "malformed", "the batch is too long");
+  const certified = readCertifiedHeader(reader);
+  const { header } = certified;
+  const carry = reader.bytes();
+  const voids = readVoids(reader, header.forced);
+  const slots = reader.repeat(header.count, readTransaction);
+
+  const leaves = slots.map(({ id }, slot) => (voids.has(slot) ? voidLeaf(id) : entryLeaf(id)));
+  const committed =
+    root(leaves) === header.entriesRoot &&
+    signaturesHash(slots) === header.signatures &&
+    hash("carry", carry) === header.carry;
+  ensure(committed, "mismatch", "the batch is not what its header commits to");
+
+  const entries = slots.map((transaction, slot) => ({
+    position: header.first.plus(slot),
+    transaction,
+  }));
+  return { certified, entries: entries.filter((_, slot) => !voids.has(slot)) };
+}
+
+function readVoids(reader: Reader, forced: number): Set<number> {
+  const voids = reader.repeat(reader.u32(), () => reader.u32());
+  const inOrder = voids.every((slot, index) => slot < (voids[index + 1] ?? forced));
+  ensure(inOrder, "malformed", "the void slots are out of order, or not forced");
+  return new Set(voids);
+}
+
+export function verifyBatch(committee: Committee, bytes: Uint8Array): Batch {
+  const batch = decode(bytes, readBatch);
+  checkCertifiedHeader(committee, batch.certified);
+  return batch;
+}

@@ -1,0 +1,121 @@
+// Section 3, checks 1 and 2: the shape of the committee file.
+
+import { type Hex, VERSION } from "./codec.js";
+import { ensure, ProofError } from "./error.js";
+import { MAX_U32, MAX_U64 } from "./position.js";
+
+export interface Member {
+  readonly name: string;
+  readonly identityKey: Hex;
+  readonly certifyingKey: Hex;
+  readonly possession: Hex;
+  readonly peerAddress: string;
+  readonly url: string;
+}
+
+export interface Parameters {
+  readonly maxPayloadBytes: number;
+  readonly maxLifetimeMs: number;
+  readonly maxSegmentLength: number;
+  readonly maxForcedPerRound: number;
+}
+
+export interface CommitteeFile {
+  readonly network: Hex;
+  readonly epoch: bigint;
+  readonly parameters: Parameters;
+  readonly ledger: { readonly key: Hex; readonly url: string };
+  readonly members: readonly Member[];
+}
+
+/** In valid JSON: a string, with its colon if it is a key; or a number. */
+const TOKEN = /("(?:[^"\\]|\\.)*")(\s*:)?|-?\d[\d.eE+-]*/g;
+
+export function parseCommitteeFile(source: string): CommitteeFile {
+  let keysRead = 0;
+  const object = <T>(value: unknown, read: (field: (key: string) => unknown) => T): T =>
+    read((key) => {
+      const present = typeof value === "object" && value !== null && Object.hasOwn(value, key);
+      ensure(present, "bad_committee", `the key "${key}" is missing`);
+      keysRead += 1;
+      return (value as Record<string, unknown>)[key];
+    });
+
+  const { root, keysWritten } = parseExactly(source);
+  const { version, ...file } = object(root, (field) => ({
+    version: integer(field("version"), 255n),
+    network: hex(field("network"), 8),
+    epoch: integer(field("epoch"), MAX_U64),
+    parameters: object(field("parameters"), (field) => ({
+      maxPayloadBytes: u32(field("max_payload_bytes")),
+      maxLifetimeMs: u32(field("max_lifetime_ms")),
+      maxSegmentLength: u32(field("max_segment_length")),
+      maxForcedPerRound: u32(field("max_forced_per_round")),
+    })),
+    ledger: object(field("ledger"), (field) => ({
+      key: hex(field("key"), 32),
+      url: text(field("url")),
+    })),
+    members: list(field("members")).map((member) =>
+      object(member, (field) => ({
+        name: text(field("name")),
+        identityKey: hex(field("identity_key"), 32),
+        certifyingKey: hex(field("certifying_key"), 96),
+        possession: hex(field("possession"), 48),
+        peerAddress: text(field("peer_address")),
+        url: text(field("url")),
+      })),
+    ),
+  }));
+  ensure(keysRead === keysWritten, "bad_committee", "a key is unknown, or given twice");
+  ensure(version === BigInt(VERSION), "version", `version ${version} is not known`);
+  return file;
+}
+
+/**
+ * `JSON.parse` rounds large numbers and hides repeated keys. So keys are counted in the text, and
+ * every other string or number is parsed as a string with a letter in front: `s` or `n`.
+ */
+function parseExactly(source: string): { root: unknown; keysWritten: number } {
+  try {
+    JSON.parse(source);
+  } catch {
+    throw new ProofError("bad_committee", "the committee file is not JSON");
+  }
+  let keysWritten = 0;
+  const marked = source.replace(TOKEN, (token, string?: string, colon?: string) => {
+    if (!colon) return string ? `"s${string.slice(1)}` : `"n${token}"`;
+    keysWritten += 1;
+    return token;
+  });
+  return { root: JSON.parse(marked), keysWritten };
+}
+
+function unmark(value: unknown, marked: RegExp, expected: string): string {
+  ensure(typeof value === "string" && marked.test(value), "bad_committee", `expected ${expected}`);
+  return value.slice(1);
+}
+
+function text(value: unknown): string {
+  return unmark(value, /^s/, "a string");
+}
+
+function hex(value: unknown, bytes: number): Hex {
+  const digits = new RegExp(`^s[0-9a-fA-F]{${2 * bytes}}$`);
+  return unmark(value, digits, `${bytes} bytes in hex`).toLowerCase();
+}
+
+function integer(value: unknown, max: bigint): bigint {
+  const integer = BigInt(unmark(value, /^n\d{1,20}$/, "a whole number"));
+  ensure(integer <= max, "bad_committee", `${integer} is too large`);
+  return integer;
+}
+
+function u32(value: unknown): number {
+  return Number(integer(value, BigInt(MAX_U32)));
+}
+
+function list(value: unknown): unknown[] {
+  ensure(Array.isArray(value), "bad_committee", "expected a list");
+  return value;
+}

@@ -1,0 +1,129 @@
+// Section 3: the committee, against which everything else is checked.
+
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+
+import { type Hex, u32, u64 } from "./codec.js";
+import {
+  type CommitteeFile,
+  type Member,
+  type Parameters,
+  parseCommitteeFile,
+} from "./committee-file.js";
+import { blsHolds, type BlsKey, blsKey, hash, POP, SIG } from "./crypto.js";
+import { ensure } from "./error.js";
+
+/** Twenty seconds of batches at the highest rate. Beyond it the oldest is forgotten. */
+const REMEMBERED_CERTIFICATES = 1024;
+
+/** A checked committee file. Keep it: it is slow to make, and remembers good certificates. */
+export class Committee implements CommitteeFile {
+  readonly network: Hex;
+  readonly epoch: bigint;
+  readonly parameters: Parameters;
+  readonly ledger: CommitteeFile["ledger"];
+  readonly members: readonly Member[];
+  /** f: how many members may be faulty. */
+  readonly maxFaulty: number;
+  /** How many must sign a certificate. */
+  readonly quorum: number;
+  /** What people compare, to know that they hold the same committee. */
+  readonly fingerprint: Hex;
+  readonly #keys: BlsKey[];
+  readonly #goodCertificates = new Set<string>();
+
+  /** Checks the text of a committee file, with every member's proof of possession. */
+  static parse(text: string): Committee {
+    return new Committee(parseCommitteeFile(text));
+  }
+
+  private constructor(file: CommitteeFile) {
+    checkMembers(file.members);
+    checkParameters(file.parameters);
+    this.#keys = file.members.map(possessedKey);
+    this.network = file.network;
+    this.epoch = file.epoch;
+    this.parameters = file.parameters;
+    this.ledger = file.ledger;
+    this.members = file.members;
+    this.maxFaulty = Math.floor((file.members.length - 1) / 3);
+    this.quorum = Math.floor((file.members.length + this.maxFaulty) / 2) + 1;
+    this.fingerprint = fingerprint(file);
+  }
+
+  /** @internal */
+  checkNetwork(network: Hex): void {
+    ensure(network === this.network, "wrong_network", "it was made for another network");
+  }
+
+  /** @internal Section 6, steps 3 to 5. `signers` has no repeats, as it comes from a bitmap. */
+  checkCertificate(digest: Hex, signers: readonly number[], signature: Hex): void {
+    const certificate = `${digest} ${signers} ${signature}`;
+    if (this.#goodCertificates.has(certificate)) return;
+
+    const tooFew = `${signers.length} members signed, and a quorum is ${this.quorum}`;
+    ensure(signers.length >= this.quorum, "too_few_signers", tooFew);
+    const keys = signers.map((member) => this.#keys[member]);
+    ensure(
+      keys.every((key) => key !== undefined),
+      "bad_signature",
+      "a signer is not a member",
+    );
+    const holds = blsHolds(
+      keys.reduce((sum, key) => sum.add(key)),
+      SIG,
+      digest,
+      signature,
+    );
+    ensure(holds, "bad_signature", "the committee's signature does not verify");
+
+    this.#goodCertificates.add(certificate);
+    if (this.#goodCertificates.size > REMEMBERED_CERTIFICATES) {
+      const [oldest] = this.#goodCertificates;
+      this.#goodCertificates.delete(oldest!);
+    }
+  }
+}
+
+function checkMembers(members: readonly Member[]): void {
+  const size = members.length;
+  ensure(size >= 4 && size <= 100, "bad_committee", "a committee has 4 to 100 members");
+  for (const key of ["identityKey", "certifyingKey"] as const) {
+    const distinct = new Set(members.map((member) => member[key]));
+    ensure(distinct.size === size, "bad_committee", "two members share a key");
+  }
+}
+
+function checkParameters({
+  maxPayloadBytes,
+  maxSegmentLength,
+  maxForcedPerRound,
+}: Parameters): void {
+  const inRange =
+    maxPayloadBytes <= 131_072 &&
+    maxSegmentLength <= 2 ** 31 &&
+    maxForcedPerRound >= 1 &&
+    maxForcedPerRound <= Math.min(16_384, maxSegmentLength);
+  ensure(inRange, "bad_committee", "a parameter is out of range");
+}
+
+/** Without the proof, one member could publish a key that cancels the others', and certify alone. */
+function possessedKey({ certifyingKey, possession }: Member, number: number): BlsKey {
+  const key = blsKey(certifyingKey);
+  const possessed = key !== undefined && blsHolds(key, POP, certifyingKey, possession);
+  ensure(possessed, "bad_committee", `member ${number} has no proof that it holds its key`);
+  return key;
+}
+
+function fingerprint({ network, epoch, parameters, ledger, members }: CommitteeFile): Hex {
+  const fields = concatBytes(
+    hexToBytes(network),
+    u64(epoch),
+    u32(parameters.maxPayloadBytes),
+    u32(parameters.maxLifetimeMs),
+    u32(parameters.maxSegmentLength),
+    u32(parameters.maxForcedPerRound),
+    hexToBytes(ledger.key),
+    ...members.map((member) => hexToBytes(member.identityKey + member.certifyingKey)),
+  );
+  return hash("committee", fields);
+}

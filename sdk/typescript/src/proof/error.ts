@@ -1,0 +1,33 @@
+/** Why bytes were rejected. The names are those of docs/spec/formats.md, section 1. */
+export type ProofErrorCode =
+  | "malformed"
+  | "version"
+  | "wrong_network"
+  | "wrong_epoch"
+  | "oversized"
+  | "too_few_signers"
+  | "bad_signature"
+  | "mismatch"
+  | "no_conflict"
+  | "bad_committee";
+
+/** The only thing that a verifier throws, whatever bytes it is given. */
+export class ProofError extends Error {
+  override readonly name = "ProofError";
+
+  constructor(
+    readonly code: ProofErrorCode,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** Throws unless `condition` holds. `otherwise` says what is wrong if it does not. */
+export function ensure(
+  condition: boolean,
+  code: ProofErrorCode,
+  otherwise: string,
+): asserts condition {
+  if (!condition) throw new ProofError(code, otherwise);
+}

@@ -1,0 +1,47 @@
+// Section 5: Merkle trees.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+
+import { type Hex, ZERO } from "./codec.js";
+
+export type Path = readonly Uint8Array[];
+
+export const entryLeaf = (id: Hex): Uint8Array => sha256(hexToBytes(`00${id}`));
+export const voidLeaf = (id: Hex): Uint8Array => sha256(hexToBytes(`02${id}`));
+export const headerLeaf = (digest: Hex): Uint8Array => sha256(hexToBytes(`03${digest}`));
+
+function node(left: Uint8Array, right: Uint8Array): Uint8Array {
+  return sha256(concatBytes(Uint8Array.of(1), left, right));
+}
+
+export function root(leaves: readonly Uint8Array[]): Hex {
+  if (leaves.length <= 1) return leaves[0] ? bytesToHex(leaves[0]) : ZERO;
+  const above = [];
+  for (let index = 0; index < leaves.length; index += 2) {
+    const [left, right] = [leaves[index]!, leaves[index + 1]];
+    above.push(right ? node(left, right) : left);
+  }
+  return root(above);
+}
+
+/** Whether `leaf` is at `index` among the `count` leaves under `root`. */
+export function proves(
+  path: Path,
+  leaf: Uint8Array,
+  index: bigint,
+  count: bigint,
+  root: Hex,
+): boolean {
+  if (index >= count) return false;
+  let hash = leaf;
+  let used = 0;
+  for (; count > 1n; index /= 2n, count = (count + 1n) / 2n) {
+    const onTheRight = index % 2n === 1n;
+    if (!onTheRight && index + 1n === count) continue;
+    const sibling = path[used++];
+    if (!sibling) return false;
+    hash = onTheRight ? node(sibling, hash) : node(hash, sibling);
+  }
+  return used === path.length && bytesToHex(hash) === root;
+}

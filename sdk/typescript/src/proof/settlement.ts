@@ -1,0 +1,135 @@
+// Section 9: what the ledger signs.
+
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+
+import { decode, decodeFile, type Hex, type Reader, u32, u64 } from "./codec.js";
+import type { Committee } from "./committee.js";
+import { ed25519Holds, hash, tagged } from "./crypto.js";
+import { ensure } from "./error.js";
+import { checkHeader, checkInHistory, readHeader } from "./header.js";
+import { entryLeaf, root } from "./merkle.js";
+import { Position } from "./position.js";
+import { checkInclusion, provedPosition, readInclusion } from "./preconfirmation.js";
+import { readTransaction, signaturesHash, type Transaction } from "./transaction.js";
+
+const MAX_INBOX_BYTES = 6 << 20;
+
+export interface FinalRound {
+  readonly network: Hex;
+  readonly round: bigint;
+  readonly closedMs: bigint;
+  readonly parent: Hex;
+  /** How many transactions it forced, at `round.0`, `round.1`, ... */
+  readonly forced: number;
+  readonly forcedRoot: Hex;
+  readonly forcedSignatures: Hex;
+  /** The last settled batch, or 0. */
+  readonly settledHeight: bigint;
+  /** All before this position is final, and has no gap. */
+  readonly settledHead: Position;
+  readonly settledRoot: Hex;
+  readonly digest: Hex;
+  readonly signature: Uint8Array;
+}
+
+export interface Inbox {
+  readonly round: FinalRound;
+  readonly transactions: readonly Transaction[];
+}
+
+/** The ledger's word on one transaction, and the file that proves it. */
+export interface LedgerProof {
+  readonly id: Hex;
+  readonly position: Position;
+  readonly bytes: Uint8Array;
+}
+
+function readFinalRound(reader: Reader): FinalRound {
+  const start = reader.at;
+  return {
+    network: reader.hex(8),
+    round: reader.u64(),
+    closedMs: reader.u64(),
+    parent: reader.digest(),
+    forced: reader.u32(),
+    forcedRoot: reader.digest(),
+    forcedSignatures: reader.digest(),
+    settledHeight: reader.u64(),
+    settledHead: reader.position(),
+    settledRoot: reader.digest(),
+    digest: hash("round", reader.since(start)),
+    signature: reader.take(64),
+  };
+}
+
+function checkLedgerSigned(committee: Committee, message: Uint8Array, signature: Uint8Array): void {
+  const holds = ed25519Holds(committee.ledger.key, message, signature);
+  ensure(holds, "bad_signature", "the ledger's signature does not verify");
+}
+
+function checkFinalRound(committee: Committee, round: FinalRound): void {
+  committee.checkNetwork(round.network);
+  checkLedgerSigned(committee, tagged("round", hexToBytes(round.digest)), round.signature);
+}
+
+export function verifyFinalRound(committee: Committee, bytes: Uint8Array): FinalRound {
+  const round = decode(bytes, readFinalRound);
+  checkFinalRound(committee, round);
+  return round;
+}
+
+export function verifyInbox(committee: Committee, bytes: Uint8Array): Inbox {
+  const inbox = decode(bytes, (reader) => {
+    const round = readFinalRound(reader);
+    ensure(reader.left <= MAX_INBOX_BYTES, "malformed", "the inbox is too long");
+    const transactions = reader.repeat(round.forced, readTransaction);
+    const committed =
+      root(transactions.map(({ id }) => entryLeaf(id))) === round.forcedRoot &&
+      signaturesHash(transactions) === round.forcedSignatures;
+    ensure(committed, "mismatch", "the inbox is not what its round commits to");
+    return { round, transactions };
+  });
+  checkFinalRound(committee, inbox.round);
+  return inbox;
+}
+
+/** The transaction will settle at `position` or earlier. */
+export function verifyForcedReceipt(committee: Committee, bytes: Uint8Array): LedgerProof {
+  const { id, position, signature } = decodeFile("LKFR", bytes, (reader) => ({
+    id: reader.id(),
+    position: reader.position(),
+    signature: reader.take(64),
+  }));
+  const signed = concatBytes(
+    hexToBytes(committee.network + id),
+    u64(position.round),
+    u32(position.offset),
+  );
+  checkLedgerSigned(committee, tagged("receipt", signed), signature);
+  return { id, position, bytes };
+}
+
+/** The transaction is settled at `position` or earlier. */
+export function verifyForcedProof(committee: Committee, bytes: Uint8Array): LedgerProof {
+  const { round, inclusion } = decodeFile("LKFP", bytes, (reader) => ({
+    round: readFinalRound(reader),
+    inclusion: readInclusion(reader),
+  }));
+  checkFinalRound(committee, round);
+  checkInclusion(inclusion, round.forced, round.forcedRoot);
+  return { id: inclusion.id, position: new Position(round.round, inclusion.slot), bytes };
+}
+
+/** The transaction is settled at exactly `position`. */
+export function verifySettlementProof(committee: Committee, bytes: Uint8Array): LedgerProof {
+  const { round, header, headerPath, inclusion } = decodeFile("LKSP", bytes, (reader) => ({
+    round: readFinalRound(reader),
+    header: readHeader(reader),
+    headerPath: reader.path(),
+    inclusion: readInclusion(reader),
+  }));
+  checkFinalRound(committee, round);
+  checkHeader(committee, header);
+  checkInHistory(header, headerPath, round.settledHeight, round.settledRoot);
+  return { id: inclusion.id, position: provedPosition(header, inclusion), bytes };
+}

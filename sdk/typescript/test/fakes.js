@@ -1,0 +1,37 @@
+// Members that do as a test tells them, and answer with the vectors' proofs.
+
+import { once } from "node:events";
+import { createServer } from "node:http";
+
+export const base64 = (bytes) => Buffer.from(bytes).toString("base64");
+
+/** Starts a server for each behaviour. `calls` lists the number of each one called, in order. */
+export async function serve(t, ...behaviours) {
+  const calls = [];
+  const urls = behaviours.map(async (behave, number) => {
+    const server = createServer((request, response) => {
+      calls.push(number);
+      behave(response, new URL(request.url, "http://member"));
+    });
+    t.after(() => server.close().closeAllConnections());
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    return `http://127.0.0.1:${server.address().port}`;
+  });
+  return { urls: await Promise.all(urls), calls };
+}
+
+export const answers = (body) => (response) => response.end(JSON.stringify(body));
+export const refuses = (code) => (response) => answers({ code })(response.writeHead(400));
+export const hangsUp = (response) => response.destroy();
+export const freezes = () => {};
+
+export function floods(response) {
+  const more = () => response.write(Buffer.alloc(1 << 20, " "));
+  response.on("drain", more);
+  more();
+}
+
+/** One behaviour for each call, and the last from then on. */
+export function inTurn(...behaviours) {
+  return (...call) => (behaviours.length > 1 ? behaviours.shift() : behaviours[0])(...call);
+}

@@ -1,0 +1,98 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Client, ForkError, verifyEvidence } from "@larkspur/sdk";
+
+import { base64, floods, freezes, refuses, serve } from "./fakes.js";
+import { committees, vector } from "./vectors.js";
+
+const committee = committees.of_4;
+const NAMES = ["five entries", "empty", "vouched for", "forced entries and a void slot"];
+const log = NAMES.map((name) => vector("batches", name));
+
+const batchLine = (bytes) => ({ type: "batch", batch: base64(bytes) });
+const sends =
+  (...lines) =>
+  (response) =>
+    response.write(lines.map((line) => `${JSON.stringify(line)}\n`).join(""));
+const sendsBatches = (...batches) => sends(...batches.map(batchLine));
+const honest = (response, url) =>
+  sendsBatches(...log.slice(url.searchParams.get("height") - 1))(response);
+
+/** Follows up to the last height, and returns what was seen. */
+async function follow(t, behaviours, options = {}) {
+  const { urls } = await serve(t, ...behaviours);
+  const seen = { heights: [], rounds: [], failovers: [] };
+  const onFailover = (_, { code }) => seen.failovers.push(code);
+  const client = new Client(committee, { memberUrls: urls });
+  for await (const event of client.follow({
+    fromHeight: 1n,
+    silenceMs: 60_000,
+    onFailover,
+    ...options,
+  })) {
+    if (event.type === "round") seen.rounds.push(event.round.round);
+    else if (seen.heights.push(Number(event.header.height)) === log.length) break;
+  }
+  return seen;
+}
+
+/** The second batch with a later log time, which still follows the first. */
+const uncertified = log[1].with(32, log[1][32] + 1);
+
+const FAULTS = {
+  "starts too late": [sendsBatches(log[1]), "gap"],
+  "skips a batch": [sendsBatches(log[0], log[2]), "gap"],
+  "repeats a batch": [sendsBatches(log[0], log[0]), "gap"],
+  "changes a batch's data": [sendsBatches(vector("batches", "reordered")), "internal"],
+  "ends on a forged header": [sendsBatches(log[0], uncertified), "internal"],
+  "hides a forged header before a real one": [
+    sendsBatches(log[0], uncertified, log[2]),
+    "internal",
+  ],
+  "falls behind": [sends(batchLine(log[0]), { type: "error", code: "catching_up" }), "catching_up"],
+  "ends in the middle of a line": [(response) => response.end('{"type":'), "unreachable"],
+  "sends a line without end": [floods, "internal"],
+  "has pruned it": [refuses("pruned"), "pruned"],
+};
+
+for (const [fault, [behaviour, why]] of Object.entries(FAULTS)) {
+  test(`the feed goes on elsewhere when a member ${fault}`, async (t) => {
+    const { heights, failovers } = await follow(t, [behaviour, honest]);
+    assert.deepEqual({ heights, failovers }, { heights: [1, 2, 3, 4], failovers: [why] });
+  });
+}
+
+test("silence is left, and old rounds do not break it", async (t) => {
+  const round = { type: "round", final_round: base64(vector("final_rounds", "the first")) };
+  const chatters = (response) => {
+    const timer = setInterval(sends(round), 50, response);
+    response.on("close", () => clearInterval(timer));
+  };
+  const roundFirst = (response, url) => (sends(round)(response), honest(response, url));
+  const { heights, rounds } = await follow(t, [freezes, chatters, roundFirst], { silenceMs: 500 });
+  assert.deepEqual({ heights, rounds }, { heights: [1, 2, 3, 4], rounds: [1n] });
+});
+
+test("the feed fails once f+1 members have pruned it and none has more", async (t) => {
+  await assert.rejects(follow(t, [refuses("pruned"), refuses("pruned")]), { code: "pruned" });
+});
+
+test("a certified fork ends the feed with evidence", async (t) => {
+  // The file's two claims are headers of 318 bytes, each followed by a flag.
+  const file = vector("evidence", "another parent");
+  const headers = [file.subarray(5, 323), file.subarray(324, 642)];
+  const lines = headers.map((bytes) => ({ type: "batch", certified_header: base64(bytes) }));
+  const options = { headersOnly: true, fromHeight: undefined };
+  await assert.rejects(follow(t, [sends(...lines)], options), (error) => {
+    assert.ok(error instanceof ForkError);
+    assert.deepEqual(verifyEvidence(committee, error.evidence), verifyEvidence(committee, file));
+    return true;
+  });
+});
+
+test("aborting ends the feed without an error", async (t) => {
+  const controller = new AbortController();
+  const { heights } = await follow(t, [() => controller.abort()], { signal: controller.signal });
+  assert.deepEqual(heights, []);
+});

@@ -1,0 +1,116 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { promisify } from "node:util";
+
+import { Client, Committee, Ledger, Position, Sender, verifyForcedReceipt } from "@larkspur/sdk";
+
+import { binary, startNetwork } from "./network.js";
+
+const network = await startNetwork();
+after(network.stop);
+
+const committee = Committee.parse(network.committeeText);
+const ledger = new Ledger(committee);
+const sender = new Sender();
+/** It starts with member 0. */
+const newClient = () => new Client(committee, { memberUrls: network.members });
+
+async function confirm(client, transaction) {
+  const outcome = await client.submit(transaction);
+  assert.equal(outcome.status, "confirmed", outcome.refusal?.message);
+  return outcome.preconfirmation;
+}
+
+test("a payment is confirmed, found, accepted by the command line, and settled", async () => {
+  const client = newClient();
+  const transaction = sender.sign(committee, "pay 5 to Bo");
+  const preconfirmation = await confirm(client, transaction);
+  const { id, position, bytes } = preconfirmation;
+  assert.deepEqual((await confirm(new Client(committee), transaction)).position, position);
+
+  const file = join(network.scratch, "payment.lkpc");
+  writeFileSync(file, bytes);
+  await promisify(execFile)(binary, ["verify", file, "--committee", network.committeePath]);
+
+  assert.equal((await ledger.waitHonoured(preconfirmation)).stage, "settled");
+  assert.deepEqual((await client.lookup(id)).position, position);
+  assert.deepEqual((await client.lookup(position)).transaction, transaction);
+  assert.equal(await client.lookup(new Position(1_000_000n, 0)), undefined);
+  assert.equal(await ledger.standing(sender.sign(committee, "never sent").id), undefined);
+});
+
+test("the largest payload goes through", async () => {
+  const payload = new Uint8Array(committee.parameters.maxPayloadBytes).fill(7);
+  const { transaction } = await confirm(newClient(), sender.sign(committee, payload));
+  assert.deepEqual(transaction.payload, payload);
+});
+
+test("what no member may take is refused for good, with its code", async () => {
+  const good = sender.sign(committee, "forged");
+  const cases = {
+    bad_signature: { ...good, bytes: good.bytes.with(62, 0) },
+    expired: sender.sign(committee, "late", { expiryMs: BigInt(Date.now() - 60_000) }),
+    lifetime_too_long: sender.sign(committee, "early", {
+      expiryMs: BigInt(Date.now() + 3_600_000),
+    }),
+    ledger_only: sender.sign(committee, "not for members", { ledgerOnly: true }),
+  };
+  for (const [code, transaction] of Object.entries(cases)) {
+    const { status, refusal } = await newClient().submit(transaction);
+    assert.deepEqual([status, refusal.code, refusal.retry], ["refused", code, "never"]);
+  }
+  await assert.rejects(ledger.force(cases.bad_signature), { code: "bad_signature" });
+});
+
+test("a forced transaction settles where its receipt says", async () => {
+  const transaction = sender.sign(committee, "withdraw", { ledgerOnly: true });
+  const receipt = await ledger.force(transaction);
+  assert.equal(verifyForcedReceipt(committee, receipt.bytes).id, transaction.id);
+  assert.deepEqual((await ledger.waitSettled(transaction.id)).position, receipt.position);
+});
+
+test("submitting and following go on when their member is killed", async () => {
+  const client = newClient();
+  const failovers = [];
+  const feed = newClient().follow({ fromHeight: 1n, onFailover: (url) => failovers.push(url) });
+  const events = [(await feed.next()).value];
+
+  const submit = (count) =>
+    Array.from({ length: count }, () => confirm(client, sender.sign(committee, "order")));
+  const before = submit(20);
+  await Promise.race(before);
+  network.kill(0);
+  const promised = await Promise.all([...before, ...submit(20)]);
+
+  const missing = new Map(promised.map(({ id, position }) => [id, position]));
+  for await (const event of feed) {
+    events.push(event);
+    for (const {
+      transaction: { id },
+      position,
+    } of event.entries ?? []) {
+      if (missing.get(id)?.equals(position)) missing.delete(id);
+    }
+    if (missing.size === 0) break;
+  }
+  const heights = events.flatMap(({ header }) => (header ? Number(header.height) : []));
+  assert.deepEqual(
+    heights,
+    heights.map((_, index) => index + 1),
+  );
+  assert.equal(failovers[0], network.members[0]);
+  await Promise.all(promised.map((preconfirmation) => ledger.waitHonoured(preconfirmation)));
+});
+
+test("with the whole committee dead, the outcome is unknown and forcing still works", async () => {
+  [1, 2, 3].forEach(network.kill);
+  const transaction = sender.sign(committee, "get me out");
+  assert.equal((await newClient().submit(transaction, { timeoutMs: 1_000 })).status, "unknown");
+
+  let standing = await ledger.force(transaction);
+  while (standing.stage === "accepted") standing = await ledger.standing(transaction.id);
+  assert.equal(standing.stage, "settled_ahead");
+});

@@ -1,0 +1,45 @@
+// A real committee on free ports, for the tests of the SDK, the checkout and the explorer.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+
+export const binary = process.env.LARKSPUR_BIN ?? "larkspur";
+
+/** Runs `larkspur dev`. Its `members` are URLs, and `scratch` is a directory that `stop` removes. */
+export async function startNetwork({ members = 4, roundSeconds = 1 } = {}) {
+  const scratch = mkdtempSync(join(tmpdir(), "larkspur-"));
+  const options = [
+    `--members=${members}`,
+    `--round-seconds=${roundSeconds}`,
+    `--dir=${join(scratch, "dev")}`,
+  ];
+  const dev = spawn(binary, ["dev", "--json", "--base-port=0", ...options], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exited = once(dev, "exit");
+  await once(dev, "spawn");
+  const stop = async () => {
+    dev.kill("SIGINT");
+    await exited;
+    rmSync(scratch, { recursive: true });
+  };
+
+  const { value: line } = await createInterface(dev.stdout)[Symbol.asyncIterator]().next();
+  const started = JSON.parse(line ?? "{}");
+  if (!started.pids) {
+    await stop();
+    throw new Error(`larkspur dev did not start: ${line}`);
+  }
+  return {
+    members: started.members,
+    committeePath: started.committee,
+    committeeText: readFileSync(started.committee, "utf8"),
+    scratch,
+    kill: (member) => process.kill(started.pids[member], "SIGKILL"),
+    stop,
+  };
+}

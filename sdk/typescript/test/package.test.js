@@ -1,0 +1,50 @@
+// Uses the SDK as a newcomer would: from its tarball, by the code in the guide.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { cpSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+import { startNetwork } from "./network.js";
+
+const run = promisify(execFile);
+const root = fileURLToPath(new URL("..", import.meta.url));
+
+/** Unpacks the tarball and its declared dependencies under `project`, with no registry. */
+async function install(project) {
+  // Packing would otherwise rebuild `dist` under the other tests.
+  const pack = ["pack", "--ignore-scripts", "--silent", "--pack-destination", project];
+  const { stdout: tarball } = await run("npm", pack, { cwd: root });
+  const installed = join(project, "node_modules/@larkspur/sdk");
+  mkdirSync(installed, { recursive: true });
+  await run("tar", ["xzf", join(project, tarball.trim()), "--strip-components=1", "-C", installed]);
+  for (const name of Object.keys(
+    JSON.parse(readFileSync(join(installed, "package.json"))).dependencies,
+  )) {
+    cpSync(join(root, "node_modules", name), join(project, "node_modules", name), {
+      recursive: true,
+    });
+  }
+}
+
+test("the guide's code runs against the packed SDK", async (t) => {
+  const network = await startNetwork();
+  t.after(network.stop);
+  await install(network.scratch);
+
+  const guide = readFileSync(join(root, "../../docs/integrate/typescript.md"), "utf8");
+  const code = [...guide.matchAll(/^```js\n(.*?)^```/gms)].map(([, block]) => block).join("\n");
+  writeFileSync(join(network.scratch, "pay.mjs"), code);
+  const env = { ...process.env, LARKSPUR_COMMITTEE: network.committeePath };
+  const { stdout } = await run(process.execPath, ["pay.mjs"], { cwd: network.scratch, env });
+
+  const [, position] = /^confirmed at (\d+\.\d+)$/m.exec(stdout);
+  for (const line of ["offline: pay 5 to Bo at", "found at", "feed:", "settled at"]) {
+    assert.ok(stdout.includes(`${line} ${position}`), `${line} is not in:\n${stdout}`);
+  }
+  assert.match(stdout, /^forced: settled at \d+\.0$/m);
+  assert.match(stdout, /^no conflict$/m);
+});

@@ -1,0 +1,149 @@
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+
+import * as sdk from "@larkspur/sdk";
+
+import { committees, fromHex, toHex, vector, vectors } from "./vectors.js";
+
+const placed = ({ id, position }) => ({ id, position: `${position}` });
+const certified = ({ header: { count, digest, first, height }, signers }) => ({
+  count,
+  digest,
+  first: `${first}`,
+  height: `${height}`,
+  signers,
+});
+const round = ({ digest, round, settledHead, settledHeight }) => ({
+  digest,
+  round: `${round}`,
+  settled_head: `${settledHead}`,
+  settled_height: `${settledHeight}`,
+});
+
+/** For each section: its verifier, and how to say its result as the vectors do. */
+const SECTIONS = {
+  transactions: [
+    sdk.verifyTransaction,
+    ({ expiryMs, id, ledgerOnly, payload, sender }) => ({
+      expiry_ms: `${expiryMs}`,
+      id,
+      ledger_only: ledgerOnly,
+      payload: toHex(payload),
+      sender,
+    }),
+  ],
+  certified_headers: [sdk.verifyCertifiedHeader, certified],
+  preconfirmations: [sdk.verifyPreconfirmation, placed],
+  batches: [
+    sdk.verifyBatch,
+    (batch) => ({
+      ...certified(batch.certified),
+      entries: batch.entries.map(({ position, transaction: { id } }) => placed({ id, position })),
+    }),
+  ],
+  final_rounds: [sdk.verifyFinalRound, round],
+  inboxes: [
+    sdk.verifyInbox,
+    (inbox) => ({ ...round(inbox.round), ids: inbox.transactions.map(({ id }) => id) }),
+  ],
+  forced_receipts: [sdk.verifyForcedReceipt, placed],
+  forced_proofs: [sdk.verifyForcedProof, placed],
+  settlement_proofs: [sdk.verifySettlementProof, placed],
+  evidence: [sdk.verifyEvidence, (verdict) => verdict],
+};
+
+function expectOf(item, run) {
+  test(item.name, () => {
+    if (item.error) assert.throws(run, { name: "ProofError", code: item.error });
+    else assert.deepEqual(run(), item.expect);
+  });
+}
+
+test("no section of the vectors is left out", () => {
+  const others = ["version", "committees", "committee_files", "signing", "small_order_points"];
+  assert.deepEqual(Object.keys(vectors).sort(), [...Object.keys(SECTIONS), ...others].sort());
+});
+
+for (const [section, [verify, say]] of Object.entries(SECTIONS)) {
+  describe(section, () => {
+    for (const item of vectors[section]) {
+      expectOf(item, () => say(verify(committees[item.committee], fromHex(item.hex))));
+    }
+
+    test("every cut, and an extra byte, is malformed", () => {
+      const { committee, hex } = vectors[section].find((item) => item.expect);
+      const cuts = Array.from({ length: hex.length / 2 }, (_, length) => hex.slice(0, 2 * length));
+      for (const bad of [...cuts, `${hex}00`]) {
+        assert.throws(() => verify(committees[committee], fromHex(bad)), { code: "malformed" });
+      }
+    });
+  });
+}
+
+describe("committee_files", () => {
+  for (const item of vectors.committee_files) {
+    expectOf(item, () => {
+      const { fingerprint, maxFaulty, members, quorum } = sdk.Committee.parse(item.text);
+      return { fingerprint, max_faulty: maxFaulty, members: members.length, quorum };
+    });
+  }
+});
+
+describe("signing", () => {
+  for (const item of vectors.signing) {
+    test(item.name, () => {
+      assert.equal(item.network, committees.of_4.network);
+      const options = {
+        expiryMs: BigInt(item.expiry_ms),
+        salt: BigInt(item.salt),
+        ledgerOnly: item.ledger_only,
+      };
+      const { id, bytes } = new sdk.Sender(fromHex(item.seed)).sign(
+        committees.of_4,
+        fromHex(item.payload),
+        options,
+      );
+      assert.deepEqual([id, toHex(bytes)], [item.expect.id, item.expect.hex]);
+    });
+  }
+});
+
+test("any two points of small order make a valid signature", () => {
+  const plain = vector("transactions", "plain");
+  for (const key of vectors.small_order_points) {
+    for (const r of vectors.small_order_points) {
+      plain.set(fromHex(key), 18);
+      plain.set(fromHex(r + "00".repeat(32)), plain.length - 64);
+      assert.equal(sdk.verifyTransaction(committees.of_4, plain).sender, key);
+    }
+  }
+});
+
+test("no changed byte of a pre-confirmation passes, even with its certificate remembered", () => {
+  const good = vector("preconfirmations", "with its transaction");
+  sdk.verifyPreconfirmation(committees.of_4, good);
+  good.forEach((byte, index) => {
+    const bad = good.with(index, byte ^ 1);
+    assert.throws(
+      () => sdk.verifyPreconfirmation(committees.of_4, bad),
+      sdk.ProofError,
+      `${index}`,
+    );
+  });
+});
+
+test("what was verified does not change with the caller's buffer", () => {
+  const buffer = vector("preconfirmations", "with its transaction");
+  const { bytes } = sdk.verifyPreconfirmation(committees.of_4, buffer);
+  buffer.fill(0);
+  assert.equal(toHex(bytes), toHex(vector("preconfirmations", "with its transaction")));
+});
+
+test("positions sort by round and then by offset, and not as fractions", () => {
+  const sorted = ["1.9", "1.10", "2.0", "18446744073709551615.4294967295"];
+  const positions = sorted.toReversed().map(sdk.Position.parse);
+  assert.deepEqual(positions.sort((a, b) => a.compare(b)).map(String), sorted);
+  for (const bad of ["1", "1.", "-1.0", "1.4294967296", "18446744073709551616.0"]) {
+    assert.throws(() => sdk.Position.parse(bad), { code: "malformed" });
+  }
+});
