@@ -60,6 +60,9 @@ pub enum OpenError {
         /// The version that this build reads.
         expected: u8,
     },
+    /// The data is intact, and claims this build's format, but does not follow it.
+    #[error("{} is intact, but was written by a build with another format", .0.display())]
+    Unreadable(PathBuf),
     /// The data was written under another committee file.
     #[error("the data belongs to committee {found}, but the committee file describes {expected}")]
     Committee {

@@ -55,7 +55,8 @@ impl Manifest {
             return Err(OpenError::Version { found: version, expected: VERSION });
         }
         let manifest = Self::from_bytes(Bytes::copy_from_slice(fields));
-        let manifest = manifest.map_err(|error| Error::damaged(&path, error))?;
+        // Its checksum is good, so another build wrote it. To call that damage would discard it.
+        let manifest = manifest.map_err(|_| OpenError::Unreadable(path))?;
         let (found, expected) = (manifest.committee, committee.fingerprint());
         if found == expected { Ok(manifest) } else { Err(OpenError::Committee { found, expected }) }
     }
@@ -68,5 +69,20 @@ impl Manifest {
     pub fn save(&self, directory: &Directory) -> Result<(), Error> {
         directory.write(NEXT_MANIFEST, &self.sealed())?;
         directory.rename(NEXT_MANIFEST, MANIFEST)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn an_intact_manifest_of_another_layout_is_not_taken_for_damage() {
+        let (dir, committee) = (tempfile::tempdir().unwrap(), Fixture::new(4).committee);
+        let directory = Directory::lock(dir.path()).unwrap();
+        directory.write(MANIFEST, &frame::seal([MAGIC, &[VERSION], b"other"].concat())).unwrap();
+        assert!(matches!(Manifest::load(&directory, &committee), Err(OpenError::Unreadable(_))));
     }
 }
