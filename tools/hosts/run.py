@@ -223,6 +223,9 @@ class Member(Host):
         except OSError:
             return {}
         pairs = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+        lines = Path("/proc/net/snmp").read_text().splitlines()
+        tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:"))))
+        pairs = [*pairs, *((f"tcp_{name}", tcp[name]) for name in ("OutSegs", "RetransSegs"))]
         return {name: float(value) for name, value in pairs}
 
 

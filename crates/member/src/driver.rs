@@ -183,9 +183,13 @@ impl Driver {
         let refusing = (is_retiring.then_some(Code::ShuttingDown))
             .or(core.refusing.map(code))
             .or(self.background.is_disk_full().then_some(Code::DiskFull));
+        let has_failed = self.metrics.failed_views.get() < core.failed_views;
         self.metrics.observe(core);
         self.background.note_absorbed(core.absorbed);
         self.status.send_if_modified(|status| {
+            if has_failed {
+                tracing::info!(status.view, %status.leader, "a view ended by timeouts");
+            }
             let before = (status.refusing, status.voting);
             (status.refusing, status.voting) = (refusing, core.voting);
             (status.view, status.leader) = (core.view.0, core.leader);

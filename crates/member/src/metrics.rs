@@ -14,7 +14,7 @@ pub struct Metrics {
     peer_messages: Counter,
     peer_writes: Counter,
     peer_bytes: Counter,
-    failed_views: Counter,
+    pub failed_views: Counter,
     view: Gauge,
     links: Gauge,
     pub lies: Counter,
