@@ -10,7 +10,7 @@ use crate::{clock::Clock, log::Carry};
 pub const RUN_BATCHES: u64 = 16;
 /// How many runs are asked for at a time.
 const RUNS: u64 = 8;
-/// How long a source has for each batch, and how soon the next is asked if it says it has none.
+/// How long a source has for each batch, and how much longer each "I have none" delays the next.
 const ANSWER_MS: u64 = 1_000;
 const RETRY_MS: u64 = 30;
 
@@ -22,7 +22,10 @@ pub enum Holder {
 }
 
 struct Request {
-    holder: Holder,
+    /// `None` if nobody was there to ask.
+    peer: Option<MemberId>,
+    /// When the ledger was last asked too.
+    ledger_ms: Option<u64>,
     last: Height,
     attempts: u32,
     retry_ms: u64,
@@ -40,8 +43,8 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    /// The requests to send now, to get the heights `first..=last`. Every third attempt goes to
-    /// the ledger, as the peers may have pruned them.
+    /// The requests to send now, to get the heights `first..=last`. When two peers have failed,
+    /// they may have pruned them, so the ledger is asked as well. It has only what is settled.
     pub fn plan(
         &mut self,
         clock: &Clock,
@@ -59,26 +62,32 @@ impl CatchUp {
             let Some(from) = heights.find(|height| !self.arrived.contains_key(height)) else {
                 continue;
             };
-            let mut attempts = 0;
+            let (mut attempts, mut ledger_ms) = (0, None);
             if let Some(request) = self.requests.get(&run).filter(|request| from <= request.last) {
                 if !clock.passed(request.retry_ms, 0) {
                     continue;
                 }
-                if let (Holder::Peer(peer), false) = (request.holder, request.declined) {
+                if let (Some(peer), false) = (request.peer, request.declined) {
                     self.unhelpful.insert(peer);
                 }
-                attempts = request.attempts.wrapping_add(1);
+                attempts = request.attempts.saturating_add(1);
+                ledger_ms = request.ledger_ms.filter(|&at_ms| clock.now_ms < at_ms + ANSWER_MS);
             }
             if heard.0 & !self.unhelpful.0 == 0 {
                 self.unhelpful = MemberSet::default();
             }
-            let peer = pick(MemberSet(heard.0 & !self.unhelpful.0)).filter(|_| attempts % 3 != 2);
-            let holder = peer.map_or(Holder::Ledger, Holder::Peer);
+            let (peer, count) =
+                (pick(MemberSet(heard.0 & !self.unhelpful.0)), (end.0 - from.0 + 1) as u8);
+            plan.extend(peer.map(|peer| (Holder::Peer(peer), from, count)));
+            if (peer.is_none() || attempts >= 2) && ledger_ms.is_none() {
+                ledger_ms = Some(clock.now_ms);
+                plan.push((Holder::Ledger, from, count));
+            }
             let retry_ms = clock.now_ms + ANSWER_MS;
             clock.passed(retry_ms, 0);
-            self.requests
-                .insert(run, Request { holder, last: end, attempts, retry_ms, declined: false });
-            plan.push((holder, from, (end.0 - from.0 + 1) as u8));
+            let request =
+                Request { peer, ledger_ms, last: end, attempts, retry_ms, declined: false };
+            self.requests.insert(run, request);
         }
         plan
     }
@@ -101,8 +110,9 @@ impl CatchUp {
 
     pub fn decline(&mut self, peer: MemberId, height: Height, now_ms: u64) {
         let request = self.requests.get_mut(&(height.0 / RUN_BATCHES));
-        if let Some(request) = request.filter(|r| r.holder == Holder::Peer(peer) && !r.declined) {
-            (request.declined, request.retry_ms) = (true, now_ms + RETRY_MS);
+        if let Some(request) = request.filter(|r| r.peer == Some(peer) && !r.declined) {
+            let wait_ms = ANSWER_MS.min(RETRY_MS * (1 + u64::from(request.attempts)));
+            (request.declined, request.retry_ms) = (true, now_ms + wait_ms);
         }
     }
 
@@ -163,5 +173,26 @@ impl Search {
                 self.too_late = self.goal.min(settled.plus(2));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Now;
+
+    /// The ledger never says that it lacks a batch, so waiting for it alone wastes a second.
+    #[test]
+    fn peers_are_still_asked_while_the_ledger_is() {
+        let (mut catch_up, peer) = (CatchUp::default(), MemberId(1));
+        let mut asked = Vec::new();
+        for now_ms in 0..ANSWER_MS {
+            let clock = Clock::new(Now { steady_ms: now_ms, unix_ms: 0 });
+            let plan = catch_up.plan(&clock, (Height(1), Height(9)), MemberSet(2), |_| Some(peer));
+            asked.extend(plan.into_iter().map(|(holder, ..)| holder));
+            catch_up.decline(peer, Height(1), now_ms);
+        }
+        assert_eq!(asked.iter().filter(|&&holder| holder == Holder::Ledger).count(), 1);
+        assert_eq!(asked.last(), Some(&Holder::Peer(peer)));
     }
 }
