@@ -58,9 +58,8 @@ impl Core {
         let takes_over = parent.ballot.view < view && parent.ballot.next_view != Some(view);
         let has_work = !bundles.is_empty() || round.is_some() || !self.markers.is_empty();
         let is_due = is_full
-            || takes_over
             || self.retiring
-            || (has_work && clock.passed(self.block_seen_ms, self.tuning.block_ms))
+            || ((has_work || takes_over) && clock.passed(self.block_seen_ms, self.tuning.block_ms))
             || (is_last && clock.passed(self.turn.entered_ms, self.tuning.idle_ms));
         if !is_due {
             return None;
