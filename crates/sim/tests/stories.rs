@@ -69,6 +69,21 @@ fn a_committee_that_retires_all_at_once_does_not_spin_through_views() {
     });
 }
 
+/// Two members vote but will not lead, and the bench has room for only one.
+#[test]
+fn taking_over_does_not_let_blocks_come_faster_than_their_pace() {
+    let mut scenario = Scenario { delays_ms: vec![vec![1]], work_ms: 0, ..Scenario::calm(0, 4) };
+    scenario.tuning.term_ms = 0;
+    let scenario = scenario.with(0, 3_000, &[0, 2], Fault::Retire);
+    let outcome = run(&scenario, Options::default());
+    assert_eq!(outcome.violation, None);
+    assert!(
+        outcome.height.0 <= outcome.ended_ms / scenario.tuning.block_ms + 8,
+        "{}",
+        outcome.height
+    );
+}
+
 #[test]
 fn the_whole_committee_restarts_unaided_after_losing_power() {
     for last_write in [LastWrite::Lost, LastWrite::Torn, LastWrite::Kept] {

@@ -60,7 +60,7 @@ impl World<'_> {
         let verdict = live.iter().try_for_each(|&host| self.check_recovered(host, goal));
         let verdict = verdict.and_then(|()| self.check_settled(goal));
         let is_late = self.now_ms >= self.scenario.healed_ms + RECOVERY_MS;
-        self.is_over = verdict.is_ok() || is_late || self.is_beyond_f();
+        self.is_over |= verdict.is_ok() || is_late || self.is_beyond_f();
         if is_late { verdict } else { Ok(()) }
     }
 
@@ -70,6 +70,7 @@ impl World<'_> {
         };
         let status = process.status;
         let is_back = status.voting
+            && process.voted_ms > self.scenario.healed_ms
             && status.certified >= goal.height
             && status.absorbed >= goal.round
             && status.lane.transactions == 0

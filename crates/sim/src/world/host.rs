@@ -56,6 +56,8 @@ pub struct Process {
     pub offered: Round,
     /// The last batch that it published, or had on disk when it started.
     pub published: Option<Height>,
+    /// When it last voted or order-voted.
+    pub voted_ms: u64,
     claimed: BTreeSet<BlockId>,
     incarnations: BTreeSet<u64>,
 }
@@ -115,6 +117,7 @@ impl Host {
             syncing: None,
             offered: Round(0),
             published,
+            voted_ms: 0,
             claimed: BTreeSet::new(),
             incarnations: BTreeSet::new(),
         });
@@ -122,7 +125,7 @@ impl Host {
     }
 
     /// Learns what it can of an honest member from a message that it sends.
-    pub fn observe(&mut self, message: &Message, coverage: &mut Coverage) {
+    pub fn observe(&mut self, message: &Message, now_ms: u64, coverage: &mut Coverage) {
         let process = self.process.as_mut().expect("it is sending");
         match message {
             Message::Marker(_) if self.amnesia == Amnesia::RolledBack => {
@@ -130,11 +133,14 @@ impl Host {
             }
             // Its trust in itself is on disk by now. The status rules out a vote that was signed
             // before it noticed, and sent after.
-            Message::Vote(_) if process.status.voting && self.amnesia != Amnesia::RolledBack => {
+            Message::Vote(_) | Message::OrderVote(_) if process.status.voting => {
+                process.voted_ms = now_ms;
                 coverage.note_if(self.amnesia == Amnesia::Wiped, Path::RecoveredFromWipe);
                 let noticed = self.amnesia == Amnesia::NoticedRollback;
                 coverage.note_if(noticed, Path::RecoveredFromRollback);
-                self.amnesia = Amnesia::None;
+                if self.amnesia != Amnesia::RolledBack {
+                    self.amnesia = Amnesia::None;
+                }
             }
             Message::Checked(block, _) => {
                 coverage.note_if(!process.claimed.insert(*block), Path::FallbackCheck);

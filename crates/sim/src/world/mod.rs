@@ -197,6 +197,8 @@ impl<'a> World<'a> {
         let only = &self.options.only;
         let is_excused = !(only.is_empty() || only.contains(&violation.promise))
             || (self.is_beyond_f() && !violation.promise.holds_beyond_f());
+        // A run that grows without bound would take for ever.
+        self.is_over |= violation.promise == Promise::Bounded;
         if !is_excused {
             self.outcome.violation.get_or_insert(violation);
         }

@@ -219,7 +219,7 @@ impl World<'_> {
     fn observe(&mut self, host: usize, message: &Message) {
         let target = &mut self.hosts[host];
         let member = target.address.member;
-        target.observe(message, &mut self.outcome.coverage);
+        target.observe(message, self.now_ms, &mut self.outcome.coverage);
         let verdict = target.conduct.observe(member, message);
         self.judge(verdict);
         if let Message::Share(_, header, _) = *message {
