@@ -1,0 +1,129 @@
+"""A market maker: streams quotes, follows the log, and checks the one against the other."""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import statistics
+import sys
+import time
+from collections import Counter
+from contextlib import aclosing
+from functools import partial
+
+from larkspur import (
+    Client,
+    Committee,
+    Confirmed,
+    LarkspurError,
+    Outcome,
+    Position,
+    Preconfirmation,
+    Refused,
+    SenderKey,
+)
+
+# A stale quote is worse than none. After this long it can no longer get a position.
+QUOTE_LIFETIME_MS = 10_000
+TICK_S = 0.01
+
+
+class MarketMaker:
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        self.key = SenderKey.generate()
+        self.price = 10_000
+        self.outcomes: Counter[str] = Counter()
+        self.waits_ms: list[float] = []
+        self.promised: dict[bytes, Position] = {}
+        self.seen: dict[bytes, Position] = {}
+        self.last: Preconfirmation | None = None
+        self.followed_to = Position(0, 0)
+
+    async def quote(self, rate: int, count: int) -> None:
+        """Sends quotes on schedule, without waiting for answers in between."""
+        start, futures = time.monotonic(), []
+        for number in range(count):
+            if (early_s := start + number / rate - time.monotonic()) > 0:
+                await asyncio.sleep(max(early_s, TICK_S))
+            self.price += random.choice((-1, 1))
+            # Failover may reorder quotes, so each carries a number for the exchange to go by.
+            order = {"number": number, "bid": self.price - 2, "ask": self.price + 2}
+            expiry_ms = int(time.time() * 1000) + QUOTE_LIFETIME_MS
+            payload = json.dumps(order).encode()
+            transaction = self.key.sign(self.client.committee, payload, expiry_ms=expiry_ms)
+            futures.append(await self.client.send(transaction))
+            futures[-1].add_done_callback(partial(self.answered, time.monotonic()))
+            if number % 100 == 99:
+                await asyncio.sleep(0)  # Even when behind schedule, let the client work.
+        await asyncio.gather(*futures)
+
+    def answered(self, sent_at: float, future: asyncio.Future[Outcome]) -> None:
+        if future.cancelled():
+            return
+        match future.result():
+            case Confirmed(preconfirmation=promise):
+                self.outcomes["confirmed"] += 1
+                self.waits_ms.append((time.monotonic() - sent_at) * 1000)
+                self.promised[promise.id] = promise.position
+                if self.last is None or promise.position > self.last.position:
+                    self.last = promise
+            case Refused():
+                self.outcomes["refused"] += 1
+            case _:
+                # It may be live all the same. The feed will show it, or pass its expiry.
+                self.outcomes["unknown"] += 1
+
+    async def follow(self, height: int) -> None:
+        """Reads everyone's orders in their final order. An order book would be kept here."""
+        async with aclosing(self.client.follow(height)) as feed:
+            async for batch in feed:
+                for position, transaction in batch.entries:
+                    if transaction.sender == self.key.public:
+                        self.seen[transaction.id] = position
+                self.followed_to = batch.header.end
+
+    async def trade(self, rate: int, seconds: int) -> None:
+        # Fixing the start before the first quote means that the feed cannot miss one.
+        async with aclosing(self.client.follow_headers()) as headers:
+            newest = await anext(headers)
+        async with asyncio.TaskGroup() as tasks:
+            follower = tasks.create_task(self.follow(newest.header.height))
+            await self.quote(rate, rate * seconds)
+            while self.last and self.followed_to <= self.last.position:
+                await asyncio.sleep(TICK_S)
+            follower.cancel()
+
+    async def report(self) -> bool:
+        kinds = ("confirmed", "refused", "unknown")
+        print(", ".join(f"{self.outcomes[kind]} {kind}" for kind in kinds))
+        if self.last is None:
+            return False
+        print(f"median wait {statistics.median(self.waits_ms):.0f} ms")
+        kept = len(self.promised.items() & self.seen.items())
+        print(f"{kept} of them seen in the feed at the promised position")
+        proof = await self.client.wait_settled(self.last)
+        print(f"the last settled at {proof.position}, in round {proof.round.round}")
+        return kept == len(self.promised)
+
+
+async def main() -> bool:
+    parser = argparse.ArgumentParser(description=__doc__)
+    default = os.environ.get("LARKSPUR_COMMITTEE", "larkspur-dev/committee.json")
+    parser.add_argument("--committee", default=default, help="the committee file")
+    parser.add_argument("--rate", type=int, default=1000, help="quotes a second")
+    parser.add_argument("--seconds", type=int, default=5, help="how long to quote")
+    arguments = parser.parse_args()
+    try:
+        committee = Committee.load(arguments.committee)
+    except (OSError, LarkspurError) as error:
+        sys.exit(f"{error}\nStart `larkspur dev` in this directory, or pass --committee.")
+    async with Client(committee) as client:
+        maker = MarketMaker(client)
+        await maker.trade(arguments.rate, arguments.seconds)
+        return await maker.report()
+
+
+if __name__ == "__main__":
+    sys.exit(0 if asyncio.run(main()) else 1)

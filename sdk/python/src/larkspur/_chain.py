@@ -1,0 +1,217 @@
+"""Headers, pre-confirmations and batches: docs/spec/formats.md, sections 6 to 8."""
+
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import NamedTuple, Self
+
+from py_arkworks_bls12381 import G2Point
+
+from ._committee import Committee
+from ._crypto import (
+    SIG,
+    EntryProof,
+    bls,
+    entry_leaf,
+    header_leaf,
+    proves,
+    root,
+    tagged_hash,
+    void_leaf,
+)
+from ._encoding import U64_MAX, Path, Position, Reader, encode_file, encode_optional
+from ._errors import require
+from ._transaction import Transaction
+
+MAX_BATCH_BYTES = 16 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class Header:
+    """What members sign of a batch."""
+
+    network: bytes = field(repr=False)
+    epoch: int = field(repr=False)
+    height: int
+    log_time_ms: int
+    first: Position
+    count: int
+    forced: int
+    first_index: int
+    parent: bytes = field(repr=False)
+    entries_root: bytes = field(repr=False)
+    signatures: bytes = field(repr=False)
+    history_root: bytes = field(repr=False)
+    inbox: bytes = field(repr=False)
+    carry: bytes = field(repr=False)
+    digest: bytes = field(repr=False)
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        start = reader.at
+        reader.version()
+        return cls(
+            network=reader.take(8),
+            epoch=reader.u64(),
+            height=reader.u64(),
+            log_time_ms=reader.u64(),
+            first=reader.position(),
+            count=reader.u32(),
+            forced=reader.u32(),
+            first_index=reader.u64(),
+            parent=reader.digest(),
+            entries_root=reader.digest(),
+            signatures=reader.digest(),
+            history_root=reader.digest(),
+            inbox=reader.digest(),
+            carry=reader.digest(),
+            digest=tagged_hash(b"header", reader.since(start)),
+        )
+
+    def position(self, entry: int) -> Position:
+        return Position(self.first.round, self.first.offset + entry)
+
+    @property
+    def end(self) -> Position:
+        return self.position(self.count)
+
+    @property
+    def end_index(self) -> int:
+        return min(self.first_index + self.count, U64_MAX)
+
+    def check(self, committee: Committee) -> None:
+        committee.require_network(self.network)
+        require(self.epoch == committee.epoch, "wrong_epoch", "it is another committee's")
+        require(
+            self.height != 0
+            and self.end.offset <= committee.parameters.max_segment_length
+            and self.forced <= self.count
+            and (self.forced == 0 or self.first.offset == 0),
+            "malformed",
+            "the header's numbers do not fit together",
+        )
+
+    def check_among(self, path: Path, heights: int, root: bytes) -> None:
+        holds = proves(path, header_leaf(self.digest), self.height - 1, heights, root)
+        require(holds, "mismatch", "the header is not in that history")
+
+    def follows(self, last: "Header") -> bool:
+        """Whether this header comes straight after `last`, with nothing missing between."""
+        goes_on = self.first == last.end and self.inbox == last.inbox and self.forced == 0
+        opens_next = self.first == Position(min(last.first.round + 1, U64_MAX), 0)
+        return (
+            self.height == last.height + 1
+            and self.parent == last.digest
+            and self.log_time_ms > last.log_time_ms
+            and self.first_index == last.end_index
+            and (goes_on or opens_next)
+        )
+
+
+class Voucher(NamedTuple):
+    later: Header
+    path: Path
+
+
+@dataclass(frozen=True, slots=True)
+class CertifiedHeader:
+    """A header, and a quorum's signature on it or on a later header that vouches for it."""
+
+    header: Header
+    voucher: Voucher | None = field(repr=False)
+    signers: tuple[int, ...]
+    signature: bytes = field(repr=False)
+    encoded: bytes = field(repr=False)
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        start = reader.at
+        header = Header.read(reader)
+        voucher = Voucher(Header.read(reader), reader.path()) if reader.flag() else None
+        bits = int.from_bytes(reader.take(16))
+        signers = tuple(member for member in range(bits.bit_length()) if bits >> member & 1)
+        return cls(header, voucher, signers, reader.take(48), reader.since(start))
+
+    def verify(self, committee: Committee) -> None:
+        self.header.check(committee)
+        signed = self.header
+        if self.voucher:
+            signed = self.voucher.later
+            signed.check(committee)
+            self.header.check_among(self.voucher.path, signed.height - 1, signed.history_root)
+        require(len(self.signers) >= committee.quorum, "too_few_signers", "no quorum signed")
+        require(self.signers[-1] < len(committee.members), "bad_signature", "no such member")
+        keys = (committee.members[signer].certifying_key for signer in self.signers)
+        holds = bls(sum(keys, G2Point.identity()), SIG, signed.digest, self.signature)
+        require(holds, "bad_signature", "the committee's signature is wrong")
+
+
+@dataclass(frozen=True, slots=True)
+class Preconfirmation:
+    """The committee's promise that transaction `id` settles at `position`."""
+
+    certified: CertifiedHeader
+    slot: EntryProof
+    transaction: Transaction | None
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        reader.file(b"LKPC")
+        certified, slot = CertifiedHeader.read(reader), EntryProof.read(reader)
+        return cls(certified, slot, Transaction.read(reader) if reader.flag() else None)
+
+    @property
+    def encoded(self) -> bytes:
+        """The `.lkpc` file."""
+        transaction = encode_optional(self.transaction.encoded if self.transaction else None)
+        return encode_file(b"LKPC", self.certified.encoded, self.slot.encode(), transaction)
+
+    @property
+    def id(self) -> bytes:
+        return self.slot.id
+
+    @property
+    def position(self) -> Position:
+        return self.certified.header.position(self.slot.entry)
+
+    def __repr__(self) -> str:
+        return f"Preconfirmation(id={self.id.hex()}, position={self.position})"
+
+
+@dataclass(frozen=True, slots=True)
+class Batch:
+    """One step of the log."""
+
+    certified: CertifiedHeader
+    entries: tuple[tuple[Position, Transaction], ...] = field(repr=False)
+    """Its transactions in order. Void slots are left out."""
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        require(reader.left() <= MAX_BATCH_BYTES, "malformed", "the batch is over 16 MiB")
+        certified = CertifiedHeader.read(reader)
+        header, carry = certified.header, reader.take(reader.u32())
+        voids = [reader.u32() for _ in range(reader.u32())]
+        in_order = all(a < b for a, b in pairwise([*voids, header.forced]))
+        require(in_order, "malformed", "void slots must rise, and be forced ones")
+        slots = [Transaction.read(reader) for _ in range(header.count)]
+        require(reader.left() == 0, "malformed", "bytes are left over")
+
+        void = set(voids)
+        leaves = [(void_leaf if k in void else entry_leaf)(tx.id) for k, tx in enumerate(slots)]
+        require(
+            header.entries_root == root(leaves)
+            and header.signatures == hash_signatures(slots)
+            and header.carry == tagged_hash(b"carry", carry),
+            "mismatch",
+            "the batch is not what its header commits to",
+        )
+        entries = ((header.position(k), tx) for k, tx in enumerate(slots) if k not in void)
+        return cls(certified, tuple(entries))
+
+    @property
+    def header(self) -> Header:
+        return self.certified.header
+
+
+def hash_signatures(transactions: list[Transaction]) -> bytes:
+    return tagged_hash(b"signatures", b"".join(tx.signature for tx in transactions))

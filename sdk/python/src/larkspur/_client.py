@@ -1,0 +1,200 @@
+"""The client: everything that needs the network."""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncGenerator
+from typing import Self
+
+from ._chain import Batch, CertifiedHeader, Preconfirmation
+from ._committee import Committee
+from ._encoding import Position
+from ._errors import BrokenPromise, Invalid, Refusal, Retry, require
+from ._feed import Feed
+from ._ledger import FinalRound, ForcedReceipt, SettlementProof, Standing
+from ._members import Members, Options
+from ._rpc import Server, as_refusal
+from ._submit import Outcome, Submission
+from ._transaction import Transaction
+from ._verifier import Verifier
+from .v1 import common_pb2, ledger_pb2, member_pb2
+
+_POLL_S = 0.25
+
+
+class Client:
+    """Talks to the members and the ledger, and verifies all that it returns.
+
+    Make it inside an event loop, and use it with `async with`.
+    """
+
+    def __init__(self, committee: Committee, options: Options | None = None) -> None:
+        self.committee = committee
+        self.options = options = options or Options()
+        self.verifier = Verifier(committee)
+        ledger_url = options.ledger_url or committee.ledger_url
+        self._ledger = Server(ledger_url, "Ledger", options.root_certificates)
+        self._members = Members(self.verifier, options)
+        self._room = asyncio.Semaphore(options.max_in_flight)
+        self._in_flight: set[asyncio.Future[Outcome]] = set()
+
+    async def __aenter__(self) -> Self:
+        await self._members.ready()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        """Cancels what is still in flight. Those transactions may yet be sequenced."""
+        for outcome in self._in_flight:
+            outcome.cancel()
+        await self._members.close()
+        await self._ledger.channel.close()
+
+    async def submit(self, transaction: Transaction) -> Outcome:
+        """Sends a transaction, to as many members as it takes, and waits for the outcome."""
+        return await (await self.send(transaction))
+
+    async def send(self, transaction: Transaction) -> asyncio.Future[Outcome]:
+        """Like `submit`, but returns a future as soon as there is room in flight.
+
+        Transactions are sequenced in the order sent while one member takes them all. A refusal,
+        a failover or a hedge may reorder them.
+        """
+        await self._room.acquire()
+        outcome = Submission(self._members, transaction).outcome
+        self._in_flight.add(outcome)
+        outcome.add_done_callback(self._landed)
+        return outcome
+
+    def _landed(self, outcome: asyncio.Future[Outcome]) -> None:
+        self._in_flight.discard(outcome)
+        self._room.release()
+
+    async def lookup(self, key: bytes | Position) -> Preconfirmation | None:
+        """Finds a transaction by its id or position.
+
+        None means that more than f members know of none now: ids are forgotten some time after
+        their expiry, and then only `standing` finds them. Otherwise it raises `Refusal`.
+        """
+        refusals: list[Refusal] = []
+        for member in self._members.in_order():
+            try:
+                response = await self._members.servers[member].call(
+                    "Lookup", _request(key), member_pb2.LookupResponse, self.options.silence_s
+                )
+                with as_refusal():
+                    found = self.verifier.preconfirmation(response.preconfirmation)
+                    _require_about(found, key)
+                return found
+            except Refusal as refusal:
+                refusals.append(refusal)
+                if refusal.code in ("unreachable", "internal"):
+                    self._members.rest(member)
+            if sum(map(_is_absent, refusals)) > self.committee.max_faulty:
+                return None
+        reasons = [refusal for refusal in refusals if not _is_absent(refusal)]
+        codes = Counter(refusal.code for refusal in reasons)
+        raise max(reasons, key=lambda refusal: codes[refusal.code])
+
+    def follow(self, start: int | CertifiedHeader | None = None) -> AsyncGenerator[Batch, None]:
+        """Every batch, once and in order, from whichever member serves it.
+
+        It starts at a height, or after a header that you have verified, or at the newest batch.
+        Raises `BrokenPromise` at a fork, and `Refusal` if the start is pruned or no member serves
+        anything for `deadline_s`.
+        """
+        return Feed(self._members, self.verifier.batch, False, start).items()
+
+    def follow_headers(
+        self, start: int | CertifiedHeader | None = None
+    ) -> AsyncGenerator[CertifiedHeader, None]:
+        """Like `follow`, without the transactions."""
+        return Feed(self._members, self.verifier.certified_header, True, start).items()
+
+    async def force(self, transaction: Transaction) -> ForcedReceipt | SettlementProof:
+        """Sends a transaction past the committee. Raises `Refusal`; to call it again is safe."""
+        request = ledger_pb2.ForceRequest(transaction=transaction.encoded)
+        response = await self._ledger.call(
+            "Force", request, ledger_pb2.ForceResponse, self.options.silence_s
+        )
+        with as_refusal():
+            proof = (
+                self.verifier.forced_receipt(response.receipt)
+                if response.receipt
+                else self.verifier.settlement_proof(response.settlement_proof)
+            )
+            _require_about(proof, transaction.id)
+        return proof
+
+    async def standing(self, key: bytes | Position) -> Standing | None:
+        """What the ledger can prove of an id or a position, if anything. Raises `Refusal`."""
+        try:
+            response = await self._ledger.call(
+                "Lookup", _request(key), ledger_pb2.Standing, self.options.silence_s
+            )
+        except Refusal as refusal:
+            if _is_absent(refusal):
+                return None
+            raise
+        with as_refusal():
+            proof = self._verify_standing(response)
+            _require_about(proof, key)
+        return proof
+
+    def _verify_standing(self, response: ledger_pb2.Standing) -> Standing:
+        match response.WhichOneof("proof"):
+            case "settlement_proof":
+                return self.verifier.settlement_proof(response.settlement_proof)
+            case "forced_proof":
+                return self.verifier.forced_proof(response.forced_proof)
+            case "receipt":
+                return self.verifier.forced_receipt(response.receipt)
+            case "preconfirmation":
+                return self.verifier.preconfirmation(response.preconfirmation)
+        raise Invalid("malformed", "the answer holds no proof")
+
+    async def final_round(self) -> FinalRound | None:
+        """The ledger's newest round, which holds the settled head. None before the first."""
+        request = ledger_pb2.LedgerStatusRequest()
+        status = await self._ledger.call(
+            "Status", request, ledger_pb2.LedgerStatus, self.options.silence_s
+        )
+        with as_refusal():
+            return self.verifier.final_round(status.final_round) if status.final_round else None
+
+    async def wait_settled(self, what: bytes | Preconfirmation) -> SettlementProof:
+        """Waits, without limit, until an id or a pre-confirmation is behind the settled head.
+
+        Raises `BrokenPromise` if the ledger settles anything that contradicts the pre-confirmation.
+        """
+        promise = what if isinstance(what, Preconfirmation) else None
+        keys: list[bytes | Position] = (
+            [what.id, what.position] if isinstance(what, Preconfirmation) else [what]
+        )
+        while True:
+            for key in keys:
+                try:
+                    proof = await self.standing(key)
+                except Refusal as refusal:
+                    if refusal.retry == Retry.NEVER:
+                        raise
+                    break
+                if isinstance(proof, SettlementProof):
+                    if promise and (proof.id, proof.position) != (promise.id, promise.position):
+                        message = f"settlement contradicts {promise}"
+                        raise BrokenPromise(message, promise.encoded, proof.encoded)
+                    return proof
+            await asyncio.sleep(_POLL_S)
+
+
+def _request(key: bytes | Position) -> common_pb2.LookupRequest:
+    if isinstance(key, Position):
+        position = common_pb2.Position(round=key.round, offset=key.offset)
+        return common_pb2.LookupRequest(position=position)
+    return common_pb2.LookupRequest(id=key)
+
+
+def _require_about(proof: Standing, key: bytes | Position) -> None:
+    require(key in (proof.id, proof.position), "mismatch", "it proves something else")
+
+
+def _is_absent(refusal: Refusal) -> bool:
+    return refusal.code in ("not_found", "void")

@@ -1,0 +1,152 @@
+"""The committee file: docs/spec/formats.md, section 3."""
+
+import json
+import os
+import re
+from dataclasses import astuple, dataclass, field
+from typing import Any, Self
+
+from py_arkworks_bls12381 import G2Point
+
+from ._crypto import POP, bls, bls_point, tagged_hash
+from ._encoding import VERSION
+from ._errors import Invalid, require
+
+
+@dataclass(frozen=True)
+class Parameters:
+    """The network's limits."""
+
+    max_payload_bytes: int
+    max_lifetime_ms: int
+    max_segment_length: int
+    max_forced_per_round: int
+
+
+@dataclass(frozen=True)
+class Member:
+    """One member. Its number is its place in `Committee.members`."""
+
+    name: str
+    url: str
+    identity_key: bytes
+    certifying_key: G2Point = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Committee:
+    """The one thing that is trusted. Get the file from a source that deserves it."""
+
+    network: bytes
+    epoch: int
+    parameters: Parameters
+    ledger_key: bytes
+    ledger_url: str
+    members: tuple[Member, ...]
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Self:
+        """Reads and checks a committee file. Raises `OSError` or `Invalid`."""
+        with open(path, "rb") as file:
+            return cls.parse(file.read())
+
+    @classmethod
+    def parse(cls, text: str | bytes) -> Self:
+        """Checks a committee file, with every proof of possession. Raises `Invalid`."""
+        version, network, epoch, parameters, ledger, members = _fields(
+            _json(text), "version network epoch parameters ledger members"
+        )
+        require(_integer(version, 8) == VERSION, "version", "this package reads only version 1")
+        ledger_key, ledger_url = _fields(ledger, "key url")
+        _require(isinstance(members, list) and 4 <= len(members) <= 100, "4 to 100 members")
+        committee = cls(
+            _hex(network, 8),
+            _integer(epoch, 64),
+            _parameters(parameters),
+            _hex(ledger_key, 32),
+            _string(ledger_url),
+            tuple(map(_member, members)),
+        )
+        identity_keys = {member.identity_key for member in committee.members}
+        certifying_keys = {member.certifying_key for member in committee.members}
+        _require(len(identity_keys) == len(certifying_keys) == len(members), "no key twice")
+        return committee
+
+    @property
+    def max_faulty(self) -> int:
+        return (len(self.members) - 1) // 3
+
+    @property
+    def quorum(self) -> int:
+        return (len(self.members) + self.max_faulty) // 2 + 1
+
+    @property
+    def fingerprint(self) -> bytes:
+        """What people compare, in hex, to know that they hold the same committee."""
+        parts = [self.network, self.epoch.to_bytes(8)]
+        parts += [parameter.to_bytes(4) for parameter in astuple(self.parameters)]
+        parts += [self.ledger_key]
+        parts += [m.identity_key + m.certifying_key.to_compressed_bytes() for m in self.members]
+        return tagged_hash(b"committee", b"".join(parts))
+
+    def require_network(self, network: bytes) -> None:
+        require(network == self.network, "wrong_network", "it was made for another network")
+
+
+def _parameters(value: Any) -> Parameters:
+    names = "max_payload_bytes max_lifetime_ms max_segment_length max_forced_per_round"
+    payload, lifetime, segment, forced = (_integer(each, 32) for each in _fields(value, names))
+    holds = payload <= 131_072 and segment <= 2**31 and 1 <= forced <= min(16_384, segment)
+    _require(holds, "parameters within their bounds")
+    return Parameters(payload, lifetime, segment, forced)
+
+
+def _member(value: Any) -> Member:
+    name, identity_key, certifying_key, possession, peer_address, url = _fields(
+        value, "name identity_key certifying_key possession peer_address url"
+    )
+    _string(peer_address)
+    encoded = _hex(certifying_key, 96)
+    key = bls_point(G2Point, encoded)
+    if key is None or not bls(key, POP, encoded, _hex(possession, 48)):
+        raise Invalid("bad_committee", f"{name!r} has not proved possession of its key")
+    return Member(_string(name), _string(url), _hex(identity_key, 32), key)
+
+
+def _require(holds: bool, what: str) -> None:
+    require(holds, "bad_committee", f"expected {what}")
+
+
+def _json(text: str | bytes) -> Any:
+    def each_key_once(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+        _require(len(dict(pairs)) == len(pairs), "each key once")
+        return dict(pairs)
+
+    try:
+        # Given bytes, `json` would guess among encodings.
+        text = text if isinstance(text, str) else text.decode()
+        return json.loads(text, object_pairs_hook=each_key_once)
+    except (ValueError, RecursionError) as error:
+        raise Invalid("bad_committee", f"it is not JSON: {error}") from None
+
+
+def _fields(value: Any, names: str) -> list[Any]:
+    _require(isinstance(value, dict) and set(value) == set(names.split()), f"the keys {names}")
+    return [value[name] for name in names.split()]
+
+
+def _integer(value: Any, bits: int) -> int:
+    # Not `isinstance`, which would take `true` for 1.
+    _require(type(value) is int and 0 <= value < 2**bits, f"a u{bits}, not {value!r}")
+    return int(value)
+
+
+def _string(value: Any) -> str:
+    _require(isinstance(value, str), f"a string, not {value!r}")
+    return str(value)
+
+
+def _hex(value: Any, length: int) -> bytes:
+    digits = re.fullmatch(f"[0-9a-fA-F]{{{2 * length}}}", _string(value))
+    _require(digits is not None, f"{length} bytes in hex, not {value!r}")
+    return bytes.fromhex(value)

@@ -1,0 +1,103 @@
+"""Hashes, signatures and Merkle trees: docs/spec/formats.md, sections 2 and 5."""
+
+from collections.abc import Sequence
+from hashlib import sha256
+from typing import NamedTuple, Self, TypeVar
+
+import ed25519_zebra
+from py_arkworks_bls12381 import GT, G1Point, G2Point
+
+from ._encoding import ZERO, Path, Reader, encode_path
+from ._errors import require
+
+Point = TypeVar("Point", G1Point, G2Point)
+
+SIG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+POP = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+
+
+def tagged(kind: bytes, message: bytes) -> bytes:
+    name = b"larkspur/%b/v1" % kind
+    return bytes([len(name)]) + name + message
+
+
+def tagged_hash(kind: bytes, message: bytes) -> bytes:
+    return sha256(tagged(kind, message)).digest()
+
+
+def require_ed25519(key: bytes, message: bytes, signature: bytes, whose: str) -> None:
+    """Follows ZIP-215. OpenSSL and libsodium would reject signatures that members accept."""
+    holds = ed25519_zebra.ed_verify(signature, message, key)
+    require(holds, "bad_signature", f"the {whose}'s signature is wrong")
+
+
+def bls_point(group: type[Point], encoded: bytes) -> Point | None:
+    """The point, if its encoding is canonical and it is in the prime-order subgroup."""
+    try:
+        point = group.from_compressed_bytes(encoded)
+    except ValueError:
+        return None
+    return point if point.to_compressed_bytes() == encoded else None
+
+
+def bls(key: G2Point, dst: bytes, message: bytes, signature: bytes) -> bool:
+    point = bls_point(G1Point, signature)
+    if point is None or point == G1Point.identity() or key == G2Point.identity():
+        return False
+    return GT.pairing_check([point, G1Point.hash_to_curve(message, dst)], [-G2Point(), key])
+
+
+def entry_leaf(id: bytes) -> bytes:
+    return sha256(b"\0" + id).digest()
+
+
+def node(left: bytes, right: bytes) -> bytes:
+    return sha256(b"\1" + left + right).digest()
+
+
+def void_leaf(id: bytes) -> bytes:
+    return sha256(b"\2" + id).digest()
+
+
+def header_leaf(digest: bytes) -> bytes:
+    return sha256(b"\3" + digest).digest()
+
+
+def root(leaves: Sequence[bytes]) -> bytes:
+    while len(leaves) > 1:
+        odd_one = leaves[-1:] if len(leaves) % 2 else []
+        leaves = [*map(node, leaves[::2], leaves[1::2]), *odd_one]
+    return leaves[0] if leaves else ZERO
+
+
+def proves(path: Path, leaf: bytes, index: int, count: int, root: bytes) -> bool:
+    if not 0 <= index < count:
+        return False
+    hash_, used = leaf, 0
+    while count > 1:
+        if index % 2 or index + 1 < count:
+            if used == len(path):
+                return False
+            hash_ = node(path[used], hash_) if index % 2 else node(hash_, path[used])
+            used += 1
+        index, count = index // 2, (count + 1) // 2
+    return used == len(path) and hash_ == root
+
+
+class EntryProof(NamedTuple):
+    """That the transaction `id` is in slot `entry` of a batch or a round."""
+
+    id: bytes
+    entry: int
+    path: Path
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(reader.id(), reader.u32(), reader.path())
+
+    def encode(self) -> bytes:
+        return self.id + self.entry.to_bytes(4) + encode_path(self.path)
+
+    def check(self, count: int, root: bytes) -> None:
+        holds = proves(self.path, entry_leaf(self.id), self.entry, count, root)
+        require(holds, "mismatch", "the transaction is not in that slot")

@@ -1,0 +1,105 @@
+"""The canonical encoding: docs/spec/formats.md, section 1."""
+
+from collections.abc import Callable
+from typing import NamedTuple, Self, TypeVar
+
+from ._errors import Invalid, require
+
+T = TypeVar("T")
+Path = tuple[bytes, ...]
+
+VERSION = 1
+ZERO = bytes(32)
+U64_MAX = 2**64 - 1
+
+
+class Position(NamedTuple):
+    """A place in the log, written `1042.17`. Positions sort in the log's order."""
+
+    round: int
+    offset: int
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        round_, _, offset = text.partition(".")
+        return cls(int(round_), int(offset))
+
+    def __str__(self) -> str:
+        return f"{self.round}.{self.offset}"
+
+    def encode(self) -> bytes:
+        return self.round.to_bytes(8) + self.offset.to_bytes(4)
+
+
+class Reader:
+    """Takes fields from the front of untrusted bytes."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self.at = 0
+
+    def left(self) -> int:
+        return len(self._data) - self.at
+
+    def since(self, start: int) -> bytes:
+        return self._data[start : self.at]
+
+    def take(self, length: int) -> bytes:
+        start, self.at = self.at, self.at + length
+        if self.at > len(self._data):
+            raise Invalid("malformed", "the input ends early")
+        return self._data[start : self.at]
+
+    def u8(self) -> int:
+        return self.take(1)[0]
+
+    def u32(self) -> int:
+        return int.from_bytes(self.take(4))
+
+    def u64(self) -> int:
+        return int.from_bytes(self.take(8))
+
+    def flag(self) -> bool:
+        byte = self.u8()
+        require(byte <= 1, "malformed", "a flag is neither 0 nor 1")
+        return byte == 1
+
+    def digest(self) -> bytes:
+        return self.take(32)
+
+    def id(self) -> bytes:
+        return self.take(40)
+
+    def position(self) -> Position:
+        return Position(self.u64(), self.u32())
+
+    def path(self) -> Path:
+        siblings = self.take(32 * self.u8())
+        return tuple(siblings[at : at + 32] for at in range(0, len(siblings), 32))
+
+    def version(self) -> None:
+        require(self.u8() == VERSION, "version", "this package reads only version 1")
+
+    def file(self, letters: bytes) -> None:
+        require(self.take(4) == letters, "malformed", f"it does not begin {letters.decode()}")
+        self.version()
+
+
+def decode(data: bytes, read: Callable[[Reader], T]) -> T:
+    """Reads one value, which must be all of `data`."""
+    reader = Reader(bytes(data))
+    value = read(reader)
+    require(reader.left() == 0, "malformed", "bytes are left over")
+    return value
+
+
+def encode_file(letters: bytes, *fields: bytes) -> bytes:
+    return letters + bytes([VERSION]) + b"".join(fields)
+
+
+def encode_optional(value: bytes | None) -> bytes:
+    return b"\0" if value is None else b"\1" + value
+
+
+def encode_path(path: Path) -> bytes:
+    return bytes([len(path)]) + b"".join(path)

@@ -1,0 +1,94 @@
+"""The certified log, read from whichever member serves it."""
+
+import asyncio
+import time
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
+from typing import Any, Generic, TypeVar
+
+import grpc
+
+from ._chain import Batch, CertifiedHeader
+from ._errors import BrokenPromise, Refusal
+from ._evidence import Claim, Evidence
+from ._members import Members
+from ._rpc import as_refusal
+from .v1.common_pb2 import FollowRequest, FollowResponse
+
+Item = TypeVar("Item", Batch, CertifiedHeader)
+
+# Between one round of all members and the next.
+_PAUSE_S = 0.2
+
+
+class Feed(Generic[Item]):
+    def __init__(
+        self,
+        members: Members,
+        verify: Callable[[bytes], Item],
+        headers_only: bool,
+        start: int | CertifiedHeader | None,
+    ) -> None:
+        self._members = members
+        self._verify: Callable[[bytes], Item] = verify
+        self._headers_only = headers_only
+        self._last = start if isinstance(start, CertifiedHeader) else None
+        self._height = start.header.height + 1 if isinstance(start, CertifiedHeader) else start
+        if self._height is not None and self._height < 1:
+            raise ValueError("heights start at 1")
+
+    async def items(self) -> AsyncGenerator[Item, None]:
+        members = self._members
+        served_at = time.monotonic()
+        while True:
+            refusals: list[Refusal] = []
+            for member in members.in_order():
+                try:
+                    async with aclosing(self._read(member)) as items:
+                        async for item in items:
+                            yield item
+                            served_at, refusals = time.monotonic(), []
+                except Refusal as refusal:
+                    refusals.append(refusal)
+            pruned = [refusal for refusal in refusals if refusal.code == "pruned"]
+            all_refused = len(refusals) == len(members.servers)
+            if all_refused and len(pruned) >= members.verifier.committee.quorum:
+                raise pruned[0]
+            if time.monotonic() - served_at > members.options.deadline_s:
+                raise Refusal("unreachable", f"no member serves the feed: {refusals[-1]}")
+            await asyncio.sleep(_PAUSE_S)
+
+    async def _read(self, member: int) -> AsyncGenerator[Item, None]:
+        """One member's feed. It ends only by raising."""
+        server = self._members.servers[member]
+        request = FollowRequest(height=self._height, headers_only=self._headers_only)
+        follow: Any = server.channel.unary_stream(server.path("Follow"))
+        call = follow(request.SerializeToString())
+        try:
+            while True:
+                with as_refusal():
+                    # One limit for all that comes before a batch, so rounds cannot fill a silence.
+                    async with asyncio.timeout(self._members.options.silence_s):
+                        data = await self._next_batch(call)
+                    item = self._verify(data)
+                self._advance(item if isinstance(item, CertifiedHeader) else item.certified)
+                yield item
+        finally:
+            call.cancel()
+
+    async def _next_batch(self, call: Any) -> bytes:
+        while (message := await call.read()) is not grpc.aio.EOF:
+            response = FollowResponse.FromString(message)
+            if data := response.certified_header if self._headers_only else response.batch:
+                return data
+        raise Refusal("unreachable", "the feed ended")
+
+    def _advance(self, certified: CertifiedHeader) -> None:
+        height = certified.header.height
+        if self._last:
+            evidence = Evidence(Claim(self._last), Claim(certified))
+            if conflict := evidence.conflict():
+                raise BrokenPromise(f"{conflict} at height {height}", evidence.encoded)
+        if self._height not in (None, height):
+            raise Refusal("internal", f"the feed gave height {height}, not {self._height}")
+        self._last, self._height = certified, height + 1

@@ -1,0 +1,158 @@
+"""What the ledger signs: docs/spec/formats.md, section 9."""
+
+from dataclasses import dataclass, field
+from typing import Self
+
+from ._chain import Header, Preconfirmation, hash_signatures
+from ._committee import Committee
+from ._crypto import EntryProof, entry_leaf, require_ed25519, root, tagged, tagged_hash
+from ._encoding import Path, Position, Reader
+from ._errors import require
+from ._transaction import Transaction
+
+_MAX_INBOX_BYTES = 6 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class FinalRound:
+    """A closed round. All of the log before `settled_head` is final, and has no gap."""
+
+    network: bytes = field(repr=False)
+    round: int
+    closed_ms: int
+    parent: bytes = field(repr=False)
+    forced: int
+    forced_root: bytes = field(repr=False)
+    forced_signatures: bytes = field(repr=False)
+    settled_height: int
+    settled_head: Position
+    settled_root: bytes = field(repr=False)
+    digest: bytes = field(repr=False)
+    signature: bytes = field(repr=False)
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        start = reader.at
+        return cls(
+            network=reader.take(8),
+            round=reader.u64(),
+            closed_ms=reader.u64(),
+            parent=reader.digest(),
+            forced=reader.u32(),
+            forced_root=reader.digest(),
+            forced_signatures=reader.digest(),
+            settled_height=reader.u64(),
+            settled_head=reader.position(),
+            settled_root=reader.digest(),
+            digest=tagged_hash(b"round", reader.since(start)),
+            signature=reader.take(64),
+        )
+
+    def verify(self, committee: Committee) -> None:
+        committee.require_network(self.network)
+        message = tagged(b"round", self.digest)
+        require_ed25519(committee.ledger_key, message, self.signature, "ledger")
+
+
+@dataclass(frozen=True, slots=True)
+class Inbox:
+    """A final round, and the transactions that it forced."""
+
+    round: FinalRound
+    transactions: tuple[Transaction, ...]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        round_ = FinalRound.read(reader)
+        require(reader.left() <= _MAX_INBOX_BYTES, "malformed", "the inbox is over 6 MiB")
+        forced = [Transaction.read(reader) for _ in range(round_.forced)]
+        require(reader.left() == 0, "malformed", "bytes are left over")
+        require(
+            round_.forced_root == root([entry_leaf(tx.id) for tx in forced])
+            and round_.forced_signatures == hash_signatures(forced),
+            "mismatch",
+            "the transactions are not those that the round forced",
+        )
+        return cls(round_, tuple(forced))
+
+
+@dataclass(frozen=True, slots=True)
+class ForcedReceipt:
+    """The transaction will settle at `position` or earlier, when the open round closes."""
+
+    id: bytes
+    position: Position
+    signature: bytes = field(repr=False)
+    encoded: bytes = field(repr=False)
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        reader.file(b"LKFR")
+        return cls(reader.id(), reader.position(), reader.take(64), reader.since(0))
+
+    def verify(self, committee: Committee) -> None:
+        message = tagged(b"receipt", committee.network + self.id + self.position.encode())
+        require_ed25519(committee.ledger_key, message, self.signature, "ledger")
+
+
+@dataclass(frozen=True, slots=True)
+class ForcedProof:
+    """The transaction is final at `position` or earlier, but the segment before is still open."""
+
+    round: FinalRound
+    slot: EntryProof
+    encoded: bytes = field(repr=False)
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        reader.file(b"LKFP")
+        return cls(FinalRound.read(reader), EntryProof.read(reader), reader.since(0))
+
+    @property
+    def id(self) -> bytes:
+        return self.slot.id
+
+    @property
+    def position(self) -> Position:
+        return Position(self.round.round, self.slot.entry)
+
+    def verify(self, committee: Committee) -> None:
+        self.round.verify(committee)
+        self.slot.check(self.round.forced, self.round.forced_root)
+
+
+@dataclass(frozen=True, slots=True)
+class SettlementProof:
+    """The transaction is final at exactly `position`, with no gap before it."""
+
+    round: FinalRound
+    header: Header
+    header_path: Path = field(repr=False)
+    slot: EntryProof
+    encoded: bytes = field(repr=False)
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        reader.file(b"LKSP")
+        round_, header = FinalRound.read(reader), Header.read(reader)
+        return cls(round_, header, reader.path(), EntryProof.read(reader), reader.since(0))
+
+    @property
+    def id(self) -> bytes:
+        return self.slot.id
+
+    @property
+    def position(self) -> Position:
+        return self.header.position(self.slot.entry)
+
+    def verify(self, committee: Committee) -> None:
+        self.round.verify(committee)
+        self.header.check(committee)
+        self.header.check_among(
+            self.header_path, self.round.settled_height, self.round.settled_root
+        )
+        self.slot.check(self.header.count, self.header.entries_root)
+
+
+Standing = SettlementProof | ForcedProof | ForcedReceipt | Preconfirmation
+"""The strongest thing that the ledger can prove. A pre-confirmation means posted."""

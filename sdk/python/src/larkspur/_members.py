@@ -1,0 +1,97 @@
+"""The committee's members, and which of them to ask first."""
+
+import asyncio
+import math
+import random
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from ._errors import Refusal
+from ._rpc import Server
+from ._stream import Stream
+from ._verifier import Verifier
+from .v1.member_pb2 import MemberStatus, StatusRequest
+
+# How long a member that failed goes to the back of the line. No member can ask for longer.
+REST_S = 10.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class Options:
+    """How a `Client` behaves. The defaults suit a committee on one continent."""
+
+    deadline_s: float = 30.0
+    """When a submission ends as `Unknown`, and a feed that nobody serves gives up."""
+    hedge_after_s: float = 0.5
+    """How long a member may be silent before the same bytes go to one more."""
+    refuse_after_s: float = 1.0
+    """How long to keep trying while every member refuses for a passing reason."""
+    silence_s: float = 5.0
+    """How long a look-up, a feed or the ledger may be silent."""
+    max_in_flight: int = 10_000
+    """Submissions at once. Further ones wait their turn, before their deadline starts."""
+    prefer: Sequence[int] = ()
+    """Members to ask first. The others are asked nearest first."""
+    member_urls: Mapping[int, str] = field(default_factory=dict)
+    """Replaces URLs of the committee file, by member number."""
+    ledger_url: str | None = None
+    """Replaces the committee file's."""
+    root_certificates: bytes | None = None
+    """Whom to trust for https, in PEM. By default, gRPC's public roots."""
+
+
+class Members:
+    def __init__(self, verifier: Verifier, options: Options) -> None:
+        members = verifier.committee.members
+        urls = [options.member_urls.get(m, member.url) for m, member in enumerate(members)]
+        self.verifier = verifier
+        self.options = options
+        self.servers = [Server(url, "Member", options.root_certificates) for url in urls]
+        self.streams = [Stream(server, verifier) for server in self.servers]
+        # Shuffled, so that clients with nothing to go by do not all choose member 0.
+        self._order = random.sample(range(len(members)), len(members))
+        self._round_trip_s = [math.inf] * len(members)
+        self._rests_until = [0.0] * len(members)
+        self._probes = [asyncio.create_task(self._probe(member)) for member in self._order]
+        self._answered = asyncio.Event()
+        self._sort()
+
+    async def ready(self) -> None:
+        """Waits for the nearest member's answer, but not for long: there may be none."""
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._answered.wait(), self.options.hedge_after_s)
+
+    def in_order(self) -> list[int]:
+        now = time.monotonic()
+        awake = [member for member in self._order if self._rests_until[member] <= now]
+        resting = [member for member in self._order if self._rests_until[member] > now]
+        return awake + sorted(resting, key=self._rests_until.__getitem__)
+
+    def rest(self, member: int, seconds: float = REST_S) -> None:
+        until = time.monotonic() + min(seconds, REST_S)
+        self._rests_until[member] = max(self._rests_until[member], until)
+
+    async def close(self) -> None:
+        for probe in self._probes:
+            probe.cancel()
+        await asyncio.wait(self._probes)
+        for stream, server in zip(self.streams, self.servers, strict=True):
+            await stream.close()
+            await server.channel.close()
+
+    async def _probe(self, member: int) -> None:
+        start, server = time.monotonic(), self.servers[member]
+        try:
+            await server.call("Status", StatusRequest(), MemberStatus, self.options.silence_s)
+        except Refusal:
+            self.rest(member)
+        else:
+            self._round_trip_s[member] = time.monotonic() - start
+            self._sort()
+            self._answered.set()
+
+    def _sort(self) -> None:
+        rank = {member: place for place, member in enumerate(self.options.prefer)}
+        self._order.sort(key=lambda m: (rank.get(m, len(rank)), self._round_trip_s[m]))

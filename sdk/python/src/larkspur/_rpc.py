@@ -1,0 +1,65 @@
+"""gRPC calls, with every failure turned into a `Refusal`."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import grpc
+from google.protobuf.message import DecodeError, Message
+
+from ._errors import Invalid, Refusal
+
+Response = TypeVar("Response", bound=Message)
+
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", 17 << 20),
+    # gRPC's own back-off grows to two minutes, during which a restarted member would go unused.
+    ("grpc.max_reconnect_backoff_ms", 2_000),
+    # Pings keep a quiet connection open, and end one whose server has vanished.
+    ("grpc.keepalive_time_ms", 20_000),
+    ("grpc.http2.max_pings_without_data", 0),
+]
+
+
+class Server:
+    """A connection to a member or the ledger. Calls carry bytes, which the caller parses."""
+
+    def __init__(self, url: str, service: str, root_certificates: bytes | None) -> None:
+        parts = urlsplit(url)
+        self._service = service
+        if parts.scheme == "https":
+            credentials = grpc.ssl_channel_credentials(root_certificates)
+            self.channel = grpc.aio.secure_channel(parts.netloc, credentials, _CHANNEL_OPTIONS)
+        elif parts.scheme == "http":
+            target = parts.netloc if parts.port else f"{parts.netloc}:80"
+            self.channel = grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
+        else:
+            raise ValueError(f"{url!r} is neither an http nor an https URL")
+
+    def path(self, method: str) -> str:
+        return f"/larkspur.v1.{self._service}/{method}"
+
+    async def call(
+        self, method: str, request: Message, response: type[Response], timeout_s: float
+    ) -> Response:
+        with as_refusal():
+            unary: Any = self.channel.unary_unary(self.path(method))
+            return response.FromString(await unary(request.SerializeToString(), timeout=timeout_s))
+
+
+@contextmanager
+def as_refusal() -> Iterator[None]:
+    """A server that fails, falls silent or lies has only failed to answer."""
+    try:
+        yield
+    except grpc.aio.AioRpcError as error:
+        trailers = dict(tuple(error.trailing_metadata() or ()))
+        code = str(trailers.get("larkspur-code", "unreachable"))
+        wait = str(trailers.get("larkspur-retry-after-ms", ""))
+        wait_ms = int(wait) if wait.isdecimal() and len(wait) <= 10 else 0
+        raise Refusal(code, error.details() or "the call failed", wait_ms) from None
+    except TimeoutError:
+        raise Refusal("unreachable", "the server fell silent") from None
+    except (Invalid, DecodeError) as error:
+        raise Refusal("internal", f"the server's answer does not verify: {error}") from None

@@ -1,0 +1,130 @@
+"""One member's `Submit` stream, shared by all submissions."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import grpc
+
+from ._chain import Preconfirmation
+from ._crypto import EntryProof
+from ._encoding import Reader, decode
+from ._errors import Refusal
+from ._rpc import Server, as_refusal
+from ._transaction import Transaction
+from ._verifier import Verifier
+from .v1.member_pb2 import SubmitRequest, SubmitResponse
+
+# Half of what a member allows, which leaves room for the last transaction and the framing.
+_REQUEST_BYTES = 512 << 10
+
+
+@dataclass(eq=False, slots=True)
+class Attempt:
+    """One transaction on its way to one member."""
+
+    transaction: Transaction
+    member: int
+    answer: Callable[["Attempt", Preconfirmation | Refusal], None]
+    number: int | None = None
+    """Its number in the stream. None while the member cannot have seen it."""
+
+
+class Stream:
+    """Sends attempts in order, and answers each once, unless it is withdrawn first.
+
+    It holds only attempts that someone waits for, so `Options.max_in_flight` bounds it.
+    """
+
+    def __init__(self, server: Server, verifier: Verifier) -> None:
+        self._server = server
+        self._verifier = verifier
+        self._queued: dict[Attempt, None] = {}
+        self._sent: dict[int, Attempt] = {}
+        self._wake = asyncio.Event()
+        self._task: asyncio.Task[None] | None = None
+
+    def send(self, attempt: Attempt) -> None:
+        self._queued[attempt] = None
+        self._wake.set()
+        if self._task is None:
+            self._task = asyncio.create_task(self._run())
+
+    def withdraw(self, attempt: Attempt) -> None:
+        self._queued.pop(attempt, None)
+        if attempt.number is not None and self._sent.get(attempt.number) is attempt:
+            del self._sent[attempt.number]
+
+    async def close(self) -> None:
+        if self._task:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+
+    async def _run(self) -> None:
+        call: Any = self._server.channel.stream_stream(self._server.path("Submit"))()
+        writer = asyncio.create_task(self._write(call))
+        why = Refusal("unreachable", "the stream ended")
+        try:
+            with as_refusal():
+                while (response := await call.read()) is not grpc.aio.EOF:
+                    self._read(SubmitResponse.FromString(response))
+        except Refusal as refusal:
+            # It says nothing of any one transaction: the member may have taken some.
+            why = Refusal("unreachable", f"the stream broke: {refusal}")
+        finally:
+            writer.cancel()
+            call.cancel()
+            unanswered = [*self._sent.values(), *self._queued]
+            self._sent, self._queued, self._task = {}, {}, None
+            for attempt in unanswered:
+                attempt.answer(attempt, why)
+
+    async def _write(self, call: Any) -> None:
+        count = 0
+        try:
+            await call.wait_for_connection()
+            # That also returns when the connection was refused.
+            if self._server.channel.get_state() != grpc.ChannelConnectivity.READY:
+                await self._server.channel.channel_ready()
+            while True:
+                await self._wake.wait()
+                transactions = self._take(count)
+                count += len(transactions)
+                if transactions:
+                    await call.write(SubmitRequest(transactions=transactions).SerializeToString())
+        except (grpc.RpcError, asyncio.InvalidStateError):
+            return  # The reader learns why, and answers everyone.
+
+    def _take(self, first_number: int) -> list[bytes]:
+        taken: list[Attempt] = []
+        size = 0
+        for attempt in self._queued:
+            if size >= _REQUEST_BYTES:
+                break
+            size += len(attempt.transaction.encoded)
+            taken.append(attempt)
+        for number, attempt in enumerate(taken, first_number):
+            del self._queued[attempt]
+            attempt.number = number
+            self._sent[number] = attempt
+        if not self._queued:
+            self._wake.clear()
+        return [attempt.transaction.encoded for attempt in taken]
+
+    def _read(self, response: SubmitResponse) -> None:
+        for group in response.confirmed:
+            certified = self._verifier.certified_header(group.certified_header)
+            for entry in group.entries:
+                if attempt := self._sent.get(entry.number):
+                    transaction = attempt.transaction
+                    slot = EntryProof(transaction.id, entry.entry, decode(entry.path, Reader.path))
+                    slot.check(certified.header.count, certified.header.entries_root)
+                    del self._sent[entry.number]
+                    attempt.answer(attempt, Preconfirmation(certified, slot, transaction))
+        for refused in response.refused:
+            why = refused.refusal
+            refusal = Refusal(why.code, why.message, why.retry_after_ms)
+            for number in refused.numbers:
+                if attempt := self._sent.pop(number, None):
+                    attempt.answer(attempt, refusal)

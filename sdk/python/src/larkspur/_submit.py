@@ -1,0 +1,148 @@
+"""One submission: failover, hedging, and when a refusal is believed."""
+
+import asyncio
+from collections import Counter
+from dataclasses import dataclass
+
+from ._chain import Preconfirmation
+from ._errors import Refusal, Retry
+from ._members import Members
+from ._stream import Attempt
+from ._transaction import Transaction
+
+# Faults of the bytes themselves: no member can have taken them, whatever its clock says.
+_TIMELESS = {"malformed", "oversized", "bad_signature", "wrong_network", "ledger_only"}
+# Answers after which the member may still have the transaction.
+_DOUBTFUL = {"unreachable", "pending", "shutting_down", "internal"}
+# Bounds on the pause before a member that refused is asked again.
+_MIN_PAUSE_S = 0.1
+_MAX_PAUSE_S = 5.0
+
+
+@dataclass(frozen=True, slots=True)
+class Confirmed:
+    """The transaction has a position. The pre-confirmation is verified."""
+
+    transaction: Transaction
+    preconfirmation: Preconfirmation
+
+
+@dataclass(frozen=True, slots=True)
+class Refused:
+    """More than f members refused, and no member that was asked can honestly have taken it.
+
+    A faulty member may refuse and pass it on all the same, and an earlier submission of the same
+    bytes may have succeeded. Sending them again is safe; signing a replacement is not.
+    """
+
+    transaction: Transaction
+    refusal: Refusal
+
+
+@dataclass(frozen=True, slots=True)
+class Unknown:
+    """The deadline passed. It may have a position, or gain one: send the same bytes again."""
+
+    transaction: Transaction
+    last_refusal: Refusal | None
+
+
+Outcome = Confirmed | Refused | Unknown
+
+
+class Submission:
+    """Driven by answers and one timer. Cancelling `outcome` ends it."""
+
+    def __init__(self, members: Members, transaction: Transaction) -> None:
+        self._members = members
+        self._transaction = transaction
+        self._loop = asyncio.get_running_loop()
+        self._start = self._loop.time()
+        self._open: dict[int, Attempt] = {}
+        self._refusals: dict[int, Refusal] = {}
+        self._ask_again_at: dict[int, float] = {}
+        self._last_refusal: Refusal | None = None
+        self._in_doubt = False
+        self._timer: asyncio.TimerHandle | None = None
+        self.outcome: asyncio.Future[Outcome] = self._loop.create_future()
+        self.outcome.add_done_callback(self._clean_up)
+        self._step()
+
+    def _answer(self, attempt: Attempt, answer: Preconfirmation | Refusal) -> None:
+        member = attempt.member
+        del self._open[member]
+        if self.outcome.done():
+            return
+        if isinstance(answer, Preconfirmation):
+            self.outcome.set_result(Confirmed(self._transaction, answer))
+            return
+        self._last_refusal = answer
+        pause_s = min(max(answer.retry_after_ms / 1000, _MIN_PAUSE_S), _MAX_PAUSE_S)
+        self._ask_again_at[member] = self._loop.time() + pause_s
+        if answer.code in _DOUBTFUL:
+            self._in_doubt |= attempt.number is not None
+            self._members.rest(member)
+        else:
+            self._refusals[member] = answer
+            if answer.retry != Retry.NEVER:
+                self._members.rest(member, pause_s)
+        self._step()
+
+    def _on_timer(self) -> None:
+        for member in self._open:
+            self._members.rest(member)
+        self._step()
+
+    def _step(self) -> None:
+        """Ends the submission, or asks one more member and sets the timer."""
+        if self.outcome.done():
+            return
+        options, now = self._members.options, self._loop.time()
+        left_s = self._start + options.deadline_s - now
+        if refusal := self._believed_refusal(now):
+            self.outcome.set_result(Refused(self._transaction, refusal))
+        elif left_s <= 0:
+            self.outcome.set_result(Unknown(self._transaction, self._last_refusal))
+        else:
+            wait_s = options.hedge_after_s if self._ask_one_more(now) else _MIN_PAUSE_S
+            if self._timer:
+                self._timer.cancel()
+            self._timer = self._loop.call_later(min(wait_s, left_s), self._on_timer)
+
+    def _ask_one_more(self, now: float) -> bool:
+        candidates = self._members.in_order()
+        if self._ask_again_at:
+            # Those not yet asked come first, or a quick liar could keep it from the honest.
+            candidates.sort(key=lambda member: self._ask_again_at.get(member, 0))
+        for member in candidates:
+            if member not in self._open and self._ask_again_at.get(member, 0) <= now:
+                self._open[member] = Attempt(self._transaction, member, self._answer)
+                self._members.streams[member].send(self._open[member])
+                return True
+        return False
+
+    def _believed_refusal(self, now: float) -> Refusal | None:
+        """Of more than f members one is honest, so it takes that many to be believed."""
+        committee = self._members.verifier.committee
+        if len(self._refusals) <= committee.max_faulty:
+            return None
+        codes = Counter(refusal.code for refusal in self._refusals.values())
+        agreed = [r for r in self._refusals.values() if codes[r.code] > committee.max_faulty]
+        if timeless := [refusal for refusal in agreed if refusal.code in _TIMELESS]:
+            return timeless[0]
+        if self._in_doubt or any(attempt.number is not None for attempt in self._open.values()):
+            return None
+        if lasting := [refusal for refusal in agreed if refusal.retry == Retry.NEVER]:
+            return lasting[0]
+        all_asked = len(self._ask_again_at.keys() | self._open.keys()) == len(committee.members)
+        if all_asked and now >= self._start + self._members.options.refuse_after_s:
+            # Without agreement a liar's "never" must not become the advice.
+            passing = [r for r in self._refusals.values() if r.retry != Retry.NEVER]
+            return next(iter(agreed or passing), None)
+        return None
+
+    def _clean_up(self, _: object) -> None:
+        if self._timer:
+            self._timer.cancel()
+        for member, attempt in self._open.items():
+            self._members.streams[member].withdraw(attempt)

@@ -1,0 +1,98 @@
+"""Offline verification: bytes in, and what they prove out."""
+
+from collections.abc import Callable
+from functools import lru_cache
+from typing import TypeVar
+
+from ._chain import Batch, CertifiedHeader, Preconfirmation
+from ._committee import Committee
+from ._encoding import Reader, decode
+from ._errors import Invalid, require
+from ._evidence import Evidence, Verdict
+from ._ledger import FinalRound, ForcedProof, ForcedReceipt, Inbox, SettlementProof
+from ._transaction import Transaction
+
+Signed = TypeVar("Signed", Transaction, FinalRound, ForcedReceipt, ForcedProof, SettlementProof)
+
+
+class Verifier:
+    """Needs no network and no clock. Each method returns what it verified, or raises `Invalid`.
+
+    It remembers the `cached_certificates` that it used last, so the pre-confirmations of one batch
+    share one signature check. Threads may share it.
+    """
+
+    def __init__(self, committee: Committee, cached_certificates: int = 4096) -> None:
+        def verify(data: bytes) -> CertifiedHeader:
+            certified = decode(data, CertifiedHeader.read)
+            certified.verify(committee)
+            return certified
+
+        self.committee = committee
+        # By all the bytes, so nothing can ride on a good header. Failures are not remembered.
+        self._certified = lru_cache(cached_certificates)(verify)
+
+    def preconfirmation(self, data: bytes, *, id: bytes | None = None) -> Preconfirmation:
+        """Verifies a `.lkpc` file.
+
+        Pass the `id` that you care about, or else read the result's transaction: a valid
+        pre-confirmation of some other transaction proves nothing of yours.
+        """
+        proof = decode(data, Preconfirmation.read)
+        header = self._certified(proof.certified.encoded).header
+        if proof.transaction:
+            require(proof.transaction.id == proof.id, "mismatch", "it holds another transaction")
+            proof.transaction.verify(self.committee)
+        proof.slot.check(header.count, header.entries_root)
+        require(id is None or id == proof.id, "mismatch", "it confirms another transaction")
+        return proof
+
+    def certified_header(self, data: bytes) -> CertifiedHeader:
+        return self._certified(bytes(data))
+
+    def batch(self, data: bytes) -> Batch:
+        batch = decode(data, Batch.read)
+        self._certified(batch.certified.encoded)
+        return batch
+
+    def transaction(self, data: bytes) -> Transaction:
+        return self._signed(data, Transaction.read)
+
+    def final_round(self, data: bytes) -> FinalRound:
+        return self._signed(data, FinalRound.read)
+
+    def inbox(self, data: bytes) -> Inbox:
+        inbox = decode(data, Inbox.read)
+        inbox.round.verify(self.committee)
+        return inbox
+
+    def forced_receipt(self, data: bytes) -> ForcedReceipt:
+        """Verifies a `.lkfr` file. Compare its `id` with yours."""
+        return self._signed(data, ForcedReceipt.read)
+
+    def forced_proof(self, data: bytes) -> ForcedProof:
+        """Verifies a `.lkfp` file. Compare its `id` with yours."""
+        return self._signed(data, ForcedProof.read)
+
+    def settlement_proof(self, data: bytes) -> SettlementProof:
+        """Verifies a `.lksp` file. Compare its `id` with yours."""
+        return self._signed(data, SettlementProof.read)
+
+    def evidence(self, data: bytes) -> Verdict:
+        """Verifies a `.lkev` file, and names the members that it proves faulty."""
+        evidence = decode(data, Evidence.read)
+        first, second = evidence.first, evidence.second
+        for claim in (first, second):
+            header = self._certified(claim.certified.encoded).header
+            if claim.slot:
+                claim.slot.check(header.count, header.entries_root)
+        conflict = evidence.conflict()
+        if conflict is None:
+            raise Invalid("no_conflict", "both claims may be true")
+        culprits = set(first.certified.signers) & set(second.certified.signers)
+        return Verdict(conflict, tuple(sorted(culprits)))
+
+    def _signed(self, data: bytes, read: Callable[[Reader], Signed]) -> Signed:
+        value = decode(data, read)
+        value.verify(self.committee)
+        return value

@@ -1,0 +1,76 @@
+from larkspur.v1 import common_pb2 as _common_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class PostRequest(_message.Message):
+    __slots__ = ("batches",)
+    BATCHES_FIELD_NUMBER: _ClassVar[int]
+    batches: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, batches: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class PostResponse(_message.Message):
+    __slots__ = ("status", "repeats")
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    REPEATS_FIELD_NUMBER: _ClassVar[int]
+    status: LedgerStatus
+    repeats: int
+    def __init__(self, status: _Optional[_Union[LedgerStatus, _Mapping]] = ..., repeats: _Optional[int] = ...) -> None: ...
+
+class ForceRequest(_message.Message):
+    __slots__ = ("transaction",)
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    transaction: bytes
+    def __init__(self, transaction: _Optional[bytes] = ...) -> None: ...
+
+class ForceResponse(_message.Message):
+    __slots__ = ("receipt", "settlement_proof")
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    SETTLEMENT_PROOF_FIELD_NUMBER: _ClassVar[int]
+    receipt: bytes
+    settlement_proof: bytes
+    def __init__(self, receipt: _Optional[bytes] = ..., settlement_proof: _Optional[bytes] = ...) -> None: ...
+
+class RoundsRequest(_message.Message):
+    __slots__ = ("from_round",)
+    FROM_ROUND_FIELD_NUMBER: _ClassVar[int]
+    from_round: int
+    def __init__(self, from_round: _Optional[int] = ...) -> None: ...
+
+class RoundsResponse(_message.Message):
+    __slots__ = ("inbox",)
+    INBOX_FIELD_NUMBER: _ClassVar[int]
+    inbox: bytes
+    def __init__(self, inbox: _Optional[bytes] = ...) -> None: ...
+
+class Standing(_message.Message):
+    __slots__ = ("settlement_proof", "forced_proof", "receipt", "preconfirmation")
+    SETTLEMENT_PROOF_FIELD_NUMBER: _ClassVar[int]
+    FORCED_PROOF_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    PRECONFIRMATION_FIELD_NUMBER: _ClassVar[int]
+    settlement_proof: bytes
+    forced_proof: bytes
+    receipt: bytes
+    preconfirmation: bytes
+    def __init__(self, settlement_proof: _Optional[bytes] = ..., forced_proof: _Optional[bytes] = ..., receipt: _Optional[bytes] = ..., preconfirmation: _Optional[bytes] = ...) -> None: ...
+
+class LedgerStatusRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class LedgerStatus(_message.Message):
+    __slots__ = ("posted_height", "final_round", "settled_ahead", "round_ms")
+    POSTED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
+    SETTLED_AHEAD_FIELD_NUMBER: _ClassVar[int]
+    ROUND_MS_FIELD_NUMBER: _ClassVar[int]
+    posted_height: int
+    final_round: bytes
+    settled_ahead: int
+    round_ms: int
+    def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ...) -> None: ...

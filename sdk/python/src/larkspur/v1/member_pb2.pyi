@@ -1,0 +1,84 @@
+from larkspur.v1 import common_pb2 as _common_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class SubmitRequest(_message.Message):
+    __slots__ = ("transactions",)
+    TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    transactions: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, transactions: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class SubmitResponse(_message.Message):
+    __slots__ = ("confirmed", "refused")
+    CONFIRMED_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    confirmed: _containers.RepeatedCompositeFieldContainer[ConfirmedInBatch]
+    refused: _containers.RepeatedCompositeFieldContainer[Refused]
+    def __init__(self, confirmed: _Optional[_Iterable[_Union[ConfirmedInBatch, _Mapping]]] = ..., refused: _Optional[_Iterable[_Union[Refused, _Mapping]]] = ...) -> None: ...
+
+class ConfirmedInBatch(_message.Message):
+    __slots__ = ("certified_header", "entries")
+    CERTIFIED_HEADER_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    certified_header: bytes
+    entries: _containers.RepeatedCompositeFieldContainer[Confirmed]
+    def __init__(self, certified_header: _Optional[bytes] = ..., entries: _Optional[_Iterable[_Union[Confirmed, _Mapping]]] = ...) -> None: ...
+
+class Confirmed(_message.Message):
+    __slots__ = ("number", "entry", "path")
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    ENTRY_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    number: int
+    entry: int
+    path: bytes
+    def __init__(self, number: _Optional[int] = ..., entry: _Optional[int] = ..., path: _Optional[bytes] = ...) -> None: ...
+
+class Refused(_message.Message):
+    __slots__ = ("numbers", "refusal")
+    NUMBERS_FIELD_NUMBER: _ClassVar[int]
+    REFUSAL_FIELD_NUMBER: _ClassVar[int]
+    numbers: _containers.RepeatedScalarFieldContainer[int]
+    refusal: _common_pb2.Refusal
+    def __init__(self, numbers: _Optional[_Iterable[int]] = ..., refusal: _Optional[_Union[_common_pb2.Refusal, _Mapping]] = ...) -> None: ...
+
+class LookupResponse(_message.Message):
+    __slots__ = ("preconfirmation",)
+    PRECONFIRMATION_FIELD_NUMBER: _ClassVar[int]
+    preconfirmation: bytes
+    def __init__(self, preconfirmation: _Optional[bytes] = ...) -> None: ...
+
+class StatusRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class MemberStatus(_message.Message):
+    __slots__ = ("member", "fingerprint", "refusing", "voting", "view", "leader", "certified_header", "final_round", "oldest_height", "in_flight", "connected")
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    REFUSING_FIELD_NUMBER: _ClassVar[int]
+    VOTING_FIELD_NUMBER: _ClassVar[int]
+    VIEW_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    CERTIFIED_HEADER_FIELD_NUMBER: _ClassVar[int]
+    FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
+    OLDEST_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    IN_FLIGHT_FIELD_NUMBER: _ClassVar[int]
+    CONNECTED_FIELD_NUMBER: _ClassVar[int]
+    member: int
+    fingerprint: bytes
+    refusing: _common_pb2.Refusal
+    voting: bool
+    view: int
+    leader: int
+    certified_header: bytes
+    final_round: bytes
+    oldest_height: int
+    in_flight: int
+    connected: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, member: _Optional[int] = ..., fingerprint: _Optional[bytes] = ..., refusing: _Optional[_Union[_common_pb2.Refusal, _Mapping]] = ..., voting: _Optional[bool] = ..., view: _Optional[int] = ..., leader: _Optional[int] = ..., certified_header: _Optional[bytes] = ..., final_round: _Optional[bytes] = ..., oldest_height: _Optional[int] = ..., in_flight: _Optional[int] = ..., connected: _Optional[_Iterable[int]] = ...) -> None: ...

@@ -1,0 +1,60 @@
+import json
+import os
+import re
+import signal
+import subprocess
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from larkspur import Committee
+
+ROOT = Path(__file__).resolve().parents[3]
+VECTORS = json.loads((ROOT / "docs/spec/vectors.json").read_text())
+COMMITTEES = {
+    name: Committee.parse(json.dumps(file)) for name, file in VECTORS["committees"].items()
+}
+
+
+def vector(section, name):
+    return next(bytes.fromhex(item["hex"]) for item in VECTORS[section] if item["name"] == name)
+
+
+@dataclass
+class Dev:
+    """A running `larkspur dev`, whose files are in `dir/larkspur-dev`."""
+
+    dir: Path
+    committee: Committee
+    pids: list[int]
+
+
+@contextmanager
+def run_dev(dir):
+    command = [os.environ["LARKSPUR_BIN"], "dev", "--base-port", "0", "--round-seconds", "0.5"]
+    with subprocess.Popen(command, cwd=dir, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            pids = []
+            for line in process.stdout:
+                pids += map(int, re.findall(r"process (\d+)", line))
+                if len(pids) == 4:
+                    break
+            yield Dev(dir, Committee.load(dir / "larkspur-dev/committee.json"), pids)
+        finally:
+            process.send_signal(signal.SIGINT)
+            process.communicate()
+
+
+@pytest.fixture(scope="session")
+def dev(tmp_path_factory):
+    with run_dev(tmp_path_factory.mktemp("dev")) as running:
+        yield running
+
+
+@pytest.fixture
+def own_dev(tmp_path):
+    """For a test that breaks it."""
+    with run_dev(tmp_path) as running:
+        yield running

@@ -1,0 +1,230 @@
+"""The client against scripted servers, which replay the vectors and lie."""
+
+import asyncio
+from contextlib import AsyncExitStack, aclosing
+
+import grpc
+import pytest
+from conftest import COMMITTEES, vector
+
+from larkspur import (
+    BrokenPromise,
+    Client,
+    Confirmed,
+    Evidence,
+    Options,
+    Preconfirmation,
+    Refusal,
+    Refused,
+    Retry,
+    Unknown,
+    Verifier,
+)
+from larkspur._encoding import decode, encode_path
+from larkspur.v1 import common_pb2, ledger_pb2, member_pb2
+
+COMMITTEE = COMMITTEES["of_4"]
+VERIFIER = Verifier(COMMITTEE)
+PROMISE = VERIFIER.preconfirmation(vector("preconfirmations", "with its transaction"))
+OTHER = VERIFIER.preconfirmation(vector("preconfirmations", "the only entry"))
+TRANSACTION = PROMISE.transaction
+DOWN = {}
+
+
+def submits(answer):
+    async def submit(requests, context):
+        number = 0
+        async for request in requests:
+            for _ in member_pb2.SubmitRequest.FromString(request).transactions:
+                if response := answer(number):
+                    yield response.SerializeToString()
+                number += 1
+
+    return {"Submit": grpc.stream_stream_rpc_method_handler(submit)}
+
+
+def confirms(proof=PROMISE, certified=None):
+    slot = {"entry": proof.slot.entry, "path": encode_path(proof.slot.path)}
+    header = certified or proof.certified.encoded
+    return submits(
+        lambda n: member_pb2.SubmitResponse(
+            confirmed=[{"certified_header": header, "entries": [{"number": n, **slot}]}]
+        )
+    )
+
+
+def refuses(code):
+    return submits(
+        lambda n: member_pb2.SubmitResponse(refused=[{"numbers": [n], "refusal": {"code": code}}])
+    )
+
+
+def silent():
+    return submits(lambda _: None)
+
+
+def looks_up(answer):
+    async def lookup(request, context):
+        if isinstance(answer, str):
+            await context.abort(grpc.StatusCode.NOT_FOUND, "", (("larkspur-code", answer),))
+        return answer.SerializeToString()
+
+    return {"Lookup": grpc.unary_unary_rpc_method_handler(lookup)}
+
+
+def finds(proof):
+    return looks_up(member_pb2.LookupResponse(preconfirmation=proof.encoded))
+
+
+def feeds(by_height):
+    async def follow(request, context):
+        request = common_pb2.FollowRequest.FromString(request)
+        start, field = request.height, "certified_header" if request.headers_only else "batch"
+        if start < min(by_height):
+            await context.abort(grpc.StatusCode.OUT_OF_RANGE, "", (("larkspur-code", "pruned"),))
+        for height, data in by_height.items():
+            if height >= start:
+                yield common_pb2.FollowResponse(**{field: data}).SerializeToString()
+        await asyncio.Future()
+
+    return {"Follow": grpc.unary_stream_rpc_method_handler(follow)}
+
+
+@pytest.fixture
+async def connect():
+    """Makes a client that asks the four scripted members in order."""
+    async with AsyncExitStack() as stack:
+
+        async def serve(service, methods):
+            if methods is DOWN:
+                return "http://127.0.0.1:1"
+
+            async def status(request, context):
+                return b""
+
+            methods = methods | {"Status": grpc.unary_unary_rpc_method_handler(status)}
+            handler = grpc.method_handlers_generic_handler(f"larkspur.v1.{service}", methods)
+            server = grpc.aio.server(handlers=[handler])
+            port = server.add_insecure_port("127.0.0.1:0")
+            await server.start()
+            stack.push_async_callback(server.stop, None)
+            return f"http://127.0.0.1:{port}"
+
+        async def connect(*members, ledger=DOWN, **options):
+            urls = {m: await serve("Member", methods) for m, methods in enumerate(members)}
+            ledger_url = await serve("Ledger", ledger)
+            options = Options(member_urls=urls, ledger_url=ledger_url, prefer=range(4), **options)
+            return await stack.enter_async_context(Client(COMMITTEE, options))
+
+        yield connect
+
+
+FORGED = PROMISE.certified.encoded[:-48] + OTHER.certified.signature
+LIARS = {
+    "refuses for good": refuses("bad_signature"),
+    "says expired": refuses("expired"),
+    "says nothing": silent(),
+    "confirms another transaction": confirms(OTHER),
+    "forges a certificate": confirms(certified=FORGED),
+    "is down": DOWN,
+}
+
+
+@pytest.mark.parametrize("liar", LIARS)
+async def test_one_liar_changes_nothing(connect, liar):
+    client = await connect(LIARS[liar], refuses("overloaded"), refuses("stalled"), confirms())
+    assert await client.submit(TRANSACTION) == Confirmed(TRANSACTION, PROMISE)
+
+
+async def test_a_fault_of_the_bytes_is_believed_from_f_plus_one(connect):
+    client = await connect(silent(), refuses("oversized"), refuses("oversized"), silent())
+    outcome = await client.submit(TRANSACTION)
+    assert isinstance(outcome, Refused)
+    assert (outcome.refusal.code, outcome.refusal.retry) == ("oversized", Retry.NEVER)
+
+
+@pytest.mark.parametrize("first", [DOWN, refuses("bad_signature")])
+async def test_overload_everywhere_is_a_refusal_worth_retrying(connect, first):
+    client = await connect(first, *[refuses("overloaded")] * 3)
+    outcome = await client.submit(TRANSACTION)
+    assert isinstance(outcome, Refused)
+    assert (outcome.refusal.code, outcome.refusal.retry) == ("overloaded", Retry.ELSEWHERE)
+
+
+@pytest.mark.parametrize("code", ["overloaded", "expired"])
+@pytest.mark.parametrize("taker", [silent(), refuses("shutting_down")])
+async def test_it_is_unknown_while_one_member_may_have_it(connect, taker, code):
+    client = await connect(taker, *[refuses(code)] * 3, deadline_s=2)
+    assert isinstance(await client.submit(TRANSACTION), Unknown)
+
+
+async def test_sending_waits_for_room_and_cancelling_makes_some(connect):
+    client = await connect(*[silent()] * 4, max_in_flight=1)
+    first = await client.send(TRANSACTION)
+    second = asyncio.create_task(client.send(TRANSACTION))
+    assert not (await asyncio.wait([second], timeout=0.1))[0]
+    first.cancel()
+    await second
+
+
+@pytest.mark.parametrize("liar", [looks_up("not_found"), finds(OTHER)])
+async def test_a_look_up_gets_past_a_liar(connect, liar):
+    client = await connect(liar, DOWN, DOWN, finds(PROMISE))
+    assert await client.lookup(PROMISE.id) == PROMISE
+    assert await client.lookup(PROMISE.position) == PROMISE
+
+
+async def test_one_not_found_is_no_answer(connect):
+    client = await connect(looks_up("not_found"), DOWN, DOWN, DOWN)
+    with pytest.raises(Refusal, match="unreachable"):
+        await client.lookup(PROMISE.id)
+
+
+LOG = {
+    h: vector("batches", name) for h, name in enumerate(["five entries", "empty", "vouched for"], 1)
+}
+
+
+@pytest.mark.parametrize(
+    "served",
+    [
+        {1: LOG[1], 3: LOG[3]},
+        {1: LOG[1], 2: LOG[1]},
+        {1: LOG[2]},
+        {1: LOG[1]},
+        {1: vector("batches", "reordered")},
+        {3: LOG[3]},
+    ],
+    ids=["a gap", "a repeat", "a late start", "silence", "bad data", "pruned"],
+)
+async def test_the_feed_moves_on_to_a_member_that_serves_it_whole(connect, served):
+    client = await connect(feeds(served), feeds(LOG), DOWN, DOWN, silence_s=1)
+    async with aclosing(client.follow(1)) as feed:
+        assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
+
+
+async def test_a_feed_that_all_have_pruned_says_so(connect):
+    client = await connect(DOWN, *[feeds({3: LOG[3]})] * 3)
+    with pytest.raises(Refusal, match="pruned"):
+        await anext(client.follow(1))
+
+
+async def test_a_fork_in_the_feed_yields_evidence(connect):
+    fork = decode(vector("evidence", "another parent"), Evidence.read)
+    low, high = sorted((fork.first.certified, fork.second.certified), key=lambda c: c.header.height)
+    client = await connect(*[feeds({high.header.height: high.encoded})] * 4)
+    with pytest.raises(BrokenPromise) as caught:
+        await anext(client.follow_headers(low))
+    assert len(VERIFIER.evidence(caught.value.files[0]).culprits) > COMMITTEE.max_faulty
+
+
+@pytest.mark.parametrize("differs", ["id", "entry"])
+async def test_settlement_against_a_promise_is_raised(connect, differs):
+    settled = VERIFIER.settlement_proof(vector("settlement_proofs", "in a later round"))
+    slot = settled.slot._replace(**{differs: getattr(PROMISE.slot, differs)})
+    promise = Preconfirmation(PROMISE.certified, slot, None)
+    ledger = looks_up(ledger_pb2.Standing(settlement_proof=settled.encoded))
+    client = await connect(*[DOWN] * 4, ledger=ledger)
+    with pytest.raises(BrokenPromise) as caught:
+        await asyncio.wait_for(client.wait_settled(promise), 30)
+    assert caught.value.files == (promise.encoded, settled.encoded)

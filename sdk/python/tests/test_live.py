@@ -1,0 +1,114 @@
+"""The client against `larkspur dev`."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import time
+from contextlib import aclosing
+
+import pytest
+
+from larkspur import (
+    Client,
+    Confirmed,
+    ForcedProof,
+    ForcedReceipt,
+    Options,
+    Position,
+    Refusal,
+    Refused,
+    SenderKey,
+    SettlementProof,
+    Transaction,
+    Unknown,
+)
+
+KEY = SenderKey.generate()
+PATIENCE_S = 120
+
+
+async def test_a_payment_is_confirmed_found_and_settled_at_one_position(dev):
+    async with asyncio.timeout(PATIENCE_S), Client(dev.committee) as client:
+        transaction = KEY.sign(dev.committee, b"pay")
+        assert await client.lookup(transaction.id) is None
+        assert await client.lookup(Position(2**40, 0)) is None
+        promise = (await client.submit(transaction)).preconfirmation
+        assert (await client.submit(transaction)).preconfirmation.position == promise.position
+        assert (await client.wait_settled(promise)).position == promise.position
+        assert (await client.lookup(promise.id)).position == promise.position
+        assert (await client.lookup(promise.position)).transaction == transaction
+        assert (await client.final_round()).settled_head > promise.position
+        assert isinstance(await client.force(transaction), SettlementProof)
+    (dev.dir / "python.lkpc").write_bytes(promise.encoded)
+    subprocess.run([os.environ["LARKSPUR_BIN"], "verify", "python.lkpc"], cwd=dev.dir, check=True)
+
+
+async def test_refusals_carry_their_codes(dev):
+    now_ms = int(time.time() * 1000)
+    forged = Transaction.decode(KEY.sign(dev.committee, b"").encoded[:-64] + bytes(64))
+    cases = {
+        "bad_signature": forged,
+        "expired": KEY.sign(dev.committee, b"", expiry_ms=now_ms - 600_000),
+        "lifetime_too_long": KEY.sign(dev.committee, b"", expiry_ms=now_ms + 3_600_000),
+        "ledger_only": KEY.sign(dev.committee, b"", ledger_only=True),
+    }
+    async with Client(dev.committee) as client:
+        for code, transaction in cases.items():
+            outcome = await client.submit(transaction)
+            assert isinstance(outcome, Refused) and outcome.refusal.code == code, outcome
+        with pytest.raises(Refusal, match="bad_signature"):
+            await client.force(forged)
+
+
+async def test_one_stream_keeps_its_order_across_requests(dev):
+    async with Client(dev.committee, Options(hedge_after_s=30, prefer=[1])) as client:
+        transactions = [KEY.sign(dev.committee, bytes(10_000)) for _ in range(300)]
+        outcomes = await asyncio.gather(*[await client.send(each) for each in transactions])
+    positions = [outcome.preconfirmation.position for outcome in outcomes]
+    assert positions == sorted(set(positions))
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+async def test_nothing_is_lost_with_the_member_in_use(own_dev, fault):
+    committee, count = own_dev.committee, 2_000
+    async with asyncio.timeout(PATIENCE_S), Client(committee, Options(prefer=[2])) as client:
+        followed = []
+
+        async def follow():
+            async with aclosing(client.follow(1)) as feed:
+                async for batch in feed:
+                    followed.extend((position, tx.id) for position, tx in batch.entries)
+                    if len(followed) >= count:
+                        return
+
+        follower = asyncio.create_task(follow())
+        futures = []
+        for number in range(count):
+            futures.append(await client.send(KEY.sign(committee, b"%d" % number)))
+            if number % 20 == 19:
+                await asyncio.sleep(0.005)
+            if number == count // 4:
+                await futures[0]
+            if number == count // 2:
+                os.kill(own_dev.pids[2], fault)
+        outcomes = await asyncio.gather(*futures)
+        await follower
+        assert {type(outcome) for outcome in outcomes} == {Confirmed}
+        promises = [outcome.preconfirmation for outcome in outcomes]
+        assert followed == sorted((promise.position, promise.id) for promise in promises)
+        await client.wait_settled(promises[-1])
+
+
+async def test_forcing_needs_no_member(own_dev):
+    for pid in own_dev.pids:
+        os.kill(pid, signal.SIGKILL)
+    committee = own_dev.committee
+    async with asyncio.timeout(PATIENCE_S), Client(committee, Options(deadline_s=1)) as client:
+        transaction = KEY.sign(committee, b"withdraw")
+        assert isinstance(await client.submit(transaction), Unknown)
+        receipt = await client.force(transaction)
+        assert isinstance(receipt, ForcedReceipt)
+        while not isinstance(proof := await client.standing(transaction.id), ForcedProof):
+            await asyncio.sleep(0.05)
+        assert proof.position == receipt.position
