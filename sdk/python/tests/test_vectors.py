@@ -120,7 +120,7 @@ def test_committee_file(section, item):
         }
 
 
-@pytest.mark.parametrize("epoch", ["true", "1.0", "1e0", '"1"', "-1", '1, "epoch": 1', str(2**64)])
+@pytest.mark.parametrize("epoch", ["true", "1.0", "1e0", '"1"', "-0", '1, "epoch": 1', str(2**64)])
 def test_what_python_would_take_for_a_number_is_not_one(epoch):
     text = json.dumps(VECTORS["committees"]["of_4"]).replace('"epoch": 1', f'"epoch": {epoch}')
     assert rejection(Committee.parse, text) == "bad_committee"

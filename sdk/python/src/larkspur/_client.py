@@ -176,7 +176,7 @@ class Client:
                 except Refusal as refusal:
                     if refusal.retry == Retry.NEVER:
                         raise
-                    break
+                    continue
                 if isinstance(proof, SettlementProof):
                     if promise and (proof.id, proof.position) != (promise.id, promise.position):
                         message = f"settlement contradicts {promise}"

@@ -122,10 +122,14 @@ def _json(text: str | bytes) -> Any:
         _require(len(dict(pairs)) == len(pairs), "each key once")
         return dict(pairs)
 
+    def unsigned(digits: str) -> int:
+        _require(digits.isdecimal(), f"a number without a sign, not {digits}")
+        return int(digits)
+
     try:
         # Given bytes, `json` would guess among encodings.
         text = text if isinstance(text, str) else text.decode()
-        return json.loads(text, object_pairs_hook=each_key_once)
+        return json.loads(text, object_pairs_hook=each_key_once, parse_int=unsigned)
     except (ValueError, RecursionError) as error:
         raise Invalid("bad_committee", f"it is not JSON: {error}") from None
 
@@ -137,12 +141,13 @@ def _fields(value: Any, names: str) -> list[Any]:
 
 def _integer(value: Any, bits: int) -> int:
     # Not `isinstance`, which would take `true` for 1.
-    _require(type(value) is int and 0 <= value < 2**bits, f"a u{bits}, not {value!r}")
+    _require(type(value) is int and value < 2**bits, f"a u{bits}, not {value!r}")
     return int(value)
 
 
 def _string(value: Any) -> str:
     _require(isinstance(value, str), f"a string, not {value!r}")
+    _require(not re.search("[\ud800-\udfff]", value), "no half of a surrogate pair")
     return str(value)
 
 
