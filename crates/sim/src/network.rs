@@ -175,7 +175,7 @@ impl Network {
     /// on each message alone would almost never do that twice in a row.
     fn sieve(&self, from: Address, to: Address, kind: Kind, view: View) -> Option<u64> {
         let choice = mix(&[self.seed, view.0, kind as u64]);
-        let chosen = |end: Address| mix(&[choice, end.host as u64]) % 3 == 0;
+        let chosen = |end: Address| mix(&[choice, end.host as u64]).is_multiple_of(3);
         let held_ms = self.timeout_ms * (1 + (choice >> 32) % 16) / 4;
         let sieved_in_16 = if matches!(kind, Kind::Vote | Kind::OrderVote) { 8 } else { 2 };
         match (choice % 16 < sieved_in_16, (choice >> 8) % 5) {

@@ -1,7 +1,10 @@
-//! Hard cases, each played with many seeds. Most of them once broke a promise.
+//! Hard cases, each played with many seeds. The first few once broke a promise.
 
 use larkspur_proof::{MemberId, MemberSet};
-use larkspur_sim::{Coverage, Fault, Kind, LastWrite, Lie, Options, Path, Scenario, Traffic, run};
+use larkspur_protocol::Load;
+use larkspur_sim::{
+    Coverage, Fault, Kind, LastWrite, Lie, Options, Path, Planned, Scenario, Target, Traffic, run,
+};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -100,7 +103,7 @@ fn a_wiped_member_starts_midway_after_its_peers_have_pruned() {
         let mut scenario = Scenario { prunes: true, ..Scenario::calm(seed, 4) };
         scenario.parameters.max_lifetime_ms = 1_500;
         scenario.traffic.odd_percent = 30;
-        scenario.with(8_000, 100, &[2], Fault::Wipe).with(0, 10_000, &[], Fault::Pause)
+        Scenario { healed_ms: 10_000, ..scenario }.with(8_000, 100, &[2], Fault::Wipe)
     });
     assert_eq!(coverage.count(Path::MidwayStart), 5);
     assert_eq!(coverage.count(Path::RecoveredFromWipe), 5);
@@ -127,6 +130,34 @@ fn a_committee_that_returns_from_silence_settles_its_tail_before_what_was_forced
         )
     });
     assert!(coverage.count(Path::Void) > 0 && coverage.count(Path::ForcedSettled) > 0);
+}
+
+#[test]
+fn a_member_that_is_a_thousand_batches_behind_catches_up_under_load() {
+    play(2, |seed| {
+        let mut scenario = Scenario::calm(seed, 4);
+        scenario.traffic = Traffic { gap_ms: 5, burst: 1, ..scenario.traffic };
+        let under_load = Scenario { healed_ms: 28_000, ..scenario };
+        under_load.with(500, 25_000, &[3], Fault::Partition)
+    });
+}
+
+#[test]
+fn more_than_a_block_can_hold_is_confirmed_although_the_leader_dies() {
+    let mut scenario = Scenario { healed_ms: 600, ..Scenario::calm(0, 4) };
+    scenario.traffic = Traffic { gap_ms: 20, burst: 4_000, ..scenario.traffic };
+    let death = Planned { at_ms: 300, for_ms: 1, target: Target::Leader, fault: Fault::Death };
+    scenario.faults.push(death);
+    let outcome = run(
+        &scenario.with(0, 280, &[0, 1, 2, 3], Fault::Mute(Some(Kind::Vote))),
+        Options::default(),
+    );
+    assert_eq!(outcome.violation, None);
+    let largest = outcome.published.values().map(|certified| certified.header.count).max();
+    assert!(
+        largest.unwrap() as usize
+            > Load::BLOCK_LIMIT.transactions - Load::BUNDLE_LIMIT.transactions
+    );
 }
 
 #[test]

@@ -134,10 +134,11 @@ impl World<'_> {
         let pending = process.syncing.take().expect("one sync is under way");
         let synced = pending.sync(|write| {
             let has_block = write.records.iter().any(|record| matches!(record, Record::Body(_)));
-            match self.take_ambush(host, has_block) {
-                Some(last_write) => Err((write, last_write)),
-                None => Ok(self.commit(host, write)),
+            if let Some(last_write) = self.take_ambush(host, has_block) {
+                return Err((write, last_write));
             }
+            self.commit(host, write);
+            Ok(())
         });
         match synced {
             Ok(synced) => self.deliver(host, life, Event::Synced(synced)),
