@@ -15,8 +15,13 @@ rust() {
   cargo test --locked --workspace
 }
 
+simulate() {
+  cargo run --locked --release --package larkspur-sim -- campaign --seeds 5000
+  crates/sim/plant-bugs
+}
+
 parts=("$@")
-[ $# -gt 0 ] || parts=(lint rust)
+[ $# -gt 0 ] || parts=(lint rust simulate)
 for part in "${parts[@]}"; do
   echo "=== $part"
   began=$SECONDS
