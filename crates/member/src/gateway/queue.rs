@@ -11,7 +11,7 @@ use larkspur_api::Code;
 use parking_lot::{Condvar, Mutex};
 
 use super::{
-    shares::Client,
+    shares::{Client, Resource},
     submit::{self, Submission},
 };
 
@@ -26,19 +26,29 @@ const BURST_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a line may be, if its client has lately been told that the member is overloaded.
 const OVERLOADED_LINE: usize = 16 * TURN;
 const LATELY: Duration = Duration::from_secs(1);
+/// Overload that goes on for this long is no burst. Its client may then have in flight only what
+/// it has had confirmed `LATELY`, and a turn more, so that the lane holds about a second of work.
+const LASTING: Duration = Duration::from_secs(5);
 
 /// How a client has used the checkers.
 #[derive(Default)]
 pub(super) struct Record {
     /// The line of the client that has spent least goes next.
     spent: Duration,
-    overloaded_at: Option<Instant>,
+    /// When it was first and last told `overloaded`, with no pause longer than `LATELY` between.
+    overloaded: Option<(Instant, Instant)>,
     forged_at: Option<Instant>,
+    /// Its confirmations, each fading with age, as of when.
+    confirmed: Option<(f64, Instant)>,
 }
 
 impl Record {
     pub(super) fn note_overload(&mut self, now: Instant) {
-        self.overloaded_at = Some(now);
+        self.overloaded = Some((self.overloading_since(now).unwrap_or(now), now));
+    }
+
+    pub(super) fn note_confirmed(&mut self, count: usize, now: Instant) {
+        self.confirmed = Some((self.confirmed_lately(now) + count as f64, now));
     }
 
     pub(super) fn note_forgery(&mut self, now: Instant) {
@@ -49,8 +59,25 @@ impl Record {
         self.forged_at.is_some_and(|at| now - at < LATELY)
     }
 
+    fn overloading_since(&self, now: Instant) -> Option<Instant> {
+        self.overloaded.filter(|&(_, last)| now - last < LATELY).map(|(first, _)| first)
+    }
+
     fn is_overloading(&self, now: Instant) -> bool {
-        self.overloaded_at.is_some_and(|at| now - at < LATELY)
+        self.overloading_since(now).is_some()
+    }
+
+    /// At a steady rate, this is what is confirmed in `LATELY`.
+    fn confirmed_lately(&self, now: Instant) -> f64 {
+        self.confirmed.map_or(0.0, |(count, at)| count * (-(now - at).div_duration_f64(LATELY)).exp())
+    }
+
+    /// The most that it may have in flight, besides being within its share.
+    fn allowance(&self, now: Instant) -> usize {
+        match self.overloading_since(now) {
+            Some(since) if now - since >= LASTING => TURN + self.confirmed_lately(now) as usize,
+            _ => usize::MAX,
+        }
     }
 
     fn patience(&self, now: Instant) -> Duration {
@@ -91,15 +118,17 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    /// How many more `client` may queue. A long line absorbs a burst, but under lasting overload
-    /// it would only make every answer late, refusals included.
+    /// How many more `client` may queue. A long line and a full lane absorb a burst, but under
+    /// lasting overload they would only make every answer late, other clients' included.
     pub(super) fn room(&self, client: &Client, now: Instant) -> usize {
-        if !client.record.lock().is_overloading(now) {
-            return usize::MAX;
-        }
+        let allowance = match &*client.record.lock() {
+            record if record.is_overloading(now) => record.allowance(now),
+            _ => return usize::MAX,
+        };
         let lines = self.lines.lock();
         let line = lines.by_connection.get(&client.connection.id);
-        OVERLOADED_LINE.saturating_sub(line.map_or(0, |line| line.waiting.len()))
+        let in_line = OVERLOADED_LINE.saturating_sub(line.map_or(0, |line| line.waiting.len()));
+        in_line.min(allowance.saturating_sub(client.holds(Resource::Transactions)))
     }
 
     /// Adds one client's submissions to the end of its line.
@@ -206,10 +235,7 @@ fn refuse(submissions: impl IntoIterator<Item = Submission>, code: Code) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::gateway::shares::{
-        Resource,
-        tests::{client, shares},
-    };
+    use crate::gateway::shares::tests::{client, shares};
 
     /// Plays `turns` turns, and says how many of each client's submissions were checked.
     fn served(queue: &Queue, clients: &[(Arc<Client>, u32)], turns: usize) -> Vec<usize> {
@@ -267,6 +293,21 @@ mod tests {
         client.record.lock().note_overload(start);
         assert_eq!(queue.room(&client, start), OVERLOADED_LINE - 96);
         assert_eq!(queue.room(&client, start + LATELY), usize::MAX);
+    }
+
+    #[test]
+    fn a_client_that_is_refused_for_long_may_have_in_flight_what_it_gets_confirmed_in_a_second() {
+        let (queue, client, start) = (Queue::default(), client(&shares(), 1, 1), Instant::now());
+        let _in_the_lane = Submission::dummies(&client, 1_000, start);
+        let room_at = |ms| {
+            let now = start + Duration::from_millis(ms);
+            client.record.lock().note_overload(now);
+            client.record.lock().note_confirmed(20, now);
+            queue.room(&client, now)
+        };
+        assert!((0..5_000).step_by(10).all(|ms| room_at(ms) == OVERLOADED_LINE));
+        assert!((room_at(5_000) + 1_000 - TURN).abs_diff(2_000) < 20);
+        assert_eq!(room_at(6_000), OVERLOADED_LINE, "after a pause, it is a new burst");
     }
 
     #[test]

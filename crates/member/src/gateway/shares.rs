@@ -152,6 +152,11 @@ impl Client {
         amount <= room(room(free, origin, all), own, origin)
     }
 
+    /// How much this client has taken.
+    pub(super) fn holds(&self, resource: Resource) -> usize {
+        self.usage.of(resource)
+    }
+
     pub(super) fn take(&self, resource: Resource, amount: usize) {
         self.counters(resource).iter().for_each(|counter| _ = counter.fetch_add(amount, Relaxed));
     }

@@ -70,6 +70,7 @@ pub(super) fn confirm(batch: &Batch, mut tickets: Vec<(u32, Ticket)>) {
     let streams = tickets.chunk_by(|(_, a), (_, b)| a.stream() == b.stream());
     for group in streams.flat_map(|stream| stream.chunks(MAX_GROUP)) {
         let outbox = &group[0].1.outbox;
+        outbox.client.record.lock().note_confirmed(group.len(), now);
         let entries = group.iter().map(|&(entry, ref ticket)| {
             outbox.metrics.confirmed(now - ticket.arrived);
             let path = batch.entries.tree().path(entry as usize).to_bytes().into();
