@@ -27,6 +27,8 @@ const MAX_SIGNING_AHEAD: Duration = Duration::from_secs(10);
 const HEAD_START: Duration = Duration::from_millis(50);
 /// Often, since a member counts as faulty until it is seen to have recovered.
 const WATCH_EVERY: Duration = Duration::from_millis(50);
+/// A member that is not ready this long after the check is reported as stuck.
+const RECOVERY_TIME: Duration = Duration::from_secs(30);
 /// Members prune soon after settlement, or a long run would fill the disk.
 const RETENTION_SECONDS: i64 = 5;
 
@@ -89,7 +91,8 @@ pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Resu
     let committee = director.cluster.committee().clone();
     let checking = check(committee.clone(), &committee.file().ledger.url, vec![history], progress);
     let tally = director.watch_during(checking).await??;
-    Ok(director.report(tally, &used, down))
+    let stuck = director.cluster.stuck(RECOVERY_TIME).await;
+    Ok(director.report(tally, &used, down, stuck))
 }
 
 fn equip(mut cluster: cluster::Options, faults: &[Fault]) -> cluster::Options {
@@ -281,7 +284,7 @@ impl<'a> Director<'a> {
         }
     }
 
-    fn report(mut self, tally: Tally, after: &Meter, down: MemberSet) -> Report {
+    fn report(mut self, tally: Tally, after: &Meter, down: MemberSet, stuck: Vec<String>) -> Report {
         for played in &mut self.played {
             let next_ms = tally.timeline.next_confirmation_ms(played.at_ms + played.took_ms);
             played.next_confirmation_ms = next_ms.map(|ms| ms - played.at_ms);
@@ -297,6 +300,7 @@ impl<'a> Director<'a> {
             faults: self.played,
             power_loss_dropped_unsynced_writes: self.dropped_unsynced_writes,
             unexpected_exits: self.cluster.unexpected_exits().to_vec(),
+            stuck,
             member_counters: after.mean_counters(before),
             harness_cores: (after.harness.cpu - before.harness.cpu)
                 .div_duration_f64(after.at - before.at),

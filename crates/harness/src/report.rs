@@ -114,6 +114,8 @@ pub struct ClusterReport {
     pub power_loss_dropped_unsynced_writes: Option<bool>,
     /// Processes that ended by themselves, each with the end of its log.
     pub unexpected_exits: Vec<String>,
+    /// Members that ran, and still did not vote or serve some time after all was mended.
+    pub stuck: Vec<String>,
     /// How much each counter of `/metrics` rose during the load, in the mean member.
     pub member_counters: BTreeMap<String, f64>,
     /// The cores that the load generator and the proxy used during the load.

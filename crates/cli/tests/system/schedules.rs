@@ -39,14 +39,14 @@ fn every_kind_of_row() -> String {
     rows.collect()
 }
 
-/// No promise but P3 is broken, which a busy machine may break, and no process ends by itself.
+/// No promise but P3 is broken, which a busy machine may break, and no member ends or is stuck.
 async fn bench(dir: &Path, members: usize, arguments: &str) -> Value {
     let _seats = seats(members).await;
     let arguments = format!("bench --members {members} --round-seconds 1 {arguments}");
     let (exit, mut lines) = larkspur(dir, &arguments).await;
     assert_eq!(exit, 0, "{lines:?}");
     let report = lines.swap_remove(0);
-    assert_eq!(report["unexpected_exits"], json!([]));
+    assert_eq!([&report["unexpected_exits"], &report["stuck"]], [&json!([]); 2]);
     assert!(report["confirmed"] != 0 && report["settled"] == report["confirmed"], "{report}");
     report
 }

@@ -56,18 +56,36 @@ impl Cluster {
         let deadline = Instant::now() + READY_TIMEOUT;
         loop {
             self.fail_on_exits()?;
-            let awake = self.awake();
-            let statuses = join_all(awake.iter().map(|id| self.status(id))).await;
-            let mut whys = awake.iter().zip(statuses).map(|(id, it)| (id, unready(id, it, awake)));
-            let Some((id, Some(why))) = whys.find(|(_, why)| why.is_some()) else {
-                self.faults.recovering.0 &= !awake.0;
-                return Ok(());
-            };
+            let Some(why) = self.unready().await.into_iter().next() else { return Ok(()) };
             if Instant::now() > deadline {
-                return Err(Error::Cluster(format!("member {id} is still not ready: {why}")));
+                return Err(Error::Cluster(why));
             }
             sleep(POLL).await;
         }
+    }
+
+    /// The members that are awake and do not become ready within `patience`, each with its reason.
+    pub async fn stuck(&mut self, patience: Duration) -> Vec<String> {
+        let deadline = Instant::now() + patience;
+        loop {
+            self.note_exits();
+            let whys = self.unready().await;
+            if whys.is_empty() || Instant::now() > deadline {
+                return whys;
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    async fn unready(&mut self) -> Vec<String> {
+        let awake = self.awake();
+        let statuses = join_all(awake.iter().map(|id| self.status(id))).await;
+        let why = |(id, it)| Some(format!("member {id} is not ready: {}", unready(id, it, awake)?));
+        let whys: Vec<_> = awake.iter().zip(statuses).filter_map(why).collect();
+        if whys.is_empty() {
+            self.faults.recovering.0 &= !awake.0;
+        }
+        whys
     }
 
     pub(super) async fn start_ledger(&mut self) -> Result<(), Error> {

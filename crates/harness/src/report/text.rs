@@ -90,6 +90,7 @@ impl Display for ClusterReport {
             }
             None => {}
         }
+        self.stuck.iter().try_for_each(|why| writeln!(f, "\nSTUCK   {why}"))?;
         self.unexpected_exits.iter().try_for_each(|exit| writeln!(f, "\nEXITED  {exit}"))
     }
 }
