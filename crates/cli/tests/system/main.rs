@@ -3,9 +3,11 @@
 //! These tests wait for conditions, never for times, and assert nothing about speed. Each that
 //! uses a `Stage` ends by checking every pre-confirmation it was given against the settled log.
 
+mod abuse;
 mod commands;
 mod committees;
 mod disks;
+mod flood;
 mod schedules;
 mod settlement;
 mod stage;

@@ -1,0 +1,196 @@
+//! Clients that send too much, forge, read nothing, or only sit there, beside one that is honest.
+//!
+//! Each test prints what it measured. `--nocapture` shows it.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, future::join_all};
+use larkspur_api::{Code, Retry, v1};
+use larkspur_client::{Outcome, Route};
+use larkspur_harness::faults::Action;
+use larkspur_proof::{MemberId, Transaction, codec::Codec};
+use rustix::{
+    process::Pid,
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    task::spawn_blocking,
+};
+
+use crate::{
+    flood::Flood,
+    settlement::fill_files,
+    stage::{Stage, committee_of, until},
+};
+
+const TARGET: MemberId = MemberId(0);
+/// Far above what a member's bounded queues come to here, and far below what is thrown at it.
+const MAX_RSS_MIB: u64 = 1_024;
+
+/// This many new transactions, signed side by side.
+async fn pool(stage: &Stage, count: usize) -> Vec<Transaction> {
+    const PART: usize = 10_000;
+    let sign = |_| {
+        let till = stage.till.clone();
+        spawn_blocking(move || till.sign(PART, 8))
+    };
+    join_all((0..count / PART).map(sign)).await.into_iter().flat_map(Result::unwrap).collect()
+}
+
+/// A light client pays through `member` alone, one at a time, at least ten times and until `done`.
+/// It is never told `overloaded`: only a member that is starved into a stall may put it off.
+async fn serve_a_light_client(stage: &Stage, member: MemberId, when: &str, done: impl Fn() -> bool) {
+    let mut waits_ms = Vec::new();
+    until("a light client is served", async || {
+        let (transaction, began) = (stage.till.sign(1, 100), Instant::now());
+        match stage.till.submit(&transaction, Route::Pinned(member)).await.remove(0) {
+            Outcome::Confirmed(_) => waits_ms.push(began.elapsed().as_millis()),
+            Outcome::Refused(it) if matches!(it.code, Code::Stalled | Code::CatchingUp) => {}
+            other => panic!("{other:?}"),
+        }
+        waits_ms.len() >= 10 && done()
+    })
+    .await;
+    eprintln!("{when}, a light client waits these milliseconds: {waits_ms:?}");
+}
+
+/// Nothing is left in flight, memory stayed bounded, and every promise is kept.
+async fn see_it_recover(mut stage: Stage) {
+    for member in stage.everyone().iter() {
+        stage.status_once(member, "holds nothing", |status| status.in_flight == 0).await;
+    }
+    serve_a_light_client(&stage, TARGET, "afterwards", || true).await;
+    let rss_mib = stage.cluster.usage().iter().map(|it| it.max_rss_kib >> 10).max().unwrap();
+    eprintln!("the largest member used {rss_mib} MiB");
+    assert!(rss_mib < MAX_RSS_MIB);
+    stage.finish().await;
+}
+
+/// Puts all the members on one core, so that one client can offer many times what they can do.
+fn confine(stage: &Stage) {
+    let (allowed, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one.set((0..CpuSet::MAX_CPU).rfind(|&core| allowed.is_set(core)).unwrap());
+    for member in stage.everyone().iter() {
+        let threads = fs::read_dir(format!("/proc/{}/task", stage.pid(member).as_raw_nonzero()));
+        for thread in threads.unwrap().flatten() {
+            let thread = Pid::from_raw(thread.file_name().to_str().unwrap().parse().unwrap());
+            // A thread of a pool may have ended since it was listed.
+            _ = sched_setaffinity(thread, &one);
+        }
+    }
+}
+
+/// Heavy clients each offer these members more than one can hold, again and again.
+async fn overload(members: &[u8]) {
+    let stage = Stage::start_alone(committee_of(4)).await;
+    let pools = join_all(members.iter().map(|_| pool(&stage, 300_000))).await;
+    confine(&stage);
+    let flood = |(&member, pool)| Flood::start(&stage.till, MemberId(member), pool);
+    let (began, floods) = (Instant::now(), Vec::from_iter(members.iter().zip(pools).map(flood)));
+    let is_served = |flood: &Flood| flood.tally().confirmed >= 100_000;
+    serve_a_light_client(&stage, TARGET, "under overload", || floods.iter().all(is_served)).await;
+    for tally in join_all(floods.into_iter().map(Flood::end)).await {
+        eprintln!("in {:.1?}: {tally:?}", began.elapsed());
+        assert!(tally.refused.contains_key(&Code::Overloaded));
+        assert!(tally.refused.keys().all(|code| code.retry() == Retry::Elsewhere));
+    }
+    see_it_recover(stage).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn far_beyond_its_capacity_a_committee_goes_on_confirming_and_refuses_the_rest() {
+    overload(&[0, 1, 2, 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_heavy_client_does_not_starve_a_light_one() {
+    overload(&[TARGET.0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_flood_of_bad_signatures_at_every_member_gets_no_position_and_stops_nobody() {
+    let stage = Stage::start(committee_of(4)).await;
+    let genuine = pool(&stage, 20_000).await;
+    // Another transaction's signature, which takes the whole check to find wrong.
+    let forge = |pair: &[Transaction]| {
+        let body = &pair[0].bytes()[..pair[0].bytes().len() - 64];
+        Transaction::from_bytes([body, &pair[1].signature().0].concat()).unwrap()
+    };
+    let forged: Vec<_> = genuine.windows(2).map(forge).collect();
+    let (began, members) = (Instant::now(), stage.everyone().iter());
+    let floods: Vec<_> = members.map(|it| Flood::start(&stage.till, it, forged.clone())).collect();
+    until("forgeries are being found", async || {
+        floods.iter().all(|flood| flood.tally().refused.get(&Code::BadSignature) > Some(&5_000))
+    })
+    .await;
+    serve_a_light_client(&stage, TARGET, "during a flood of forgeries", || true).await;
+    for tally in join_all(floods.into_iter().map(Flood::end)).await {
+        eprintln!("in {:.1?}: {tally:?}", began.elapsed());
+        assert_eq!(tally.confirmed, 0);
+    }
+    // The forgeries had these very ids.
+    let outcome = stage.till.insist(&genuine[0], Route::Pinned(TARGET)).await;
+    assert!(matches!(outcome, Outcome::Confirmed(_)), "{outcome:?}");
+    see_it_recover(stage).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_that_read_nothing_hold_up_nobody() {
+    let stage = Stage::start(committee_of(4)).await;
+    let connect = || larkspur_api::member_client(&stage.cluster.committee().file().members[0].url);
+    let (mut feeds, mut streams) = (Vec::new(), Vec::new());
+    for _ in 0..32 {
+        let from = Some(v1::follow_request::From::Height(1));
+        let request = v1::FollowRequest { from, headers_only: false };
+        feeds.push(connect().unwrap().follow(request).await.unwrap());
+    }
+    for _ in 0..8 {
+        // Each of these earns a refusal many times its size.
+        let request = v1::SubmitRequest { transactions: vec!["junk".into(); 8_000] };
+        let endless = futures::stream::repeat(request).boxed();
+        streams.push(connect().unwrap().submit(endless).await.unwrap());
+    }
+    fill_files(&stage).await;
+    serve_a_light_client(&stage, TARGET, "beside clients that read nothing", || true).await;
+    drop((feeds, streams));
+    see_it_recover(stage).await;
+}
+
+async fn connect_from_elsewhere(to: SocketAddr) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    socket.connect(to).await.unwrap()
+}
+
+/// Connections to the port for peers are in it, as anyone can open those too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_connections_keep_out_neither_clients_nor_peers() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    // All the others dial this one.
+    let (member, mut idle) = (MemberId(3), Vec::new());
+    let config = stage.config(member);
+    for _ in 0..2 * config.limits.max_connections.get() {
+        idle.push(connect_from_elsewhere(config.api_listen).await);
+        idle.push(connect_from_elsewhere(config.peer_listen).await);
+    }
+    serve_a_light_client(&stage, member, "beside idle connections", || true).await;
+
+    let renewing = tokio::spawn(async move {
+        for oldest in (0..idle.len()).cycle() {
+            idle[oldest] = connect_from_elsewhere(config.peer_listen).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    });
+    let began = Instant::now();
+    stage.hit(Action::Kill, MemberId(1)).await;
+    stage.hit(Action::Restart, MemberId(1)).await;
+    stage.prove_that_it_signs(member).await;
+    eprintln!("peers linked again, and it signed, in {:.1?}", began.elapsed());
+    renewing.abort();
+    see_it_recover(stage).await;
+}
