@@ -23,7 +23,7 @@ use tower::ServiceExt;
 
 use self::connections::{Connections, Watched};
 pub use self::{
-    connections::Connection,
+    connections::{Connection, origin},
     tls::{Tls, TlsError},
 };
 

@@ -32,12 +32,17 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Who is taken to be one party: an IPv4 address, or an IPv6 /64, which is as easy to get.
+    /// The [`origin`] of the other end.
     pub fn origin(&self) -> IpAddr {
-        match self.address.ip().to_canonical() {
-            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-            ip => ip,
-        }
+        origin(self.address)
+    }
+}
+
+/// Who is taken to be one party: an IPv4 address, or an IPv6 /64, which is as easy to get.
+pub fn origin(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
     }
 }
 

@@ -2,18 +2,20 @@
 
 mod handshake;
 mod link;
+mod lobby;
 mod queue;
 mod tls;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use larkspur_proof::{Committee, MemberId};
 use larkspur_protocol::{Event, Load, Message, Recipient};
-use tokio::{net::TcpListener, sync::mpsc, task::AbortHandle, time::sleep};
+use tokio::{net::TcpListener, sync::mpsc, time::sleep};
 
 use self::{
     handshake::{Handshaker, Stream},
     link::Link,
+    lobby::Lobby,
 };
 pub use self::{
     link::WAITING_MESSAGES,
@@ -23,8 +25,6 @@ use crate::{Config, Keys, driver::Input, metrics::Metrics};
 
 /// The pause before dialling again doubles from the first to the second.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(400));
-/// With this many strangers in the middle of a handshake, the oldest is dropped.
-const MAX_HANDSHAKES: usize = 512;
 /// Peers together may send this much, and each at least the second number.
 const READ_BYTES_PER_S: (u32, u32) = (800 << 20, 32 << 20);
 
@@ -144,18 +144,12 @@ async fn accept(
     handshaker: Arc<Handshaker>,
     callers: Arc<[mpsc::Sender<Stream>]>,
 ) {
-    let mut handshakes = VecDeque::<AbortHandle>::new();
+    let mut lobby = Lobby::default();
     loop {
         let Ok((socket, address)) = listener.accept().await else {
             sleep(REDIAL.0).await;
             continue;
         };
-        handshakes.retain(|handshake| !handshake.is_finished());
-        if handshakes.len() >= MAX_HANDSHAKES
-            && let Some(oldest) = handshakes.pop_front()
-        {
-            oldest.abort();
-        }
         let (handshaker, callers) = (handshaker.clone(), callers.clone());
         let handshake = tokio::spawn(async move {
             match handshaker.accept(socket).await {
@@ -167,6 +161,6 @@ async fn accept(
                 Err(error) => tracing::debug!(%address, %error, "refused a caller"),
             }
         });
-        handshakes.push_back(handshake.abort_handle());
+        lobby.admit(address, handshake.abort_handle());
     }
 }
