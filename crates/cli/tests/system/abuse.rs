@@ -44,7 +44,12 @@ async fn pool(stage: &Stage, count: usize) -> Vec<Transaction> {
 
 /// A light client pays through `member` alone, one at a time, at least ten times and until `done`.
 /// It is never told `overloaded`: only a member that is starved into a stall may put it off.
-async fn serve_a_light_client(stage: &Stage, member: MemberId, when: &str, done: impl Fn() -> bool) {
+async fn serve_a_light_client(
+    stage: &Stage,
+    member: MemberId,
+    when: &str,
+    done: impl Fn() -> bool,
+) {
     let mut waits_ms = Vec::new();
     until("a light client is served", async || {
         let (transaction, began) = (stage.till.sign(1, 100), Instant::now());

@@ -1,6 +1,6 @@
 //! What users and operators type, against a committee that is running.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeSet, fs, time::Duration};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_harness::faults::Action;
@@ -112,6 +112,19 @@ async fn one_post_is_confirmed_and_each_bad_transaction_gets_its_own_code() {
     fs::write(stage.cluster.layout().dir().join("posted.lkpc"), file).unwrap();
     assert_eq!(run(&stage, 0, "verify posted.lkpc").await["position"], body["position"]);
     stage.finish().await;
+}
+
+#[tokio::test]
+async fn no_metric_is_declared_twice_which_a_scraper_would_reject() {
+    let stage = Stage::start(committee_of(4)).await;
+    let mut socket = TcpStream::connect(stage.config(MemberId(0)).admin_listen).await.unwrap();
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+    let (mut metrics, mut names) = (String::new(), BTreeSet::new());
+    socket.read_to_string(&mut metrics).await.unwrap();
+    for declared in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")) {
+        assert!(names.insert(declared.split(' ').next().unwrap()), "{declared}");
+    }
+    assert!(names.contains("larkspur_view"));
 }
 
 #[tokio::test]
