@@ -284,7 +284,13 @@ impl<'a> Director<'a> {
         }
     }
 
-    fn report(mut self, tally: Tally, after: &Meter, down: MemberSet, stuck: Vec<String>) -> Report {
+    fn report(
+        mut self,
+        tally: Tally,
+        after: &Meter,
+        down: MemberSet,
+        stuck: Vec<String>,
+    ) -> Report {
         for played in &mut self.played {
             let next_ms = tally.timeline.next_confirmation_ms(played.at_ms + played.took_ms);
             played.next_confirmation_ms = next_ms.map(|ms| ms - played.at_ms);

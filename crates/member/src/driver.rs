@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_api::Code;
-use larkspur_proof::{MemberId, Transaction};
+use larkspur_proof::{Batch, MemberId, Transaction};
 use larkspur_protocol::{
     Action, Check, Core, Event, Halt, Load, Now, PendingSync, Reason, batch_check,
 };
@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     RunError, Status, background::Background, gateway::Gateway, links::Links, metrics::Metrics,
+    skew::Skew,
 };
 
 /// How long a member that is told to stop may take to hand over and finish its lane.
@@ -97,6 +98,7 @@ pub struct Driver {
     pub gateway: Gateway,
     pub status: watch::Sender<Status>,
     pub metrics: Arc<Metrics>,
+    pub skew: Skew,
 }
 
 impl Driver {
@@ -160,13 +162,22 @@ impl Driver {
             Action::Check(check) => self.check(check),
             Action::Serve { to, from, count } => self.background.serve(to, from, count),
             Action::ReadLedger { from, count } => self.background.read_ledger(from, count),
-            Action::Publish(batch) => self.gateway.publish(batch),
+            Action::Publish(batch) => self.publish(batch),
             Action::Refuse(reason, ids) => self.gateway.dropped(ids, code(reason)),
             Action::Blame(peer, what) => {
                 self.metrics.lies.inc();
                 tracing::warn!(%peer, what, "a member has lied, and is ignored for a while");
             }
         }
+    }
+
+    fn publish(&mut self, batch: Batch) {
+        if self.status.borrow().voting
+            && let Some(ahead_ms) = self.skew.note(batch.header().log_time_ms, self.clocks.now())
+        {
+            tracing::error!(ahead_ms, "the clock is too far from log time for this member to vote");
+        }
+        self.gateway.publish(batch);
     }
 
     /// The core bounds how many checks are under way.

@@ -209,6 +209,7 @@ impl Member<'_> {
             gateway,
             status,
             metrics,
+            skew: Default::default(),
         };
         // As a task, the core shares a thread with the links, and a message wakes no other.
         let ended = main.block_on(main.spawn(driver.run(stop.clone())));

@@ -40,7 +40,7 @@ pub use crypto::{Keys, Sign, Statement, Verifier, Verify};
 pub use durable::{Body, Draft, IdIndex, IndexFailure, Record, Recovered, Source, Write};
 pub use event::{Action, Check, Checked, Event, Footprint, Halt, Reason, Recipient, Status};
 pub use leaders::leader;
-pub use limits::Load;
+pub use limits::{FUTURE_MS, Load, PAST_MS};
 pub use message::{Message, Report};
 pub use outbox::{PendingSync, Synced};
 pub use signer::founding_promises;

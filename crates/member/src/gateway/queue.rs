@@ -69,7 +69,8 @@ impl Record {
 
     /// At a steady rate, this is what is confirmed in `LATELY`.
     fn confirmed_lately(&self, now: Instant) -> f64 {
-        self.confirmed.map_or(0.0, |(count, at)| count * (-(now - at).div_duration_f64(LATELY)).exp())
+        self.confirmed
+            .map_or(0.0, |(count, at)| count * (-(now - at).div_duration_f64(LATELY)).exp())
     }
 
     /// The most that it may have in flight, besides being within its share.
