@@ -3,6 +3,7 @@
 //! Each test prints what it measured. `--nocapture` shows it.
 
 use std::{
+    collections::VecDeque,
     fs,
     net::SocketAddr,
     time::{Duration, Instant},
@@ -11,7 +12,7 @@ use std::{
 use futures::{StreamExt, future::join_all};
 use larkspur_api::{Code, Retry, v1};
 use larkspur_client::{Outcome, Route};
-use larkspur_harness::faults::Action;
+use larkspur_harness::{cluster::Options, faults::Action};
 use larkspur_proof::{MemberId, Transaction, codec::Codec};
 use rustix::{
     process::Pid,
@@ -25,7 +26,7 @@ use tokio::{
 use crate::{
     flood::Flood,
     settlement::fill_files,
-    stage::{Stage, committee_of, until},
+    stage::{BINARY, Stage, committee_of, until},
 };
 
 const TARGET: MemberId = MemberId(0);
@@ -198,4 +199,33 @@ async fn idle_connections_keep_out_neither_clients_nor_peers() {
     eprintln!("peers linked again, and it signed, in {:.1?}", began.elapsed());
     renewing.abort();
     see_it_recover(stage).await;
+}
+
+/// Most systems start a process with room for 1,024 descriptors, which strangers alone could fill.
+#[tokio::test]
+async fn connections_cannot_take_the_descriptors_that_the_disk_needs() {
+    let (member, dir) = (MemberId(3), tempfile::tempdir().unwrap());
+    let script = dir.path().join("member");
+    // Written by another process: a file that this one has had open to write may be "busy".
+    let text = format!("#!/bin/sh\nulimit -Sn 1024 && exec '{BINARY}' \"$@\"\n");
+    let write = ["-c", r#"printf %s "$0" > "$1" && chmod +x "$1""#, &text];
+    assert!(std::process::Command::new("sh").args(write).arg(&script).status().unwrap().success());
+    let options = Options { other_binaries: [(member, script)].into(), ..committee_of(4) };
+    let mut stage = Stage::start(options).await;
+    let (config, mut idle) = (stage.config(member), VecDeque::new());
+    let crowding = tokio::spawn(async move {
+        for address in [config.api_listen, config.peer_listen].into_iter().cycle() {
+            idle.push_back(connect_from_elsewhere(address).await);
+            if idle.len() > 2_048 {
+                idle.pop_front();
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        }
+    });
+    for _ in 0..2 {
+        fill_files(&stage).await;
+    }
+    crowding.abort();
+    assert_eq!(stage.cluster.take_exits(), [""; 0]);
+    stage.finish().await;
 }

@@ -181,6 +181,22 @@ async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_ever
     see_it_recover(stage, &old).await;
 }
 
+#[tokio::test]
+async fn a_member_that_was_away_while_its_peers_pruned_catches_up_from_the_ledger() {
+    let mut stage = Stage::start(forgetful(10_000)).await;
+    let _load = stage.till.keep_paying();
+    confirm_through_victim(&stage).await;
+    stage.hit(Action::Kill, VICTIM).await;
+    let missed = fill_files(&stage).await;
+    for peer in [0, 1, 2].map(MemberId) {
+        stage.status_once(peer, "prunes", |status| status.oldest_height > missed).await;
+    }
+    stage.hit(Action::Restart, VICTIM).await;
+    stage.prove_that_it_signs(VICTIM).await;
+    assert!(!stage.log(VICTIM).contains(EMPTY));
+    stage.finish().await;
+}
+
 fn free_mib(dir: &Path) -> u64 {
     let stats = statvfs(dir).unwrap();
     (stats.f_bavail * stats.f_frsize) >> 20
