@@ -4,7 +4,7 @@ use larkspur_member::{Config, RunError};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::{Advise, Result};
+use crate::frame::{Advise, Result, reserve_descriptors, stop_signal};
 
 /// Run one member of the committee. On SIGTERM or Ctrl-C it hands over the lead, then stops
 #[derive(clap::Args)]
@@ -17,17 +17,14 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result {
     let config = Config::load(&args.config).advise("every key is described in docs/operate")?;
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    reserve_descriptors(config.limits.max_connections.get())?;
+    let stop_signal = stop_signal()?;
     // Unhandled, a limit on file size would kill the member. Handled, it is a write that fails.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let stop = CancellationToken::new();
     let stopper = stop.clone();
     tokio::spawn(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
+        stop_signal.await;
         stopper.cancel();
     });
     let ended = tokio::task::spawn_blocking(move || larkspur_member::run(&config, &stop)).await?;

@@ -8,4 +8,4 @@ mod serving;
 pub use committee::CommitteeArg;
 pub use failure::{Advise, Exit, Failure, Result};
 pub use output::{LogFormat, Output};
-pub use serving::{bind, stop_signal};
+pub use serving::{bind, reserve_descriptors, stop_signal};

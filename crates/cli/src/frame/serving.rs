@@ -2,13 +2,31 @@
 
 use std::net::SocketAddr;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
 };
 
 use super::{Advise, Result};
+
+/// Beside the connections of clients: up to 512 callers at the port for peers, 100 links, and files.
+const OTHER_DESCRIPTORS: u64 = 1_024;
+
+/// Makes sure that callers cannot take every descriptor: the next write would fail, and stop the
+/// process. Most systems start one with room for 1,024, and let it ask for more.
+pub fn reserve_descriptors(max_connections: usize) -> Result {
+    let needed = OTHER_DESCRIPTORS.saturating_add(max_connections as u64);
+    let limit = getrlimit(Resource::Nofile);
+    if let Some(most) = limit.maximum.filter(|&most| most < needed) {
+        return Err(anyhow!("this process may open {most} files, and needs {needed}"))
+            .advise("raise the hard limit: `ulimit -n`, or LimitNOFILE in a systemd unit");
+    }
+    // `None` is no limit, which not every system accepts for the current one.
+    let current = limit.current.map(|current| limit.maximum.unwrap_or(current.max(needed)));
+    Ok(setrlimit(Resource::Nofile, Rlimit { current, ..limit })?)
+}
 
 pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
     let bound = TcpListener::bind(address).await;

@@ -130,6 +130,11 @@ async fn members_prune_only_what_is_final_on_the_ledger() {
     let mut stage = Stage::start(Options { cuttable: true, ..forgetful(10_000) }).await;
     let (client, everyone) = (stage.client.clone(), stage.everyone());
 
+    for member in everyone.iter() {
+        stage
+            .status_once(member, "has had a round to prune by", |it| it.final_round.is_some())
+            .await;
+    }
     // The ledger checks and stores these, but does not make them final.
     stage.hit_all(Action::LedgerStall).await;
     let unsettled = fill_files(&stage).await;
