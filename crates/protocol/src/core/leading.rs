@@ -60,6 +60,7 @@ impl Core {
         let is_due = is_full
             || self.retiring
             || ((has_work || takes_over) && clock.passed(self.block_seen_ms, self.tuning.block_ms))
+            || clock.passed(self.quiet_since_ms(), self.tuning.idle_ms)
             || (is_last && clock.passed(self.turn.entered_ms, self.tuning.idle_ms));
         if !is_due {
             return None;

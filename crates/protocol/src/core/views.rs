@@ -181,7 +181,13 @@ impl Core {
         let has_hope = view <= view_after(self.signer.high_qc()).plus(self.committee.size() as u64);
         let is_useless = (is_gone || is_skipped)
             && (has_hope || self.clock.passed(entered_ms, self.tuning.timeout_ms));
-        is_useless || is_slow || self.clock.passed(entered_ms, term_ms + patience_ms)
+        let is_mute = self.clock.passed(self.quiet_since_ms(), self.tuning.idle_ms + patience_ms);
+        is_useless || is_slow || is_mute || self.clock.passed(entered_ms, term_ms + patience_ms)
+    }
+
+    /// When the view last had a proposal, or else when it began.
+    pub(super) fn quiet_since_ms(&self) -> u64 {
+        self.block_seen_ms.max(self.turn.entered_ms)
     }
 
     fn backoff_ms(&self) -> u64 {
