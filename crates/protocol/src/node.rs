@@ -37,8 +37,8 @@ pub struct Node {
 /// This member's own checks of clients' signatures in one block, by lane.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Checks {
-    /// Whether its usual share of the lanes has been started.
-    pub shared: bool,
+    /// When its usual share of the lanes was started.
+    pub shared_ms: Option<u64>,
     pub started: MemberSet,
     pub good: MemberSet,
     pub bad: MemberSet,

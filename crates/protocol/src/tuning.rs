@@ -22,7 +22,7 @@ pub struct Tuning {
     pub silence_ms: u64,
     /// How many members beyond the f+1 needed check each transaction's signature.
     pub spare_checkers: usize,
-    /// How long a committed block waits for others' checks before this member makes its own.
+    /// How long others have for their shares of a block's checks, before this member does them.
     pub check_grace_ms: u64,
 }
 
@@ -37,7 +37,7 @@ impl Default for Tuning {
             timeout_ms: 500,
             silence_ms: 300,
             spare_checkers: 2,
-            check_grace_ms: 25,
+            check_grace_ms: 35,
         }
     }
 }

@@ -44,7 +44,7 @@ impl Certifying {
 impl Core {
     /// Turns committed blocks into batches, as far as their contents are here and checked.
     pub(super) fn sequence(&mut self) -> Result<(), Halt> {
-        while let Some(&(id, _)) = self.committed.front() {
+        while let Some(&id) = self.committed.front() {
             let node = self.chain.get(&id).expect("a committed block is kept");
             let is_ready = node.is_complete() && self.undecided_lanes(id, node).is_empty();
             if !is_ready || self.outbox.is_backed_up() {
@@ -85,7 +85,7 @@ impl Core {
         entries: &Entries,
     ) -> Result<(), Halt> {
         let block = state.ballot.block;
-        if self.committed.pop_front().is_some_and(|(committed, _)| committed != block) {
+        if self.committed.pop_front().is_some_and(|committed| committed != block) {
             return Err(Halt::Forked {
                 height: block.height,
                 rival: self.log.certified().cloned(),

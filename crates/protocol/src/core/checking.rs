@@ -61,10 +61,10 @@ impl Core {
     /// when it takes transactions in, and by the next few working members after it.
     pub(super) fn check_share(&mut self, id: BlockId) {
         let node = self.chain.get_mut(&id).expect("it is complete");
-        if node.checks.shared || self.checking.running >= MAX_RUNNING {
+        if node.checks.shared_ms.is_some() || self.checking.running >= MAX_RUNNING {
             return;
         }
-        node.checks.shared = true;
+        node.checks.shared_ms = Some(self.clock.now_ms);
         let (size, lanes) = (self.committee.size(), node.lanes());
         let mut wanted = self.committee.max_faulty().saturating_add(self.tuning.spare_checkers);
         let mut share = MemberSet::default();
@@ -81,13 +81,15 @@ impl Core {
         self.start_check(id, lanes.intersection(share));
     }
 
-    /// K3: checks for itself whatever a committed block still lacks after a short wait.
+    /// K3: checks for itself whatever a committed block still lacks, once the others have had time
+    /// for their shares. Across a continent, committing takes longer than that anyway.
     pub(super) fn check(&mut self) {
-        for (id, committed_ms) in self.committed.clone() {
+        for id in self.committed.clone() {
             if self.gather(id) && self.checking.running < MAX_RUNNING {
                 let node = self.chain.get(&id).expect("it is complete");
                 let open = self.undecided_lanes(id, node).0 & !node.checks.started.0;
-                if open != 0 && self.clock.passed(committed_ms, self.tuning.check_grace_ms) {
+                let is_late = |since_ms| self.clock.passed(since_ms, self.tuning.check_grace_ms);
+                if open != 0 && node.checks.shared_ms.is_some_and(is_late) {
                     self.start_check(id, MemberSet(open));
                 }
             }

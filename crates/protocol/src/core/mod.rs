@@ -96,8 +96,8 @@ pub struct Core {
     chain: Chain,
     /// Blocks being fetched, each with whether the current step has missed it.
     missing_blocks: BTreeMap<BlockId, (Attempts, bool)>,
-    /// The committed blocks that are not sequenced yet, oldest first, and when they committed.
-    committed: VecDeque<(BlockId, u64)>,
+    /// The committed blocks that are not sequenced yet, oldest first.
+    committed: VecDeque<BlockId>,
     checking: Checking,
     log: Log,
     certifying: Certifying,

@@ -104,7 +104,7 @@ impl Core {
     fn enter(&mut self, view: View) {
         if view > self.turn.view {
             let mut keep = vec![self.signer.high_qc().ballot.block];
-            keep.extend(self.committed.back().map(|&(block, _)| block));
+            keep.extend(self.committed.back());
             self.chain.forget_abandoned(self.turn.view, &keep);
             self.turn = Turn::new(view, self.clock.now_ms);
         }

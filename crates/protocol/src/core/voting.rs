@@ -153,11 +153,11 @@ impl Core {
             };
             let path = match self.link(ballot.block) {
                 Err(Gap::Missing(_)) => continue,
-                Ok(path) if self.committed.iter().zip(&path).all(|((a, _), b)| a == b) => path,
+                Ok(path) if self.committed.iter().zip(&path).all(|(a, b)| a == b) => path,
                 _ => return Err(Halt::Forked { height: done, rival: None }),
             };
             let fresh = path.into_iter().filter(|id| id.height > done && id.height <= height);
-            self.committed.extend(fresh.map(|id| (id, self.clock.now_ms)));
+            self.committed.extend(fresh);
             self.failing_since_ms = None;
             break;
         }
