@@ -89,7 +89,7 @@ class Host:
         for key in self.dir.glob("*.key"):
             key.chmod(0o600)
         self.committee = json.loads((self.dir / "committee.json").read_text())
-        self.log = open(args.out / f"{run['name']}.log", "w")
+        self.log = open(args.out / f"{run['name']}.{folder}.log", "w")
 
     def spawn(self, *words):
         words = [self.binary, *map(str, words)]
