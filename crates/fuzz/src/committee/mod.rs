@@ -1,0 +1,165 @@
+//! What a member reads from its peers, and what its core is given from its disk.
+
+mod keys;
+mod world;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use larkspur_proof::{Batch, MemberId, MemberSet, codec::Codec, codec_of_fields};
+use larkspur_protocol::{Block, Body, Message, Recovered};
+
+use self::world::World;
+use crate::{
+    Target, flip,
+    formats::canonical,
+    sample::{SAMPLE, committee},
+    script, spell,
+};
+
+const RUN: u8 = 0;
+const SUBMIT: u8 = 1;
+const ROUNDS: u8 = 2;
+const SHUN: u8 = 3;
+const WIPE: u8 = 4;
+const REPEAT: u8 = 5;
+const SAY: u8 = 6;
+
+/// One thing that happens to a committee with a liar in it.
+#[derive(Default)]
+struct Step {
+    kind: u8,
+    /// The members that it concerns.
+    members: u8,
+    /// A number of ticks, or how far back to look for a message to repeat.
+    amount: u8,
+    /// A message that is repeated has `bytes` flipped from here on. One that is said is `bytes`.
+    at: u16,
+    bytes: Bytes,
+}
+
+codec_of_fields!(Step { kind, members, amount, at, bytes });
+
+impl Step {
+    fn new(kind: u8, members: u8, amount: u8) -> Self {
+        Self { kind, members, amount, ..Self::default() }
+    }
+
+    fn play(&self, world: &mut World) {
+        let members = MemberSet((self.members % 16).into());
+        let lie = match self.kind % 7 {
+            RUN => return world.run(self.amount % 32).expect("one liar halts nobody"),
+            SUBMIT => return members.iter().for_each(|member| world.submit(member)),
+            ROUNDS => return members.iter().for_each(|member| world.announce_rounds(member)),
+            SHUN => return world.shunned = members,
+            WIPE => return world.start(MemberId(0), Recovered::default()).expect("it is empty"),
+            REPEAT => {
+                let Some(message) = world.overheard.iter().nth_back(self.amount.into()) else {
+                    return;
+                };
+                let mut bytes = message.to_bytes();
+                let at = usize::from(self.at) % bytes.len();
+                flip(&mut bytes, at, &self.bytes);
+                bytes.into()
+            }
+            _ => self.bytes.clone(),
+        };
+        if let Ok(message) = Message::from_bytes(lie) {
+            world.lie(members, &message);
+        }
+    }
+}
+
+/// Runs in which the liar is honest, leaves a member out, stays silent and then repeats itself,
+/// or sees a member lose its disk.
+fn stories() -> [Vec<Step>; 4] {
+    let (all, step) = (0b1111, Step::new);
+    let story = |middle: Vec<Step>| {
+        let opening = [step(RUN, 0, 4), step(ROUNDS, 0b0010, 0), step(SUBMIT, all, 0)];
+        opening.into_iter().chain(middle).chain([step(RUN, 0, 30)]).collect()
+    };
+    let repeat = |back| Step { bytes: vec![0; 8].into(), ..step(REPEAT, all, back) };
+    let silence = [step(SHUN, all, 0), step(RUN, 0, 1)];
+    [
+        story(Vec::new()),
+        story(vec![step(SHUN, 0b0100, 0), step(SUBMIT, all, 0), step(RUN, 0, 20)]),
+        story(silence.into_iter().chain((0..8).map(repeat)).collect()),
+        story(vec![step(RUN, 0, 20), step(WIPE, 0, 0), step(RUN, 0, 30)]),
+    ]
+}
+
+fn played(steps: &[Step]) -> World {
+    let mut world = World::founded();
+    steps.iter().for_each(|step| step.play(&mut world));
+    world
+}
+
+/// The last message of each kind in the stories.
+fn messages() -> Vec<Vec<u8>> {
+    let overheard = stories().into_iter().flat_map(|story| played(&story).overheard);
+    let by_tag: BTreeMap<_, _> =
+        overheard.map(|message| message.to_bytes()).map(|bytes| (bytes[0], bytes)).collect();
+    by_tag.into_values().collect()
+}
+
+pub const MESSAGE: Target =
+    Target { name: "message", seeds: messages, run: |input| canonical::<Message>(input).is_some() };
+
+/// One member says anything, under its own good signature. Nobody may panic or halt, no honest
+/// member may be blamed, and certificates must agree.
+pub const LIAR: Target = Target {
+    name: "liar",
+    seeds: || {
+        let say = |message: Vec<u8>| {
+            let said = Step { bytes: message.into(), ..Step::new(SAY, 0b1111, 0) };
+            spell(&[Step::new(RUN, 0, 4), said, Step::new(RUN, 0, 30)])
+        };
+        stories().iter().map(|story| spell(story)).chain(messages().into_iter().map(say)).collect()
+    },
+    run: |input| !played(&script(input, 32)).certified.is_empty(),
+};
+
+/// What the store hands to the core without understanding it.
+struct Disk {
+    promises: Bytes,
+    /// The newest batch's.
+    header: larkspur_proof::Header,
+    carry: Bytes,
+    body: Bytes,
+}
+
+codec_of_fields!(Disk { promises, header, carry, body });
+
+impl Disk {
+    fn recovered(self) -> Option<Recovered> {
+        let id = Block::read(&mut self.body.clone()).ok()?.id();
+        let mut batch = Batch { carry: self.carry, ..SAMPLE.fork.clone() };
+        Arc::make_mut(&mut batch.certified).header = self.header;
+        Some(Recovered {
+            promises: Some(self.promises),
+            certified: Some(batch),
+            drafts: Vec::new(),
+            bodies: vec![Body { height: id.height, key: id.digest, parts: vec![self.body] }],
+        })
+    }
+}
+
+/// The whole committee restarts from any promises, carry and body, with every signature in them
+/// good. It may halt, but not panic.
+pub const RESTART: Target = Target {
+    name: "restart",
+    seeds: || {
+        let disk = |story: &Vec<Step>| {
+            let world = played(story);
+            let (_, batch) = world.certified.last_key_value().expect("every story certifies");
+            let body = world.body.expect("a block came first").parts.concat().into();
+            let (header, carry) = (batch.header().clone(), batch.carry.clone());
+            Disk { promises: world.promises, header, carry, body }.to_bytes()
+        };
+        stories().iter().map(disk).collect()
+    },
+    run: |input| {
+        let Some(disk) = canonical(input).and_then(Disk::recovered) else { return false };
+        World::new(committee().ids().collect(), &disk).and_then(|mut world| world.run(20)).is_ok()
+    },
+};

@@ -1,0 +1,205 @@
+//! Four real cores on a perfect network, with disks that take no time.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    convert::Infallible,
+};
+
+use bytes::Bytes;
+use larkspur_proof::{
+    Batch, Height, MemberId, MemberSet, PublicKey, Signature, TransactionDraft, TxId,
+};
+use larkspur_protocol::{
+    Action, Body, Core, Event, Halt, IdIndex, IndexFailure, Message, Now, Recipient, Record,
+    Recovered, Setup, Tuning, founding_promises,
+};
+
+use super::keys::Notary;
+use crate::sample::{SAMPLE, START_MS, committee};
+
+/// It leads the first view.
+pub const LIAR: MemberId = MemberId(1);
+const TICK_MS: u64 = 20;
+
+#[derive(Default)]
+struct Ids(BTreeSet<TxId>);
+
+impl IdIndex for Ids {
+    fn claim(&mut self, id: &TxId, _: u64) -> Result<bool, IndexFailure> {
+        Ok(self.0.insert(*id))
+    }
+
+    fn may_forget_before(&mut self, expiry_ms: u64) {
+        self.0.retain(|id| id.expiry_ms() >= expiry_ms);
+    }
+}
+
+pub struct World {
+    notary: Notary,
+    cores: BTreeMap<MemberId, Core>,
+    events: VecDeque<(MemberId, Event)>,
+    now: Now,
+    /// Makes each transaction and each start different.
+    counter: u64,
+    /// Those who do not hear what the liar's own core says.
+    pub shunned: MemberSet,
+    /// All that anyone has sent, oldest first.
+    pub overheard: Vec<Message>,
+    pub certified: BTreeMap<Height, Batch>,
+    /// The last of each that any member wrote.
+    pub promises: Bytes,
+    pub body: Option<Body>,
+}
+
+impl World {
+    /// Every member starts from the same disk.
+    pub fn new(liars: MemberSet, disk: &Recovered) -> Result<Self, Halt> {
+        let mut world = Self {
+            notary: Notary::new(liars),
+            cores: BTreeMap::new(),
+            events: VecDeque::new(),
+            now: Now { steady_ms: 0, unix_ms: START_MS },
+            counter: 0,
+            shunned: MemberSet::default(),
+            overheard: Vec::new(),
+            certified: BTreeMap::new(),
+            promises: Bytes::new(),
+            body: None,
+        };
+        committee().ids().try_for_each(|member| world.start(member, disk.clone()))?;
+        Ok(world)
+    }
+
+    pub fn founded() -> Self {
+        let disk = Recovered { promises: Some(founding_promises()), ..Recovered::default() };
+        Self::new([LIAR].into_iter().collect(), &disk).expect("the disk is new")
+    }
+
+    pub fn start(&mut self, me: MemberId, recovered: Recovered) -> Result<(), Halt> {
+        self.counter += 1;
+        let short = Tuning {
+            term_ms: 100,
+            idle_ms: 100,
+            timeout_ms: 100,
+            silence_ms: 60,
+            ..Tuning::default()
+        };
+        let setup = Setup {
+            committee: committee().clone(),
+            me,
+            tuning: short,
+            keys: self.notary.keys(me),
+            verify: Box::new(self.notary.clone()),
+            ids: Box::new(Ids::default()),
+            recovered,
+            seed: [self.counter as u8; 32],
+        };
+        self.cores.insert(me, Core::new(setup, self.now)?);
+        self.events.retain(|(to, _)| *to != me);
+        for &peer in self.cores.keys().filter(|&&peer| peer != me) {
+            self.events.extend([(me, Event::LinkUp(peer)), (peer, Event::LinkUp(me))]);
+        }
+        Ok(())
+    }
+
+    pub fn submit(&mut self, member: MemberId) {
+        self.counter += 1;
+        let (network, expiry_ms) = (committee().network(), self.now.unix_ms + 10_000);
+        let draft = TransactionDraft {
+            network,
+            ledger_only: false,
+            expiry_ms,
+            salt: self.counter,
+            payload: b"pay",
+        };
+        let transaction = draft.sign_with(PublicKey([0; _]), |_| Signature([0; _]));
+        self.events.push_back((member, Event::Submit(vec![transaction])));
+    }
+
+    pub fn announce_rounds(&mut self, member: MemberId) {
+        self.events.extend(SAMPLE.inboxes.clone().map(|inbox| (member, Event::Inbox(inbox))));
+    }
+
+    pub fn lie(&mut self, to: MemberSet, message: &Message) {
+        let hearers = committee().ids().filter(|&member| member != LIAR && to.contains(member));
+        self.events.extend(hearers.map(|member| (member, Event::Message(LIAR, message.clone()))));
+    }
+
+    /// Lets time pass. A message takes one tick.
+    pub fn run(&mut self, ticks: u8) -> Result<(), Halt> {
+        for _ in 0..ticks {
+            self.now.steady_ms += TICK_MS;
+            self.now.unix_ms += TICK_MS;
+            for (to, event) in std::mem::take(&mut self.events) {
+                self.cores.entry(to).and_modify(|core| core.handle(event, self.now));
+            }
+            committee().ids().try_for_each(|member| self.step(member))?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, me: MemberId) -> Result<(), Halt> {
+        loop {
+            let core = self.cores.get_mut(&me).expect("every member runs");
+            let actions = core.step(self.now)?;
+            let done: Vec<_> =
+                actions.into_iter().filter_map(|action| self.act(me, action)).collect();
+            if done.is_empty() {
+                return Ok(());
+            }
+            let core = self.cores.get_mut(&me).expect("every member runs");
+            done.into_iter().for_each(|event| core.handle(event, self.now));
+        }
+    }
+
+    /// Returns what the member learns at once.
+    fn act(&mut self, me: MemberId, action: Action) -> Option<Event> {
+        match action {
+            Action::Send(to, message) => self.send(me, to, message),
+            Action::Sync(pending) => {
+                let Ok(synced) = pending.sync(|write| {
+                    self.promises = write.promises;
+                    for record in write.records {
+                        if let Record::Body(body) = record {
+                            self.body = Some(body);
+                        }
+                    }
+                    Ok::<_, Infallible>(())
+                });
+                return Some(Event::Synced(synced));
+            }
+            Action::Check(check) => {
+                let checked =
+                    check.run(|all| all.iter().all(|tx| tx.signature() == Signature([0; _])));
+                return Some(Event::Checked(checked));
+            }
+            Action::Serve { to, from, count } => {
+                for height in (0..count).map(|later| from.plus(later.into())) {
+                    let batch = self.certified.get(&height).cloned();
+                    self.send(
+                        me,
+                        Recipient::One(to),
+                        batch.map_or(Message::Lacking(height), Message::Batch),
+                    );
+                }
+            }
+            Action::Publish(batch) => {
+                let first = self.certified.entry(batch.header().height).or_insert(batch.clone());
+                assert_eq!(first.header(), batch.header(), "two certificates conflict");
+            }
+            Action::Blame(peer, what) => assert_eq!(peer, LIAR, "{me} blames it for {what}"),
+            Action::ReadLedger { .. } | Action::Refuse(..) => {}
+        }
+        None
+    }
+
+    fn send(&mut self, from: MemberId, to: Recipient, message: Message) {
+        for peer in committee().ids().filter(|&peer| peer != from) {
+            let is_shunned = from == LIAR && self.shunned.contains(peer);
+            if (to == Recipient::All || to == Recipient::One(peer)) && !is_shunned {
+                self.events.push_back((peer, Event::Message(from, message.clone())));
+            }
+        }
+        self.overheard.push(message);
+    }
+}

@@ -1,0 +1,136 @@
+//! The binary formats of `larkspur-proof`. Whatever decodes has that one encoding, and whatever
+//! verifies is true.
+
+use std::sync::Arc;
+
+use larkspur_proof::{
+    Batch, CertifiedHeader, Claim, Evidence, ForcedProof, ForcedReceipt, Inbox, Preconfirmation,
+    SettlementProof, Transaction, Verifier, codec::Codec,
+};
+
+use crate::{
+    Target,
+    sample::{SAMPLE, committee},
+};
+
+/// Decodes `input`, and asserts that no other bytes give the same value.
+pub fn canonical<T: Codec>(input: &[u8]) -> Option<T> {
+    let value = T::from_bytes(input.to_vec()).ok()?;
+    assert_eq!(value.to_bytes(), input, "a second encoding");
+    Some(value)
+}
+
+pub const TRANSACTION: Target = Target {
+    name: "transaction",
+    seeds: || SAMPLE.transactions.iter().map(Codec::to_bytes).collect(),
+    run: |input| {
+        let good = canonical::<Transaction>(input).filter(|tx| tx.verify(committee()).is_ok());
+        // Anyone can sign for a key of small order, but not for the sample's sender.
+        let forged = |tx: &Transaction| {
+            tx.sender() == SAMPLE.fixture.sender.public() && !SAMPLE.transactions.contains(tx)
+        };
+        good.inspect(|tx| assert!(!forged(tx), "forged: {tx:?}")).is_some()
+    },
+};
+
+pub const CERTIFIED_HEADER: Target = Target {
+    name: "certified_header",
+    seeds: || {
+        let direct = SAMPLE.certified().map(|batch| batch.certified.to_bytes());
+        direct.chain([SAMPLE.vouched().to_bytes()]).collect()
+    },
+    run: |input| {
+        let good = canonical::<CertifiedHeader>(input).filter(|it| it.verify(committee()).is_ok());
+        good.inspect(|certified| SAMPLE.assert_certified(&certified.header)).is_some()
+    },
+};
+
+pub const PRECONFIRMATION: Target = Target {
+    name: "preconfirmation",
+    seeds: || {
+        let mut proofs: Vec<_> = SAMPLE.preconfirmations().collect();
+        proofs[0].certified = Arc::new(SAMPLE.vouched());
+        proofs[0].transaction = Some(SAMPLE.transactions[0].clone());
+        proofs[1].transaction = None;
+        proofs.iter().map(Codec::to_bytes).collect()
+    },
+    run: |input| {
+        let Some(proof) = canonical::<Preconfirmation>(input) else { return false };
+        let verdict = proof.verify(committee()).ok();
+        let remembering = Verifier::new(committee().clone()).verify(&proof).ok();
+        assert_eq!(verdict, remembering, "the two verifiers differ");
+        verdict.inspect(|&position| SAMPLE.assert_placed(&proof.id, position)).is_some()
+    },
+};
+
+pub const BATCH: Target = Target {
+    name: "batch",
+    seeds: || SAMPLE.certified().map(Codec::to_bytes).collect(),
+    run: |input| {
+        let good = canonical::<Batch>(input).filter(|it| it.certified.verify(committee()).is_ok());
+        let is_known = |batch: &Batch| {
+            SAMPLE.certified().any(|known| {
+                (known.header(), &known.carry, &known.entries)
+                    == (batch.header(), &batch.carry, &batch.entries)
+            })
+        };
+        good.inspect(|batch| assert!(is_known(batch), "forged: {batch:?}")).is_some()
+    },
+};
+
+pub const INBOX: Target = Target {
+    name: "inbox",
+    seeds: || SAMPLE.inboxes.iter().map(Codec::to_bytes).collect(),
+    run: |input| {
+        let good = canonical::<Inbox>(input).filter(|it| it.round.verify(committee()).is_ok());
+        good.inspect(|inbox| assert!(SAMPLE.inboxes.contains(inbox), "forged: {inbox:?}")).is_some()
+    },
+};
+
+pub const FORCED_RECEIPT: Target = Target {
+    name: "forced_receipt",
+    seeds: || vec![SAMPLE.receipt().to_bytes()],
+    run: |input| {
+        let Some(receipt) = canonical::<ForcedReceipt>(input) else { return false };
+        receipt.verify(committee()).inspect(|&slot| SAMPLE.assert_forced(&receipt.id, slot)).is_ok()
+    },
+};
+
+pub const FORCED_PROOF: Target = Target {
+    name: "forced_proof",
+    seeds: || vec![SAMPLE.forced_proof().to_bytes()],
+    run: |input| {
+        let Some(proof) = canonical::<ForcedProof>(input) else { return false };
+        proof.verify(committee()).inspect(|&slot| SAMPLE.assert_forced(&proof.id, slot)).is_ok()
+    },
+};
+
+pub const SETTLEMENT_PROOF: Target = Target {
+    name: "settlement_proof",
+    seeds: || vec![SAMPLE.settlement_proof().to_bytes()],
+    run: |input| {
+        let Some(proof) = canonical::<SettlementProof>(input) else { return false };
+        proof.verify(committee()).inspect(|&at| SAMPLE.assert_placed(&proof.id, at)).is_ok()
+    },
+};
+
+pub const EVIDENCE: Target = Target {
+    name: "evidence",
+    seeds: || {
+        let rival = Claim::from(SAMPLE.fork.preconfirmation(0).expect("it has an entry"));
+        let honest = SAMPLE.batches[1..].iter().flat_map(|batch| {
+            [Some(batch.certified.clone().into()), batch.preconfirmation(0).map(Claim::from)]
+        });
+        honest.flatten().map(|first| Evidence { first, second: rival.clone() }.to_bytes()).collect()
+    },
+    run: |input| {
+        let Some(evidence) = canonical::<Evidence>(input) else { return false };
+        // A watcher compares claims before it checks their signatures.
+        let Evidence { first, second } = &evidence;
+        assert_eq!(first.conflict_with(second).is_some(), second.conflict_with(first).is_some());
+        let Ok(verdict) = evidence.verify(committee()) else { return false };
+        let culprits: Vec<_> = verdict.culprits.iter().map(|member| member.0).collect();
+        assert_eq!(culprits, [1, 2], "only they signed both sides of the fork");
+        true
+    },
+};

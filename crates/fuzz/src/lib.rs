@@ -1,0 +1,70 @@
+//! A fuzz target for every decoder of outside bytes.
+//!
+//! The targets are plain functions. `crates/fuzz/run` gives them to libFuzzer, and `cargo test`
+//! runs each on its seeds and on random changes to them.
+
+mod book;
+mod committee;
+mod files;
+mod formats;
+mod sample;
+mod servers;
+mod texts;
+
+use bytes::Bytes;
+use larkspur_proof::codec::Codec;
+
+/// One thing to fuzz.
+pub struct Target {
+    /// What `crates/fuzz/run` calls it.
+    pub name: &'static str,
+    /// Good inputs, made by the code that makes real ones.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+    /// Panics if the input exposes a bug. Says whether the input got past every check, as each
+    /// seed must, so that a target cannot decay into one that tests only the first.
+    pub run: fn(&[u8]) -> bool,
+}
+
+/// Every target.
+pub const TARGETS: &[Target] = &[
+    formats::TRANSACTION,
+    formats::CERTIFIED_HEADER,
+    formats::PRECONFIRMATION,
+    formats::BATCH,
+    formats::INBOX,
+    formats::FORCED_RECEIPT,
+    formats::FORCED_PROOF,
+    formats::SETTLEMENT_PROOF,
+    formats::EVIDENCE,
+    texts::COMMITTEE_FILE,
+    texts::NAMES,
+    texts::SETTINGS,
+    texts::TRACE,
+    texts::FAULTS,
+    texts::HISTORY,
+    committee::MESSAGE,
+    committee::LIAR,
+    committee::RESTART,
+    book::BOOK,
+    files::STORE_FILES,
+    files::LEDGER_FILES,
+    servers::MEMBER_API,
+    servers::LEDGER_API,
+    servers::CLIENT,
+];
+
+/// The steps that an input spells, as far as it makes sense.
+fn script<T: Codec>(input: &[u8], most: usize) -> Vec<T> {
+    let mut rest = Bytes::copy_from_slice(input);
+    std::iter::from_fn(|| T::read(&mut rest).ok()).take(most).collect()
+}
+
+/// The input that spells `steps`.
+fn spell<T: Codec>(steps: &[T]) -> Vec<u8> {
+    steps.iter().flat_map(T::to_bytes).collect()
+}
+
+/// Flips `bits` in `bytes` from `at` on, as far as they reach.
+fn flip(bytes: &mut [u8], at: usize, bits: &[u8]) {
+    bytes.iter_mut().skip(at).zip(bits).for_each(|(byte, bits)| *byte ^= bits);
+}

@@ -1,0 +1,58 @@
+//! A member's gateway, with the sample's log and a core that has no room.
+
+use std::{net::SocketAddr, sync::LazyLock, thread};
+
+use larkspur_api::{Code, v1};
+use larkspur_member::{
+    Config, Status,
+    gateway::{Context, Gateway},
+};
+use larkspur_proof::{MemberId, Transaction};
+use tokio::sync::{mpsc, watch};
+
+use super::{grpc, is_served, post_json, reads, unexpired};
+use crate::{
+    Target,
+    files::{append, open_store},
+    sample::{SAMPLE, committee},
+};
+
+pub const MEMBER_API: Target = Target {
+    name: "member_api",
+    seeds: || {
+        let transactions = [&unexpired(9), &SAMPLE.transactions[0]].map(|tx| tx.bytes().clone());
+        let submit =
+            grpc("Member/Submit", &v1::SubmitRequest { transactions: transactions.into() });
+        [reads("Member"), vec![submit, post_json("/v1/transactions", &SAMPLE.transactions[0])]]
+            .concat()
+    },
+    run: |input| is_served(*GATEWAY, input),
+};
+
+static GATEWAY: LazyLock<SocketAddr> = LazyLock::new(|| {
+    let dir = tempfile::tempdir().expect("there is a temporary directory");
+    let mut store = open_store(dir.path()).expect("it is empty");
+    SAMPLE.batches.iter().for_each(|batch| append(&mut store, batch));
+    let any_port = ([127, 0, 0, 1], 0).into();
+    let status = watch::Sender::new(Status { refusing: None, voting: true, ..Status::default() });
+    let (submissions, mut taken) = mpsc::channel::<Vec<Transaction>>(256);
+    let context = Context {
+        committee: committee().clone(),
+        me: MemberId(0),
+        config: Config::new(any_port, any_port, any_port),
+        reader: store.reader.clone(),
+        ids: store.ids.clone(),
+        submissions,
+        status: status.subscribe(),
+        registry: Default::default(),
+    };
+    let gateway = Gateway::start(context).expect("a port is free");
+    let address = gateway.api_address();
+    thread::spawn(move || {
+        let _kept = (dir, store, status);
+        while let Some(transactions) = taken.blocking_recv() {
+            gateway.dropped(transactions.iter().map(|tx| *tx.id()).collect(), Code::Overloaded);
+        }
+    });
+    address
+});

@@ -1,0 +1,94 @@
+//! Both ends of the gRPC and HTTP interfaces, over real sockets.
+
+mod client;
+mod ledger;
+mod member;
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    time::{Duration, SystemTime},
+};
+
+use larkspur_api::v1::{self, follow_request::From, lookup_request::By};
+use larkspur_proof::{Transaction, codec::Codec};
+
+pub use self::{
+    client::CLIENT,
+    ledger::{LEDGER_API, Ledger},
+    member::MEMBER_API,
+};
+use crate::sample::SAMPLE;
+
+/// A feed never ends, so an answer is taken as whole once it pauses for this long.
+const PAUSE: Duration = Duration::from_millis(3);
+
+/// Sends a request, given as a method and a path, a line feed and a body. Returns the status of
+/// the answer. gRPC handlers do not mind which version of HTTP carries their frames.
+pub fn ask(server: SocketAddr, request: &[u8]) -> Option<u16> {
+    let (line, body) = request.split_at(request.iter().position(|&byte| byte == b'\n')?);
+    let body = &body[1..];
+    let kind = if line.starts_with(b"POST /larkspur") { "grpc" } else { "json" };
+    let headers = format!(
+        " HTTP/1.1\r\nhost: fuzz\r\nconnection: close\r\n\
+         content-type: application/{kind}\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut socket = TcpStream::connect(server).ok()?;
+    // An orderly close would keep its port for a minute, and the ports would run out.
+    socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO)).ok()?;
+    socket.write_all(&[line, headers.as_bytes(), body].concat()).ok()?;
+    let mut status_line = [0; "HTTP/1.1 200".len()];
+    socket.read_exact(&mut status_line).ok()?;
+    socket.set_read_timeout(Some(PAUSE)).ok()?;
+    _ = socket.read_to_end(&mut Vec::new());
+    str::from_utf8(&status_line[9..]).ok()?.parse().ok()
+}
+
+/// As [`ask`], of a server with a sound disk, which has no excuse for an internal error.
+fn is_served(server: SocketAddr, request: &[u8]) -> bool {
+    let status = ask(server, request);
+    assert_ne!(status, Some(500));
+    status == Some(200)
+}
+
+/// A message as gRPC frames it.
+fn frame(message: &impl prost::Message) -> Vec<u8> {
+    let bytes = message.encode_to_vec();
+    [&[0][..], &(bytes.len() as u32).to_be_bytes(), &bytes].concat()
+}
+
+fn grpc(method: &str, message: &impl prost::Message) -> Vec<u8> {
+    [format!("POST /larkspur.v1.{method}\n").into(), frame(message)].concat()
+}
+
+fn post_json(path: &str, transaction: &Transaction) -> Vec<u8> {
+    let body = serde_json::json!({ "transaction": larkspur_api::json::base64(transaction) });
+    format!("POST {path}\n{body}").into()
+}
+
+/// The requests that members and the ledger both take.
+fn reads(service: &str) -> Vec<Vec<u8>> {
+    let (id, position) = (SAMPLE.transactions[0].id(), SAMPLE.batches[0].header().first);
+    let paths = [
+        format!("transactions/{id}"),
+        format!("positions/{position}"),
+        format!("feed?position={position}"),
+        "feed?height=1&headers_only=true".into(),
+        "status".into(),
+    ];
+    let lookups = [By::Id(id.to_bytes().into()), By::Position(position.into())]
+        .map(|by| grpc(&format!("{service}/Lookup"), &v1::LookupRequest { by: Some(by) }));
+    let follows = [From::Height(1), From::Position(position.into())].map(|from| {
+        let request = v1::FollowRequest { from: Some(from), headers_only: false };
+        grpc(&format!("{service}/Follow"), &request)
+    });
+    let gets = paths.map(|path| format!("GET /v1/{path}\n").into());
+    [&gets[..], &lookups, &follows, &[grpc(&format!("{service}/Status"), &())]].concat()
+}
+
+/// Servers admit by their own clocks.
+fn unexpired(salt: u64) -> Transaction {
+    let now = SystemTime::UNIX_EPOCH.elapsed().expect("the clock is set");
+    SAMPLE.fixture.transaction(salt, now.as_millis() as u64 + 290_000)
+}
