@@ -66,11 +66,17 @@ impl LogFile {
     }
 
     pub fn read_all(&self) -> Result<Bytes, Error> {
-        self.read(0, self.file.metadata().at(&self.path)?.len() as usize)
+        self.read(0, usize::MAX)
     }
 
     /// Returns fewer bytes if the file ends sooner.
     pub fn read(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        // `len` may have come from the disk, so it alone must not size the buffer.
+        let left = self.file.metadata().at(&self.path)?.len().saturating_sub(offset);
+        let len = len.min(left as usize);
+        if len == 0 {
+            return Ok(Bytes::new());
+        }
         let skip = offset as usize % BLOCK_BYTES;
         let wanted = (skip + len).next_multiple_of(BLOCK_BYTES);
         let mut buffer = vec![0; wanted + BLOCK_BYTES];
@@ -97,5 +103,20 @@ fn open_direct(path: &Path, options: &OpenOptions) -> io::Result<File> {
     match options.clone().custom_flags(DIRECT).open(path) {
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => options.open(path),
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_takes_no_more_memory_than_the_file_has_bytes() {
+        let dir = tempfile::tempdir().unwrap();
+        let directory = Directory::lock(dir.path()).unwrap();
+        std::fs::write(directory.numbered(Kind::Log, 1), [7; BLOCK_BYTES]).unwrap();
+        let file = LogFile::to_read(&directory, 1).unwrap();
+        assert_eq!(file.read(6, 1 << 60).unwrap(), [7; BLOCK_BYTES - 6][..]);
+        assert!(file.read(u64::MAX, 1 << 60).unwrap().is_empty());
     }
 }

@@ -158,7 +158,8 @@ impl BatchPiece {
 
     /// Each id that has its position here, with its running index.
     pub fn live_ids(&self) -> impl Iterator<Item = (ShortId, u64)> {
-        let live = (0..).zip(&self.ids).filter(|(slot, _)| self.voids.binary_search(slot).is_err());
-        live.map(|(slot, id)| (*id, self.header.first_index + u64::from(slot)))
+        let live =
+            (0u32..).zip(&self.ids).filter(|(slot, _)| self.voids.binary_search(slot).is_err());
+        live.map(|(slot, id)| (*id, self.header.first_index.saturating_add(slot.into())))
     }
 }

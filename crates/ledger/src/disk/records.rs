@@ -64,8 +64,11 @@ impl Records {
     }
 
     fn bytes(&self, start: u64, end: u64) -> Result<Bytes, DiskError> {
-        let len = end.checked_sub(start).ok_or_else(|| self.damaged(end))?;
-        let mut bytes = vec![0; len as usize];
+        // The offsets may have come from the disk, so they alone must not size the buffer.
+        if start > end || end > self.len_bytes()? {
+            return Err(self.damaged(end));
+        }
+        let mut bytes = vec![0; (end - start) as usize];
         self.file.read_exact_at(&mut bytes, start).at(&self.path)?;
         Ok(bytes.into())
     }
@@ -95,5 +98,19 @@ fn take_records(rest: &mut Bytes, end: u64) -> Vec<Bytes> {
             _ => return payloads,
         }
         *rest = after;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn offsets_beyond_the_file_are_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let records = Records::open(&dir.path().join("records")).unwrap();
+        let end = records.append(0, b"one").unwrap();
+        assert_eq!(records.read(0, end).unwrap(), [&b"one"[..]]);
+        assert!(matches!(records.read(0, 1 << 60), Err(DiskError::Damaged(_))));
     }
 }

@@ -114,7 +114,9 @@ impl Ids {
     /// Takes in ids from the log, but for those that are in a run.
     pub(crate) fn restore(&self, ids: impl Iterator<Item = (ShortId, u64)>) {
         let frontier = self.closed().frontier;
-        self.0.live.extend(ids.filter(|(id, index)| !frontier.covers(id.expiry_ms, index + 1)));
+        self.0.live.extend(
+            ids.filter(|(id, index)| !frontier.covers(id.expiry_ms, index.saturating_add(1))),
+        );
     }
 
     pub(crate) fn expired_in_memory(&self, frontier: Frontier) -> usize {

@@ -47,6 +47,9 @@ impl Run {
         let path = directory.numbered(Kind::Run, self.number);
         let file = File::open(&path).at_needed(&path)?;
         let mut pages = 0..self.slots.div_ceil(PAGE_SLOTS as u64);
+        if pages.end > file.metadata().at(&path)?.len() / PAGE_BYTES as u64 {
+            return Err(Error::damaged(&path, "it is shorter than the manifest says"));
+        }
         while !pages.is_empty() {
             let middle = pages.start.midpoint(pages.end);
             let slots = self.read_page(&file, &path, middle)?;
@@ -134,5 +137,23 @@ impl<'a> RunWriter<'a> {
         self.file.flush().and_then(|()| self.file.get_ref().sync_all()).at(&self.path)?;
         self.directory.sync()?;
         Ok(Some(self.run))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_that_claims_more_slots_than_its_file_has_is_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let directory = Directory::lock(dir.path()).unwrap();
+        let key = Key { scrambled: [1, 2], bucket: 3 };
+        let mut writer = RunWriter::create(&directory, 0).unwrap();
+        writer.push(Slot { key, index: 4 }).unwrap();
+        let run = writer.finish().unwrap().unwrap();
+        assert_eq!(run.find(&directory, key).unwrap(), Some(4));
+        let found = Run { slots: u64::MAX, ..run }.find(&directory, key);
+        assert!(matches!(found, Err(Error::Damaged(_))));
     }
 }
