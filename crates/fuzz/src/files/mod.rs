@@ -29,7 +29,11 @@ fn seeds(snapshot: &Snapshot) -> Vec<Vec<u8>> {
 
 /// Small files, and expired ids in a run, so that the directory has every kind of file.
 pub fn open_store(dir: &Path) -> Result<Store, OpenError> {
-    Store::open(dir, committee().clone(), Options { file_bytes: 20 << 10, run_ids: 1 })
+    Store::open(
+        dir,
+        committee().clone(),
+        Options { file_bytes: 20 << 10, run_ids: 1, ..Options::default() },
+    )
 }
 
 /// Writes a batch as a member does: the body, the batch, the certificate.

@@ -68,7 +68,8 @@ fn status() -> v1::MemberStatus {
 /// Good answers about the transaction that the sample forces.
 fn seeds() -> Vec<Vec<u8>> {
     let (batch, round) = (&SAMPLE.batches[1], bytes(&SAMPLE.inboxes[1].round));
-    let proof = batch.preconfirmation(0).expect("it has an entry");
+    let mut proof = batch.preconfirmation(0).expect("it has an entry");
+    proof.transaction = Some(SAMPLE.transactions[3].clone());
     let confirmed = v1::ConfirmedInBatch {
         certified_header: bytes(&batch.certified),
         entries: vec![v1::Confirmed { number: 0, entry: 0, path: bytes(&proof.path) }],

@@ -23,7 +23,7 @@ use crate::{
 pub const LEDGER_API: Target = Target {
     name: "ledger_api",
     seeds: || {
-        let batches = SAMPLE.batches.iter().map(|batch| batch.to_bytes().into()).collect();
+        let batches = [&SAMPLE.batches[0], &SAMPLE.fork].map(|it| it.to_bytes().into()).into();
         let own = vec![
             grpc("Ledger/Post", &v1::PostRequest { batches }),
             grpc("Ledger/Force", &v1::ForceRequest { transaction: unexpired(8).bytes().clone() }),

@@ -5,7 +5,7 @@ mod ledger;
 mod member;
 
 use std::{
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::{SocketAddr, TcpStream},
     time::{Duration, SystemTime},
 };
@@ -24,7 +24,8 @@ use crate::sample::SAMPLE;
 const PAUSE: Duration = Duration::from_millis(3);
 
 /// Sends a request, given as a method and a path, a line feed and a body. Returns the status of
-/// the answer. gRPC handlers do not mind which version of HTTP carries their frames.
+/// the answer, or 400 for a gRPC call refused outright. gRPC handlers do not mind which version of
+/// HTTP carries their frames.
 pub fn ask(server: SocketAddr, request: &[u8]) -> Option<u16> {
     let (line, body) = request.split_at(request.iter().position(|&byte| byte == b'\n')?);
     let body = &body[1..];
@@ -38,11 +39,14 @@ pub fn ask(server: SocketAddr, request: &[u8]) -> Option<u16> {
     // An orderly close would keep its port for a minute, and the ports would run out.
     socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO)).ok()?;
     socket.write_all(&[line, headers.as_bytes(), body].concat()).ok()?;
-    let mut status_line = [0; "HTTP/1.1 200".len()];
-    socket.read_exact(&mut status_line).ok()?;
+    let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+    let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
     socket.set_read_timeout(Some(PAUSE)).ok()?;
     _ = socket.read_to_end(&mut Vec::new());
-    str::from_utf8(&status_line[9..]).ok()?.parse().ok()
+    if head.iter().any(|line| line.starts_with("grpc-status")) {
+        return Some(400);
+    }
+    head.first()?.split(' ').nth(1)?.parse().ok()
 }
 
 /// As [`ask`], of a server with a sound disk, which has no excuse for an internal error.
