@@ -1,0 +1,56 @@
+//! Reads the ledger's log, once.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::Survey;
+use crate::{
+    format::{Committee, FinalRound, Input},
+    wire::{
+        self,
+        v1::{self, follow_request::From, follow_response::Item},
+    },
+};
+
+const MAX_SILENCE: Duration = Duration::from_secs(60);
+
+/// Each `Inbox` up to the first that covers the record, and the height that it settles. If none
+/// does within `patience`, all that there are: the checker then finds what is missing.
+pub async fn rounds(
+    committee: &Committee,
+    survey: &Survey,
+    patience: Duration,
+) -> Result<(Vec<Bytes>, u64)> {
+    let mut client = wire::ledger(&wire::endpoint(&committee.ledger.url)?);
+    let mut responses = client.rounds(v1::RoundsRequest { from_round: 1 }).await?.into_inner();
+    let deadline = Instant::now() + patience;
+    let (mut inboxes, mut settled_height) = (Vec::new(), 0);
+    while let Ok(response) = timeout_at(deadline, responses.message()).await {
+        let inbox = response?.context("the ledger ended its rounds")?.inbox;
+        let round = FinalRound::read(&mut Input(&inbox))?;
+        settled_height = round.settled_height;
+        inboxes.push(inbox);
+        if survey.is_covered_by(&round) {
+            break;
+        }
+    }
+    Ok((inboxes, settled_height))
+}
+
+pub async fn batches(committee: &Committee, count: u64, mut take: impl FnMut(Bytes)) -> Result<()> {
+    let mut client = wire::ledger(&wire::endpoint(&committee.ledger.url)?);
+    let request = v1::FollowRequest { from: Some(From::Height(1)), headers_only: false };
+    let mut responses = client.follow(request).await?.into_inner();
+    let mut taken = 0;
+    while taken < count {
+        let response = timeout(MAX_SILENCE, responses.message()).await??;
+        if let Some(Item::Batch(batch)) = response.context("the ledger ended its feed")?.item {
+            take(batch);
+            taken += 1;
+        }
+    }
+    Ok(())
+}

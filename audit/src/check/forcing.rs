@@ -1,0 +1,176 @@
+//! The ledger's answers, and what became of its receipts.
+
+use anyhow::Result;
+use prost::Message;
+
+use super::{CLOCK_SLACK_MS, Call, Check, Checker, faults::Host, survey::Fate};
+use crate::{
+    format::{ForcedProof, Id, Position, Preconfirmation, Receipt, SettlementProof},
+    wire::{
+        UNREACHABLE,
+        v1::{self, force_response::Outcome, standing::Proof},
+    },
+    workload::Kind,
+};
+
+impl Checker<'_> {
+    pub(super) fn ledger_status(&mut self, answer: Result<&[u8], &str>) -> Result<()> {
+        if let Ok(answer) = answer {
+            self.see_round_at_front(&v1::LedgerStatus::decode(answer)?.final_round);
+        }
+        Ok(())
+    }
+
+    pub(super) fn force(
+        &mut self,
+        serial: u32,
+        call: Call,
+        answer: Result<&[u8], &str>,
+    ) -> Result<()> {
+        let fate = self.survey.fate(serial)?.clone();
+        let example = || format!("the ledger said {:?} of {fate:?}, {call:?}", answer.err());
+        match answer {
+            Ok(answer) => match v1::ForceResponse::decode(answer)?.outcome {
+                Some(Outcome::Receipt(bytes)) => self.receipt(&fate, call, &bytes),
+                Some(Outcome::SettlementProof(bytes)) => {
+                    self.report.count("forced_when_settled", 1);
+                    self.settlement_proof(&fate, &bytes);
+                }
+                None => self.report.judge(Check::Proofs, false, example),
+            },
+            Err("expired") => {
+                let is_due = fate.recipe.expiry_ms < call.answered_ms + CLOCK_SLACK_MS;
+                let is_true = is_due && !self.ledger_must_know(&fate, call);
+                self.report.judge(Check::TrueExpired, is_true, example);
+            }
+            Err(UNREACHABLE | "overloaded" | "inbox_full" | "disk_full") => {}
+            Err(code) => {
+                self.report.judge(
+                    Check::P4TrueRefusal,
+                    Some(code) == fate.recipe.kind.flaw(),
+                    example,
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn standing(
+        &mut self,
+        serial: u32,
+        call: Call,
+        answer: Result<&[u8], &str>,
+    ) -> Result<()> {
+        let fate = self.survey.fate(serial)?.clone();
+        let example = || format!("the ledger said {:?} of {fate:?}, {call:?}", answer.err());
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(UNREACHABLE | "overloaded") => return Ok(()),
+            Err(code) => {
+                let is_true = code == "not_found" && !self.ledger_must_know(&fate, call);
+                self.report.judge(Check::TrueNotFound, is_true, example);
+                return Ok(());
+            }
+        };
+        match v1::Standing::decode(answer)?.proof {
+            Some(Proof::SettlementProof(bytes)) => self.settlement_proof(&fate, &bytes),
+            Some(Proof::Receipt(bytes)) => self.receipt(&fate, call, &bytes),
+            Some(Proof::ForcedProof(bytes)) => {
+                let opened = ForcedProof::open(&bytes, self.committee);
+                if let Some(proof) = self.report.accept(Check::Proofs, "forced proof", opened) {
+                    self.see_round(&proof.round);
+                    self.slot(&fate, proof.id, proof.position);
+                }
+            }
+            Some(Proof::Preconfirmation(bytes)) => {
+                let opened = Preconfirmation::open(&bytes, self.committee);
+                if let Some(proof) = self.report.accept(Check::Proofs, "standing", opened) {
+                    self.see_certified(&proof.certified, call.answered_ms);
+                    self.exact_position(&fate, proof.id, proof.position);
+                }
+            }
+            None => self.report.judge(Check::Proofs, false, example),
+        }
+        Ok(())
+    }
+
+    fn was_settled(&self, fate: &Fate, call: Call) -> bool {
+        fate.settled
+            .is_some_and(|slot| self.survey.settled.reached_before(slot.height, call.asked_ms))
+    }
+
+    fn ledger_must_know(&self, fate: &Fate, call: Call) -> bool {
+        let receipt = self.survey.receipts.get(&fate.recipe.serial);
+        self.was_settled(fate, call) || receipt.is_some_and(|&(_, at_ms)| at_ms < call.asked_ms)
+    }
+
+    fn settlement_proof(&mut self, fate: &Fate, bytes: &[u8]) {
+        let opened = SettlementProof::open(bytes, self.committee);
+        if let Some(proof) = self.report.accept(Check::Proofs, "settlement proof", opened) {
+            self.see_round(&proof.round);
+            self.exact_position(fate, proof.id, proof.position);
+        }
+    }
+
+    fn exact_position(&mut self, fate: &Fate, id: Id, position: Position) {
+        let holds = id == self.survey.workload.id(fate.recipe)
+            && fate.settled.is_some_and(|slot| slot.position == position);
+        let example = || format!("the ledger put {fate:?} at {position}");
+        self.report.judge(Check::P2SettlesThere, holds, example);
+    }
+
+    fn receipt(&mut self, fate: &Fate, call: Call, bytes: &[u8]) {
+        let opened = Receipt::open(bytes, self.committee);
+        let Some(Receipt { id, position }) = self.report.accept(Check::Proofs, "receipt", opened)
+        else {
+            return;
+        };
+        self.slot(fate, id, position);
+        // A round that closed after the settlement gives no slot to what it settled.
+        let closed = self.log.round(position.round.saturating_sub(1));
+        let settled_height = closed.map_or(0, |round| round.header.settled_height);
+        let is_needless = fate.settled.is_some_and(|slot| slot.height <= settled_height);
+        let example = || format!("{fate:?} got {position} though it was settled, {call:?}");
+        self.report.judge(Check::OneSlot, !is_needless, example);
+    }
+
+    /// Takes the ledger's word that a transaction settles at `position` or earlier.
+    fn slot(&mut self, fate: &Fate, id: Id, position: Position) {
+        let example = || format!("{fate:?} was given the slot {position}");
+        if let Some(&(first, _)) = self.survey.receipts.get(&fate.recipe.serial) {
+            self.report.judge(Check::OneSlot, first == position, example);
+        }
+        let round = self.log.round(position.round);
+        let forced = round.and_then(|round| round.forced.get(position.offset as usize));
+        let is_honoured = id == self.survey.workload.id(fate.recipe)
+            && forced.is_some_and(|forced| forced.0 == id)
+            && fate.settled.is_some_and(|slot| {
+                slot.position == position
+                    || (slot.position < position && fate.recipe.kind != Kind::LedgerOnly)
+            });
+        self.report.judge(Check::P8ReceiptHonoured, is_honoured, example);
+    }
+
+    /// Two rounds are counted. They are timed too, unless the ledger itself had a fault.
+    pub(super) fn check_receipts(&mut self, judge_speed: bool) {
+        for (&serial, &(position, at_ms)) in &self.survey.receipts {
+            let limit_ms = at_ms + 2 * self.survey.round_ms;
+            let outages = [Host::Ledger, Host::All].map(|host| self.faults.outages(host)).concat();
+            let is_timed =
+                judge_speed && !outages.iter().any(|o| o.start < limit_ms && at_ms < o.end);
+            let closed_ms = self.log.round(position.round).map(|round| round.header.closed_ms);
+            let is_in_time = position.round <= self.log.closed_by(at_ms).len() as u64 + 2
+                && closed_ms.is_some_and(|closed_ms| !is_timed || closed_ms <= limit_ms);
+            let example =
+                || format!("serial {serial} got {position} at {at_ms}, final {closed_ms:?}");
+            self.report.judge(Check::P8TwoRounds, is_in_time, example);
+            // It counts as tested in silence only if the silence could have outlasted the round.
+            let round = at_ms..at_ms + self.survey.round_ms;
+            if self.faults.silences.iter().any(|it| it.start <= round.start && round.end <= it.end)
+            {
+                self.report.judge(Check::P8WhileSilent, is_in_time, example);
+            }
+        }
+        self.report.count("receipts", self.survey.receipts.len());
+    }
+}

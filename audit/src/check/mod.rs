@@ -1,0 +1,181 @@
+//! Holds a record against the ledger's log and the fault log.
+//!
+//! First take a [`Survey`] of the record. Then give a [`Checker`] the ledger's rounds, its settled
+//! batches, and the record again, in that order.
+
+mod certificates;
+pub mod faults;
+mod feeds;
+pub mod fetch;
+mod forcing;
+mod reads;
+mod report;
+mod settled;
+mod speed;
+mod streams;
+mod survey;
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+
+pub use certificates::Certificates;
+pub use report::{Check, Report};
+pub use survey::Survey;
+
+use crate::{
+    format::{Certified, Committee, FinalRound, Input, decode, evidence},
+    record::{Event, Question, What},
+};
+use faults::{Change, Faults, Host};
+use report::{Evidence, MAX_EVIDENCE};
+
+/// How far the clocks of hosts that nobody has skewed may be apart.
+const CLOCK_SLACK_MS: u64 = 100;
+
+/// The two times of a call.
+#[derive(Clone, Copy, Debug)]
+struct Call {
+    asked_ms: u64,
+    answered_ms: u64,
+}
+
+pub struct Checker<'a> {
+    committee: &'a Committee,
+    faults: &'a Faults,
+    certificates: &'a mut Certificates,
+    survey: Survey,
+    log: settled::Log,
+    streams: HashMap<u32, streams::Stream>,
+    feeds: HashMap<u32, feeds::Feed>,
+    /// By each member's last status, whether it votes and takes transactions.
+    serving: Vec<bool>,
+    report: Report,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(
+        committee: &'a Committee,
+        faults: &'a Faults,
+        certificates: &'a mut Certificates,
+        survey: Survey,
+    ) -> Self {
+        Self {
+            committee,
+            faults,
+            certificates,
+            log: settled::Log::new(survey.workload.share),
+            survey,
+            streams: HashMap::new(),
+            feeds: HashMap::new(),
+            serving: vec![false; committee.members.len()],
+            report: Report::default(),
+        }
+    }
+
+    /// Fails only if the record itself makes no sense.
+    pub fn event(&mut self, Event { at_ms, what }: Event) -> Result<()> {
+        match what {
+            What::Opened { stream, member } => self.opened(stream, member),
+            What::Sent { stream, sendings } => self.sent(stream, at_ms, sendings)?,
+            What::Answered { stream, response } => self.answered(stream, at_ms, response)?,
+            What::Broke { stream, .. } => self.broke(stream)?,
+            What::Followed { feed, from, .. } => self.followed(feed, from),
+            What::Fed { feed, item } => self.fed(feed, at_ms, item)?,
+            What::Round(inbox) => self.see_round_at_front(&inbox),
+            What::Asked { asked_ms, question, answer } => {
+                let call = Call { asked_ms, answered_ms: at_ms };
+                let answer = answer.as_deref().map_err(String::as_str);
+                match question {
+                    Question::Status { member } => self.status(member, call, answer)?,
+                    Question::Lookup { member, serial, position } => {
+                        self.lookup(member, serial, position, call, answer)?;
+                    }
+                    Question::Force { serial } => self.force(serial, call, answer)?,
+                    Question::LedgerLookup { serial } => self.standing(serial, call, answer)?,
+                    Question::LedgerStatus => self.ledger_status(answer)?,
+                }
+            }
+            What::Began(_) | What::Made { .. } | What::Ended => {}
+        }
+        Ok(())
+    }
+
+    /// Without `judge_speed`, waits are reported but break no promise.
+    pub fn finish(mut self, judge_speed: bool) -> Report {
+        self.certificates.verify_waiting(self.committee, &mut self.report);
+        self.check_settled_roots();
+        self.check_unanswered();
+        self.check_receipts(judge_speed);
+        self.check_speed(judge_speed);
+        let mut report = self.report;
+        for (member, &serves) in self.serving.iter().enumerate() {
+            report.judge(Check::P6Returns, serves, || format!("member {member} is not back"));
+        }
+        for line in self.faults.lines.iter().filter(|line| line.change != Change::Up) {
+            if line.change == Change::Down {
+                let host = if line.host == Host::Ledger { "ledger_" } else { "" };
+                *report.faults.entry(format!("{host}{}", line.why)).or_default() += 1;
+            } else {
+                report
+                    .judge(Check::P6NoCrash, line.change != Change::Crash, || format!("{line:?}"));
+            }
+        }
+        let fates = self.survey.fates.iter().flatten();
+        report.count("made", fates.clone().count());
+        report.count("confirmed", fates.clone().filter(|fate| fate.confirmed.is_some()).count());
+        report.count("settled", fates.filter(|fate| fate.settled.is_some()).count());
+        let unexercised = Check::ALL.iter().filter(|check| !report.checks.contains_key(check));
+        report.unexercised = unexercised.copied().collect();
+        report
+    }
+
+    fn decode_certified<'b>(&mut self, bytes: &'b [u8], at_ms: u64) -> Option<Certified<'b>> {
+        let certified =
+            self.report.accept(Check::Proofs, "a header", decode(bytes, Certified::read))?;
+        self.see_certified(&certified, at_ms);
+        Some(certified)
+    }
+
+    /// Every certificate that anyone shows, for any reason, must be of the settled log.
+    fn see_certified(&mut self, shown: &Certified, at_ms: u64) {
+        self.certificates.add(shown.bytes, self.committee, &mut self.report);
+        let height = shown.header.height;
+        let settled = self.log.batch(height);
+        let is_settled = settled.is_some_and(|batch| batch.header.digest == shown.header.digest);
+        let example = || format!("height {height}, shown at {at_ms}, is not what settled");
+        self.report.judge(Check::P2Prefix, is_settled, example);
+        if self.faults.any_after(at_ms) {
+            self.report.judge(Check::P6Kept, is_settled, example);
+        }
+        let Some(settled) = settled else { return };
+        self.report.judge(Check::P7NoConflict, is_settled, example);
+        if !is_settled
+            && self.report.evidence.len() < MAX_EVIDENCE
+            && let Ok(settled) = decode(&settled.certified, Certified::read)
+        {
+            let both = settled.signers & shown.signers;
+            self.report.evidence.push(Evidence {
+                culprits: (0..u128::BITS).filter(|member| both >> member & 1 == 1).collect(),
+                hex: hex::encode(evidence(&settled, shown)),
+            });
+        }
+    }
+
+    /// Takes a `FinalRound`, or an `Inbox`, which begins with one. Empty bytes mean none yet.
+    fn see_round_at_front(&mut self, bytes: &[u8]) {
+        if !bytes.is_empty()
+            && let Some(round) =
+                self.report.accept(Check::Proofs, "a round", FinalRound::read(&mut Input(bytes)))
+        {
+            self.see_round(&round);
+        }
+    }
+
+    fn see_round(&mut self, shown: &FinalRound) {
+        let is_same = self.log.round(shown.round).is_some_and(|settled| {
+            (settled.header.digest, settled.header.signature) == (shown.digest, shown.signature)
+        });
+        self.report.judge(Check::RoundsUnchanged, is_same, || format!("round {}", shown.round));
+    }
+}

@@ -1,0 +1,114 @@
+//! Look-ups and statuses: a member that cannot know says so, and never answers from an old state.
+
+use anyhow::Result;
+use prost::Message;
+
+use super::{CLOCK_SLACK_MS, Call, Check, Checker, streams::PASSING_CODES, survey::Fate};
+use crate::{
+    format::{Position, Preconfirmation},
+    wire::{UNREACHABLE, v1},
+};
+
+/// How long a member may take to notice that it is behind. An idle committee moves once a second.
+const MAX_LAG_MS: u64 = 3000;
+
+impl Checker<'_> {
+    /// Whether a member that claims to be level with the committee must have `height`.
+    fn is_overdue(&self, member: u8, height: u64, call: Call) -> bool {
+        let start_ms = self.faults.last_start_ms(member, call.answered_ms).unwrap_or(0);
+        let by_ms = call.asked_ms.saturating_sub(MAX_LAG_MS);
+        let by_ms = by_ms.max(start_ms.saturating_sub(CLOCK_SLACK_MS));
+        self.survey.certified.reached_before(height, by_ms)
+    }
+
+    /// The same, with no grace for what the member itself has shown.
+    pub(super) fn must_know(&self, member: u8, height: u64, call: Call) -> bool {
+        self.survey.certified_by_member[usize::from(member)].reached_before(height, call.asked_ms)
+            || self.is_overdue(member, height, call)
+    }
+
+    /// Whether the ledger had closed a round after the expiry, which excuses denying a position.
+    pub(super) fn may_forget(&mut self, fate: &Fate, call: Call) -> bool {
+        let last = self.log.closed_by(call.answered_ms + CLOCK_SLACK_MS).last();
+        let may = last.is_some_and(|round| round.header.closed_ms > fate.recipe.expiry_ms);
+        self.report.count("positions_denied_once_forgotten", may.into());
+        may
+    }
+
+    /// Whether the ledger had settled its batch.
+    pub(super) fn may_prune(&self, fate: &Fate, call: Call) -> bool {
+        let last = self.log.closed_by(call.answered_ms + CLOCK_SLACK_MS).last();
+        last.zip(fate.settled)
+            .is_some_and(|(round, slot)| round.header.settled_height >= slot.height)
+    }
+
+    pub(super) fn status(
+        &mut self,
+        member: u8,
+        call: Call,
+        answer: Result<&[u8], &str>,
+    ) -> Result<()> {
+        self.serving[usize::from(member)] = false;
+        let Ok(answer) = answer else { return Ok(()) };
+        let status = v1::MemberStatus::decode(answer)?;
+        self.serving[usize::from(member)] = status.voting && status.refusing.is_none();
+        self.see_round_at_front(&status.final_round);
+        let mut height = 0;
+        if !status.certified_header.is_empty()
+            && let Some(certified) =
+                self.decode_certified(&status.certified_header, call.answered_ms)
+        {
+            height = certified.header.height;
+        }
+        if status.refusing.is_none() {
+            let is_fresh = !self.is_overdue(member, height.saturating_add(1), call);
+            let example = || format!("member {member} claims to be level at {height}, {call:?}");
+            self.report.judge(Check::FreshState, is_fresh, example);
+        }
+        Ok(())
+    }
+
+    pub(super) fn lookup(
+        &mut self,
+        member: u8,
+        serial: u32,
+        position: Option<Position>,
+        call: Call,
+        answer: Result<&[u8], &str>,
+    ) -> Result<()> {
+        let fate = self.survey.fate(serial)?.clone();
+        let example = || {
+            let answer = answer.map(|_| "another");
+            format!("member {member} said {answer:?} of {fate:?}, by {position:?}, {call:?}")
+        };
+        match (answer, fate.settled) {
+            (Ok(answer), _) => {
+                let bytes = v1::LookupResponse::decode(answer)?.preconfirmation;
+                let opened = Preconfirmation::open(&bytes, self.committee);
+                let Some(found) = self.report.accept(Check::Proofs, "look-up", opened) else {
+                    return Ok(());
+                };
+                self.see_certified(&found.certified, call.answered_ms);
+                let is_it = found.id == self.survey.workload.id(fate.recipe);
+                self.report.judge(Check::P1OnePosition, is_it, example);
+                self.report.judge(Check::TrueNotFound, true, String::new);
+                self.confirmed(serial, found.position, call)?;
+            }
+            (Err("not_found"), Some(slot)) => {
+                let is_false = self.must_know(member, slot.height, call)
+                    && (position.is_some() || !self.may_forget(&fate, call));
+                self.report.judge(Check::TrueNotFound, !is_false, example);
+            }
+            (Err("pruned"), _) => {
+                let is_true = self.may_prune(&fate, call)
+                    || (position.is_none() && self.may_forget(&fate, call));
+                self.report.judge(Check::TruePruned, is_true, example);
+            }
+            (Err(UNREACHABLE), _) => {}
+            (Err(code), _) => {
+                self.report.judge(Check::P4TrueRefusal, PASSING_CODES.contains(&code), example);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+//! P3, judged apart for each episode so that calm ones cannot hide a slow one.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::{
+    Check, Checker,
+    faults::{Change, Host},
+};
+use crate::workload::Kind;
+
+const MAX_P50_MS: u32 = 300;
+const MAX_P99_MS: u32 = 1000;
+/// A transaction that is due this shortly before an excluded time may run into it.
+const BEFORE_MS: u64 = 2000;
+/// After more than f were down, clients have a backlog to send.
+const AFTER_MS: u64 = 10_000;
+/// Faults that begin this close together are one episode.
+const TOGETHER_MS: u64 = 2000;
+const MIN_TRANSACTIONS: usize = 100;
+
+/// From when plain transactions were due until their first confirmation, through any failover.
+/// One that was never confirmed counts as the longest wait that there is.
+#[derive(Debug, Serialize)]
+pub struct Waits {
+    from_ms: u64,
+    after: String,
+    transactions: usize,
+    p50_ms: u32,
+    p99_ms: u32,
+    max_ms: u32,
+}
+
+impl Checker<'_> {
+    pub(super) fn check_speed(&mut self, judge_speed: bool) {
+        let mut episodes = BTreeMap::from([(0, ("nothing", Vec::new()))]);
+        for line in self.faults.lines.iter().filter(|line| line.change == Change::Down) {
+            if episodes.range(line.at_ms.saturating_sub(TOGETHER_MS)..).next().is_none() {
+                episodes.insert(line.at_ms, (&line.why, Vec::new()));
+            }
+        }
+        let excluded = [&self.faults.silences, self.faults.outages(Host::All)].concat();
+        for fate in self.survey.fates.iter().flatten().filter(|it| it.recipe.kind == Kind::Plain) {
+            let due_ms = fate.due_ms;
+            let is_excluded = excluded.iter().any(|span| {
+                span.start < due_ms + BEFORE_MS && due_ms < span.end.saturating_add(AFTER_MS)
+            });
+            self.report.count("not_timed", is_excluded.into());
+            if !is_excluded && let Some((_, (_, waits))) = episodes.range_mut(..=due_ms).next_back()
+            {
+                waits.push(fate.wait_ms.unwrap_or(u32::MAX));
+            }
+        }
+        episodes.retain(|_, (_, waits)| waits.len() >= MIN_TRANSACTIONS);
+        for (from_ms, (after, mut waits)) in episodes {
+            waits.sort_unstable();
+            let [p50_ms, p99_ms, max_ms] =
+                [50, 99, 100].map(|p| waits[(waits.len() - 1) * p / 100]);
+            let (after, transactions) = (after.to_owned(), waits.len());
+            let waits = Waits { from_ms, after, transactions, p50_ms, p99_ms, max_ms };
+            if judge_speed {
+                let is_fast = p50_ms < MAX_P50_MS && p99_ms < MAX_P99_MS;
+                self.report.judge(Check::P3Fast, is_fast, || format!("{waits:?}"));
+            }
+            self.report.waits.push(waits);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! `Submit` streams: every number is answered once, truly, and sequenced in order.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use prost::Message;
+
+use super::{Call, Check, Checker};
+use crate::{
+    format::{Input, Position, decode},
+    record::Sending,
+    wire::v1,
+    workload::Kind,
+};
+
+/// Breaking later does not excuse a stream that confirmed what was sent this long after.
+const OVERTAKEN_MS: u64 = 10_000;
+/// Voters let log time run this far ahead of their clocks.
+const MAX_LOG_TIME_LEAD_MS: u64 = 2000;
+
+/// The codes that speak of the server, and so may answer any transaction.
+pub(super) const PASSING_CODES: [&str; 6] =
+    ["overloaded", "catching_up", "stalled", "disk_full", "segment_full", "shutting_down"];
+
+#[derive(Default)]
+pub(super) struct Stream {
+    member: u8,
+    next_number: u64,
+    /// With when each was sent.
+    unanswered: HashMap<u64, (Sending, u64)>,
+    newest_confirmed_sent_ms: u64,
+    last_position: Option<Position>,
+    broke: bool,
+}
+
+impl Checker<'_> {
+    pub(super) fn opened(&mut self, stream: u32, member: u8) {
+        self.streams.insert(stream, Stream { member, ..Stream::default() });
+    }
+
+    pub(super) fn broke(&mut self, stream: u32) -> Result<()> {
+        self.streams.get_mut(&stream).context("no such stream")?.broke = true;
+        self.report.count("broken_streams", 1);
+        Ok(())
+    }
+
+    pub(super) fn sent(&mut self, stream: u32, at_ms: u64, sendings: Vec<Sending>) -> Result<()> {
+        let stream = self.streams.get_mut(&stream).context("no such stream")?;
+        self.report.count("sendings", sendings.len());
+        for sending in sendings {
+            stream.unanswered.insert(stream.next_number, (sending, at_ms));
+            stream.next_number += 1;
+            // One that went by no other way owes its position to this stream, answered or not.
+            let fate = self.survey.fate(sending.serial)?;
+            if let Some(slot) = fate.settled.filter(|_| fate.sendings == 1 && !sending.forged) {
+                let before = stream.last_position.replace(slot.position);
+                let example = || format!("member {}: {fate:?} after {before:?}", stream.member);
+                self.report.judge(Check::StreamOrder, before < Some(slot.position), example);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn answered(&mut self, stream: u32, at_ms: u64, response: Bytes) -> Result<()> {
+        let response = v1::SubmitResponse::decode(response)?;
+        for group in response.confirmed {
+            let certified = self.decode_certified(&group.certified_header, at_ms);
+            for v1::Confirmed { number, entry, path } in group.entries {
+                let Some((sending, _, call)) = self.take(stream, number, at_ms, true)? else {
+                    continue;
+                };
+                let Some(certified) = &certified else { continue };
+                let recipe = self.survey.fate(sending.serial)?.recipe;
+                let id = self.survey.workload.id(recipe);
+                let placed = decode(&path, Input::path)
+                    .and_then(|path| certified.header.place(&id, entry, path));
+                if let Some(position) = self.report.accept(Check::Proofs, "confirmation", placed) {
+                    self.confirmed(sending.serial, position, call)?;
+                }
+            }
+        }
+        for v1::Refused { numbers, refusal } in response.refused {
+            let code = refusal.unwrap_or_default().code;
+            *self.report.refusals.entry(code.clone()).or_default() += numbers.len() as u64;
+            for number in numbers {
+                if let Some((sending, member, call)) = self.take(stream, number, at_ms, false)? {
+                    self.refused(sending, member, call, &code)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// What an answer is to, and from which member.
+    fn take(
+        &mut self,
+        stream: u32,
+        number: u64,
+        answered_ms: u64,
+        is_confirmed: bool,
+    ) -> Result<Option<(Sending, u8, Call)>> {
+        let stream = self.streams.get_mut(&stream).context("no such stream")?;
+        let owed = stream.unanswered.remove(&number);
+        let example = || format!("member {}, number {number}, at {answered_ms}", stream.member);
+        self.report.judge(Check::P4AnsweredOnce, owed.is_some(), example);
+        let Some((sending, asked_ms)) = owed else { return Ok(None) };
+        self.report.judge(Check::P4Answered, true, String::new);
+        if is_confirmed {
+            stream.newest_confirmed_sent_ms = stream.newest_confirmed_sent_ms.max(asked_ms);
+        }
+        Ok(Some((sending, stream.member, Call { asked_ms, answered_ms })))
+    }
+
+    /// Takes a verified pre-confirmation, from a stream or a look-up.
+    pub(super) fn confirmed(&mut self, serial: u32, position: Position, call: Call) -> Result<()> {
+        let fate = self.survey.fate(serial)?;
+        let example = || format!("{fate:?} was confirmed at {position}, {call:?}");
+        let settles = fate.settled.is_some_and(|slot| slot.position == position);
+        self.report.judge(Check::P2SettlesThere, settles, example);
+        if let Some(first) = fate.confirmed {
+            self.report.judge(Check::P1OnePosition, first == position, example);
+            self.report
+                .count("confirmed_after_expiry", (call.asked_ms > fate.recipe.expiry_ms).into());
+        } else {
+            fate.confirmed = Some(position);
+            fate.wait_ms = call.answered_ms.saturating_sub(fate.due_ms).try_into().ok();
+        }
+        Ok(())
+    }
+
+    fn refused(&mut self, sending: Sending, member: u8, call: Call, code: &str) -> Result<()> {
+        let fate = self.survey.fate(sending.serial)?.clone();
+        let example = || format!("member {member} said {code} of {fate:?}, {sending:?}, {call:?}");
+        if code == "expired" {
+            let is_due = fate.recipe.expiry_ms < call.answered_ms + MAX_LOG_TIME_LEAD_MS;
+            // Log time past the expiry implies every batch that could hold it, unless it was forced.
+            let hides_position = fate.settled.is_some_and(|slot| {
+                (!slot.forced || self.must_know(member, slot.height, call))
+                    && !self.may_forget(&fate, call)
+            });
+            self.report.judge(Check::TrueExpired, is_due && !hides_position, example);
+        } else if code == "pruned" {
+            let is_true = self.may_prune(&fate, call) && self.may_forget(&fate, call);
+            self.report.judge(Check::TruePruned, is_true, example);
+        } else {
+            let is_true = PASSING_CODES.contains(&code)
+                || Some(code) == fate.recipe.kind.flaw()
+                || (code == "bad_signature" && sending.forged)
+                || (code == "ledger_only" && fate.recipe.kind == Kind::LedgerOnly);
+            self.report.judge(Check::P4TrueRefusal, is_true, example);
+        }
+        let was_only_chance = fate.sendings == 1 && !sending.forged;
+        self.report
+            .count("refused_yet_sequenced", (was_only_chance && fate.settled.is_some()).into());
+        Ok(())
+    }
+
+    pub(super) fn check_unanswered(&mut self) {
+        for stream in self.streams.values() {
+            for &(sending, sent_ms) in stream.unanswered.values() {
+                let is_excused =
+                    stream.broke && stream.newest_confirmed_sent_ms < sent_ms + OVERTAKEN_MS;
+                let fate = &self.survey.fates[sending.serial as usize];
+                let example = || format!("member {}, sent at {sent_ms}: {fate:?}", stream.member);
+                self.report.judge(Check::P4Answered, is_excused, example);
+            }
+            self.report.count("unanswered", stream.unanswered.len());
+        }
+    }
+}

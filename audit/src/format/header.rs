@@ -1,0 +1,118 @@
+//! Section 6: headers and certificates.
+
+use anyhow::{Result, ensure};
+
+use super::{Committee, Digest, Id, Input, Position, hash, merkle};
+
+/// The default is the header that stands before height 1.
+#[derive(Clone, Debug, Default)]
+pub struct Header {
+    network: [u8; 8],
+    epoch: u64,
+    pub height: u64,
+    pub log_time_ms: u64,
+    pub first: Position,
+    pub count: u32,
+    pub forced: u32,
+    first_index: u64,
+    parent: Digest,
+    pub(super) entries_root: Digest,
+    pub(super) signatures: Digest,
+    pub history_root: Digest,
+    pub inbox: Digest,
+    pub(super) carry: Digest,
+    pub digest: Digest,
+}
+
+impl Header {
+    pub fn read(input: &mut Input) -> Result<Self> {
+        let before = input.0;
+        input.expect(&[1])?;
+        Ok(Self {
+            network: input.array()?,
+            epoch: input.u64()?,
+            height: input.u64()?,
+            log_time_ms: input.u64()?,
+            first: input.position()?,
+            count: input.u32()?,
+            forced: input.u32()?,
+            first_index: input.u64()?,
+            parent: input.array()?,
+            entries_root: input.array()?,
+            signatures: input.array()?,
+            history_root: input.array()?,
+            inbox: input.array()?,
+            carry: input.array()?,
+            digest: hash("larkspur/header/v1", input.since(before)),
+        })
+    }
+
+    pub(super) fn check(&self, committee: &Committee) -> Result<()> {
+        ensure!(self.network == committee.network, "wrong network");
+        ensure!(self.epoch == committee.epoch, "wrong epoch");
+        ensure!(self.height > 0, "height 0");
+        ensure!(self.end().offset <= committee.parameters.max_segment_length, "past the segment");
+        ensure!(self.forced <= self.count, "more forced than slots");
+        ensure!(self.forced == 0 || self.first.offset == 0, "forced within a segment");
+        Ok(())
+    }
+
+    pub fn end(&self) -> Position {
+        self.first.plus(self.count)
+    }
+
+    pub fn follows(&self, before: &Self) -> bool {
+        let goes_on = self.first == before.end() && self.inbox == before.inbox && self.forced == 0;
+        let next_segment = Position { round: before.first.round.saturating_add(1), offset: 0 };
+        Some(self.height) == before.height.checked_add(1)
+            && self.parent == before.digest
+            && self.log_time_ms > before.log_time_ms
+            && self.first_index == before.first_index.saturating_add(before.count.into())
+            && (goes_on || self.first == next_segment)
+    }
+
+    /// The position of `id`, if `path` shows it in slot `entry`.
+    pub fn place(&self, id: &Id, entry: u32, path: &[Digest]) -> Result<Position> {
+        let (leaf, count) = (merkle::entry_leaf(id), self.count.into());
+        ensure!(merkle::proves(path, leaf, entry.into(), count, self.entries_root), "bad path");
+        Ok(self.first.plus(entry))
+    }
+
+    /// Whether `root` is of a tree of `count` headers that has this one.
+    pub(super) fn is_under(&self, path: &[Digest], count: u64, root: Digest) -> bool {
+        let leaf = merkle::header_leaf(&self.digest);
+        merkle::proves(path, leaf, self.height.wrapping_sub(1), count, root)
+    }
+}
+
+pub struct Certified<'a> {
+    pub header: Header,
+    voucher: Option<(Header, &'a [Digest])>,
+    pub signers: u128,
+    signature: &'a [u8],
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Certified<'a> {
+    pub fn read(input: &mut Input<'a>) -> Result<Self> {
+        let before = input.0;
+        Ok(Self {
+            header: Header::read(input)?,
+            voucher: if input.flag()? { Some((Header::read(input)?, input.path()?)) } else { None },
+            signers: u128::from_be_bytes(input.array()?),
+            signature: input.take(48)?,
+            bytes: input.since(before),
+        })
+    }
+
+    pub fn verify(&self, committee: &Committee) -> Result<()> {
+        self.header.check(committee)?;
+        let mut signed = &self.header;
+        if let Some((later, path)) = &self.voucher {
+            later.check(committee)?;
+            ensure!(signed.is_under(path, later.height - 1, later.history_root), "bad voucher");
+            signed = later;
+        }
+        committee.quorum_signed(self.signers, &signed.digest, self.signature)
+    }
+}

@@ -1,0 +1,150 @@
+//! Sections 4, 8 and 9: transactions, and the batches and rounds that hold them.
+
+use anyhow::{Result, ensure};
+
+use super::{Certified, Committee, Digest, Id, Input, Position, ed25519, hash, merkle, tagged};
+
+pub struct Transaction<'a> {
+    pub ledger_only: bool,
+    network: [u8; 8],
+    pub expiry_ms: u64,
+    pub sender: [u8; 32],
+    pub salt: u64,
+    payload: &'a [u8],
+    pub id: Id,
+    pub signature: [u8; 64],
+}
+
+impl<'a> Transaction<'a> {
+    pub fn read(input: &mut Input<'a>) -> Result<Self> {
+        let before = input.0;
+        input.expect(&[1])?;
+        let (ledger_only, network, expiry_ms) = (input.flag()?, input.array()?, input.u64()?);
+        let (sender, salt, payload) = (input.array()?, input.u64()?, input.bytes()?);
+        let id = Self::id(expiry_ms, input.since(before));
+        let signature = input.array()?;
+        Ok(Self { ledger_only, network, expiry_ms, sender, salt, payload, id, signature })
+    }
+
+    pub fn id(expiry_ms: u64, body: &[u8]) -> Id {
+        let mut id = [0; 40];
+        id[..8].copy_from_slice(&expiry_ms.to_be_bytes());
+        id[8..].copy_from_slice(&hash("larkspur/id/v1", body));
+        id
+    }
+
+    pub fn signed_message(id: &Id) -> Vec<u8> {
+        tagged("larkspur/tx/v1", &id[8..])
+    }
+
+    pub fn verify(&self, committee: &Committee) -> Result<()> {
+        ensure!(self.network == committee.network, "wrong network");
+        ensure!(self.payload.len() <= committee.parameters.max_payload_bytes as usize, "oversized");
+        ed25519(self.sender, &Self::signed_message(&self.id), self.signature)
+    }
+}
+
+fn read_many<'a>(input: &mut Input<'a>, count: u32) -> Result<Vec<Transaction<'a>>> {
+    (0..count).map(|_| Transaction::read(input)).collect()
+}
+
+fn hash_signatures(transactions: &[Transaction]) -> Digest {
+    let signatures: Vec<_> = transactions.iter().map(|transaction| transaction.signature).collect();
+    hash("larkspur/signatures/v1", signatures.as_flattened())
+}
+
+pub struct Batch<'a> {
+    pub certified: Certified<'a>,
+    carry: &'a [u8],
+    voids: Vec<u32>,
+    pub transactions: Vec<Transaction<'a>>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn read(input: &mut Input<'a>) -> Result<Self> {
+        ensure!(input.0.len() <= 16 << 20, "over 16 MiB");
+        let (certified, carry) = (Certified::read(input)?, input.bytes()?);
+        let voids = (0..input.u32()?).map(|_| input.u32()).collect::<Result<_>>()?;
+        let transactions = read_many(input, certified.header.count)?;
+        Ok(Self { certified, carry, voids, transactions })
+    }
+
+    pub fn is_void(&self, slot: u32) -> bool {
+        self.voids.binary_search(&slot).is_ok()
+    }
+
+    /// That the data is what the header commits to.
+    pub fn check_data(&self) -> Result<()> {
+        let header = &self.certified.header;
+        ensure!(self.voids.is_sorted_by(|a, b| a < b), "voids do not rise");
+        ensure!(self.voids.iter().all(|&slot| slot < header.forced), "a void that was not forced");
+        let leaves = self.transactions.iter().zip(0..).map(|(Transaction { id, .. }, slot)| {
+            if self.is_void(slot) { merkle::void_leaf(id) } else { merkle::entry_leaf(id) }
+        });
+        ensure!(merkle::root(leaves) == header.entries_root, "wrong entries");
+        ensure!(hash_signatures(&self.transactions) == header.signatures, "wrong signatures");
+        ensure!(hash("larkspur/carry/v1", self.carry) == header.carry, "wrong carry");
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct FinalRound {
+    network: [u8; 8],
+    pub round: u64,
+    pub closed_ms: u64,
+    pub parent: Digest,
+    pub(super) forced: u32,
+    pub(super) forced_root: Digest,
+    forced_signatures: Digest,
+    pub settled_height: u64,
+    pub settled_head: Position,
+    pub settled_root: Digest,
+    pub digest: Digest,
+    pub signature: [u8; 64],
+}
+
+impl FinalRound {
+    pub fn read(input: &mut Input) -> Result<Self> {
+        let before = input.0;
+        Ok(Self {
+            network: input.array()?,
+            round: input.u64()?,
+            closed_ms: input.u64()?,
+            parent: input.array()?,
+            forced: input.u32()?,
+            forced_root: input.array()?,
+            forced_signatures: input.array()?,
+            settled_height: input.u64()?,
+            settled_head: input.position()?,
+            settled_root: input.array()?,
+            digest: hash("larkspur/round/v1", input.since(before)),
+            signature: input.array()?,
+        })
+    }
+
+    pub fn verify(&self, committee: &Committee) -> Result<()> {
+        ensure!(self.network == committee.network, "wrong network");
+        ed25519(committee.ledger.key, &tagged("larkspur/round/v1", &self.digest), self.signature)
+    }
+}
+
+pub struct Inbox<'a> {
+    pub round: FinalRound,
+    pub forced: Vec<Transaction<'a>>,
+}
+
+impl<'a> Inbox<'a> {
+    pub fn read(input: &mut Input<'a>) -> Result<Self> {
+        let round = FinalRound::read(input)?;
+        ensure!(input.0.len() <= 6 << 20, "over 6 MiB");
+        Ok(Self { forced: read_many(input, round.forced)?, round })
+    }
+
+    pub fn verify(&self, committee: &Committee) -> Result<()> {
+        let leaves = self.forced.iter().map(|transaction| merkle::entry_leaf(&transaction.id));
+        ensure!(merkle::root(leaves) == self.round.forced_root, "wrong entries");
+        ensure!(hash_signatures(&self.forced) == self.round.forced_signatures, "wrong signatures");
+        self.round.verify(committee)
+    }
+}

@@ -1,0 +1,97 @@
+//! Sections 7, 9 and 10: the files that a client is handed.
+
+use anyhow::{Result, ensure};
+
+use super::{
+    Certified, Committee, FinalRound, Header, Id, Position, Transaction, decode, ed25519, merkle,
+    tagged,
+};
+
+pub struct Preconfirmation<'a> {
+    /// Not yet verified: that is costly, so the checker does it in bulk.
+    pub certified: Certified<'a>,
+    pub id: Id,
+    pub position: Position,
+}
+
+impl<'a> Preconfirmation<'a> {
+    pub fn open(bytes: &'a [u8], committee: &Committee) -> Result<Self> {
+        decode(bytes, |input| {
+            input.expect(b"LKPC\x01")?;
+            let (certified, id) = (Certified::read(input)?, input.array()?);
+            let position = certified.header.place(&id, input.u32()?, input.path()?)?;
+            if input.flag()? {
+                let transaction = Transaction::read(input)?;
+                ensure!(transaction.id == id, "another transaction");
+                transaction.verify(committee)?;
+            }
+            Ok(Self { certified, id, position })
+        })
+    }
+}
+
+pub struct Receipt {
+    pub id: Id,
+    pub position: Position,
+}
+
+impl Receipt {
+    pub fn open(bytes: &[u8], committee: &Committee) -> Result<Self> {
+        decode(bytes, |input| {
+            input.expect(b"LKFR\x01")?;
+            let before = input.0;
+            let receipt = Self { id: input.array()?, position: input.position()? };
+            let signed = [&committee.network, input.since(before)].concat();
+            ed25519(committee.ledger.key, &tagged("larkspur/receipt/v1", &signed), input.array()?)?;
+            Ok(receipt)
+        })
+    }
+}
+
+pub struct ForcedProof {
+    pub round: FinalRound,
+    pub id: Id,
+    pub position: Position,
+}
+
+impl ForcedProof {
+    pub fn open(bytes: &[u8], committee: &Committee) -> Result<Self> {
+        decode(bytes, |input| {
+            input.expect(b"LKFP\x01")?;
+            let (round, id, offset) = (FinalRound::read(input)?, input.array()?, input.u32()?);
+            round.verify(committee)?;
+            let (leaf, count) = (merkle::entry_leaf(&id), round.forced.into());
+            let proved =
+                merkle::proves(input.path()?, leaf, offset.into(), count, round.forced_root);
+            ensure!(proved, "bad path");
+            Ok(Self { position: Position { round: round.round, offset }, round, id })
+        })
+    }
+}
+
+pub struct SettlementProof {
+    pub round: FinalRound,
+    pub id: Id,
+    pub position: Position,
+}
+
+impl SettlementProof {
+    pub fn open(bytes: &[u8], committee: &Committee) -> Result<Self> {
+        decode(bytes, |input| {
+            input.expect(b"LKSP\x01")?;
+            let (round, header) = (FinalRound::read(input)?, Header::read(input)?);
+            round.verify(committee)?;
+            header.check(committee)?;
+            let is_settled =
+                header.is_under(input.path()?, round.settled_height, round.settled_root);
+            ensure!(is_settled, "bad path to the header");
+            let id = input.array()?;
+            Ok(Self { position: header.place(&id, input.u32()?, input.path()?)?, round, id })
+        })
+    }
+}
+
+/// An evidence file that holds two headers of one height.
+pub fn evidence(first: &Certified, second: &Certified) -> Vec<u8> {
+    [b"LKEV\x01", first.bytes, &[0], second.bytes, &[0]].concat()
+}

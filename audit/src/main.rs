@@ -1,0 +1,82 @@
+//! The `audit` command.
+
+use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::{Context, Result};
+use audit::{
+    check::{Certificates, Checker, Report, Survey, faults::Faults, fetch},
+    format::Committee,
+    record, recorder,
+};
+use clap::Parser;
+
+/// As the `larkspur` command has it.
+const PROMISE_BROKEN: u8 = 6;
+
+/// Record what clients send and get back, and check it against Larkspur's promises
+#[derive(Parser)]
+struct Args {
+    /// The committee file
+    #[arg(long)]
+    committee: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Play clients, and write a record
+    Record(recorder::Options),
+    /// Check a record against the running ledger, and print a report as JSON
+    Check(CheckArgs),
+}
+
+#[derive(clap::Args)]
+struct CheckArgs {
+    #[arg(long)]
+    record: PathBuf,
+    /// The fault logs of all hosts, joined
+    #[arg(long)]
+    faults: PathBuf,
+    /// How long to wait for the ledger to settle all that the record holds
+    #[arg(long, default_value_t = 150)]
+    patience_seconds: u64,
+    /// Report waits without judging them, for a machine that is shared
+    #[arg(long)]
+    ignore_speed: bool,
+}
+
+async fn check(committee: &Committee, args: CheckArgs) -> Result<Report> {
+    let log = fs::read_to_string(&args.faults).context("reading the fault log")?;
+    let faults = Faults::parse(&log, committee.f())?;
+    let survey = Survey::take(committee, record::read(&args.record)?)?;
+    let patience = Duration::from_secs(args.patience_seconds);
+    let (inboxes, settled_height) = fetch::rounds(committee, &survey, patience).await?;
+
+    let mut certificates = Certificates::default();
+    let mut checker = Checker::new(committee, &faults, &mut certificates, survey);
+    inboxes.iter().for_each(|inbox| checker.round(inbox));
+    fetch::batches(committee, settled_height, |batch| checker.batch(&batch)).await?;
+    for event in record::read(&args.record)? {
+        checker.event(event?)?;
+    }
+    Ok(checker.finish(!args.ignore_speed))
+}
+
+#[tokio::main(worker_threads = 3)]
+async fn main() -> Result<ExitCode> {
+    let args = Args::parse();
+    let text = fs::read_to_string(&args.committee).context("reading the committee file")?;
+    let committee = Committee::from_json(&text)?;
+    match args.command {
+        Command::Record(options) => recorder::run(&committee, options).await?,
+        Command::Check(args) => {
+            let report = check(&committee, args).await?;
+            println!("{}", serde_json::to_string_pretty(&report)?);
+            if report.violations > 0 {
+                return Ok(PROMISE_BROKEN.into());
+            }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,96 @@
+//! Single calls: probes of each member, and forcing.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use prost::Message;
+use tokio::{sync::mpsc, time};
+
+use super::{Context, RECONNECT_PAUSE, any_flaw, load::Input, of_any_magnitude};
+use crate::{
+    record::{Question, What},
+    wire::{self, UNREACHABLE, v1, v1::lookup_request::By},
+    workload::{Kind, Signed},
+};
+
+/// Short, so that a member that wakes from a pause finds a recent question waiting.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBE_PAUSE: Duration = Duration::from_millis(250);
+const FORCE_PAUSE: Duration = Duration::from_millis(40);
+/// How many forced transactions are kept, to force again. The oldest goes first.
+const MAX_FORCED: usize = 1024;
+
+/// Records one call, and tells whether it succeeded.
+async fn ask<T: Message>(
+    context: &Context,
+    question: Question,
+    call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
+) -> bool {
+    let asked_ms = context.now_ms();
+    let answer = match time::timeout(CALL_TIMEOUT, call).await {
+        Ok(Ok(response)) => Ok(response.into_inner().encode_to_vec().into()),
+        Ok(Err(status)) => Err(wire::code(&status)),
+        Err(_) => Err(UNREACHABLE.to_owned()),
+    };
+    let succeeded = answer.is_ok();
+    context.note(What::Asked { asked_ms, question, answer });
+    succeeded
+}
+
+fn by_id(signed: &Signed) -> v1::LookupRequest {
+    v1::LookupRequest { by: Some(By::Id(Bytes::copy_from_slice(&signed.id))) }
+}
+
+/// Asks a member about what is known to be certified. After a failure it asks again at once, so
+/// that the first moments after a restart are covered.
+pub async fn probe(context: Arc<Context>, member: u8) {
+    let mut client = wire::member(&context.members[usize::from(member)]);
+    loop {
+        let mut found = true;
+        if let Some((signed, position)) = context.sample() {
+            let position = fastrand::bool().then_some(position);
+            let by_position = position.map(|position| Some(By::Position(position.into())));
+            let request = by_position.map_or_else(|| by_id(&signed), |by| v1::LookupRequest { by });
+            let question = Question::Lookup { member, serial: signed.recipe.serial, position };
+            found = ask(&context, question, client.lookup(request)).await;
+        }
+        let status = client.status(v1::StatusRequest {});
+        let is_up = ask(&context, Question::Status { member }, status).await;
+        time::sleep(if found && is_up { PROBE_PAUSE } else { RECONNECT_PAUSE }).await;
+    }
+}
+
+/// Forces transactions that are new, flawed, certified, settled or forced before.
+pub async fn force(context: Arc<Context>, inputs: mpsc::Sender<Input>) {
+    let mut client = wire::ledger(&context.ledger);
+    let mut forced = VecDeque::<Signed>::new();
+    while context.is_loading() {
+        time::sleep(FORCE_PAUSE).await;
+        let make = |kind| Some(context.make(kind, context.now_ms()));
+        let earlier = forced.get(of_any_magnitude(forced.len() as u64) as usize).cloned();
+        let confirmed = || context.sample().map(|(signed, _)| signed);
+        let signed = match fastrand::u32(..9) {
+            0 | 1 => make(Kind::Forced),
+            2 => make(Kind::LedgerOnly),
+            3 => make(Kind::Brief),
+            4 => make(any_flaw()),
+            5 => earlier.clone(),
+            _ => confirmed(),
+        };
+        let Some(signed) = signed else { continue };
+        if matches!(signed.recipe.kind, Kind::Forced | Kind::Brief) && fastrand::bool() {
+            let _ = inputs.send(Input::Submit(signed.clone())).await;
+        }
+        let request = v1::ForceRequest { transaction: signed.bytes.clone() };
+        ask(&context, Question::Force { serial: signed.recipe.serial }, client.force(request))
+            .await;
+        forced.truncate(MAX_FORCED - 1);
+        forced.push_front(signed);
+
+        if let Some(signed) = if fastrand::bool() { earlier } else { confirmed() } {
+            let question = Question::LedgerLookup { serial: signed.recipe.serial };
+            ask(&context, question, client.lookup(by_id(&signed))).await;
+        }
+        ask(&context, Question::LedgerStatus, client.status(v1::LedgerStatusRequest {})).await;
+    }
+}

@@ -1,0 +1,107 @@
+#!/bin/bash
+# A small audit on one machine: four members under faults, the check, and the check of the check.
+# LARKSPUR_BIN names the binary. The run's files are kept if it fails.
+set -euo pipefail
+larkspur=$(realpath "${LARKSPUR_BIN:?set it to the larkspur binary}")
+cd "$(dirname "$0")"
+export CARGO_TARGET_DIR=$(realpath -m ../target) PYTHONDONTWRITEBYTECODE=1
+cargo fmt --check
+cargo clippy --locked --release --all-targets --test doctored -q -- -D warnings
+cargo build --locked --release -q
+cargo test --locked --release -q
+cargo test --locked --release -q --test doctored --no-run
+audit=$CARGO_TARGET_DIR/release/audit
+run=$(mktemp -d)
+hosts=()
+
+stop_hosts() {
+  ((${#hosts[@]} == 0)) || kill "${hosts[@]}" || true
+  wait
+  hosts=()
+}
+trap 'status=$?; stop_hosts; if ((status)); then echo "FAILED: see $run"; else rm -r "$run"; fi' EXIT
+
+# Below the ports that the kernel hands out, so that none is taken while its member is down.
+port=$(python3 - <<'PY'
+import random, socket
+while True:
+    base = random.randrange(10000, 30000)
+    try:
+        for offset in [0, 1] + [kind + m for kind in (100, 200, 300) for m in range(4)]:
+            socket.create_server(("", base + offset)).close()
+    except OSError:
+        continue
+    print(base)
+    break
+PY
+)
+"$larkspur" init --dir "$run/faulty" --base-port "$port" --set retention_seconds=1 --set min_free_disk_mib=64 >/dev/null
+cp -a "$run/faulty" "$run/left"
+cp -a "$run/faulty" "$run/right"
+committee=$run/faulty/committee.json
+
+# start NETWORK HOST...: runs hosts under the schedule in $faults, and returns once they are ready.
+start() {
+  local net=$run/$1 host command data admin
+  for host in "${@:2}"; do
+    if [[ $host == ledger ]]; then
+      data=$net/ledger/data admin=$((port + 1))
+      command=(ledger --committee "$committee" --key "$net/ledger/ledger.key" --data "$data"
+        --listen "127.0.0.1:$port" --admin-listen "127.0.0.1:$admin" --round-seconds 1 --min-free-disk-mib 64)
+    else
+      data=$net/member-$host/data admin=$((port + 300 + host))
+      command=(member --config "$net/member-$host/member.toml")
+    fi
+    "${faults[@]}" run --host "$host" --data "$data" --state "$net/state-$host" --log "$net/faults.jsonl" \
+      --admin "http://127.0.0.1:$admin" -- "$larkspur" "${command[@]}" >>"$net/$host.log" 2>&1 &
+    hosts+=($!)
+  done
+  timeout 60 bash -c "until ((\$(grep -sc '\"up\"' '$net/faults.jsonl') + 0 >= $# - 1)); do sleep 0.1; done"
+}
+
+# check RECORD_OF NETWORK ARGUMENT...: checks one network's record against the ledger that is running.
+check() {
+  "$audit" --committee "$committee" check --record "$run/$1/record" --faults "$run/$2/faults.jsonl" \
+    --ignore-speed "${@:3}" >"$run/$2/report.json"
+}
+
+echo "== Four members under faults"
+faults=(./faults.py --committee "$committee" --seed 1 --start $(($(date +%s) + 1)) --fault-seconds 3.5 --gap-seconds 2
+  --episodes kill,pause,wipe,ledger_stall,silence,rollback,ledger_kill,kill_all)
+start faulty ledger 0 1 2 3
+"$audit" --committee "$committee" record --record "$run/faulty/record" --until $(($("${faults[@]}" end) + 2)) \
+  --rate 1000 --lifetime-ms 3000 --drain-seconds 6 --flood 5000 --flood-seconds 15
+# A broken promise fails the script at its end, so that the rest is still seen.
+check faulty faulty || (($? == 6))
+python3 - "$run/faulty/report.json" <<'PY'
+import json, sys
+report = json.load(open(sys.argv[1]))
+print(report["counts"], report["faults"], sep="\n")
+print({name: tally for name, tally in report["checks"].items() if tally["violations"]} or "No violation.")
+# Whether members prune in so short a run depends on the size of their files.
+assert set(report["unexercised"]) <= {"p3_fast", "true_pruned"}, report["unexercised"]
+assert report["counts"]["confirmed"] > report["counts"]["made"] / 2
+PY
+
+echo "== Doctored copies of that record"
+AUDIT_RUN=$run/faulty cargo test --locked --release -q --test doctored
+stop_hosts
+
+echo "== A real fork: members 1 and 2 each run twice, once with member 0 and once with member 3"
+faults=(./faults.py --committee "$committee" --seed 1 --start $(($(date +%s) + 3600)))
+start left ledger 0 1 2
+"$audit" --committee "$committee" record --record "$run/left/record" --until $(($(date +%s) + 2)) \
+  --rate 100 --drain-seconds 0
+stop_hosts
+start right ledger 1 2 3
+check left right --patience-seconds 4 || (($? == 6))
+python3 - "$run/right/report.json" "$run/fork.lkev" <<'PY'
+import json, sys
+evidence = json.load(open(sys.argv[1]))["evidence"][0]
+assert evidence["culprits"] == [1, 2], evidence
+open(sys.argv[2], "wb").write(bytes.fromhex(evidence["hex"]))
+PY
+"$larkspur" --json verify --committee "$committee" "$run/fork.lkev" | tee "$run/verdict.json"
+python3 -c 'import json, sys; assert json.load(sys.stdin)["culprits"] == [1, 2]' <"$run/verdict.json"
+python3 -c 'import json, sys; assert json.load(sys.stdin)["violations"] == 0, "a promise was broken"' <"$run/faulty/report.json"
+echo "The audit passed."

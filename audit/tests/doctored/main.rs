@@ -1,0 +1,76 @@
+//! Every check fails when a real run is doctored to break it.
+//!
+//! AUDIT_RUN names the directory of a run whose ledger is still up: see test.sh.
+
+mod doctorings;
+
+use std::{collections::BTreeSet, env, fs, path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use audit::{
+    check::{Certificates, Check, Checker, Report, Survey, faults::Faults, fetch},
+    format::Committee,
+    record::{self, Event},
+};
+use bytes::Bytes;
+
+/// All that the checker reads.
+#[derive(Clone)]
+struct Run {
+    events: Vec<Event>,
+    inboxes: Vec<Bytes>,
+    batches: Vec<Bytes>,
+    faults: String,
+}
+
+impl Run {
+    async fn load(dir: PathBuf, committee: &Committee) -> Result<Self> {
+        let record = dir.join("record");
+        let survey = Survey::take(committee, record::read(&record)?)?;
+        let (inboxes, height) = fetch::rounds(committee, &survey, Duration::from_secs(60)).await?;
+        let mut batches = Vec::new();
+        fetch::batches(committee, height, |batch| batches.push(batch)).await?;
+        let events = record::read(&record)?.collect::<Result<_>>()?;
+        Ok(Self { events, inboxes, batches, faults: fs::read_to_string(dir.join("faults.jsonl"))? })
+    }
+
+    fn check(
+        self,
+        committee: &Committee,
+        certificates: &mut Certificates,
+        judge_speed: bool,
+    ) -> Result<Report> {
+        let faults = Faults::parse(&self.faults, committee.f())?;
+        let survey = Survey::take(committee, self.events.iter().cloned().map(Ok))?;
+        let mut checker = Checker::new(committee, &faults, certificates, survey);
+        self.inboxes.iter().for_each(|inbox| checker.round(inbox));
+        self.batches.iter().for_each(|batch| checker.batch(batch));
+        self.events.into_iter().try_for_each(|event| checker.event(event))?;
+        Ok(checker.finish(judge_speed))
+    }
+}
+
+#[tokio::test]
+async fn each_doctoring_is_caught_by_the_checks_that_it_aims_at() -> Result<()> {
+    let dir = PathBuf::from(env::var("AUDIT_RUN")?);
+    let committee = Committee::from_json(&fs::read_to_string(dir.join("committee.json"))?)?;
+    let honest = Run::load(dir, &committee).await?;
+    let mut certificates = Certificates::default();
+    let violations =
+        |report: &Report, check| report.checks.get(check).map_or(0, |it| it.violations);
+    // Speed is judged only where it is aimed at: the machine may have been busy.
+    let before = honest.clone().check(&committee, &mut certificates, false)?;
+
+    let (mut aimed_at, mut missed) = (BTreeSet::new(), Vec::new());
+    for (name, checks, doctor) in doctorings::ALL {
+        let mut run = honest.clone();
+        doctor(&mut run);
+        let after = run.check(&committee, &mut certificates, checks.contains(&Check::P3Fast))?;
+        let unmoved = checks.iter().filter(|it| violations(&after, it) <= violations(&before, it));
+        missed.extend(unmoved.map(|check| format!("{name}: {check:?}")));
+        aimed_at.extend(checks.iter().copied());
+    }
+    assert!(missed.is_empty(), "not caught: {missed:#?}");
+    assert_eq!(aimed_at, BTreeSet::<Check>::from_iter(Check::ALL.iter().copied()));
+    Ok(())
+}
