@@ -81,8 +81,10 @@ class Machine:
 
 
 class Host:
-    def __init__(self, args, faults, addresses):
-        self.args, self.faults, self.addresses = args, faults, addresses
+    def __init__(self, args, schedule, addresses):
+        self.args, self.addresses = args, addresses
+        self.faults = schedule.part_of(args.host)
+        self.power_cuts = [fault for fault in schedule.part_of(ALL) if fault.kind.startswith("power")]
         args.state.mkdir(parents=True, exist_ok=True)
         self.machine = Machine(args.state, args.data.with_name(args.data.name + ".filler"))
         self.snapshot = args.state / "snapshot"
@@ -145,10 +147,11 @@ class Host:
             case "stall":
                 self.admin("/resume", "POST", timeout=10)
 
-    def supervise(self, kinds):
+    def supervise(self, now, kinds):
         if self.process and self.process.poll() is not None:
-            # The documents let a failed write stop a process.
-            excused = "fill" in kinds
+            # A failed write may stop a process, and a power cut may reach it just before this script.
+            is_cut = any(cut.begin <= now < cut.end for cut in self.power_cuts)
+            excused = "fill" in kinds or (is_cut and self.process.returncode == -signal.SIGKILL)
             self.log("down" if excused else "crash", f"exit_{self.process.returncode}")
             self.process, self.is_up = None, False
             self.start_at = time.monotonic() + RESTART_SECONDS
@@ -168,7 +171,7 @@ class Host:
             self.begin(fault)
         self.active = due
         kinds = {fault.kind for fault in due}
-        self.supervise(kinds)
+        self.supervise(now, kinds)
         blackholes = {socket.gethostbyname(self.addresses[peer]) for fault in due for peer in fault.peers}
         self.machine.set(sum(fault.seconds for fault in due), blackholes, "fill" in kinds)
         if not self.is_up and not any(fault.down for fault in due) and self.admin("/readyz"):
@@ -207,7 +210,7 @@ def parse_arguments():
     parser.add_argument("--episodes", type=lambda text: text.split(","), default=[],
                         help=f"in order; by default all, shuffled: {', '.join(EPISODES)}")
     parser.add_argument("--fault-seconds", type=float, default=20)
-    parser.add_argument("--gap-seconds", type=float, default=12)
+    parser.add_argument("--gap-seconds", type=float, default=15)
     actions = parser.add_subparsers(dest="action", required=True)
     actions.add_parser("plan", help="print the episodes")
     actions.add_parser("end", help="print when the last gap ends, in Unix seconds")
@@ -241,7 +244,7 @@ def main():
         case "run":
             addresses = {m: member["peer_address"].rsplit(":", 1)[0] for m, member in enumerate(members)}
             addresses[LEDGER] = urllib.parse.urlsplit(committee["ledger"]["url"]).hostname
-            Host(args, schedule.part_of(args.host), addresses).run()
+            Host(args, schedule, addresses).run()
 
 
 if __name__ == "__main__":

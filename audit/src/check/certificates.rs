@@ -9,7 +9,7 @@ use crate::format::{Certified, Committee, Digest, decode, sha256};
 
 const MAX_WAITING: usize = 4096;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Certificates {
     seen: HashSet<Digest>,
     waiting: Vec<Vec<u8>>,

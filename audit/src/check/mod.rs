@@ -20,6 +20,7 @@ use std::collections::HashMap;
 use anyhow::Result;
 
 pub use certificates::Certificates;
+pub use reads::MAX_LAG_MS;
 pub use report::{Check, Report};
 pub use survey::Survey;
 

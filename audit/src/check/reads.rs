@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// How long a member may take to notice that it is behind. An idle committee moves once a second.
-const MAX_LAG_MS: u64 = 3000;
+pub const MAX_LAG_MS: u64 = 3000;
 
 impl Checker<'_> {
     /// Whether a member that claims to be level with the committee must have `height`.

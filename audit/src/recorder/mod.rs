@@ -124,6 +124,14 @@ impl Context {
         let samples = self.samples.lock().expect("no holder panics");
         samples.get(of_any_magnitude(samples.len() as u64) as usize).cloned()
     }
+
+    /// The newest confirmed transaction that was made at least `age_ms` ago.
+    fn sample_of_age(&self, age_ms: u64) -> Option<(Signed, Position)> {
+        let latest_ms = self.now_ms() - age_ms + self.options.lifetime_ms;
+        let samples = self.samples.lock().expect("no holder panics");
+        let is_old = |recipe: Recipe| recipe.kind == Kind::Plain && recipe.expiry_ms <= latest_ms;
+        samples.iter().find(|(signed, _)| is_old(signed.recipe)).cloned()
+    }
 }
 
 /// A number below `bound`, whose logarithm is uniform.

@@ -8,6 +8,7 @@ use tokio::{sync::mpsc, time};
 
 use super::{Context, RECONNECT_PAUSE, any_flaw, load::Input, of_any_magnitude};
 use crate::{
+    check::MAX_LAG_MS,
     record::{Question, What},
     wire::{self, UNREACHABLE, v1, v1::lookup_request::By},
     workload::{Kind, Signed},
@@ -16,6 +17,8 @@ use crate::{
 /// Short, so that a member that wakes from a pause finds a recent question waiting.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_PAUSE: Duration = Duration::from_millis(250);
+/// A member that has been away is likeliest to deny the newest thing that it has no excuse for.
+const JUST_OVERDUE_MS: u64 = MAX_LAG_MS + 200;
 const FORCE_PAUSE: Duration = Duration::from_millis(40);
 /// How many forced transactions are kept, to force again. The oldest goes first.
 const MAX_FORCED: usize = 1024;
@@ -45,9 +48,13 @@ fn by_id(signed: &Signed) -> v1::LookupRequest {
 /// that the first moments after a restart are covered.
 pub async fn probe(context: Arc<Context>, member: u8) {
     let mut client = wire::member(&context.members[usize::from(member)]);
+    let mut is_well = true;
     loop {
+        let is_aimed = !is_well && fastrand::u32(..4) > 0;
+        let sample =
+            if is_aimed { context.sample_of_age(JUST_OVERDUE_MS) } else { context.sample() };
         let mut found = true;
-        if let Some((signed, position)) = context.sample() {
+        if let Some((signed, position)) = sample {
             let position = fastrand::bool().then_some(position);
             let by_position = position.map(|position| Some(By::Position(position.into())));
             let request = by_position.map_or_else(|| by_id(&signed), |by| v1::LookupRequest { by });
@@ -55,8 +62,8 @@ pub async fn probe(context: Arc<Context>, member: u8) {
             found = ask(&context, question, client.lookup(request)).await;
         }
         let status = client.status(v1::StatusRequest {});
-        let is_up = ask(&context, Question::Status { member }, status).await;
-        time::sleep(if found && is_up { PROBE_PAUSE } else { RECONNECT_PAUSE }).await;
+        is_well = ask(&context, Question::Status { member }, status).await && found;
+        time::sleep(if is_well { PROBE_PAUSE } else { RECONNECT_PAUSE }).await;
     }
 }
 

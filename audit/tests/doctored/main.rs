@@ -13,6 +13,7 @@ use audit::{
     record::{self, Event},
 };
 use bytes::Bytes;
+use rayon::prelude::*;
 
 /// All that the checker reads.
 #[derive(Clone)]
@@ -61,16 +62,19 @@ async fn each_doctoring_is_caught_by_the_checks_that_it_aims_at() -> Result<()> 
     // Speed is judged only where it is aimed at: the machine may have been busy.
     let before = honest.clone().check(&committee, &mut certificates, false)?;
 
-    let (mut aimed_at, mut missed) = (BTreeSet::new(), Vec::new());
-    for (name, checks, doctor) in doctorings::ALL {
+    let missed = doctorings::ALL.par_iter().flat_map_iter(|&(name, checks, doctor)| {
         let mut run = honest.clone();
         doctor(&mut run);
-        let after = run.check(&committee, &mut certificates, checks.contains(&Check::P3Fast))?;
-        let unmoved = checks.iter().filter(|it| violations(&after, it) <= violations(&before, it));
-        missed.extend(unmoved.map(|check| format!("{name}: {check:?}")));
-        aimed_at.extend(checks.iter().copied());
-    }
+        let judge_speed = checks.contains(&Check::P3Fast);
+        let after = run.check(&committee, &mut certificates.clone(), judge_speed).expect(name);
+        let before = &before;
+        let unmoved =
+            checks.iter().filter(move |it| violations(&after, it) <= violations(before, it));
+        unmoved.map(move |check| format!("{name}: {check:?}"))
+    });
+    let missed: Vec<_> = missed.collect();
+    let aimed_at: BTreeSet<_> = doctorings::ALL.iter().flat_map(|(_, checks, _)| *checks).collect();
     assert!(missed.is_empty(), "not caught: {missed:#?}");
-    assert_eq!(aimed_at, BTreeSet::<Check>::from_iter(Check::ALL.iter().copied()));
+    assert_eq!(aimed_at, Check::ALL.iter().collect());
     Ok(())
 }
