@@ -128,7 +128,11 @@ impl Core {
             false => [leaders::leader(&self.committee, node.block.view)].into_iter().collect(),
         };
         let likely = pick(&mut self.rng, heard.intersection(holders)).filter(|_| before % 2 == 0);
-        if let Some(peer) = likely.or_else(|| pick(&mut self.rng, heard)) {
+        // Blocks are sequenced in order, so asking at random would let liars delay nearly all.
+        let proven = self
+            .last_server
+            .filter(|&peer| heard.contains(peer) && before == u32::from(!holders.contains(peer)));
+        if let Some(peer) = proven.or(likely).or_else(|| pick(&mut self.rng, heard)) {
             let places = node.empty_places().into_iter().map(|place| place as u16).collect();
             let request = Message::ContentsRequest(id, places, node.lacks_inbox());
             self.outbox.send(Recipient::One(peer), request);
@@ -155,12 +159,13 @@ impl Core {
         }
     }
 
-    pub(super) fn on_fetched_bundle(&mut self, id: BlockId, bundle: &Arc<Bundle>) {
+    pub(super) fn on_fetched_bundle(&mut self, from: MemberId, id: BlockId, bundle: &Arc<Bundle>) {
         if let Some(node) = self.chain.get_mut(&id).filter(|node| node.fetches.is_some())
             && let Some(place) = node.block.bundles.iter().position(|name| name == bundle.name())
             && node.fill(place, bundle)
         {
             node.unproven.push(bundle.clone());
+            self.last_server = Some(from);
         }
     }
 

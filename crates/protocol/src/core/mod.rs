@@ -96,6 +96,8 @@ pub struct Core {
     chain: Chain,
     /// Blocks being fetched, each with whether the current step has missed it.
     missing_blocks: BTreeMap<BlockId, (Attempts, bool)>,
+    /// Who last served a missing bundle.
+    last_server: Option<MemberId>,
     /// The committed blocks that are not sequenced yet, oldest first.
     committed: VecDeque<BlockId>,
     checking: Checking,
@@ -141,6 +143,7 @@ impl Core {
             failing_since_ms: None,
             failed_views: 0,
             missing_blocks: BTreeMap::new(),
+            last_server: None,
             committed: VecDeque::new(),
             checking: Checking::new(chain.height()),
             certifying: Certifying::new(log.certified_height()),
@@ -208,7 +211,7 @@ impl Core {
             Message::ContentsRequest(block, places, inbox) => {
                 self.on_contents_request(from, block, &places, inbox);
             }
-            Message::FetchedBundle(block, bundle) => self.on_fetched_bundle(block, &bundle),
+            Message::FetchedBundle(block, bundle) => self.on_fetched_bundle(from, block, &bundle),
             Message::FetchedInbox(inbox) => self.on_inbox(Some(from), inbox),
             Message::BatchesRequest(first, count) => self.on_batches_request(from, first, count),
             Message::Batch(batch) => self.on_batch(Some(from), batch),
