@@ -16,7 +16,7 @@ make of answers. To find the first kind, fifteen committee files were given both
 |---|---|---|
 | The committee file | What JSON parsers disagree on. Python took `-0` and half of a surrogate pair, and Rust did not. Nothing spoke of `1.0` or a byte order mark. | formats.md 3 |
 | The committee file | Whether Ed25519 keys and URLs are checked on loading. They are not. | formats.md 3 |
-| The committee file | Rust took an array where the page asks for an object, as serde does by default. The page was right. | `crates/proof` |
+| The committee file | Rust took an array where the page asks for an object, as serde does by default. The page was right. | `crates/proof`, and a vector |
 | Batches | Whether left-over bytes or a wrong hash is found first. | formats.md 8 |
 | Following | What it means when certified neighbours do not follow each other. | formats.md 6 |
 | Vectors | That `entries` leaves void slots out, and the order of `signers`. | formats.md 11 |

@@ -104,7 +104,15 @@ pub struct Committee {
 impl Committee {
     /// Parses and checks a committee file.
     pub fn from_json(json: &str) -> Result<Self, Error> {
-        Self::new(serde_json::from_str(json).map_err(|error| Error::Committee(error.to_string()))?)
+        let unreadable = |error: serde_json::Error| Error::Committee(error.to_string());
+        let file = serde_json::from_str(json).map_err(unreadable)?;
+        // Serde also takes an array for a structure, which no other verifier would.
+        let tree: serde_json::Value = serde_json::from_str(json).map_err(unreadable)?;
+        let members = tree["members"].as_array().into_iter().flatten();
+        if !members.chain([&tree["parameters"], &tree["ledger"]]).all(|part| part.is_object()) {
+            return Err(Error::Committee("an array stands for an object".to_owned()));
+        }
+        Self::new(file)
     }
 
     /// Checks a committee file.

@@ -38,6 +38,7 @@ pub fn files(story: &Story) -> Vec<(&'static str, String, &'static str)> {
         ("not JSON", "members = 4".into(), BAD),
         ("version 2", edited(&|it| it["version"] = 2.into()), "version"),
         ("an unknown key", edited(&|it| it["quorum"] = 1.into()), BAD),
+        ("an array for an object", edited(&|it| it["parameters"] = [1, 1, 1, 1].into()), BAD),
         ("a missing key", edited(&|it| drop(it.as_object_mut().unwrap().remove("epoch"))), BAD),
         ("a short network", edited(&|it| it["network"] = "00".into()), BAD),
         ("three members", three, BAD),
