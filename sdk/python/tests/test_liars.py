@@ -102,7 +102,7 @@ async def connect():
             async def status(request, context):
                 return b""
 
-            methods = methods | {"Status": grpc.unary_unary_rpc_method_handler(status)}
+            methods = {"Status": grpc.unary_unary_rpc_method_handler(status)} | methods
             handler = grpc.method_handlers_generic_handler(f"larkspur.v1.{service}", methods)
             server = grpc.aio.server(handlers=[handler])
             port = server.add_insecure_port("127.0.0.1:0")
@@ -156,6 +156,20 @@ async def test_overload_everywhere_is_a_refusal_worth_retrying(connect, first):
 async def test_it_is_unknown_while_one_member_may_have_it(connect, taker, code):
     client = await connect(taker, *[refuses(code)] * 3, deadline_s=2)
     assert isinstance(await client.submit(TRANSACTION), Unknown)
+
+
+async def test_members_that_do_not_answer_a_survey_are_passed_over(connect):
+    surveys = asyncio.Semaphore(0)
+
+    async def hang(request, context):
+        surveys.release()
+        await asyncio.Future()
+
+    frozen = silent() | {"Status": grpc.unary_unary_rpc_method_handler(hang)}
+    client = await connect(frozen, *[confirms()] * 3, hedge_after_s=60)
+    for _ in range(2):  # The second survey shows that the first has given up.
+        await surveys.acquire()
+    assert isinstance(await client.submit(TRANSACTION), Confirmed)
 
 
 async def test_sending_waits_for_room_and_cancelling_makes_some(connect):

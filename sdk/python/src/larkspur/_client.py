@@ -87,7 +87,7 @@ class Client:
             except Refusal as refusal:
                 refusals.append(refusal)
                 if refusal.code in ("unreachable", "internal"):
-                    self._members.rest(member)
+                    self._members.failed(member)
             if sum(map(_is_absent, refusals)) > self.committee.max_faulty:
                 return None
         reasons = [refusal for refusal in refusals if not _is_absent(refusal)]

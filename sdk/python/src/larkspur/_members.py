@@ -15,7 +15,9 @@ from ._verifier import Verifier
 from .v1.member_pb2 import MemberStatus, StatusRequest
 
 # How long a member that failed goes to the back of the line. No member can ask for longer.
-REST_S = 10.0
+_REST_S = 10.0
+# How long a member has to answer a survey, and the pause before it is asked again.
+_SURVEY_S = 1.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -54,7 +56,8 @@ class Members:
         self._order = random.sample(range(len(members)), len(members))
         self._round_trip_s = [math.inf] * len(members)
         self._rests_until = [0.0] * len(members)
-        self._probes = [asyncio.create_task(self._probe(member)) for member in self._order]
+        self._survey_again = asyncio.Event()
+        self._surveyor = asyncio.create_task(self._survey())
         self._answered = asyncio.Event()
         self._sort()
 
@@ -69,28 +72,50 @@ class Members:
         resting = [member for member in self._order if self._rests_until[member] > now]
         return awake + sorted(resting, key=self._rests_until.__getitem__)
 
-    def rest(self, member: int, seconds: float = REST_S) -> None:
-        until = time.monotonic() + min(seconds, REST_S)
+    def rest(self, member: int, seconds: float) -> None:
+        until = time.monotonic() + min(seconds, _REST_S)
         self._rests_until[member] = max(self._rests_until[member], until)
 
+    def failed(self, member: int) -> None:
+        """Rests a member that broke, lied or fell silent, and looks for others that went too."""
+        self.rest(member, _REST_S)
+        self._survey_again.set()
+
     async def close(self) -> None:
-        for probe in self._probes:
-            probe.cancel()
-        await asyncio.wait(self._probes)
+        self._surveyor.cancel()
+        await asyncio.wait([self._surveyor])
         for stream, server in zip(self.streams, self.servers, strict=True):
             await stream.close()
             await server.channel.close()
 
-    async def _probe(self, member: int) -> None:
-        start, server = time.monotonic(), self.servers[member]
+    async def _survey(self) -> None:
+        """Finds the silent all at once, where hedging would take half a second for each.
+
+        It keeps them resting until they answer, so no transaction is spent on finding that out.
+        """
+        everyone = asked = list(self._order)
+        while True:
+            self._survey_again.clear()
+            answered = await asyncio.gather(*map(self._probe, asked))
+            silent = [member for member, did in zip(asked, answered, strict=True) if not did]
+            await asyncio.sleep(_SURVEY_S)
+            if not silent:
+                await self._survey_again.wait()
+            asked = everyone if self._survey_again.is_set() else silent
+
+    async def _probe(self, member: int) -> bool:
+        start = time.monotonic()
         try:
-            await server.call("Status", StatusRequest(), MemberStatus, self.options.silence_s)
+            await self.servers[member].call("Status", StatusRequest(), MemberStatus, _SURVEY_S)
         except Refusal:
-            self.rest(member)
-        else:
+            self.rest(member, 3 * _SURVEY_S)
+            return False
+        # Measured once: a change of member would reorder what is in flight.
+        if self._round_trip_s[member] == math.inf:
             self._round_trip_s[member] = time.monotonic() - start
             self._sort()
             self._answered.set()
+        return True
 
     def _sort(self) -> None:
         rank = {member: place for place, member in enumerate(self.options.prefer)}

@@ -81,7 +81,7 @@ class Submission:
         self._ask_again_at[member] = self._loop.time() + pause_s
         if answer.code in _DOUBTFUL:
             self._in_doubt |= attempt.number is not None
-            self._members.rest(member)
+            self._members.failed(member)
         else:
             self._refusals[member] = answer
             if answer.retry != Retry.NEVER:
@@ -90,7 +90,7 @@ class Submission:
 
     def _on_timer(self) -> None:
         for member in self._open:
-            self._members.rest(member)
+            self._members.failed(member)
         self._step()
 
     def _step(self) -> None:
