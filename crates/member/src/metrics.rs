@@ -15,7 +15,6 @@ pub struct Metrics {
     peer_writes: Counter,
     peer_bytes: Counter,
     pub failed_views: Counter,
-    links: Gauge,
     pub lies: Counter,
     pub signatures_checked: Counter,
     pub sync_seconds: Histogram,
@@ -38,7 +37,6 @@ impl Metrics {
             failed_views: counter("failed_views", "Views that ended by timeouts"),
             lies: counter("lies", "Times that a peer sent what no honest member sends"),
             signatures_checked: counter("signatures_checked", "Signatures checked for other lanes"),
-            links: add(registry, "links", "Members that this one has a link to", Gauge::default()),
             free_disk_bytes: add(
                 registry,
                 "free_disk_bytes",
@@ -58,6 +56,5 @@ impl Metrics {
 
     pub fn observe(&self, status: &Status) {
         self.failed_views.inc_by(status.failed_views - self.failed_views.get());
-        self.links.set(status.connected.len() as i64);
     }
 }

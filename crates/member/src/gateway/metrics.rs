@@ -10,7 +10,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use super::{Shared, shares::Resource};
+use super::{Shared, shares::Resource, waiters::now_ms};
 
 /// The promised median and 99th percentile are among the edges.
 const WAIT_BUCKETS_SECONDS: [f64; 14] =
@@ -64,6 +64,8 @@ impl Collector for Gauges {
             ("view", "Its view", status.view),
             ("leader", "Who leads that view", status.leader.0.into()),
             ("connected_members", "Members that it has a link to", status.connected.len() as u64),
+            ("quorum", "Members that a certificate needs", shared.committee.quorum() as u64),
+            ("clock_ms", "Its machine's clock, in Unix milliseconds", now_ms()),
             ("certified_height", "Its newest certified batch", head.height.0),
             ("certified_entries", "Entries in all certified batches", head.end_index),
             ("log_time_ms", "The log time of that batch, in Unix milliseconds", head.log_time_ms),
