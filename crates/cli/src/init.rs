@@ -12,7 +12,7 @@ use crate::{
 /// Lay out a whole committee for a test: keys, configuration and first disks
 ///
 /// Each member and the ledger get a folder that stands alone; copy it to their machine. Whoever
-/// runs this has every key, so it is not for production.
+/// runs this has every key, so it is not for production: see `larkspur setup`.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to write. It must be empty or absent

@@ -10,7 +10,7 @@ use crate::frame::{Advise, CommitteeArg, Result, bind, stop_signal};
 pub struct Args {
     #[command(flatten)]
     committee: CommitteeArg,
-    /// The ledger's key file, as `larkspur init` writes it
+    /// The ledger's key file, as `larkspur setup ledger` writes it
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// The ledger's directory. It is made if missing, and only ever grows

@@ -14,6 +14,7 @@ mod ledger;
 mod load;
 mod member;
 mod sender_key;
+mod setup;
 mod status;
 mod submit;
 mod trial;
@@ -57,6 +58,7 @@ enum Command {
     SenderKey(sender_key::Args),
     Completions(completions::Args),
     // For operators.
+    Setup(setup::Args),
     Member(member::Args),
     Ledger(ledger::Args),
     Watch(watch::Args),
@@ -84,6 +86,7 @@ fn main() -> ExitCode {
         Command::SenderKey(args) => sender_key::run(args, output),
         Command::Completions(args) => completions::run(args),
         // For operators.
+        Command::Setup(args) => setup::run(args, output),
         Command::Member(args) => member::run(args),
         Command::Watch(args) => watch::run(args),
         Command::Ledger(args) => ledger::run(args),

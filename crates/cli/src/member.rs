@@ -4,7 +4,10 @@ use larkspur_member::{Config, RunError};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::{Advise, Result, reserve_descriptors, stop_signal};
+use crate::{
+    frame::{Advise, Result, reserve_descriptors, stop_signal},
+    setup::permit,
+};
 
 /// Run one member of the committee. On SIGTERM or Ctrl-C it hands over the lead, then stops
 #[derive(clap::Args)]
@@ -16,7 +19,8 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result {
-    let config = Config::load(&args.config).advise("every key is described in docs/operate")?;
+    let config = Config::load(&args.config).advise("see docs/operate/configuration.md")?;
+    permit::require_spent(&config.key)?;
     reserve_descriptors(config.limits.max_connections.get())?;
     let stop_signal = stop_signal()?;
     // Unhandled, a limit on file size would kill the member. Handled, it is a write that fails.

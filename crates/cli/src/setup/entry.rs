@@ -1,0 +1,83 @@
+//! An operator's first step: its keys, and the entry that it publishes.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use larkspur_member::Keys;
+use larkspur_proof::LedgerEntry;
+use serde::Serialize;
+
+use super::{ENTRY_FILE, create_dir, create_json, permit};
+use crate::frame::{Advise, Output, Result};
+
+const KEEP_KEYS: &str = "use a directory that you can write to. Keys are never replaced";
+
+/// Step 1, for a member: make its keys, and the entry to publish
+#[derive(clap::Args)]
+pub struct MemberArgs {
+    /// Where to write member.key and entry.json
+    #[arg(long)]
+    dir: PathBuf,
+    /// Your organisation, for people
+    #[arg(long, value_parser = name)]
+    name: String,
+    /// Where other members will reach yours
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    peer_address: String,
+    /// Where clients will reach it, as in https://sequencer.example.com
+    #[arg(long, value_parser = url)]
+    url: String,
+}
+
+/// Step 1, for the ledger: make its key, and the entry to publish
+#[derive(clap::Args)]
+pub struct LedgerArgs {
+    /// Where to write ledger.key and entry.json
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where members and clients will reach it
+    #[arg(long, value_parser = url)]
+    url: String,
+}
+
+pub fn member(args: MemberArgs, output: Output) -> Result {
+    create_dir(&args.dir).advise(KEEP_KEYS)?;
+    let (keys, path) = (Keys::generate(), args.dir.join("member.key"));
+    keys.save(&path).advise(KEEP_KEYS)?;
+    permit::issue(&path)?;
+    publish(&keys.entry(args.name, args.peer_address, args.url), &path, output)
+}
+
+pub fn ledger(args: LedgerArgs, output: Output) -> Result {
+    create_dir(&args.dir).advise(KEEP_KEYS)?;
+    let path = args.dir.join("ledger.key");
+    let key = larkspur_ledger::generate_key(&path).advise(KEEP_KEYS)?;
+    publish(&LedgerEntry { key, url: args.url }, &path, output)
+}
+
+fn publish(entry: &impl Serialize, key: &Path, output: Output) -> Result {
+    let path = key.with_file_name(ENTRY_FILE);
+    create_json(&path, entry)?;
+    output.print(entry, format_args!("Keep {} secret. Publish {}.", key.display(), path.display()))
+}
+
+/// Names are printed beside keys, so one must not be able to forge or hide a line.
+pub(super) fn name(text: &str) -> anyhow::Result<String> {
+    let is_plain = text.chars().all(|c| c.is_alphanumeric() || " .,-_&'".contains(c));
+    ensure!(is_plain && (1..=64).contains(&text.len()), "a name is 1 to 64 bytes of plain text");
+    Ok(text.into())
+}
+
+pub(super) fn address(text: &str) -> anyhow::Result<String> {
+    let (host, port) = text.rsplit_once(':').context("an address is HOST:PORT")?;
+    let is_plain = host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_:[]".contains(c));
+    ensure!(is_plain && !host.is_empty() && port.parse::<u16>().is_ok(), "an address is HOST:PORT");
+    Ok(text.into())
+}
+
+pub(super) fn url(text: &str) -> anyhow::Result<String> {
+    let rest = text.strip_prefix("http://").or(text.strip_prefix("https://")).unwrap_or_default();
+    let is_plain = rest.chars().all(|c| c.is_ascii_alphanumeric() || ".-_:[]".contains(c));
+    ensure!(is_plain && !rest.is_empty(), "a URL is http:// or https://, a host and maybe a port");
+    Ok(text.into())
+}

@@ -1,0 +1,145 @@
+//! A member's last step: its configuration, and the one founding disk that its keys ever get.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{self, Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, anyhow};
+use futures::future::join_all;
+use larkspur_client::{Client, Options};
+use larkspur_member::{Config, Keys};
+use larkspur_proof::{Committee, Digest};
+use serde_json::json;
+
+use super::{committee, create, create_dir, create_json, permit};
+use crate::frame::{Advise, Exit, Failure, Output, Result};
+
+const START_EMPTY: &str = "start the member on an empty disk, and it will recover from the others. \
+    `larkspur setup join --empty-disk` prepares that. See \"A lost disk\" in docs/operate/runbook.md";
+
+/// Step 4, for a member: write its configuration, and make its founding disk
+///
+/// Keys get one founding disk, before the network first runs. A second could fork the log, and is
+/// refused.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory with member.key. It gets committee.json, and member.toml unless that is there
+    #[arg(long)]
+    dir: PathBuf,
+    /// The committee file that you checked
+    #[arg(long, value_name = "FILE")]
+    committee: PathBuf,
+    /// The fingerprint that all operators agreed on
+    #[arg(long, value_name = "HEX")]
+    fingerprint: Digest,
+    /// Make no founding disk. For a member that starts late, or has lost its machine
+    #[arg(long)]
+    empty_disk: bool,
+    /// The directory of the member's log [default: data, in --dir]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Where other members connect
+    #[arg(long, value_name = "ADDR", default_value = "0.0.0.0:7100")]
+    peer_listen: SocketAddr,
+    /// Where clients connect
+    #[arg(long, value_name = "ADDR", default_value = "0.0.0.0:7200")]
+    api_listen: SocketAddr,
+    /// Where health checks and metrics are served. Keep it private
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7300")]
+    admin_listen: SocketAddr,
+}
+
+pub fn run(args: &Args, output: Output) -> Result {
+    let committee = committee::load(&args.committee)?;
+    require_fingerprint(&committee, &args.committee, args.fingerprint)?;
+    let key = args.dir.join("member.key");
+    let keys = Keys::load(&key).advise("pass the directory of `larkspur setup member`")?;
+    let me = (keys.member_in(&committee).context("these keys are no member's in this committee"))
+        .advise("tell all the other operators, and have the file assembled again")?;
+    if !args.empty_disk {
+        require_unused(&key, &committee).advise(START_EMPTY)?;
+    }
+
+    let path = args.dir.join("member.toml");
+    let config = configure(args, &path, &committee)?;
+    if args.empty_disk {
+        if permit::exists(&key) {
+            permit::spend(&key)?;
+        }
+    } else {
+        found(&key, &config.data, &committee)?;
+    }
+    let text = format!(
+        "You are member {me}. Start it with:\n\n  larkspur member --config {}",
+        path.display()
+    );
+    output.print(&json!({ "member": me.0, "config": path, "founded": !args.empty_disk }), text)
+}
+
+fn require_fingerprint(committee: &Committee, path: &Path, agreed: Digest) -> Result {
+    let found = committee.fingerprint();
+    if found == agreed {
+        return Ok(());
+    }
+    let error = anyhow!("{} has the fingerprint {found}, not the agreed one", path.display());
+    Err(Failure::new(Exit::Invalid, error).advise("use the file that all operators agreed on"))
+}
+
+/// The permit decides. Asking the network catches one that came back with a backup.
+fn require_unused(key: &Path, committee: &Arc<Committee>) -> Result {
+    let reason = if !permit::exists(key) {
+        "these keys have joined before"
+    } else if has_begun(committee)? {
+        "this network has already certified batches"
+    } else {
+        return Ok(());
+    };
+    Err(anyhow!("{reason}, and a founding disk for keys that have signed could fork the log")
+        .into())
+}
+
+/// Whether any member shows a valid certificate. No minority can forge one to block a founding.
+#[tokio::main(flavor = "current_thread")]
+async fn has_begun(committee: &Arc<Committee>) -> Result<bool> {
+    let client = Client::new(committee.clone(), Options::default())?;
+    let answers = join_all(committee.ids().map(|member| client.member_status(member))).await;
+    Ok(answers.into_iter().flatten().any(|status| status.certified.is_some()))
+}
+
+/// Keeps the files that are there, so an operator may write its own, or try again.
+fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> {
+    if !path.exists() {
+        let mut config = Config::new(args.peer_listen, args.api_listen, args.admin_listen);
+        if let Some(data) = &args.data {
+            config.data = path::absolute(data)?;
+        }
+        create(path, &config.to_toml()?)?;
+    }
+    let config = Config::load(path).advise("see docs/operate/configuration.md")?;
+    if config.committee.exists() {
+        let there = committee::load(&config.committee)?;
+        require_fingerprint(&there, &config.committee, args.fingerprint)?;
+    } else {
+        create_json(&config.committee, committee.file())?;
+    }
+    Ok(config)
+}
+
+/// The permit goes first: a crash in between leaves too few founding disks, never too many.
+fn found(key: &Path, data: &Path, committee: &Committee) -> Result {
+    require_usable(data).advise("mend that, or change `data` in member.toml, and join again")?;
+    permit::spend(key)?;
+    larkspur_member::init_data(data, committee).advise(START_EMPTY)
+}
+
+/// Finds the everyday mistakes before they cost the permit.
+fn require_usable(data: &Path) -> anyhow::Result<()> {
+    create_dir(data)?;
+    anyhow::ensure!(fs::read_dir(data)?.next().is_none(), "{} is not empty", data.display());
+    let probe = data.join("probe");
+    create(&probe, "")?;
+    Ok(fs::remove_file(probe)?)
+}

@@ -1,0 +1,67 @@
+//! Setting up a network in which nobody holds another's key: docs/operate/setup.md.
+
+mod committee;
+mod entry;
+mod join;
+pub mod permit;
+
+use std::{fs, io::Write, path::Path};
+
+use anyhow::Context;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::frame::{Output, Result};
+
+const ENTRY_FILE: &str = "entry.json";
+
+/// Set up a real network, in which each operator makes and keeps its own keys
+///
+/// Each operator runs `member` or `ledger`, and publishes the entry. Anyone runs `committee` on the
+/// entries. All run `check`, and compare fingerprints. Then each member's operator runs `join`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    Member(entry::MemberArgs),
+    Ledger(entry::LedgerArgs),
+    Committee(committee::AssembleArgs),
+    Check(committee::CheckArgs),
+    Join(join::Args),
+}
+
+pub fn run(args: Args, output: Output) -> Result {
+    match args.step {
+        Step::Member(args) => entry::member(args, output),
+        Step::Ledger(args) => entry::ledger(args, output),
+        Step::Committee(args) => committee::assemble(args, output),
+        Step::Check(args) => committee::check(&args, output),
+        Step::Join(args) => join::run(&args, output),
+    }
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
+    let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_slice(&text).with_context(|| format!("{} is not {what}", path.display()))
+}
+
+fn create_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    create(path, &(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+/// Set-up never replaces a file.
+fn create(path: &Path, text: &str) -> anyhow::Result<()> {
+    let write = || {
+        let mut file = fs::File::create_new(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn create_dir(dir: &Path) -> anyhow::Result<()> {
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))
+}

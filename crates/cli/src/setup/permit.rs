@@ -1,0 +1,50 @@
+//! The permit: a file beside a member's key, for as long as that key has never been used.
+//!
+//! A founding disk says "I have promised nothing" (R1). For keys that have signed, that is a lie
+//! which can fork the log. So the permit is made with the key, founding spends it, and no member
+//! starts while it is there. A key that is restored without it cannot found.
+
+use std::{
+    fs::{self, File},
+    path::{self, Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow};
+
+use crate::frame::{Failure, Result};
+
+const TEXT: &str = "\
+The key beside this file has never been used, and may make one founding disk.
+`larkspur setup join` removes this file. Never copy it, back it up or make it by hand.
+";
+
+fn beside(key: &Path) -> PathBuf {
+    key.with_added_extension("permit")
+}
+
+pub(super) fn issue(key: &Path) -> anyhow::Result<()> {
+    super::create(&beside(key), TEXT)
+}
+
+pub(super) fn exists(key: &Path) -> bool {
+    beside(key).exists()
+}
+
+/// Of two callers at once only one succeeds, and a loss of power does not bring the permit back.
+pub(super) fn spend(key: &Path) -> anyhow::Result<()> {
+    let path = beside(key);
+    let remove = || {
+        fs::remove_file(&path)?;
+        File::open(path::absolute(&path)?.with_file_name("."))?.sync_all()
+    };
+    remove().with_context(|| format!("cannot remove {}", path.display()))
+}
+
+/// A key that signed while its permit stood could later found.
+pub fn require_spent(key: &Path) -> Result {
+    if !exists(key) {
+        return Ok(());
+    }
+    Err(Failure::from(anyhow!("the keys in {} have not joined a network", key.display()))
+        .advise("run `larkspur setup join` first: see docs/operate/setup.md"))
+}

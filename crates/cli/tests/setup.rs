@@ -1,0 +1,183 @@
+//! The operators' documents, held against the binary: setup.md is run, and configuration.md is whole.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::unix::{fs::PermissionsExt, process::CommandExt},
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use larkspur_member::{Config, TlsFiles};
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const SETUP: &str = include_str!("../../../docs/operate/setup.md");
+const CONFIGURATION: &str = include_str!("../../../docs/operate/configuration.md");
+
+/// The guide's steps, by number: its blocks of shell.
+const KEYS: usize = 1;
+const CHECKED: usize = 3;
+const JOINED: usize = 4;
+const RUNNING: usize = 5;
+
+const JOIN_ALDER: &str = "larkspur setup join --dir alder --committee committee.json \
+    --fingerprint $fingerprint";
+/// `refused CODE TEXT COMMAND...` requires that exit code, and that text on stderr.
+const PRELUDE: &str = r#"
+set -eu
+refused() {
+  local code=0
+  "${@:3}" 2> refusal || code=$?
+  cat refusal
+  [ $code = "$1" ] && grep -q -- "$2" refusal
+}
+"#;
+
+/// Follows the guide up to a step, and then runs `more` in the same shell.
+fn follow_guide(steps: usize, more: &str) -> TempDir {
+    let blocks = SETUP.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let guide: String = blocks.take(steps).collect();
+    // Loopback addresses of its own, so that its ports are free.
+    let subnet = format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>());
+    let script = format!("{PRELUDE}{guide}{more}").replace("127.0.1.", &subnet);
+
+    let dir = tempfile::tempdir().unwrap();
+    let log = fs::File::create(dir.path().join("log")).unwrap();
+    let binaries = Path::new(env!("CARGO_BIN_EXE_larkspur")).parent().unwrap();
+    let mut shell = Command::new("timeout")
+        .args(["180", "bash", "-xc", &script])
+        .env("PATH", format!("{}:{}", binaries.display(), std::env::var("PATH").unwrap()))
+        .env("no_proxy", "*")
+        .current_dir(&dir)
+        .stdin(Stdio::null())
+        .stdout(log.try_clone().unwrap())
+        .stderr(log)
+        .process_group(0)
+        .spawn()
+        .unwrap();
+    let status = shell.wait().unwrap();
+    // Whatever it left running. It may be nothing.
+    _ = kill_process_group(Pid::from_child(&shell), Signal::KILL);
+    assert!(status.success(), "{}", fs::read_to_string(dir.path().join("log")).unwrap());
+    dir
+}
+
+#[test]
+fn four_organisations_follow_the_guide_and_each_keeps_its_secret() {
+    let dir = follow_guide(usize::MAX, "larkspur verify --committee committee.json first.lkpc");
+    let published = fs::read_to_string(dir.path().join("committee.json")).unwrap();
+    for key in ["alder/member.key", "dogwood/member.key", "ledger/ledger.key"] {
+        let path = dir.path().join(key);
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        let text = fs::read_to_string(path).unwrap();
+        let secrets: Vec<_> = text.split(['"', '\n']).filter(|word| word.len() == 64).collect();
+        assert!(!secrets.is_empty() && !secrets.iter().any(|secret| published.contains(secret)));
+    }
+}
+
+#[test]
+fn keys_found_once_even_if_all_else_is_lost() {
+    let more = format!(
+        "mv alder lost; mkdir alder; cp -p lost/member.key alder
+         refused 1 'empty disk' {JOIN_ALDER}
+         {JOIN_ALDER} --empty-disk
+         test -e alder/member.toml; test ! -e alder/data"
+    );
+    follow_guide(JOINED, &more);
+}
+
+#[test]
+fn a_restored_permit_does_not_found_in_a_running_network_and_an_empty_disk_recovers() {
+    let more = format!(
+        "kill %2; wait %2; rm -r alder/data; touch alder/member.key.permit
+         refused 1 'already certified' {JOIN_ALDER}
+         refused 1 'setup join' larkspur member --config alder/member.toml
+         {JOIN_ALDER} --empty-disk
+         larkspur member --config alder/member.toml &
+         until curl -sf 127.0.1.1:7300/readyz; do sleep 0.2; done"
+    );
+    follow_guide(RUNNING, &more);
+}
+
+#[test]
+fn a_mistake_in_joining_does_not_cost_the_permit() {
+    let wrong = "0".repeat(64);
+    let more = format!(
+        "refused 3 'not the agreed one' larkspur setup join --dir alder \
+             --committee committee.json --fingerprint {wrong}
+         mkdir -p alder/data/lost+found
+         refused 1 'not empty' {JOIN_ALDER}
+         rmdir alder/data/lost+found
+         {JOIN_ALDER}
+         test -e alder/data/manifest"
+    );
+    follow_guide(CHECKED, &more);
+}
+
+#[test]
+fn an_assembler_who_swaps_a_key_or_an_address_is_caught() {
+    follow_guide(
+        CHECKED,
+        "larkspur setup member --dir spy --name alder --peer-address spy:1 --url http://spy
+         larkspur setup committee {spy,birch,cedar,dogwood}/entry.json \
+             --ledger ledger/entry.json --out swapped.json
+         refused 3 'was changed' larkspur setup check --dir alder --committee swapped.json
+         sed 's/127.0.1.5/spy/; s/127.0.1.2:7100/spy:1/' committee.json > moved.json
+         refused 3 'was changed' larkspur setup check --dir birch --committee moved.json
+         refused 3 'was changed' larkspur setup check --dir ledger --committee moved.json",
+    );
+}
+
+#[test]
+fn bad_entries_make_no_committee_and_keys_are_never_replaced() {
+    follow_guide(
+        KEYS,
+        r#"with() { larkspur setup committee {alder,birch,cedar}/entry.json "$@" --ledger ledger/entry.json; }
+         proof() { grep possession $1/entry.json; }
+         sed "s/$(proof dogwood)/$(proof alder)/" dogwood/entry.json > unproven.json
+         refused 3 'possession of dogwood' with unproven.json
+         sed s/dogwood/alder/ dogwood/entry.json > impostor.json
+         refused 3 'two members are named' with impostor.json
+         sed 's/dogwood/dog\\nwood/' dogwood/entry.json > garbled.json
+         refused 3 'plain text' with garbled.json
+         refused 3 '4 to 100' with
+         test ! -e committee.json
+         refused 1 'never replaced' larkspur setup member --dir alder --name a --peer-address a:1 --url http://a"#,
+    );
+}
+
+#[test]
+fn every_key_of_the_configuration_is_documented_with_its_default() {
+    let address = "127.0.0.1:1".parse().unwrap();
+    let config = json!(Config {
+        dial: BTreeMap::from([(0, String::new())]),
+        tls: Some(TlsFiles { certificate: "c".into(), key: "k".into() }),
+        ..Config::new(address, address, address)
+    });
+    let mut keys = BTreeMap::new();
+    for (name, value) in config.as_object().unwrap() {
+        match value {
+            Value::Object(table) if name != "dial" => {
+                keys.extend(table.iter().map(|(key, value)| (format!("{name}.{key}"), value)));
+            }
+            _ => _ = keys.insert(name.clone(), value),
+        }
+    }
+    let row = |line: &'static str| line.strip_prefix("| `")?.split_once("` | ");
+    let rows: BTreeMap<_, _> = CONFIGURATION.lines().filter_map(row).collect();
+    let documented: Vec<_> = rows.keys().collect();
+    assert_eq!(documented, keys.keys().collect::<Vec<_>>(), "see docs/operate/configuration.md");
+    for (key, default) in keys.iter().filter(|(_, value)| value.is_number()) {
+        assert!(rows[key.as_str()].starts_with(&format!("{default} |")), "{key} is {default}");
+    }
+}
+
+#[test]
+fn the_example_configuration_loads() {
+    let example = CONFIGURATION.split("```toml\n").nth(1).unwrap().split("```").next().unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, example).unwrap();
+    Config::load(file.path()).unwrap();
+}
