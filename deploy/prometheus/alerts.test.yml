@@ -1,0 +1,222 @@
+# Each alert must fire for the instance `bad`, and not for `good`, which comes close.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="larkspur-member",instance="bad"}', values: 0x60 }
+      - { series: 'up{job="larkspur-member",instance="good"}', values: 1 1 1 1 0 1x60 }
+    alert_rule_test:
+      - alertname: LarkspurDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page, job: larkspur-member }
+            exp_annotations:
+              summary: It does not answer Prometheus.
+              runbook: runbook.md#a-member-is-not-ready
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_ready{instance="bad"}', values: 0x60 }
+      - { series: 'larkspur_ready{instance="good"}', values: 1x6 0x3 1x50 }
+    alert_rule_test:
+      - alertname: LarkspurNotReady
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The member refuses transactions, or does not vote.
+              runbook: runbook.md#a-member-is-not-ready
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_certified_height{instance="bad"}', values: 5x60 }
+      - { series: 'larkspur_certified_height{instance="good"}', values: 5+60x60 }
+    alert_rule_test:
+      - alertname: LarkspurNoCertificates
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: No batch has been certified, not even an empty one.
+              runbook: runbook.md#the-committee-has-stopped
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_connected_members{instance="bad"}', values: 20x60 }
+      - { series: 'larkspur_connected_members{instance="good"}', values: 21x60 }
+      - { series: 'larkspur_quorum{instance="bad"}', values: 21x60 }
+      - { series: 'larkspur_quorum{instance="good"}', values: 21x60 }
+    alert_rule_test:
+      - alertname: LarkspurNoMemberToSpare
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: As this member sees it, one more failure stops the committee.
+              runbook: runbook.md#the-committee-has-stopped
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_wait_seconds_bucket{le="1.0",instance="bad"}', values: 0+980x60 }
+      - { series: 'larkspur_wait_seconds_bucket{le="1.0",instance="good"}', values: 0+995x60 }
+      - { series: 'larkspur_wait_seconds_bucket{le="2.5",instance="bad"}', values: 0+1000x60 }
+      - { series: 'larkspur_wait_seconds_bucket{le="2.5",instance="good"}', values: 0+1000x60 }
+      - { series: 'larkspur_wait_seconds_bucket{le="+Inf",instance="bad"}', values: 0+1000x60 }
+      - { series: 'larkspur_wait_seconds_bucket{le="+Inf",instance="good"}', values: 0+1000x60 }
+    alert_rule_test:
+      - alertname: LarkspurSlowAnswers
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: More than 1% of confirmations take over a second.
+              runbook: runbook.md#slow-answers-and-overload
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_refusals_total{code="overloaded",instance="bad"}', values: 0+600x60 }
+      - { series: 'larkspur_refusals_total{code="overloaded",instance="good"}', values: 0x60 }
+      - { series: 'larkspur_refusals_total{code="bad_signature",instance="bad"}', values: 0x60 }
+      - { series: 'larkspur_refusals_total{code="bad_signature",instance="good"}', values: 0+600x60 }
+    alert_rule_test:
+      - alertname: LarkspurOverloaded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: Transactions are being refused for lack of room.
+              runbook: runbook.md#slow-answers-and-overload
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_sync_seconds_bucket{le="0.128",instance="bad"}', values: 0+980x60 }
+      - { series: 'larkspur_sync_seconds_bucket{le="0.128",instance="good"}', values: 0+995x60 }
+      - { series: 'larkspur_sync_seconds_bucket{le="0.256",instance="bad"}', values: 0+1000x60 }
+      - { series: 'larkspur_sync_seconds_bucket{le="0.256",instance="good"}', values: 0+1000x60 }
+      - { series: 'larkspur_sync_seconds_bucket{le="+Inf",instance="bad"}', values: 0+1000x60 }
+      - { series: 'larkspur_sync_seconds_bucket{le="+Inf",instance="good"}', values: 0+1000x60 }
+    alert_rule_test:
+      - alertname: LarkspurSlowDisk
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: More than 1% of syncs take over 128 ms.
+              runbook: runbook.md#slow-answers-and-overload
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_free_disk_bytes{instance="bad"}', values: 70e9-1e9x60 }
+      - { series: 'larkspur_free_disk_bytes{instance="good"}', values: 200e9-1e9x60 }
+    alert_rule_test:
+      - alertname: LarkspurDiskFilling
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: At this pace, less than 1 GiB is free within an hour.
+              runbook: runbook.md#sizing-and-retention
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_clock_ms{instance="bad"}', values: -1500+60000x60 }
+      - { series: 'larkspur_clock_ms{instance="good"}', values: 200+60000x60 }
+    alert_rule_test:
+      - alertname: LarkspurWrongClock
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The member's clock and Prometheus's differ by over a second.
+              runbook: runbook.md#a-wrong-clock
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_settled_height{instance="bad"}', values: 7x60 }
+      - { series: 'larkspur_settled_height{instance="good"}', values: 7x12 8x12 9x12 10x30 }
+    alert_rule_test:
+      - alertname: LarkspurNotSettling
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: Nothing has settled for half an hour, so nothing is pruned.
+              runbook: runbook.md#a-stalled-ledger
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_lies_total{instance="bad"}', values: 0x5 1x55 }
+      - { series: 'larkspur_lies_total{instance="good"}', values: 3x60 }
+    alert_rule_test:
+      - alertname: LarkspurPeerLied
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: A peer sent what no honest member sends.
+              runbook: runbook.md#a-peer-lied
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_ledger_round_closed_timestamp_seconds{instance="bad"}', values: 60x60 }
+      - { series: 'larkspur_ledger_round_closed_timestamp_seconds{instance="good"}', values: 720x60 }
+      - { series: 'larkspur_ledger_round{instance="bad"}', values: 1x60 }
+      - { series: 'larkspur_ledger_round{instance="good"}', values: 1x60 }
+    alert_rule_test:
+      - alertname: LarkspurLedgerStalled
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: No round has closed for 25 minutes.
+              runbook: runbook.md#a-stalled-ledger
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_ledger_posted_height{instance="bad"}', values: 7x60 }
+      - { series: 'larkspur_ledger_posted_height{instance="good"}', values: 7+60x60 }
+    alert_rule_test:
+      - alertname: LarkspurLedgerGetsNoPosts
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: No batch has reached the ledger.
+              runbook: runbook.md#a-stalled-ledger
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_ledger_free_disk_bytes{instance="bad"}', values: 1e12-1e9x60 }
+      - { series: 'larkspur_ledger_free_disk_bytes{instance="good"}', values: 2e12-1e9x60 }
+    alert_rule_test:
+      - alertname: LarkspurLedgerDiskFilling
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: At this pace, the ledger runs out of disk within a day.
+              runbook: runbook.md#sizing-and-retention
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_watcher_alarms{instance="bad"}', values: 0 0 1x60 }
+      - { series: 'larkspur_watcher_alarms{instance="good"}', values: 0x60 }
+    alert_rule_test:
+      - alertname: LarkspurPromiseBroken
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The watcher has proof of a broken promise. Stop accepting pre-confirmations.
+              runbook: runbook.md#evidence-appears
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_watcher_log_timestamp_seconds{instance="bad"}', values: 60x60 }
+      - { series: 'larkspur_watcher_log_timestamp_seconds{instance="good"}', values: 0+60x60 }
+    alert_rule_test:
+      - alertname: LarkspurWatcherBlind
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The watcher sees no new batches, so it could miss a fork.
+              runbook: runbook.md#the-committee-has-stopped
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_watcher_held{instance="bad"}', values: 1x60 }
+      - { series: 'larkspur_watcher_held{instance="good"}', values: 0x12 1x3 0x45 }
+    alert_rule_test:
+      - alertname: LarkspurCertificateNotServed
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: A client holds a certificate that no member serves.
+              runbook: runbook.md#evidence-appears

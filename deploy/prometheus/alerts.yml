@@ -1,0 +1,125 @@
+# The thresholds suit rounds of up to 12 minutes. Each `runbook` is a place in docs/operate.
+groups:
+  - name: larkspur-member
+    rules:
+      - alert: LarkspurDown
+        expr: up{job=~"larkspur-.*"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: It does not answer Prometheus.
+          runbook: runbook.md#a-member-is-not-ready
+      - alert: LarkspurNotReady
+        expr: larkspur_ready == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The member refuses transactions, or does not vote.
+          runbook: runbook.md#a-member-is-not-ready
+      - alert: LarkspurNoCertificates
+        expr: changes(larkspur_certified_height[1m30s]) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No batch has been certified, not even an empty one.
+          runbook: runbook.md#the-committee-has-stopped
+      - alert: LarkspurNoMemberToSpare
+        expr: larkspur_connected_members + 1 <= larkspur_quorum
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: As this member sees it, one more failure stops the committee.
+          runbook: runbook.md#the-committee-has-stopped
+      - alert: LarkspurSlowAnswers
+        expr: histogram_quantile(0.99, rate(larkspur_wait_seconds_bucket[5m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 1% of confirmations take over a second.
+          runbook: runbook.md#slow-answers-and-overload
+      - alert: LarkspurOverloaded
+        expr: sum without (code) (rate(larkspur_refusals_total{code=~"overloaded|segment_full"}[5m])) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Transactions are being refused for lack of room.
+          runbook: runbook.md#slow-answers-and-overload
+      - alert: LarkspurSlowDisk
+        expr: histogram_quantile(0.99, rate(larkspur_sync_seconds_bucket[5m])) > 0.128
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 1% of syncs take over 128 ms.
+          runbook: runbook.md#slow-answers-and-overload
+      - alert: LarkspurDiskFilling
+        expr: predict_linear(larkspur_free_disk_bytes[15m], 3600) < 2^30
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: At this pace, less than 1 GiB is free within an hour.
+          runbook: runbook.md#sizing-and-retention
+      - alert: LarkspurWrongClock
+        expr: abs(larkspur_clock_ms / 1000 - timestamp(larkspur_clock_ms)) > 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The member's clock and Prometheus's differ by over a second.
+          runbook: runbook.md#a-wrong-clock
+      - alert: LarkspurNotSettling
+        expr: changes(larkspur_settled_height[30m]) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Nothing has settled for half an hour, so nothing is pruned.
+          runbook: runbook.md#a-stalled-ledger
+      - alert: LarkspurPeerLied
+        expr: increase(larkspur_lies_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A peer sent what no honest member sends.
+          runbook: runbook.md#a-peer-lied
+  - name: larkspur-ledger
+    rules:
+      - alert: LarkspurLedgerStalled
+        expr: time() - larkspur_ledger_round_closed_timestamp_seconds > 1500 and larkspur_ledger_round > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No round has closed for 25 minutes.
+          runbook: runbook.md#a-stalled-ledger
+      - alert: LarkspurLedgerGetsNoPosts
+        expr: changes(larkspur_ledger_posted_height[10m]) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: No batch has reached the ledger.
+          runbook: runbook.md#a-stalled-ledger
+      - alert: LarkspurLedgerDiskFilling
+        expr: predict_linear(larkspur_ledger_free_disk_bytes[1h], 86400) < 2^30
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: At this pace, the ledger runs out of disk within a day.
+          runbook: runbook.md#sizing-and-retention
+  - name: larkspur-watcher
+    rules:
+      - alert: LarkspurPromiseBroken
+        expr: larkspur_watcher_alarms > 0
+        labels: { severity: page }
+        annotations:
+          summary: The watcher has proof of a broken promise. Stop accepting pre-confirmations.
+          runbook: runbook.md#evidence-appears
+      - alert: LarkspurWatcherBlind
+        expr: time() - larkspur_watcher_log_timestamp_seconds > 60
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The watcher sees no new batches, so it could miss a fork.
+          runbook: runbook.md#the-committee-has-stopped
+      - alert: LarkspurCertificateNotServed
+        expr: larkspur_watcher_held > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: A client holds a certificate that no member serves.
+          runbook: runbook.md#evidence-appears
