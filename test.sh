@@ -20,8 +20,18 @@ simulate() {
   crates/sim/plant-bugs
 }
 
+python() {
+  cargo build --locked --release --bin larkspur
+  sdk/python/test.sh
+}
+
+deploy() {
+  cargo build --locked --release --bin larkspur
+  deploy/test.sh
+}
+
 parts=("$@")
-[ $# -gt 0 ] || parts=(lint rust simulate)
+[ $# -gt 0 ] || parts=(lint rust simulate python deploy)
 for part in "${parts[@]}"; do
   echo "=== $part"
   began=$SECONDS
