@@ -24,6 +24,11 @@ export interface FollowOptions {
   headersOnly?: boolean;
   /** How long a member may send no batch before another is tried. By default 5 s. */
   silenceMs?: number;
+  /**
+   * The least time between checks of a certificate, which block the thread. Batches that come in
+   * between share the next check. By default 100 ms; 0 gives the least delay, and can fill a core.
+   */
+  checkEveryMs?: number;
   /** Told of each member that is given up on, and why. */
   onFailover?: (url: string, why: Refusal) => void;
   /** Ends the feed, without an error. */
@@ -78,13 +83,13 @@ export class Feed {
 
   /** Gives what one member has, and returns why that ended. */
   async *#fromMember(url: string): AsyncGenerator<FeedEvent, Refusal> {
-    const { headersOnly = false, silenceMs = 5_000, signal } = this.options;
+    const { headersOnly = false, silenceMs = 5_000, checkEveryMs = 100, signal } = this.options;
     const from = this.#nextHeight === undefined ? "" : `&height=${this.#nextHeight}`;
     const scope = new Scope(signal);
     try {
       const opening = open(url, `/v1/feed?headers_only=${headersOnly}${from}`, scope.signal);
       const response = await within(silenceMs, opening);
-      const source = response && new Source(readLines(response));
+      const source = response && new Source(readLines(response), checkEveryMs);
       // Only time spent waiting counts as silence, and only a batch ends it.
       for (let silentMs = 0; source && silentMs < silenceMs;) {
         const [start, before] = [performance.now(), this.#last];
@@ -165,12 +170,17 @@ export class Feed {
   }
 }
 
-/** Hands lines over in groups: all that have arrived, with no waiting for more. */
+/** Hands lines over in groups: all that have arrived, and no sooner than `everyMs` after the last. */
 class Source {
   /** The read that was under way when the last group was handed over. It never rejects. */
   #next: Promise<string | Refusal> | undefined;
 
-  constructor(readonly lines: AsyncGenerator<string, void>) {}
+  #dueAt = 0;
+
+  constructor(
+    readonly lines: AsyncGenerator<string, void>,
+    readonly everyMs: number,
+  ) {}
 
   /** Gives no lines if none comes within `patienceMs`. Throws once the feed has ended. */
   async take(patienceMs: number): Promise<string[]> {
@@ -179,16 +189,16 @@ class Source {
       this.#next ??= this.lines
         .next()
         .then(({ value }) => value ?? new Refusal("unreachable", "The feed ended."), asRefusal);
-      const line: string | Refusal | undefined = await within(
-        group.length === 0 ? patienceMs : 0,
-        this.#next,
-      );
+      const waitMs: number =
+        group.length === 0 ? patienceMs : Math.max(this.#dueAt - performance.now(), 0);
+      const line: string | Refusal | undefined = await within(waitMs, this.#next);
       if (line instanceof Refusal && group.length === 0) throw line;
       if (typeof line !== "string") break;
       this.#next = undefined;
       group.push(line);
       chars += line.length;
     }
+    this.#dueAt = performance.now() + this.everyMs;
     return group;
   }
 }

@@ -89,6 +89,19 @@ describe("committee_files", () => {
   }
 });
 
+test("a committee file is read more strictly than JSON.parse would", () => {
+  const file = vectors.committees.of_4;
+  const edited = (from, to) => JSON.stringify(file).replace(from, to);
+  const withEpoch = (epoch) => edited('"epoch":1', `"epoch":${epoch}`);
+  assert.equal(sdk.Committee.parse(withEpoch(2n ** 64n - 1n)).epoch, 2n ** 64n - 1n);
+  const bad = [
+    ...["1.0", "1e0", '"1"', '"n1"', "-1", 2n ** 64n, '1,"epoch":1'].map(withEpoch),
+    edited("member-0", "\\ud800"),
+    JSON.stringify({ ...file, ledger: [file.ledger.key, file.ledger.url] }),
+  ];
+  for (const text of bad) assert.throws(() => sdk.Committee.parse(text), { code: "bad_committee" });
+});
+
 describe("signing", () => {
   for (const item of vectors.signing) {
     test(item.name, () => {

@@ -97,7 +97,7 @@ function unmark(value: unknown, marked: RegExp, expected: string): string {
 }
 
 function text(value: unknown): string {
-  return unmark(value, /^s/, "a string");
+  return unmark(value, /^s\P{Surrogate}*$/u, "a string");
 }
 
 function hex(value: unknown, bytes: number): Hex {
