@@ -76,6 +76,7 @@ fn welcome(cluster: &Cluster, options: &Options) -> Result<String> {
         writeln!(text, "  {:10} {}  process {pid}", member.name, member.url)?;
     }
     writeln!(text, "  {:10} {}  a round every {:?}", "ledger", file.ledger.url, options.round)?;
+    writeln!(text, "\nWatch it in a browser: {}/", file.members[0].url)?;
     let path = std::path::absolute(cluster.layout().committee())?;
     write!(
         text,

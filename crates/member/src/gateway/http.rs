@@ -24,7 +24,7 @@ use tower_http::cors::CorsLayer;
 use utoipa::{IntoParams, OpenApi};
 
 use super::{
-    Shared,
+    Shared, explorer,
     feed::{self, Cursor},
     json::{Confirmation, MemberStatus, SubmitBody},
     lookup::{self, Key},
@@ -62,6 +62,7 @@ pub(super) fn router(shared: &Arc<Shared>) -> Router {
         .route("/v1/status", get(status))
         .route("/v1/committee", get(committee))
         .route("/v1/openapi.json", get(document))
+        .merge(explorer::router())
         .fallback(async || malformed("No such path. See /v1/openapi.json."))
         .method_not_allowed_fallback(async || malformed("Wrong method. See /v1/openapi.json."))
         .layer(DefaultBodyLimit::max(MAX_SUBMIT_BYTES))

@@ -9,7 +9,7 @@ use larkspur_proof::{CertifiedHeader, Preconfirmation};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Shared, feed::Item, shares::Resource};
+use super::{Shared, feed::Item, recent::RecentWait, shares::Resource};
 
 /// A transaction to sequence.
 #[derive(Deserialize, ToSchema)]
@@ -87,6 +87,8 @@ pub(super) struct MemberStatus {
     in_flight: u64,
     /// The members that it has a link to.
     connected: Vec<u32>,
+    /// The waits of what it confirmed in the last whole second. Null if that was nothing.
+    recent_wait: Option<RecentWait>,
 }
 
 impl From<&Shared> for MemberStatus {
@@ -104,6 +106,7 @@ impl From<&Shared> for MemberStatus {
             oldest_height: shared.log.oldest_height().0,
             in_flight: shared.shares.used(Resource::Transactions) as u64,
             connected: status.connected.iter().map(|member| member.0.into()).collect(),
+            recent_wait: shared.metrics.recent_wait(),
         }
     }
 }

@@ -1,8 +1,13 @@
 //! What the gateway counts, and what it reads off the member's state for each scrape.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use larkspur_api::Code;
+use parking_lot::Mutex;
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
@@ -10,7 +15,12 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use super::{Shared, shares::Resource, waiters::now_ms};
+use super::{
+    Shared,
+    recent::{RecentWait, Waits},
+    shares::Resource,
+    waiters::now_ms,
+};
 
 /// The promised median and 99th percentile are among the edges.
 const WAIT_BUCKETS_SECONDS: [f64; 14] =
@@ -18,6 +28,7 @@ const WAIT_BUCKETS_SECONDS: [f64; 14] =
 
 pub(super) struct Metrics {
     wait_seconds: Histogram,
+    recent: Mutex<Waits>,
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
@@ -26,15 +37,21 @@ impl Metrics {
         let wait_seconds = Histogram::new(WAIT_BUCKETS_SECONDS);
         let help = "From a transaction's arrival here until its pre-confirmation is ready";
         registry.register("larkspur_wait_seconds", help, wait_seconds.clone());
-        let metrics = Self { wait_seconds, refusals: Family::default() };
+        let recent = Mutex::new(Waits::new(Instant::now()));
+        let metrics = Self { wait_seconds, recent, refusals: Family::default() };
         registry.register("larkspur_refusals", "Refused transactions", metrics.refusals.clone());
         // A series that appears only with its first refusal would hide that one from `rate`.
         Code::ALL.iter().for_each(|&code| metrics.refused(code, 0));
         metrics
     }
 
-    pub(super) fn confirmed(&self, wait: Duration) {
-        self.wait_seconds.observe(wait.as_secs_f64());
+    pub(super) fn confirmed(&self, now: Instant, waits: impl Iterator<Item = Duration>) {
+        let waits = waits.inspect(|wait| self.wait_seconds.observe(wait.as_secs_f64()));
+        self.recent.lock().record(now, waits);
+    }
+
+    pub(super) fn recent_wait(&self) -> Option<RecentWait> {
+        self.recent.lock().last(Instant::now())
     }
 
     pub(super) fn refused(&self, code: Code, transactions: usize) {

@@ -12,6 +12,7 @@
 mod admin;
 mod buffers;
 mod checker;
+mod explorer;
 mod feed;
 mod grpc;
 mod http;
@@ -20,6 +21,7 @@ mod log;
 mod lookup;
 mod metrics;
 mod queue;
+mod recent;
 mod shares;
 mod submit;
 mod waiters;

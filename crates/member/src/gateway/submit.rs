@@ -71,8 +71,8 @@ pub(super) fn confirm(batch: &Batch, mut tickets: Vec<(u32, Ticket)>) {
     for group in streams.flat_map(|stream| stream.chunks(MAX_GROUP)) {
         let outbox = &group[0].1.outbox;
         outbox.client.record.lock().note_confirmed(group.len(), now);
+        outbox.metrics.confirmed(now, group.iter().map(|(_, ticket)| now - ticket.arrived));
         let entries = group.iter().map(|&(entry, ref ticket)| {
-            outbox.metrics.confirmed(now - ticket.arrived);
             let path = batch.entries.tree().path(entry as usize).to_bytes().into();
             v1::Confirmed { number: ticket.number, entry, path }
         });

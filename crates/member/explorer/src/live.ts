@@ -1,0 +1,59 @@
+// The live column. It polls, and does not follow the feed: one certificate a second is checked,
+// however many batches there are, and a page that is left open holds none of the member's feeds.
+
+import { type Client, type Preconfirmation, ProofError } from "@larkspur/sdk";
+
+import { Forced } from "./forced.js";
+import { Heads } from "./heads.js";
+import { Members } from "./members.js";
+import { Pace } from "./pace.js";
+import { byId, say, type Tone } from "./page.js";
+import { fetchStatus, type Status } from "./status.js";
+
+const POLL_MS = 1_000;
+
+/** Keeps the column up to date until `signal` aborts. */
+export async function watch(
+  client: Client,
+  onPick: (entry: Preconfirmation) => void,
+  signal: AbortSignal,
+): Promise<void> {
+  const [pace, members] = [new Pace(), new Members(client.committee)];
+  const [heads, forced] = [new Heads(client), new Forced(client, onPick)];
+
+  const refresh = async () => {
+    const status = await fetchStatus(client.committee);
+    await Promise.all([heads.prepare(status), forced.prepare(status)]);
+    if (signal.aborted) return;
+    [pace, members, heads, forced].forEach((panel) => panel.show(status));
+    showHealth(...healthOf(client, status));
+  };
+  const fail = (error: unknown) => {
+    if (signal.aborted) return;
+    pace.show(undefined);
+    showHealth(
+      error instanceof ProofError
+        ? `This member's log does not verify: ${error.message}`
+        : "No answer from this member",
+      "bad",
+    );
+  };
+
+  while (!signal.aborted) {
+    const due = new Promise((resolve) => setTimeout(resolve, POLL_MS));
+    if (document.hidden) pace.show(undefined);
+    else await refresh().catch(fail);
+    await due;
+  }
+}
+
+function healthOf({ committee }: Client, { member, refusing }: Status): [string, Tone] {
+  const name = committee.members[member]?.name;
+  if (!refusing) return [`Live from ${name}`, "good"];
+  return [`${name} takes no transactions: ${refusing.code.replaceAll("_", " ")}`, "warn"];
+}
+
+function showHealth(text: string, tone: Tone): void {
+  say("health", text, tone);
+  byId("live").classList.toggle("stale", tone === "bad");
+}

@@ -1,0 +1,27 @@
+import type { Committee } from "@larkspur/sdk";
+
+import { byId, element, say, whole } from "./page.js";
+import type { Status } from "./status.js";
+
+export class Members {
+  readonly #items: HTMLElement[];
+
+  constructor(readonly committee: Committee) {
+    this.#items = committee.members.map(({ name, url }) =>
+      element("li", {}, element("a", /^https?:\/\//.test(url) ? { href: url } : {}, name)),
+    );
+    byId("members").replaceChildren(...this.#items);
+  }
+
+  show({ member, leader, view, connected, certified }: Status): void {
+    const up = new Set([member, ...connected]);
+    this.#items.forEach((item, number) => {
+      const state = !up.has(number) ? "down" : number === leader ? "leads" : "linked";
+      item.className = certified?.signers.includes(number) ? `${state} signed` : state;
+      item.title = `Member ${number}: ${state === "down" ? "no link" : state}`;
+    });
+    const { members, quorum } = this.committee;
+    const lead = `${members[leader]?.name} leads view ${whole(view)}`;
+    say("members-note", `${up.size} of ${members.length} up · ${quorum} make a quorum · ${lead}`);
+  }
+}

@@ -1,0 +1,49 @@
+import {
+  type CertifiedHeader,
+  type Committee,
+  type FinalRound,
+  verifyCertifiedHeader,
+  verifyFinalRound,
+} from "@larkspur/sdk";
+
+const TIMEOUT_MS = 4_000;
+
+/** The member that served this page, also behind a proxy that adds a path. */
+export const MEMBER_URL = new URL(".", location.href).href;
+
+/** The part of `/v1/status` that is only the member's word. */
+interface Hearsay {
+  member: number;
+  refusing: { code: string } | null;
+  view: number;
+  leader: number;
+  connected: number[];
+  recent_wait: { p50_ms: number; p99_ms: number } | null;
+}
+
+export interface Status extends Hearsay {
+  certified: CertifiedHeader | undefined;
+  settled: FinalRound | undefined;
+}
+
+export async function get(path: string): Promise<Response> {
+  const response = await fetch(MEMBER_URL + path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`the member answered ${response.status}`);
+  return response;
+}
+
+/** Throws a `ProofError` if the member's heads do not verify against `committee`. */
+export async function fetchStatus(committee: Committee): Promise<Status> {
+  const { certified, settled, ...hearsay } = await (await get("v1/status")).json();
+  return {
+    ...(hearsay as Hearsay),
+    certified: certified
+      ? verifyCertifiedHeader(committee, bytes(certified.certified_header))
+      : undefined,
+    settled: settled ? verifyFinalRound(committee, bytes(settled.final_round)) : undefined,
+  };
+}
+
+function bytes(base64: string): Uint8Array {
+  return Uint8Array.from(atob(base64), (char) => char.charCodeAt(0));
+}
