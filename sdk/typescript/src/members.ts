@@ -10,6 +10,15 @@ const MAX_REST_MS = 5_000;
 /** After any of these, the member may have taken the request all the same. */
 const IN_DOUBT: readonly Code[] = ["unreachable", "pending", "shutting_down", "internal"];
 
+/** Faults of the bytes themselves. No honest member can ever have taken such a request. */
+const NEVER_TAKEN: readonly Code[] = [
+  "malformed",
+  "oversized",
+  "bad_signature",
+  "wrong_network",
+  "ledger_only",
+];
+
 export type Answer<T> =
   | { readonly status: "answered"; readonly value: T }
   | { readonly status: "refused" | "unknown"; readonly refusal: Refusal };
@@ -93,6 +102,10 @@ class Inquiry<T> {
     return this.#giveUp();
   }
 
+  get #mayBeTaken(): boolean {
+    return this.#doubt !== undefined || this.#open.size > 0;
+  }
+
   #callNext(): boolean {
     const [url] = [...this.#waiting].find(([, from]) => from <= performance.now()) ?? [];
     if (url === undefined) return false;
@@ -116,7 +129,9 @@ class Inquiry<T> {
     if (this.question.isFinal(refusal)) {
       this.#finals.push(refusal);
       const agreeing = this.#finals.filter(({ code }) => code === refusal.code).length;
-      return agreeing >= this.members.witnesses ? { status: "refused", refusal } : undefined;
+      if (agreeing < this.members.witnesses) return undefined;
+      const certain = NEVER_TAKEN.includes(refusal.code) || !this.#mayBeTaken;
+      return { status: certain ? "refused" : "unknown", refusal };
     }
     if (IN_DOUBT.includes(refusal.code)) this.#doubt = refusal;
     else this.#lastRefusal = refusal;
@@ -128,7 +143,7 @@ class Inquiry<T> {
 
   /** A final refusal with too few witnesses may be a lie, so it is never the answer. */
   #giveUp(): Answer<T> {
-    if (this.#lastRefusal && !this.#doubt && this.#open.size === 0) {
+    if (this.#lastRefusal && !this.#mayBeTaken) {
       return { status: "refused", refusal: this.#lastRefusal };
     }
     const refusal = this.#doubt ?? new Refusal("pending", "No answer could be believed in time.");

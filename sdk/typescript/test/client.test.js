@@ -72,6 +72,13 @@ test("a final refusal takes f+1 members who agree", async (t) => {
   assert.deepEqual(calls, [0, 1, 2]);
 });
 
+test("if a member may have taken it, only a fault of the bytes is final", async (t) => {
+  for (const [code, status] of Object.entries({ bad_signature: "refused", expired: "unknown" })) {
+    const { client } = await clientOf(t, [hangsUp, refuses(code), refuses(code)]);
+    assert.equal(summary(await client.submit(good.transaction)), `${status} ${code} never`);
+  }
+});
+
 test("when all refuse until time runs out, it is refused with advice", async (t) => {
   const rests = (response) =>
     answers({ code: "overloaded", retry_after_ms: 5_000 })(response.writeHead(429));

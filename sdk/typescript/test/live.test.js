@@ -58,8 +58,10 @@ test("what no member may take is refused for good, with its code", async () => {
     }),
     ledger_only: sender.sign(committee, "not for members", { ledgerOnly: true }),
   };
+  // A hedged call that is still open would rightly leave an expiry's outcome unknown.
+  const client = new Client(committee, { hedgeAfterMs: 60_000 });
   for (const [code, transaction] of Object.entries(cases)) {
-    const { status, refusal } = await newClient().submit(transaction);
+    const { status, refusal } = await client.submit(transaction);
     assert.deepEqual([status, refusal.code, refusal.retry], ["refused", code, "never"]);
   }
   await assert.rejects(ledger.force(cases.bad_signature), { code: "bad_signature" });
