@@ -97,6 +97,7 @@ pub struct Driver {
     pub background: Background,
     pub gateway: Gateway,
     pub status: watch::Sender<Status>,
+    pub status_lifetime: Duration,
     pub metrics: Arc<Metrics>,
     pub skew: Skew,
 }
@@ -150,7 +151,7 @@ impl Driver {
             self.act(action);
         }
         let status = self.core.status();
-        self.report(&status, is_retiring);
+        self.report(&status, began + self.status_lifetime, is_retiring);
         self.metrics.step_seconds.observe(began.elapsed().as_secs_f64());
         Ok(status)
     }
@@ -190,7 +191,7 @@ impl Driver {
         });
     }
 
-    fn report(&mut self, core: &larkspur_protocol::Status, is_retiring: bool) {
+    fn report(&mut self, core: &larkspur_protocol::Status, stale_at: Instant, is_retiring: bool) {
         let refusing = (is_retiring.then_some(Code::ShuttingDown))
             .or(core.refusing.map(code))
             .or(self.background.is_disk_full().then_some(Code::DiskFull));
@@ -205,6 +206,7 @@ impl Driver {
             (status.refusing, status.voting) = (refusing, core.voting);
             (status.view, status.leader) = (core.view.0, core.leader);
             (status.connected, status.lane) = (core.connected, core.lane);
+            status.stale_at = Some(stale_at.into_std());
             let changed = before != (refusing, core.voting);
             if changed {
                 let (height, view) = (core.certified.0, core.view.0);

@@ -6,6 +6,7 @@ use std::{
     num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use larkspur_ledger::BaseLedger;
@@ -208,6 +209,7 @@ impl Member<'_> {
             background,
             gateway,
             status,
+            status_lifetime: Duration::from_millis(config.tuning.status_lifetime_ms()),
             metrics,
             skew: Default::default(),
         };

@@ -1,5 +1,7 @@
 //! What the core tells the gateway about itself.
 
+use std::time::Instant;
+
 use larkspur_api::Code;
 use larkspur_proof::{FinalRound, MemberId, MemberSet};
 use larkspur_protocol::Load;
@@ -22,6 +24,8 @@ pub struct Status {
     pub final_round: Option<FinalRound>,
     /// What its own lane holds, unsequenced.
     pub lane: Load,
+    /// If the core has said nothing newer by then, it was paused, and all of this may be stale.
+    pub stale_at: Option<Instant>,
 }
 
 /// Every start begins by catching up.
@@ -35,6 +39,7 @@ impl Default for Status {
             connected: MemberSet::default(),
             final_round: None,
             lane: Load::default(),
+            stale_at: None,
         }
     }
 }

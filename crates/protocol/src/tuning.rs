@@ -41,3 +41,11 @@ impl Default for Tuning {
         }
     }
 }
+
+impl Tuning {
+    /// How long a [`crate::Status`] may be believed. The core steps at least twice in that time,
+    /// unless it is paused.
+    pub fn status_lifetime_ms(&self) -> u64 {
+        2 * self.timeout_ms
+    }
+}

@@ -26,7 +26,13 @@ mod shares;
 mod submit;
 mod waiters;
 
-use std::{io, net::SocketAddr, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use axum::middleware;
 use larkspur_api::{
@@ -117,7 +123,9 @@ impl Shared {
         if self.stopping.is_cancelled() {
             return Some(Code::ShuttingDown);
         }
-        self.status.borrow().refusing
+        let status = self.status.borrow();
+        let is_stale = status.stale_at.is_some_and(|stale_at| stale_at <= Instant::now());
+        status.refusing.or(is_stale.then_some(Code::Stalled))
     }
 
     /// Why this member's log may be short of the committee's, so that absence proves nothing.

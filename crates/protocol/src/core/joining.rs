@@ -30,6 +30,10 @@ enum Phase {
 
 pub struct Joining {
     phase: Phase,
+    /// Whether the phases have been gone through once. Later they hold up answers, not votes.
+    has_joined: bool,
+    /// The member has been out of touch since it last asked.
+    has_missed: bool,
     asks: Repeat,
     /// The highest certificate that a peer has shown, directly over its header.
     goal: Option<Arc<CertifiedHeader>>,
@@ -47,6 +51,8 @@ impl Joining {
     pub fn new(me: MemberId, rng: &mut ChaCha20Rng) -> Self {
         Self {
             phase: Phase::asking(me, rng),
+            has_joined: false,
+            has_missed: false,
             asks: Repeat::default(),
             goal: None,
             catch_up: CatchUp::default(),
@@ -84,7 +90,24 @@ fn nonce(rng: &mut ChaCha20Rng) -> u128 {
 
 impl Core {
     pub(super) fn has_joined(&self) -> bool {
-        matches!(self.joining.phase, Phase::Joined)
+        self.joining.has_joined
+    }
+
+    /// Whether the member has reason to think that its log is as long as the committee's.
+    pub(super) fn is_level(&self) -> bool {
+        matches!(self.joining.phase, Phase::Joined) && !self.joining.has_missed
+    }
+
+    /// R6: a member that was paused or stalled asks a quorum again before it answers clients. Its
+    /// log may be growing merely because it is reading old messages.
+    pub(super) fn note_absence(&mut self, was_paused: bool) {
+        if was_paused || (self.has_joined() && self.is_stalled()) {
+            self.joining.has_missed = true;
+        } else if matches!(self.joining.phase, Phase::Joined) && self.joining.has_missed {
+            self.joining.has_missed = false;
+            (self.joining.phase, self.joining.asks) =
+                (Phase::asking(self.me, &mut self.rng), Repeat::default());
+        }
     }
 
     pub(super) fn is_caught_up(&self) -> bool {
@@ -175,7 +198,7 @@ impl Core {
             }
             let target = self.joining.goal_height();
             self.joining.phase = Phase::CatchingUp { target, since_ms: now_ms };
-            if self.has_no_past() && target > Height(0) {
+            if self.has_no_past() && target > Height(0) && !self.has_joined() {
                 self.joining.search = Some(Search::new(target));
             }
             self.clock.passed(now_ms, 1);
@@ -188,8 +211,10 @@ impl Core {
                 return self.ask(self.peers.linked());
             }
             self.joining.phase = Phase::Joined;
-            (self.turn.entered_ms, self.certifying.moved_ms) = (now_ms, now_ms);
-            self.outbox.hold(self.signer.order_vote());
+            if !std::mem::replace(&mut self.joining.has_joined, true) {
+                (self.turn.entered_ms, self.certifying.moved_ms) = (now_ms, now_ms);
+                self.outbox.hold(self.signer.order_vote());
+            }
         }
         let is_outrun = self.signer.high_qc().ballot.block.height
             > self.log.certified_height().plus(BEHIND_BATCHES);

@@ -107,6 +107,7 @@ pub struct Core {
     joining: Joining,
     resends: Resends,
     retiring: bool,
+    stepped_ms: u64,
     /// When a bundle, and when a proposal, was last seen.
     bundle_seen_ms: Option<u64>,
     block_seen_ms: u64,
@@ -150,6 +151,7 @@ impl Core {
             joining: Joining::new(me, &mut rng),
             resends: Resends::default(),
             retiring: false,
+            stepped_ms: now.steady_ms,
             bundle_seen_ms: None,
             block_seen_ms: 0,
             committee,
@@ -224,6 +226,8 @@ impl Core {
     pub fn step(&mut self, now: Now) -> Result<Vec<Action>, Halt> {
         self.clock = Clock::new(now);
         self.survey_peers();
+        let slept_ms = now.steady_ms - std::mem::replace(&mut self.stepped_ms, now.steady_ms);
+        self.note_absence(slept_ms > self.tuning.status_lifetime_ms());
         self.certify()?;
         self.catch_up()?;
         self.join();
@@ -254,7 +258,7 @@ impl Core {
         let voting = self.is_caught_up() && self.signer.is_trusted();
         let refusing = if !voting {
             Some(Reason::CatchingUp)
-        } else if self.is_stalled() {
+        } else if self.is_stalled() || !self.is_level() {
             Some(Reason::Stalled)
         } else {
             self.log.is_segment_full().then_some(Reason::SegmentFull)
