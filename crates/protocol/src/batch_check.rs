@@ -19,8 +19,34 @@ pub fn transactions<'a>(
     signatures(Transaction::DOMAIN, signed, rng)
 }
 
-/// Whether each key signed its digest under `domain`.
+/// Whether each key signed its digest under `domain`, by the library that is faster here.
 pub fn signatures(
+    domain: Domain,
+    signed: impl Iterator<Item = (PublicKey, Digest, Signature)>,
+    rng: &mut impl CryptoRng,
+) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    if !is_x86_feature_detected!("avx512ifma") {
+        return with_zebra(domain, signed, rng);
+    }
+    with_commonware(domain, signed, rng)
+}
+
+/// The faster on x86 without AVX-512 IFMA, as it uses AVX2.
+pub fn with_zebra(
+    domain: Domain,
+    signed: impl Iterator<Item = (PublicKey, Digest, Signature)>,
+    rng: &mut impl CryptoRng,
+) -> bool {
+    let mut batch = ed25519_zebra::batch::Verifier::new();
+    for (key, digest, signature) in signed {
+        batch.queue((key.0.into(), signature.0.into(), &domain.tag(&digest.0)));
+    }
+    batch.verify(rng).is_ok()
+}
+
+/// Three or four times as fast with AVX-512 IFMA.
+pub fn with_commonware(
     domain: Domain,
     signed: impl Iterator<Item = (PublicKey, Digest, Signature)>,
     rng: &mut impl CryptoRng,

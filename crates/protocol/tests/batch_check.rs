@@ -1,5 +1,5 @@
-//! Members check signatures in batches, and everybody else one by one, with another library. If
-//! the two disagreed on one signature, a member could certify what the ledger must reject.
+//! Members check signatures in batches, with one of two libraries, and everybody else one by one. If
+//! any two disagreed on one signature, a member could certify what the ledger must reject.
 
 use larkspur_proof::{
     PublicKey, Signature, Transaction, TransactionDraft, codec::Codec, fixtures::Fixture,
@@ -29,7 +29,12 @@ fn assert_all_checks_say(
     let mut rng = ChaCha20Rng::from_seed(edge.id().hash().0);
     for (before, len) in [(0, 0), (0, 1), (1, 1), (3, 7), (8, 8), (9, 40), (200, others.len())] {
         let batch = others[..before].iter().chain([edge]).chain(&others[before..len]);
-        assert_eq!(batch_check::transactions(batch, &mut rng), good, "among {len}: {edge:?}");
+        let signed = batch.map(|tx| (tx.sender(), tx.id().hash(), tx.signature()));
+        let answers = [
+            batch_check::with_commonware(Transaction::DOMAIN, signed.clone(), &mut rng),
+            batch_check::with_zebra(Transaction::DOMAIN, signed, &mut rng),
+        ];
+        assert_eq!(answers, [good; 2], "among {len}: {edge:?}");
     }
 }
 
