@@ -1,6 +1,5 @@
 import json
 import os
-import re
 import signal
 import subprocess
 from contextlib import contextmanager
@@ -33,14 +32,10 @@ class Dev:
 
 @contextmanager
 def run_dev(dir):
-    command = [os.environ["LARKSPUR_BIN"], "dev", "--base-port", "0", "--round-seconds", "0.5"]
+    command = [os.environ["LARKSPUR_BIN"], "dev", "--json", "--base-port=0", "--round-seconds=0.5"]
     with subprocess.Popen(command, cwd=dir, stdout=subprocess.PIPE, text=True) as process:
         try:
-            pids = []
-            for line in process.stdout:
-                pids += map(int, re.findall(r"process (\d+)", line))
-                if len(pids) == 4:
-                    break
+            pids = json.loads(process.stdout.readline())["pids"]
             yield Dev(dir, Committee.load(dir / "larkspur-dev/committee.json"), pids)
         finally:
             process.send_signal(signal.SIGINT)
