@@ -13,6 +13,8 @@ use crate::{
 const BARRED_MS: u64 = 60_000;
 /// How long a lane that withheld a bundle is proposed only once a view.
 const HELD_BACK_MS: u64 = 10_000;
+/// A lane's turn has at most this many bundles, so that tiny ones cannot fill a block either.
+const TURN_BUNDLES: usize = BLOCK_BUNDLES / 8;
 
 #[derive(Default)]
 struct Queue {
@@ -41,6 +43,8 @@ pub struct Pool {
     /// A little over what a member may have out, as its log may be ahead of this one.
     limit: Load,
     max_held_back: usize,
+    /// The lane whose turn it was when the last block became full.
+    cut_off: Option<MemberId>,
 }
 
 /// The bundles for one block.
@@ -57,6 +61,7 @@ impl Pool {
             queues: committee.ids().map(|_| Queue::default()).collect(),
             limit: Load { transactions: transactions / 4 * 5, bytes: bytes / 4 * 5 },
             max_held_back: committee.max_faulty(),
+            cut_off: None,
         }
     }
 
@@ -128,10 +133,11 @@ impl Pool {
         }
     }
 
-    /// L3: takes one bundle from each lane in turn, starting at `first_lane`, until none is left
-    /// or the block is full. Held-back lanes go only into a view's last block.
+    /// L3: gives each lane a turn of one full bundle's load, until none is left or the block is
+    /// full. It starts where a full block stopped, or else at `first_lane`. Held-back lanes go only
+    /// into a view's last block.
     pub fn select(
-        &self,
+        &mut self,
         cursors: &[Cursor],
         first_lane: usize,
         is_last: bool,
@@ -140,21 +146,82 @@ impl Pool {
         let is_open = |queue: &Queue| {
             queue.barred_until_ms <= now_ms && (is_last || queue.held_back_until_ms <= now_ms)
         };
+        let first_lane = self.cut_off.take().map_or(first_lane, MemberId::index);
         let lanes = (0..cursors.len()).map(|turn| (first_lane + turn) % cursors.len());
         let mut ready: std::collections::VecDeque<_> = lanes
             .filter(|&lane| is_open(&self.queues[lane]))
             .filter_map(|lane| self.queues[lane].next(cursors[lane]))
             .collect();
         let (mut bundles, mut load) = (Vec::new(), Load::default());
-        while let Some(bundle) = ready.pop_front() {
-            load += bundle.load();
-            if !load.fits(Load::BLOCK_LIMIT) || bundles.len() == BLOCK_BUNDLES {
-                return Selection { bundles, is_full: true };
+        while let Some(first) = ready.pop_front() {
+            let (lane, mut next, mut turn) = (first.name().lane, Some(first), Load::default());
+            for _ in 0..TURN_BUNDLES {
+                let Some(bundle) = next.filter(|it| (turn + it.load()).fits(Load::BUNDLE_LIMIT))
+                else {
+                    break;
+                };
+                (turn, load) = (turn + bundle.load(), load + bundle.load());
+                if !load.fits(Load::BLOCK_LIMIT) || bundles.len() == BLOCK_BUNDLES {
+                    self.cut_off = Some(lane);
+                    return Selection { bundles, is_full: true };
+                }
+                next = self.queues[lane.index()].next(bundle.name().cursor.next());
+                bundles.push(bundle.clone());
             }
-            let name = bundle.name();
-            ready.extend(self.queues[name.lane.index()].next(name.cursor.next()));
-            bundles.push(bundle.clone());
+            ready.extend(next);
         }
         Selection { bundles, is_full: false }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{MemberSet, Signature, fixtures::Fixture};
+
+    use super::*;
+
+    const SIZE: usize = 31;
+
+    /// The lanes of each block's bundles, until none is left. `backlog` gives a lane's number of
+    /// bundles, and of transactions in each.
+    fn blocks(backlog: impl Fn(MemberId) -> (u64, usize)) -> Vec<Vec<MemberId>> {
+        let fixture = Fixture::new(SIZE);
+        let (mut pool, mut cursors) = (Pool::new(&fixture.committee), [Cursor::default(); SIZE]);
+        for lane in fixture.committee.ids() {
+            let (bundles, count) = backlog(lane);
+            let transactions = vec![fixture.transaction(0, 0); count];
+            for cursor in (0..bundles).map(|sequence| Cursor { incarnation: 1, sequence }) {
+                let bundle = Bundle::new(lane, cursor, &transactions, |_| Signature([0; 64]));
+                pool.insert(Arc::new(bundle), &cursors);
+            }
+        }
+        let block = |height| {
+            let bundles = pool.select(&cursors, height, false, 0).bundles;
+            let take = |bundle: Arc<Bundle>| {
+                let name = bundle.name();
+                assert!(cursors[name.lane.index()].admits(name.cursor));
+                cursors[name.lane.index()] = name.cursor.next();
+                name.lane
+            };
+            Vec::from_iter(bundles.into_iter().map(take))
+        };
+        (0..).map(block).take_while(|lanes| !lanes.is_empty()).collect()
+    }
+
+    /// A member whose lane does not move gives up on the leader.
+    #[test]
+    fn in_a_burst_no_lane_has_a_second_turn_before_all_have_had_one() {
+        let blocks = blocks(|_| (8, Load::BUNDLE_LIMIT.transactions));
+        for turns in blocks.concat().chunks(SIZE) {
+            assert_eq!(MemberSet::from_iter(turns.iter().copied()).len(), SIZE);
+        }
+    }
+
+    #[test]
+    fn lanes_that_flood_do_not_starve_those_with_small_bundles() {
+        let floods = |lane: MemberId| lane.0 < 10;
+        let full = Load::BUNDLE_LIMIT.transactions;
+        let blocks = blocks(|lane| if floods(lane) { (20, full) } else { (20, 10) });
+        assert!(blocks[2..].concat().into_iter().all(floods));
     }
 }
