@@ -196,6 +196,14 @@ impl Signer {
         Ok(())
     }
 
+    /// R4: a torn first write can leave a tip without its batches. A member that may sign nothing
+    /// has promised nothing by it, and must not be made to fetch the log from its beginning.
+    pub fn note_empty_log(&mut self) {
+        if !self.trusted {
+            self.tip = (Height(0), Digest::ZERO);
+        }
+    }
+
     /// C2: sign only headers of that chain. `newest_first` must lead back from its tip.
     pub fn shares<'a>(&self, newest_first: impl Iterator<Item = &'a Header>) -> Vec<Unsynced> {
         let (mut shares, mut expected) = (Vec::new(), self.tip.1);

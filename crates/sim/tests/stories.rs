@@ -109,6 +109,20 @@ fn a_wiped_member_starts_midway_after_its_peers_have_pruned() {
     assert_eq!(coverage.count(Path::RecoveredFromWipe), 5);
 }
 
+/// The tear leaves promises that name a batch, and no batch. That is still an empty log.
+#[test]
+fn a_wiped_member_whose_first_write_tears_starts_midway_again() {
+    let coverage = play(5, |seed| {
+        let mut scenario = Scenario { healed_ms: 10_000, ..Scenario::calm(seed, 4) };
+        scenario.parameters.max_lifetime_ms = 1_500;
+        scenario
+            .with(8_000, 100, &[2], Fault::Wipe)
+            .with(8_000, 700, &[2], Fault::SlowDisk(1_000_000))
+            .with(8_700, 10, &[2], Fault::Crash(LastWrite::Torn))
+    });
+    assert_eq!((coverage.count(Path::TornWrite), coverage.count(Path::MidwayStart)), (5, 10));
+}
+
 #[test]
 fn a_member_whose_disk_was_rolled_back_notices_and_comes_back() {
     let coverage = play(5, |seed| Scenario::calm(seed, 4).with(500, 1_500, &[2], Fault::Rollback));

@@ -119,8 +119,11 @@ impl Core {
         let Setup { committee, me, tuning, keys, verify, ids, recovered, seed } = setup;
         let (size, mut rng) = (committee.size(), ChaCha20Rng::from_seed(seed));
         let mut judge = Judge::new(committee.clone(), verify);
-        let signer = Signer::new(committee.clone(), keys, recovered.promises, &mut judge)?;
+        let mut signer = Signer::new(committee.clone(), keys, recovered.promises, &mut judge)?;
         let (log, root) = Log::new(committee.clone(), ids, recovered.certified, recovered.drafts)?;
+        if log.last().height == Height(0) {
+            signer.note_empty_log();
+        }
         let mut chain = Chain::new(committee.clone(), root);
         for body in &recovered.bodies {
             let node = Node::from_body(body).map_err(|_| Halt::Unreadable("block"))?;
