@@ -9,6 +9,7 @@ use larkspur_proof::{
     Batch, Committee, Digest, Entries, Header, Inbox, Position, Round, RoundHeader, SecretKey,
     Transaction, TxId, codec::length, merkle::History,
 };
+use larkspur_store::Ids;
 
 use crate::{Archive, Rejection};
 
@@ -125,7 +126,9 @@ impl Book {
         if header.round() > self.posted.round() {
             self.check_absorbs(batch)?;
         }
-        check_entries(batch, archive)?;
+        check_sequenceable(batch)?;
+        let ids = batch.entries.transactions().iter().map(Transaction::id);
+        check_positions(header.first, ids, batch.entries.voids(), archive)?;
         archive.append(batch)?;
         self.history.push(&header.digest());
         self.posted = header.clone();
@@ -238,23 +241,56 @@ impl Book {
     }
 }
 
-/// G5: a slot is void if and only if its transaction has an earlier position, and the committee
-/// adds nothing that is ledger-only or expired.
-fn check_entries(batch: &Batch, archive: &impl Archive) -> Result<(), Rejection> {
-    let (header, transactions) = (batch.header(), batch.entries.transactions());
-    let mut seen = HashSet::with_capacity(transactions.len());
-    for (entry, transaction) in (0..).zip(transactions) {
-        let (id, position) = (transaction.id(), header.first.plus(entry));
-        let forbidden = transaction.is_ledger_only() || id.expiry_ms() < header.log_time_ms;
-        if entry >= header.forced && forbidden {
-            return Err(Rejection::NotSequenceable(position));
-        }
-        let earlier = !seen.insert(id) || archive.index_of(id)?.is_some();
-        match (batch.entries.is_void(entry), earlier) {
-            (true, false) => return Err(Rejection::FalseVoid(position)),
-            (false, true) => return Err(Rejection::Duplicate(position)),
+/// G5: the committee adds nothing that is ledger-only or expired.
+fn check_sequenceable(batch: &Batch) -> Result<(), Rejection> {
+    let header = batch.header();
+    let mut own = (0..).zip(batch.entries.transactions()).skip(header.forced as usize);
+    match own.find(|(_, tx)| tx.is_ledger_only() || tx.id().expiry_ms() < header.log_time_ms) {
+        Some((entry, _)) => Err(Rejection::NotSequenceable(header.first.plus(entry))),
+        None => Ok(()),
+    }
+}
+
+/// G5: a slot is void if and only if its transaction has an earlier position. Ids are told apart
+/// exactly as members do it, or one pair made to look alike would stop settlement for good.
+fn check_positions<'a>(
+    first: Position,
+    ids: impl ExactSizeIterator<Item = &'a TxId>,
+    voids: &[u32],
+    archive: &impl Archive,
+) -> Result<(), Rejection> {
+    let mut seen = HashSet::with_capacity(ids.len());
+    for (entry, id) in (0..).zip(ids) {
+        let earlier = !seen.insert(Ids::compared_part(id)) || archive.index_of(id)?.is_some();
+        match (voids.binary_search(&entry).is_ok(), earlier) {
+            (true, false) => return Err(Rejection::FalseVoid(first.plus(entry))),
+            (false, true) => return Err(Rejection::Duplicate(first.plus(entry))),
             _ => {}
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+    use larkspur_protocol::IdIndex;
+    use larkspur_store::{Options, Store};
+
+    use super::*;
+    use crate::MemoryArchive;
+
+    /// The ids are made up, as a real pair takes about 2^64 hashes.
+    #[test]
+    fn the_ledger_takes_the_voids_that_members_make_among_ids_that_nearly_agree() {
+        let (dir, committee) = (tempfile::tempdir().unwrap(), Fixture::new(4).committee);
+        let mut index = Store::open(dir.path(), committee, Options::default()).unwrap().ids;
+        let differing_at = |byte| TxId(std::array::from_fn(|at| u8::from(at == byte)));
+        let ids = Vec::from_iter((0..=size_of::<TxId>()).map(differing_at));
+        let slots = (0..).zip(&ids).filter(|&(entry, id)| !index.claim(id, entry).unwrap());
+        let voids = Vec::from_iter(slots.map(|(entry, _)| entry as u32));
+        assert!(!voids.is_empty());
+        check_positions(Position::default(), ids.iter(), &voids, &MemoryArchive::default())
+            .unwrap();
+    }
 }

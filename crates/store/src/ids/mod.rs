@@ -13,7 +13,7 @@ use larkspur_proof::{TxId, codec_of_fields};
 use larkspur_protocol::{IdIndex, IndexFailure};
 
 pub(crate) use closed::{Closed, Frontier};
-use live::{Key, Live};
+use live::{BUCKET_MS, Key, Live};
 use run::RunWriter;
 
 use crate::{Error, directory::Directory, reader::NO_PANIC};
@@ -73,6 +73,12 @@ impl Ids {
         // Memory first: an id leaves it only after its run can be found.
         let index = self.0.live.shard(key).get(key);
         if index.is_some() { Ok(index) } else { self.in_runs(id, key) }
+    }
+
+    /// All that the index compares of an id. Two ids that agree in it count as one.
+    pub fn compared_part(id: &TxId) -> (u64, u128) {
+        let ShortId { expiry_ms, hash } = ShortId::of(id);
+        (expiry_ms / BUCKET_MS, hash)
     }
 
     fn in_runs(&self, id: ShortId, key: Key) -> Result<Option<u64>, Error> {
