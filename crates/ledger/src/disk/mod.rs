@@ -6,6 +6,7 @@
 //! | `forced` | forced transactions | before a receipt leaves |
 //! | `header-tree` | the Merkle tree of posted headers | before a round settles them |
 //! | `rounds` | final rounds | before anyone hears of one, and after all that it covers |
+//! | `forced.end`, `rounds.end` | how much of that file is synced; overwritten in place | never |
 
 mod batches;
 mod header_tree;

@@ -19,11 +19,15 @@ pub(super) const FRAME_BYTES: u64 = 8;
 pub(super) struct Records {
     file: File,
     path: PathBuf,
+    /// Says how much of `file` has been synced, which tells rot at its end from a torn write. It is
+    /// itself never synced: if a power loss leaves it behind, it still says nothing false.
+    end_note: File,
 }
 
 impl Records {
     pub(super) fn open(path: &Path) -> Result<Self, DiskError> {
-        Ok(Self { file: super::open_file(path)?, path: path.to_owned() })
+        let end_note = super::open_file(&path.with_extension("end"))?;
+        Ok(Self { file: super::open_file(path)?, path: path.to_owned(), end_note })
     }
 
     pub(super) fn len_bytes(&self) -> Result<u64, DiskError> {
@@ -35,7 +39,7 @@ impl Records {
         let (len, sum) = (length(payload.len()), checksum(end, payload));
         let record = [&len.to_be_bytes()[..], &sum.to_be_bytes(), payload].concat();
         self.file.write_all_at(&record, end).and_then(|()| self.file.sync_data()).at(&self.path)?;
-        Ok(end + record.len() as u64)
+        self.note_end(end + record.len() as u64)
     }
 
     /// The payloads of the records from `start` to `end`, all of which were synced.
@@ -52,11 +56,27 @@ impl Records {
         take_records(&mut rest, len);
         let end = len - rest.len() as u64;
         // Only the last record can be torn. One with a successor was synced, and answered for.
-        if take_frame(&mut rest).is_some() && !take_records(&mut rest, len).is_empty() {
+        let has_successor =
+            take_frame(&mut rest).is_some() && !take_records(&mut rest, len).is_empty();
+        if has_successor || self.noted_end().is_some_and(|noted| end < noted) {
             return Err(self.damaged(end));
         }
         self.file.set_len(end).and_then(|()| self.file.sync_all()).at(&self.path)?;
+        self.note_end(end)
+    }
+
+    fn note_end(&self, end: u64) -> Result<u64, DiskError> {
+        let note = [&end.to_be_bytes()[..], &checksum(end, &[]).to_be_bytes()].concat();
+        self.end_note.write_all_at(&note, 0).at(&self.path)?;
         Ok(end)
+    }
+
+    /// `None` if the note is missing or broken.
+    fn noted_end(&self) -> Option<u64> {
+        let (mut end, mut sum) = ([0; 8], [0; 4]);
+        self.end_note.read_exact_at(&mut end, 0).ok()?;
+        self.end_note.read_exact_at(&mut sum, 8).ok()?;
+        Some(u64::from_be_bytes(end)).filter(|&end| checksum(end, &[]).to_be_bytes() == sum)
     }
 
     fn damaged(&self, offset: u64) -> DiskError {

@@ -80,11 +80,12 @@ async fn a_torn_forced_record_is_dropped_and_its_slot_goes_to_the_next() {
     let mut ledger = TestLedger::new();
     let [answered, torn, next] = ledger.transactions();
     ledger.force(&answered).await.unwrap();
-    let synced = fs::read(ledger.file("forced")).unwrap();
+    let [synced, noted] = ["forced", "forced.end"].map(|it| fs::read(ledger.file(it)).unwrap());
     ledger.force(&torn).await.unwrap();
     for tear in tears(&fs::read(ledger.file("forced")).unwrap()[synced.len()..]) {
         ledger.stop();
         fs::write(ledger.file("forced"), [&synced[..], &tear].concat()).unwrap();
+        fs::write(ledger.file("forced.end"), &noted).unwrap();
         ledger.start().unwrap();
         assert_eq!(ledger.standing(&torn).await, Err(Code::NotFound));
         assert_eq!(ledger.force(&next).await, Ok(Receipt(at(1, 1))));
@@ -96,12 +97,13 @@ async fn a_torn_forced_record_is_dropped_and_its_slot_goes_to_the_next() {
 async fn a_torn_round_is_closed_again_with_every_receipt_kept() {
     let mut ledger = TestLedger::new();
     let (first, [forced]) = (ledger.close().await, ledger.transactions());
-    let synced = fs::read(ledger.file("rounds")).unwrap();
+    let [synced, noted] = ["rounds", "rounds.end"].map(|it| fs::read(ledger.file(it)).unwrap());
     ledger.force(&forced).await.unwrap();
     ledger.close().await;
     for tear in tears(&fs::read(ledger.file("rounds")).unwrap()[synced.len()..]) {
         ledger.stop();
         fs::write(ledger.file("rounds"), [&synced[..], &tear].concat()).unwrap();
+        fs::write(ledger.file("rounds.end"), &noted).unwrap();
         ledger.start().unwrap();
         assert_eq!(ledger.base().status().await.unwrap().final_round.as_ref(), Some(&first.round));
         ledger.close().await;
@@ -131,6 +133,23 @@ async fn damage_to_what_was_answered_for_stops_the_start() {
         ledger.stop();
         damage(&ledger);
         assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::Damaged(_)))));
+    }
+}
+
+/// None of these leaves a good record after the bad one, so each could pass for a torn write.
+#[tokio::test]
+async fn damage_at_the_end_of_a_file_is_not_taken_for_a_torn_write() {
+    let damages: [fn(&mut Vec<u8>); 3] =
+        [|bytes| *bytes.last_mut().unwrap() ^= 1, |bytes| bytes[1] ^= 1, Vec::clear];
+    for (file, damage) in ["forced", "rounds"].into_iter().flat_map(|f| damages.map(|it| (f, it))) {
+        let mut ledger = TestLedger::new();
+        ledger.close().await;
+        for transaction in ledger.transactions::<3>() {
+            ledger.force(&transaction).await.unwrap();
+        }
+        ledger.stop();
+        edit(&ledger, file, damage);
+        assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::Damaged(_)))), "{file}");
     }
 }
 
