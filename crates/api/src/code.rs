@@ -79,7 +79,7 @@ codes! {
         "Use this network's current committee file.";
     Expired "expired" 410 FailedPrecondition Never
         "The transaction's expiry has passed, and this server knows no position for it."
-        "Look the id up once certified log time is past the expiry, before signing a replacement.";
+        "Before signing a replacement, look the id up at the ledger too: it may have been forced.";
     LifetimeTooLong "lifetime_too_long" 400 InvalidArgument Never
         "The transaction's expiry is further ahead than the network allows."
         "Check your clock, and stay within the committee file's `max_lifetime_ms`.";
@@ -112,7 +112,7 @@ codes! {
         "The outcome is unknown. Send the same bytes again, to any member.";
     NotFound "not_found" 404 NotFound Later
         "The server knows of no such transaction or position yet."
-        "Ask again. An id can gain a position until certified log time is past its expiry.";
+        "Ask again, and ask the ledger: members see a forced transaction only once its round is final.";
     Pruned "pruned" 410 OutOfRange Elsewhere
         "The server no longer keeps that part of the log."
         "Ask the ledger, or a member with longer retention.";

@@ -14,7 +14,10 @@ people, and do change. Treat a code that you do not know as `internal`.
 
 **A refusal means "not taken here", never "not sequenced".** Another member may have the same
 transaction, and a faulty member may refuse falsely. Sending the same bytes again is always safe.
-Signing a replacement is safe only once the first can no longer get a position.
+Signing a replacement is safe only once the first can no longer get a position. Its expiry is
+not enough: whoever had its bytes may have forced it, and it then settles up to a round later. Wait
+until the ledger has closed a round after the expiry and has settled a batch whose log time is past
+it. If the ledger then says `not_found`, it is dead.
 
 | where | the code is in |
 |---|---|
