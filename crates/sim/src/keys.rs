@@ -51,11 +51,11 @@ impl Keyring {
     }
 }
 
-/// The digest, then the signer as a set, then zeros.
+/// The digest, then the signers as often as they fit, so that a garbled byte forges nothing.
 fn stamp<const N: usize>(digest: &Digest, signers: u128) -> [u8; N] {
     let mut bytes = [0; N];
     bytes[..32].copy_from_slice(&digest.0);
-    bytes[32..48].copy_from_slice(&signers.to_be_bytes());
+    bytes[32..].chunks_exact_mut(16).for_each(|set| set.copy_from_slice(&signers.to_be_bytes()));
     bytes
 }
 
@@ -113,4 +113,19 @@ pub fn forged(draft: TransactionDraft) -> Transaction {
 
 pub fn is_well_signed(transaction: &Transaction) -> bool {
     transaction.signature().0 == stamp(&transaction.id().hash(), 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_change_of_one_byte_makes_a_signature_another_members() {
+        let (digest, mut verifier) = (Digest([9; 32]), CheapVerifier { size: 4 });
+        for (at, byte) in (0..64).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
+            let mut signature = CheapKeys(MemberId(1)).sign(&digest);
+            signature.0[at] = byte;
+            assert!(!verifier.signatures(&[(MemberId(0), digest, signature)]));
+        }
+    }
 }
