@@ -25,13 +25,18 @@ python() {
   sdk/python/test.sh
 }
 
+typescript() {
+  cargo build --locked --release --bin larkspur
+  sdk/typescript/test.sh
+}
+
 deploy() {
   cargo build --locked --release --bin larkspur
   deploy/test.sh
 }
 
 parts=("$@")
-[ $# -gt 0 ] || parts=(lint rust simulate python deploy)
+[ $# -gt 0 ] || parts=(lint rust simulate python typescript deploy)
 for part in "${parts[@]}"; do
   echo "=== $part"
   began=$SECONDS

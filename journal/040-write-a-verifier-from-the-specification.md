@@ -22,7 +22,7 @@ repeated key, a byte order mark and an epoch of 2^64 - 1. They differed on two:
 | where | what was missing | how we knew |
 |---|---|---|
 | formats, 3 | How numbers and strings may be spelled, and that common parsers hide a repeated key and round a large epoch. | The comparison above. |
-| formats, 6 | That one certificate covers a run of headers. | Without it a reader in JavaScript falls behind: [042](042-share-certificate-checks-in-javascript.md). |
+| formats, 6 | That one certificate covers a run of headers. | Without it a reader in JavaScript falls behind: [043](043-share-certificate-checks-in-javascript.md). |
 | formats, 9 | Whether an inbox's 6 MiB counts payloads or encodings. | A ledger took 95 payloads of 64 KiB and refused the 96th. So: encodings. |
 | formats, 11 | That a batch's expected entries leave out void slots. | Read off the vectors. |
 | api, Submit | When to believe a refusal. `never` reads as final, but one member may lie. | Writing `submit`. It takes f+1. |
