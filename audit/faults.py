@@ -25,6 +25,7 @@ from schedule import ALL, EPISODES, LEDGER, Schedule
 
 TICK_SECONDS = 0.02
 RESTART_SECONDS = 1
+STOP_SECONDS = 3  # How long a process may take to end after a failed write.
 PR_SET_PDEATHSIG = 1
 KEEP_DOWN = ("kill", "wipe", "rollback")
 
@@ -151,7 +152,8 @@ class Host:
         if self.process and self.process.poll() is not None:
             # A failed write may stop a process, and a power cut may reach it just before this script.
             is_cut = any(cut.begin <= now < cut.end for cut in self.power_cuts)
-            excused = "fill" in kinds or (is_cut and self.process.returncode == -signal.SIGKILL)
+            was_full = any(f.kind == "fill" and f.begin <= now < f.end + STOP_SECONDS for f in self.faults)
+            excused = was_full or (is_cut and self.process.returncode == -signal.SIGKILL)
             self.log("down" if excused else "crash", f"exit_{self.process.returncode}")
             self.process, self.is_up = None, False
             self.start_at = time.monotonic() + RESTART_SECONDS

@@ -44,6 +44,7 @@ impl Checker<'_> {
                 self.report.judge(Check::TrueExpired, is_true, example);
             }
             Err(UNREACHABLE | "overloaded" | "inbox_full" | "disk_full") => {}
+            Err("shutting_down") if self.is_ledger_down(call) => {}
             Err(code) => {
                 self.report.judge(
                     Check::P4TrueRefusal,
@@ -66,6 +67,7 @@ impl Checker<'_> {
         let answer = match answer {
             Ok(answer) => answer,
             Err(UNREACHABLE | "overloaded") => return Ok(()),
+            Err("shutting_down") if self.is_ledger_down(call) => return Ok(()),
             Err(code) => {
                 let is_true = code == "not_found" && !self.ledger_must_know(&fate, call);
                 self.report.judge(Check::TrueNotFound, is_true, example);
@@ -92,6 +94,10 @@ impl Checker<'_> {
             None => self.report.judge(Check::Proofs, false, example),
         }
         Ok(())
+    }
+
+    fn is_ledger_down(&self, call: Call) -> bool {
+        self.faults.outages(Host::Ledger).iter().any(|outage| outage.contains(&call.answered_ms))
     }
 
     fn was_settled(&self, fate: &Fate, call: Call) -> bool {

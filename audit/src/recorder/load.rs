@@ -140,6 +140,8 @@ impl Load {
     }
 
     fn submit(&mut self, signed: Signed) {
+        // What is forced again may be pending still, and must not be left with two times to retry.
+        self.forget(signed.recipe.serial);
         self.try_next(Pending { signed, tries: 0, member: None, retry_ms: 0 });
     }
 
@@ -165,8 +167,8 @@ impl Load {
     fn send_again(&mut self, now_ms: u64) {
         while let Some(&(due_ms, serial)) = self.retries.first()
             && due_ms <= now_ms
-            && let Some(pending) = self.forget(serial)
         {
+            let pending = self.forget(serial).expect("only what is pending has a time to retry");
             // One try comes after the expiry, when the answer is hardest to get right.
             if pending.signed.recipe.expiry_ms < now_ms {
                 self.send(self.context.any_member(), &pending.signed, false);
