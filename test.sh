@@ -35,8 +35,13 @@ deploy() {
   deploy/test.sh
 }
 
+audit() {
+  cargo build --locked --release --bin larkspur
+  audit/test.sh
+}
+
 parts=("$@")
-[ $# -gt 0 ] || parts=(lint rust simulate python typescript deploy)
+[ $# -gt 0 ] || parts=(lint rust simulate python typescript deploy audit)
 for part in "${parts[@]}"; do
   echo "=== $part"
   began=$SECONDS

@@ -1,4 +1,4 @@
-//! P3, judged apart for each episode so that calm ones cannot hide a slow one.
+//! P3, judged apart after each fault so that calm times cannot hide a slow one.
 
 use std::collections::BTreeMap;
 
