@@ -1,0 +1,53 @@
+# 050: Audit the promises from the documents alone
+
+## The problem
+
+`larkspur check` was written beside the system, and shares its formats, its SDK and its authors'
+assumptions. What both get wrong, neither shows.
+
+## What we chose
+
+`audit/` was written by someone who read the documents and the `.proto` files, and no Rust. These
+choices were reasoned, not measured against rivals.
+
+- **The recorder judges nothing, and has no SDK.** An SDK hides a wrong answer by asking another
+  member. The record has every answer, including those that came too late to matter.
+- **Refusals are claims, and are checked.** `expired`, `not_found`, `pruned` and a status with no
+  refusal are each held against what the client knew when it asked, and against the settled log.
+- **Ask at the worst moment.** A member that failed a probe is asked forty times a second about the
+  newest thing that it has no excuse not to know.
+- **Record recipes, not transactions.** 1.3 million transactions took 342 MiB, and 10 s to check. A
+  recorder at 10,000 a second used half a core and 85 MB.
+- **Doctor a real record.** A made-up one would share the checker's assumptions. The test fails unless
+  every check is tripped by some doctoring. P7 gets a real fork, from two keys that each run twice.
+
+`formats.md` was enough: the second verifier agreed with the vectors of the nine sections that it
+reads on the first run.
+
+## What it found
+
+All on one machine, with four or seven members.
+
+1. **A member that woke from a pause denied confirmed transactions.** For up to 370 ms it replayed
+   what was in its sockets, saw commits, and took itself to be level. It said `not_found` of
+   transactions confirmed over 3 s before. The first run of `audit/test.sh` showed the stale status;
+   aimed look-ups then showed the denial. Fixed by "After a pause or a stall, ask a quorum again before
+   telling clients anything is not found". With that, the same schedules showed neither.
+2. **A resubmission can get `pruned` while its id is still kept.** With `retention_seconds = 2`, the
+   same bytes sent 1.5 s after their expiry got `pruned`, before any round had closed after that expiry.
+   The API promised the same position until then. It was seen once.
+
+Both are wrong refusals. Neither puts anything wrong in the log, so comparing confirmations with the
+log cannot show them.
+
+## What the audit got wrong
+
+- It called `pruned` on a `Submit` stream an unknown code. It is documented, and is now checked for truth.
+- It called the ledger's `shutting_down` false, and its exit 0.4 s after a full disk was freed a crash.
+  G12 lets it stop after a failed write. The code now passes only while the fault log has the ledger
+  down, and the exit only within 3 s of a full disk.
+- Its own failover stopped for good when a pending transaction was forced again. That showed as waits
+  as long as a pause, which we first put down to a busy machine.
+
+P3 failed in some windows (p50 of up to 353 ms) while other work kept the 32 cores at a load of about
+100. That says nothing either way, and is why the small run reports waits without judging them.
