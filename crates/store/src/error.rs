@@ -24,6 +24,9 @@ pub enum Error {
     /// See [`Damage`].
     #[error(transparent)]
     Damaged(#[from] Damage),
+    /// See [`OpenError::Unreadable`].
+    #[error("{} is intact, but was written by a build with another format", .0.display())]
+    Unreadable(PathBuf),
     /// There is no room for a write.
     #[error("the disk is full: cannot write {}", .0.display())]
     Full(PathBuf),
@@ -88,6 +91,7 @@ impl From<Error> for OpenError {
     fn from(error: Error) -> Self {
         match error {
             Error::Damaged(damage) => Self::Damaged(damage),
+            Error::Unreadable(path) => Self::Unreadable(path),
             other => Self::Disk(other),
         }
     }
@@ -96,6 +100,15 @@ impl From<Error> for OpenError {
 impl Error {
     pub(crate) fn damaged(path: &Path, what: impl ToString) -> Self {
         Self::Damaged(Damage { path: path.into(), what: what.to_string() })
+    }
+
+    /// For bytes that passed their checksum and do not decode. No disk does that, and to call it
+    /// damage would have every member discard its data after one bad upgrade.
+    pub(crate) fn undecodable(path: &Path, error: larkspur_proof::Error) -> Self {
+        match error {
+            larkspur_proof::Error::Mismatch(_) => Self::damaged(path, error),
+            _ => Self::Unreadable(path.into()),
+        }
     }
 }
 

@@ -147,7 +147,7 @@ fn finished_files(
 }
 
 fn replay(file: &LogFile, tables: &[Bytes], catalog: &mut Catalog) -> Result<Tail, Error> {
-    let malformed = |error| Error::damaged(&file.path, error);
+    let malformed = |error| Error::undecodable(&file.path, error);
     let Checkpoint { chapter, mut tail } =
         Checkpoint::from_bytes(tables[0].clone()).map_err(malformed)?;
     catalog.recent = chapter;

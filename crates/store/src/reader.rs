@@ -180,7 +180,8 @@ impl Log {
 
     /// Decodes bytes that came from `place`.
     pub fn decode<T: Codec>(&self, place: Place, bytes: Bytes) -> Result<T, Error> {
-        T::from_bytes(bytes).map_err(|error| self.damaged(place, error))
+        let path = || self.directory.numbered(Kind::Log, place.file);
+        T::from_bytes(bytes).map_err(|error| Error::undecodable(&path(), error))
     }
 
     pub fn damaged(&self, place: Place, what: impl ToString) -> Error {

@@ -78,6 +78,6 @@ codec_of_fields!(Checkpoint { chapter, tail });
 impl Checkpoint {
     pub fn read_from(file: &LogFile, mark: &Mark) -> Result<Self, Error> {
         let table = frame::first_table(file, mark)?;
-        Self::from_bytes(table).map_err(|error| Error::damaged(&file.path, error))
+        Self::from_bytes(table).map_err(|error| Error::undecodable(&file.path, error))
     }
 }

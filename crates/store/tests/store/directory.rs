@@ -3,6 +3,7 @@
 use std::{env, fs, process::Command};
 
 use larkspur_proof::{Height, MemberId, fixtures::Fixture};
+use larkspur_protocol::Record;
 use larkspur_store::{Error, OpenError, Options, Store};
 
 use crate::support::*;
@@ -91,6 +92,18 @@ fn any_missing_log_file_but_the_spare_is_damage() {
         fs::rename(&hidden, path).unwrap();
     }
     disk.open();
+}
+
+/// A member discards damaged data by itself, and an upgrade reaches every member.
+#[test]
+fn intact_records_of_another_version_are_not_taken_for_damage() {
+    let (disk, (mut body, source)) = (Disk::new(), body(&CHAIN[0]));
+    body.parts[1] = [&[2], &body.parts[1][1..]].concat().into();
+    let records = vec![Record::Body(body), Record::Batch(draft(&CHAIN[0]), source)];
+    disk.open().writer.commit(&write(records)).unwrap();
+    let before = disk.contents();
+    assert!(matches!(disk.try_open(), Err(OpenError::Unreadable(_))));
+    assert!(disk.contents() == before);
 }
 
 #[test]
