@@ -25,9 +25,11 @@ added, and had never met a fault. Real processes play a few schedules a minute, 
 | commit | FROM | seeds with 4, 5, 7, 10, 31 members | simulated | batches | transactions | slowest recovery | failed |
 |---|---|---|---|---|---|---|---|
 | `5cfd7d6` | 0 | 71,479, 6,017, 19,963, 2,065, 476 | 170 h | 6,192,252 | 15,303,754 | 15.9 s | 0 |
-SECOND
+| `d059bed` | 100,000 | 71,635, 5,969, 19,947, 1,960, 489 | 170 h | 6,210,306 | 15,209,930 | 19.9 s | 1 |
+| `9217601` | 100,000 | the same | 170 h | 6,223,616 | 15,209,831 | 13.8 s | 0 |
 
-The first took 41 CPU minutes. It took every rare path:
+The one failure was the simulator's own: see "What we got wrong". The first campaign took 41 CPU
+minutes. It took every rare path:
 
 | path | times | path | times |
 |---|---|---|---|
@@ -118,6 +120,11 @@ served the last one. Asked at random, a third of the holders are liars, and bloc
 - **A clock fault that never healed.** We first left each start's clock error in place after the
   faults ended. With an error of up to 1 s and a lifetime of 1.5 s, members rightly refused every
   new transaction as too long-lived, and the run never ended. The error now ends with the others.
+- **Cheap signatures were too cheap.** In seed 116744 the flooder garbled one byte of its own
+  signature, which made it member 0's. Shown a vote of "its own" for view 2^64 - 1, member 0 rightly
+  stopped signing, and with the liar that made two. A signature now names its signer twice.
+- **A clean campaign is not a proof.** The first missed the bug fixed in "Let a wiped member whose
+  first write tore start midway again", which needs a wipe, then a torn write at one exact moment.
 - **"Votes again" was first taken from the member's own status.** It must now send a vote.
 
 ## What is left
