@@ -8,7 +8,7 @@ use larkspur_proof::{
 };
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
-use crate::{Ballot, Qc, Rank, Tc, View, batch_check};
+use crate::{Ballot, Qc, Rank, Tc, View, batch_check::Library};
 
 const DOMAIN: Domain = Domain::new("larkspur/member/v1");
 
@@ -102,7 +102,7 @@ impl Verify for Verifier {
             Some((self.committee.member(member)?.identity_key, digest, signature))
         };
         let signed: Option<Vec<_>> = signed.iter().map(with_key).collect();
-        signed.is_some_and(|all| batch_check::signatures(DOMAIN, all.into_iter(), &mut self.rng))
+        signed.is_some_and(|all| Library::best().signatures(DOMAIN, all.into_iter(), &mut self.rng))
     }
 
     fn sum(&mut self, shares: &[Share]) -> Option<MultiSignature> {

@@ -1,12 +1,14 @@
-//! Members check signatures in batches, with one of two libraries, and everybody else one by one. If
-//! any two disagreed on one signature, a member could certify what the ledger must reject.
+//! Members check signatures in batches, with either of two libraries, and everybody else one by one.
+//! If any two disagreed on one signature, a member could certify what the ledger must reject.
 
 use larkspur_proof::{
     PublicKey, Signature, Transaction, TransactionDraft, codec::Codec, fixtures::Fixture,
 };
-use larkspur_protocol::batch_check;
+use larkspur_protocol::batch_check::Library;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use serde_json::Value;
+
+const LIBRARIES: [Library; 2] = [Library::Commonware, Library::Zebra];
 
 fn published(section: &str) -> Vec<Value> {
     let all: Value = serde_json::from_str(include_str!("../../../docs/spec/vectors.json")).unwrap();
@@ -29,12 +31,10 @@ fn assert_all_checks_say(
     let mut rng = ChaCha20Rng::from_seed(edge.id().hash().0);
     for (before, len) in [(0, 0), (0, 1), (1, 1), (3, 7), (8, 8), (9, 40), (200, others.len())] {
         let batch = others[..before].iter().chain([edge]).chain(&others[before..len]);
-        let signed = batch.map(|tx| (tx.sender(), tx.id().hash(), tx.signature()));
-        let answers = [
-            batch_check::with_commonware(Transaction::DOMAIN, signed.clone(), &mut rng),
-            batch_check::with_zebra(Transaction::DOMAIN, signed, &mut rng),
-        ];
-        assert_eq!(answers, [good; 2], "among {len}: {edge:?}");
+        for library in LIBRARIES {
+            let said = library.transactions(batch.clone(), &mut rng);
+            assert_eq!(said, good, "{library:?}, among {len}: {edge:?}");
+        }
     }
 }
 
@@ -72,5 +72,7 @@ fn batches_accept_all_196_small_order_signatures_of_zip_215() {
     }
     assert_eq!(edges.len(), 196);
     edges.iter().for_each(|edge| assert_all_checks_say(true, edge, &fixture, &others));
-    assert!(batch_check::transactions(&edges, &mut ChaCha20Rng::from_seed([0; 32])));
+    for library in LIBRARIES {
+        assert!(library.transactions(&edges, &mut ChaCha20Rng::from_seed([0; 32])));
+    }
 }
