@@ -12,13 +12,20 @@ use crate::{
     tally::ByHeight,
 };
 
-/// With this many checks under way, no more are started.
-const MAX_RUNNING: usize = 32;
+/// With this many checks under way, no more are started. What waits may turn out to be needless.
+const MAX_RUNNING: usize = 4;
+/// The members who were not asked to check a lane step in for it in this many groups.
+const RESERVES: usize = 3;
+/// A check that took longer counts as this long, so that one pause cannot hold later blocks up.
+const MAX_TOOK_MS: u64 = 100;
 
 pub struct Checking {
     /// The block, and the lanes in it, that each member says are good.
     claims: ByHeight<(Digest, MemberSet)>,
-    running: usize,
+    /// The checks under way, and when each began.
+    running: Vec<(BlockId, u64)>,
+    /// The longest that one has lately taken. The others' checks probably take as long.
+    took_ms: u64,
     /// This member's own claims, and since when they have waited to be sent.
     unsent: Vec<Message>,
     unsent_since_ms: u64,
@@ -28,7 +35,8 @@ impl Checking {
     pub fn new(sequenced: Height) -> Self {
         Self {
             claims: ByHeight::new(sequenced),
-            running: 0,
+            running: Vec::new(),
+            took_ms: 0,
             unsent: Vec::new(),
             unsent_since_ms: 0,
         }
@@ -40,6 +48,12 @@ impl Checking {
             let known = known.map_or(0, |(_, known)| known.0);
             claims.insert(from, (block.digest, MemberSet(known | lanes.0)));
         }
+    }
+
+    fn finish(&mut self, block: BlockId, now_ms: u64) {
+        let at = self.running.iter().position(|&(running, _)| running == block);
+        let (_, began_ms) = self.running.remove(at.expect("each check is answered once"));
+        self.took_ms = (now_ms - began_ms).max(self.took_ms * 3 / 4).min(MAX_TOOK_MS);
     }
 
     pub fn forget_up_to(&mut self, sequenced: Height) {
@@ -61,39 +75,67 @@ impl Core {
     /// when it takes transactions in, and by the next few working members after it.
     pub(super) fn check_share(&mut self, id: BlockId) {
         let node = self.chain.get_mut(&id).expect("it is complete");
-        if node.checks.shared_ms.is_some() || self.checking.running >= MAX_RUNNING {
+        if node.checks.shared_ms.is_some() || self.checking.running.len() >= MAX_RUNNING {
             return;
         }
         node.checks.shared_ms = Some(self.clock.now_ms);
-        let (size, lanes) = (self.committee.size(), node.lanes());
-        let mut wanted = self.committee.max_faulty().saturating_add(self.tuning.spare_checkers);
-        let mut share = MemberSet::default();
-        for lane in (1..size).map(|back| MemberId(((self.me.index() + size - back) % size) as u8)) {
-            if wanted > 0 {
-                share.insert(lane);
-                wanted -= usize::from(self.peers.is_working(lane, self.clock.now_ms));
-            }
-        }
-        if lanes.contains(self.me) && !node.forged {
+        if node.lanes().contains(self.me) && !node.forged {
             node.checks.started.insert(self.me);
             node.checks.good.insert(self.me);
         }
-        self.start_check(id, lanes.intersection(share));
+        self.start_check(id, self.open_lanes(id).intersection(self.lanes_to_check(0)));
     }
 
-    /// K3: checks for itself whatever a committed block still lacks, once the others have had time
-    /// for their shares. Across a continent, committing takes longer than that anyway.
+    /// K3: steps in for whatever a committed block still lacks. If the others are late because
+    /// all are short of CPU, more checks only make it worse. So a member steps in only when it has
+    /// nothing else to check, after longer than its own checks take, and nearest members first.
+    /// The wait counts from its own share, so across a continent committing hides it.
     pub(super) fn check(&mut self) {
-        for id in self.committed.clone() {
-            if self.gather(id) && self.checking.running < MAX_RUNNING {
-                let node = self.chain.get(&id).expect("it is complete");
-                let open = self.undecided_lanes(id, node).0 & !node.checks.started.0;
-                let is_late = |since_ms| self.clock.passed(since_ms, self.tuning.check_grace_ms);
-                if open != 0 && node.checks.shared_ms.is_some_and(is_late) {
-                    self.start_check(id, MemberSet(open));
-                }
+        let mut complete = self.committed.clone();
+        complete.retain(|&id| self.gather(id));
+        if !self.checking.running.is_empty() {
+            return;
+        }
+        let patience_ms = self.tuning.check_grace_ms + 2 * self.checking.took_ms;
+        for id in complete {
+            let shared_ms = self.chain.get(&id).and_then(|node| node.checks.shared_ms);
+            let since_ms = shared_ms.expect("with no check running, its share has been started");
+            let open = self.open_lanes(id);
+            if open.is_empty() || self.checking.running.len() >= MAX_RUNNING {
+                continue;
+            }
+            let is_called =
+                |&group: &usize| self.clock.passed(since_ms, group as u64 * patience_ms);
+            let called = (1..=RESERVES).take_while(is_called).last();
+            let lanes = called.map(|reserves| open.intersection(self.lanes_to_check(reserves)));
+            if let Some(lanes) = lanes.filter(|lanes| !lanes.is_empty()) {
+                self.start_check(id, lanes);
             }
         }
+    }
+
+    /// The lanes that fall to this member once so many groups of reserves have been called. With
+    /// all of them, that is every lane.
+    fn lanes_to_check(&self, reserves: usize) -> MemberSet {
+        let size = self.committee.size();
+        let asked =
+            self.committee.max_faulty().saturating_add(self.tuning.spare_checkers).min(size);
+        let mut wanted = asked + reserves * (size - asked).div_ceil(RESERVES);
+        let mut lanes = MemberSet::default();
+        for lane in (1..=size).map(|back| MemberId(((self.me.index() + size - back) % size) as u8))
+        {
+            if wanted > 0 {
+                lanes.insert(lane);
+                wanted -= usize::from(self.peers.is_working(lane, self.clock.now_ms));
+            }
+        }
+        lanes
+    }
+
+    /// The undecided lanes of a complete block that this member has not begun to check.
+    fn open_lanes(&self, id: BlockId) -> MemberSet {
+        let node = self.chain.get(&id).expect("it is complete");
+        MemberSet(self.undecided_lanes(id, node).0 & !node.checks.started.0)
     }
 
     fn start_check(&mut self, block: BlockId, lanes: MemberSet) {
@@ -104,13 +146,13 @@ impl Core {
         if bundles.is_empty() {
             self.claim(block);
         } else {
-            self.checking.running += 1;
+            self.checking.running.push((block, self.clock.now_ms));
             self.outbox.act(Action::Check(Check { block, bundles }));
         }
     }
 
     pub(super) fn on_own_check(&mut self, checked: &Checked) {
-        self.checking.running -= 1;
+        self.checking.finish(checked.block, self.clock.now_ms);
         if let Some(node) = self.chain.get_mut(&checked.block) {
             node.checks.good.0 |= checked.good.0;
             node.checks.bad.0 |= checked.bad.0;
