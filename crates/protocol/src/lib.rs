@@ -25,6 +25,7 @@ mod log;
 mod message;
 mod node;
 mod outbox;
+mod pace;
 mod peers;
 mod pool;
 mod signer;

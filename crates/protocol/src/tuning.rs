@@ -12,6 +12,9 @@ pub struct Tuning {
     pub block_ms: u64,
     /// How long a message that is not urgent waits for another to travel with.
     pub linger_ms: u64,
+    /// A member that is woken later than this on average is short of CPU. It stretches the three
+    /// times above in proportion, up to fivefold.
+    pub prompt_ms: u64,
     /// How long a leader keeps the lead. With 0, it changes at every block.
     pub term_ms: u64,
     /// How long an idle leader waits before an empty block, which moves log time.
@@ -32,6 +35,7 @@ impl Default for Tuning {
             bundle_ms: 10,
             block_ms: 20,
             linger_ms: 4,
+            prompt_ms: 2,
             term_ms: 1_000,
             idle_ms: 1_000,
             timeout_ms: 500,

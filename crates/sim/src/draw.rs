@@ -137,6 +137,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
         return Tuning::default();
     }
     Tuning {
+        prompt_ms: Tuning::default().prompt_ms,
         bundle_ms: dice.one_of(&[0, 10, 40]),
         block_ms: dice.one_of(&[0, 20, 60]),
         linger_ms: dice.one_of(&[0, 4]),

@@ -96,7 +96,7 @@ impl Core {
         if !self.checking.running.is_empty() {
             return;
         }
-        let patience_ms = self.tuning.check_grace_ms + 2 * self.checking.took_ms;
+        let patience_ms = self.pace.stretch(self.tuning.check_grace_ms) + 2 * self.checking.took_ms;
         for id in complete {
             let shared_ms = self.chain.get(&id).and_then(|node| node.checks.shared_ms);
             let since_ms = shared_ms.expect("with no check running, its share has been started");

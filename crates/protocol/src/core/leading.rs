@@ -59,7 +59,8 @@ impl Core {
         let has_work = !bundles.is_empty() || round.is_some() || !self.markers.is_empty();
         let is_due = is_full
             || self.retiring
-            || ((has_work || takes_over) && clock.passed(self.block_seen_ms, self.tuning.block_ms))
+            || ((has_work || takes_over)
+                && clock.passed(self.block_seen_ms, self.pace.stretch(self.tuning.block_ms)))
             || clock.passed(self.quiet_since_ms(), self.tuning.idle_ms)
             || (is_last && clock.passed(self.turn.entered_ms, self.tuning.idle_ms));
         if !is_due {

@@ -35,6 +35,7 @@ use crate::{
     log::Log,
     node::{Attempts, Node},
     outbox::Outbox,
+    pace::Pace,
     peers::Peers,
     pool::Pool,
     signer::Signer,
@@ -68,6 +69,7 @@ pub struct Core {
     tuning: Tuning,
     rng: ChaCha20Rng,
     clock: Clock,
+    pace: Pace,
     judge: Judge,
     signer: Signer,
     outbox: Outbox,
@@ -132,6 +134,7 @@ impl Core {
         let high_qc = signer.high_qc().clone();
         Ok(Self {
             clock: Clock::new(now),
+            pace: Pace::new(tuning.prompt_ms),
             outbox: Outbox::default(),
             peers: Peers::new(me, size),
             lane: Lane::new(Load::lane_limit(&committee), rng.next_u64()),
@@ -228,6 +231,7 @@ impl Core {
     /// [`Self::wake_ms`] if none comes. After an error, nothing more may be asked of the core.
     pub fn step(&mut self, now: Now) -> Result<Vec<Action>, Halt> {
         self.clock = Clock::new(now);
+        self.pace.note_step(now.steady_ms);
         self.survey_peers();
         let slept_ms = now.steady_ms - std::mem::replace(&mut self.stepped_ms, now.steady_ms);
         self.note_absence(slept_ms > self.tuning.status_lifetime_ms());
@@ -247,8 +251,11 @@ impl Core {
             self.keep_time();
         }
         self.resend();
-        self.checking.announce(&self.clock, self.tuning.linger_ms, &mut self.outbox);
-        Ok(self.outbox.finish(&self.clock, || self.signer.promises()))
+        let linger_ms = self.pace.stretch(self.tuning.linger_ms);
+        self.checking.announce(&self.clock, linger_ms, &mut self.outbox);
+        let actions = self.outbox.finish(&self.clock, || self.signer.promises());
+        self.pace.expect_step_at(self.wake_ms());
+        Ok(actions)
     }
 
     /// The steady time by which [`Self::step`] must be called again.

@@ -35,7 +35,10 @@ impl Core {
         while self.lane.can_seal() {
             let linger_ms = if self.outbox.is_broadcasting() { 0 } else { self.tuning.linger_ms };
             if !self.lane.has_full_bundle()
-                && !self.clock.passed(self.lane.sealed_ms, self.tuning.bundle_ms + linger_ms)
+                && !self.clock.passed(
+                    self.lane.sealed_ms,
+                    self.pace.stretch(self.tuning.bundle_ms + linger_ms),
+                )
             {
                 return;
             }

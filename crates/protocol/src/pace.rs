@@ -1,0 +1,66 @@
+//! Making fewer, larger blocks and bundles while the member is short of CPU.
+//!
+//! Each block costs a pairing, three syncs and three broadcasts, however little it holds. A member
+//! cannot see its machine, but it can see how late it is woken.
+
+/// The most by which a wait is multiplied.
+const MAX_STRETCH: u64 = 5;
+/// The mean follows about this many wake-ups, which is a few tenths of a second under load.
+const MEMORY: u64 = 32;
+
+pub struct Pace {
+    /// The mean lateness of a member that has CPU to spare is below this.
+    prompt_us: u64,
+    /// When the last step asked for the next.
+    wake_ms: u64,
+    mean_late_us: u64,
+}
+
+impl Pace {
+    pub fn new(prompt_ms: u64) -> Self {
+        Self {
+            prompt_us: prompt_ms.saturating_mul(1_000).max(1),
+            wake_ms: u64::MAX,
+            mean_late_us: 0,
+        }
+    }
+
+    pub fn expect_step_at(&mut self, wake_ms: u64) {
+        self.wake_ms = wake_ms;
+    }
+
+    /// A step that comes early, for an event, says nothing. One long pause says little.
+    pub fn note_step(&mut self, now_ms: u64) {
+        if let Some(late_ms) = now_ms.checked_sub(self.wake_ms) {
+            let late_us = (late_ms * 1_000).min(self.prompt_us.saturating_mul(2 * MAX_STRETCH));
+            self.mean_late_us = (self.mean_late_us * (MEMORY - 1) + late_us) / MEMORY;
+        }
+    }
+
+    /// `wait_ms`, multiplied by how many times later than prompt the member has been.
+    pub fn stretch(&self, wait_ms: u64) -> u64 {
+        let stretched_ms = wait_ms.saturating_mul(self.mean_late_us) / self.prompt_us;
+        stretched_ms.clamp(wait_ms, wait_ms.saturating_mul(MAX_STRETCH))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn wake(pace: &mut Pace, times: usize, late_ms: u64) -> u64 {
+        pace.expect_step_at(100);
+        (0..times).for_each(|_| pace.note_step(100 + late_ms));
+        pace.stretch(20)
+    }
+
+    #[test]
+    fn only_lasting_lateness_stretches_a_wait_and_only_while_it_lasts() {
+        let pace = &mut Pace::new(2);
+        assert_eq!(wake(pace, 200, 1), 20);
+        assert_eq!(wake(pace, 1, 60_000), 20);
+        assert_eq!(wake(pace, 300, 6), 59);
+        assert_eq!(wake(pace, 200, 1_000), 20 * MAX_STRETCH);
+        assert_eq!(wake(pace, 100, 1), 20);
+    }
+}
