@@ -8,7 +8,7 @@ use larkspur_proof::{
 
 use super::Core;
 use crate::{
-    Action, Draft, Halt, Record, Source,
+    Action, Draft, Halt, Load, Record, Source,
     log::{Carry, Derived},
     tally::ByHeight,
 };
@@ -49,6 +49,10 @@ impl Core {
             let is_ready = node.is_complete() && self.undecided_lanes(id, node).is_empty();
             if !is_ready || self.outbox.is_backed_up() {
                 break;
+            }
+            let load = node.bundles().fold(Load::default(), |load, bundle| load + bundle.load());
+            if !(load + load).fits(Load::BLOCK_LIMIT) {
+                self.crowded_ms = self.clock.now_ms;
             }
             let good = MemberSet(node.lanes().0 & !node.checks.bad.0);
             let Derived { draft, source, carry } = self.log.derive(node, &node.body(id), good)?;

@@ -113,6 +113,8 @@ pub struct Core {
     /// When a bundle, and when a proposal, was last seen.
     bundle_seen_ms: Option<u64>,
     block_seen_ms: u64,
+    /// When a block that was at least half full was last sequenced.
+    crowded_ms: u64,
 }
 
 impl Core {
@@ -160,6 +162,7 @@ impl Core {
             stepped_ms: now.steady_ms,
             bundle_seen_ms: None,
             block_seen_ms: 0,
+            crowded_ms: 0,
             committee,
             me,
             tuning,
@@ -304,7 +307,10 @@ impl Core {
             .lane
             .stuck_since_ms()
             .is_some_and(|since| self.clock.now_ms - since >= 2 * timeout_ms);
-        self.peers.heard().len() + 1 < self.committee.quorum()
+        // A busy peer may be slow to answer a ping, but fresh certificates show a working quorum.
+        let lacks_quorum = |peers: MemberSet| peers.len() + 1 < self.committee.quorum();
+        lacks_quorum(self.peers.linked())
+            || (lacks_quorum(self.peers.heard()) && waited_ms >= timeout_ms)
             || waited_ms >= 2 * timeout_ms + if has_work { 0 } else { 2 * idle_ms }
     }
 

@@ -172,10 +172,13 @@ impl Core {
         };
         let is_skipped = voted.view < view && voted.next_view.is_some_and(|next| next > view);
         let patience_ms = self.tuning.timeout_ms + self.backoff_ms();
+        // Behind full blocks a lane waits under any leader. One that fills them to censor it still
+        // has only its term.
+        let excused_ms = entered_ms.max(self.crowded_ms);
         let is_slow = self
             .lane
             .stuck_since_ms()
-            .is_some_and(|since_ms| self.clock.passed(since_ms.max(entered_ms), patience_ms));
+            .is_some_and(|since_ms| self.clock.passed(since_ms.max(excused_ms), patience_ms));
         let term_ms = self.tuning.term_ms.max(self.tuning.idle_ms);
         // When a whole rotation has failed, the next leader is no better, and haste only spins.
         let has_hope = view <= view_after(self.signer.high_qc()).plus(self.committee.size() as u64);
