@@ -156,7 +156,8 @@ impl Rounds {
                 let header = inbox.round.header.clone();
                 self.status.send_modify(|status| status.final_round = Some(inbox.round.clone()));
                 let retain_from_ms = header.closed_ms.saturating_sub(self.retention_ms);
-                self.reader.prune(header.settled_height, retain_from_ms);
+                // A resend is owed its first answer for as long as its id is kept.
+                self.reader.prune(header.settled_height, retain_from_ms, header.closed_ms);
                 let has_room = |absorbed: &Round| header.round <= absorbed.plus(window);
                 let absorbed = *self.absorbed.wait_for(has_room).await.ok()?;
                 if absorbed > header.round.plus(window) {

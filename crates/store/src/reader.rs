@@ -61,14 +61,15 @@ impl Reader {
         Ok(batch.filter(|batch| position < batch.first.plus(batch.count)).map(|batch| batch.height))
     }
 
-    /// Lets go of the batches up to `settled` whose log time is below `retain_from_log_time_ms`.
+    /// Lets go of the batches up to `settled` whose log time is below `from_log_time_ms`, and
+    /// whose ids all expire before `from_expiry_ms`.
     /// Does not block: they go in the background, by whole files, once their ids have expired.
-    pub fn prune(&self, settled: Height, retain_from_log_time_ms: u64) {
+    pub fn prune(&self, settled: Height, from_log_time_ms: u64, from_expiry_ms: u64) {
         let mut retention = self.0.retention.lock().expect(NO_PANIC);
         if retention.settled != settled {
             self.0.wake_upkeep();
         }
-        *retention = Retention { settled, from_log_time_ms: retain_from_log_time_ms };
+        *retention = Retention { settled, from_log_time_ms, from_expiry_ms };
     }
 
     /// The room left on the disk.

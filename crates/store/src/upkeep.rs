@@ -33,11 +33,14 @@ const MAX_BATCHES_A_RUN: u64 = 4096;
 pub struct Retention {
     pub settled: Height,
     pub from_log_time_ms: u64,
+    pub from_expiry_ms: u64,
 }
 
 impl Retention {
     fn releases(&self, chapter: &Chapter) -> bool {
-        chapter.last.height <= self.settled && chapter.last.log_time_ms < self.from_log_time_ms
+        chapter.last.height <= self.settled
+            && chapter.last.log_time_ms < self.from_log_time_ms
+            && chapter.last_expiry_ms < self.from_expiry_ms
     }
 }
 

@@ -52,7 +52,7 @@ impl Shared {
             self.checked_round.store(round.0, Relaxed);
             // After an alarm, what the ledger has settled may not be this chain.
             if self.alarms.all().is_empty() {
-                self.reader.prune(settled, self.retained_from_ms(&self.tip.borrow()));
+                self.reader.prune(settled, self.retained_from_ms(&self.tip.borrow()), u64::MAX);
             }
         }
     }

@@ -91,7 +91,7 @@ fn read_back(store: &Store, deceived: bool) -> bool {
         is_whole &= answers == [Some(true); 4];
     }
     _ = reader.heights().map(|heights| reader.batch(*heights.end()));
-    reader.prune(Height(3), u64::MAX);
+    reader.prune(Height(3), u64::MAX, u64::MAX);
     is_whole
 }
 

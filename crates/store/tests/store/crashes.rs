@@ -145,7 +145,7 @@ fn play(history: &[Commit]) -> Played {
         }
         if commit.prune_first {
             model.settled = model.certified;
-            store.reader.prune(Height(model.settled as u64), u64::MAX);
+            store.reader.prune(Height(model.settled as u64), u64::MAX, u64::MAX);
         }
         before = model.clone();
         model.commit(&mut store, &commit.steps, commit.promises_bytes);

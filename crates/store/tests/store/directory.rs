@@ -162,7 +162,7 @@ mod full_disk {
         let disk = Disk::with(&CHAIN);
         symlink("/dev/full", disk.path().join("manifest.next")).unwrap();
         let mut store = disk.open();
-        store.reader.prune(Height(40), u64::MAX);
+        store.reader.prune(Height(40), u64::MAX, u64::MAX);
         assert!(matches!(commit_until_it_fails(&mut store), Error::Full(_)));
         drop(store);
         assert_eq!(disk.open().reader.heights(), Some(Height(1)..=Height(40)));

@@ -66,7 +66,7 @@ fn a_forced_id_joins_a_closed_second_and_a_void_slot_changes_nothing() {
 
     let mut store = disk.open();
     append(&mut store, &idle(&mut log, 10));
-    store.reader.prune(log.last.height, u64::MAX);
+    store.reader.prune(log.last.height, u64::MAX, u64::MAX);
     drop(store);
     let mut store = disk.open();
     assert_eq!(store.reader.batch(Height(12)).unwrap(), None);
@@ -102,7 +102,7 @@ fn ids_go_only_when_leave_to_forget_is_durable_and_their_batches_are_pruned() {
     assert_known(&mut disk.open(), &batches);
 
     let mut store = disk.open();
-    store.reader.prune(Height(11), u64::MAX);
+    store.reader.prune(Height(11), u64::MAX, u64::MAX);
     store.ids.may_forget_before(10_000);
     drop(store);
     let mut store = disk.open();
