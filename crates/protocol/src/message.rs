@@ -83,8 +83,6 @@ messages! {
     20 => Batch(batch: Batch),
     /// "I have no certified batch of this height."
     21 => Lacking(height: Height),
-    /// How far the sender holds each lane.
-    22 => Holding(cursors: Vec<crate::Cursor>),
 }
 
 impl Message {

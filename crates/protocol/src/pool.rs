@@ -21,8 +21,6 @@ struct Queue {
     bundles: BTreeMap<Cursor, Arc<Bundle>>,
     load: Load,
     barred_until_ms: u64,
-    /// If set, only bundles before this are proposed.
-    held_by_others: Option<Cursor>,
     held_back_until_ms: u64,
     /// A bundle that had to be fetched, and when, until its own member's copy comes.
     owed: Option<(BundleRef, u64)>,
@@ -36,9 +34,6 @@ impl Queue {
     }
 
     fn next(&self, cursor: Cursor) -> Option<&Arc<Bundle>> {
-        if self.held_by_others.is_some_and(|held| held <= cursor) {
-            return None;
-        }
         self.bundles.range(cursor..).next().filter(|(at, _)| cursor.admits(**at)).map(|(_, b)| b)
     }
 }
@@ -101,21 +96,6 @@ impl Pool {
 
     pub fn longest_queue(&self) -> usize {
         self.queues.iter().map(|queue| queue.bundles.len()).max().unwrap_or(0)
-    }
-
-    /// How far this member holds each lane.
-    pub fn holding(&self) -> Vec<Cursor> {
-        let end = |queue: &Queue| queue.bundles.keys().next_back().map(|last| last.next());
-        self.queues.iter().map(|queue| end(queue).unwrap_or_default()).collect()
-    }
-
-    /// Limits each lane to what `needed` of the other members say that they hold.
-    pub fn limit(&mut self, others: &BTreeMap<MemberId, Vec<Cursor>>, needed: usize) {
-        for (lane, queue) in self.queues.iter_mut().enumerate() {
-            let held = others.values().filter_map(|cursors| cursors.get(lane).copied());
-            queue.held_by_others =
-                Some(crate::tally::nth_highest(held, needed).unwrap_or_default());
-        }
     }
 
     /// Drops what the log has passed.

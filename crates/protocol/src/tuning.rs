@@ -27,8 +27,6 @@ pub struct Tuning {
     pub spare_checkers: usize,
     /// The least that others have for their shares of a block's checks, before this member does them.
     pub check_grace_ms: u64,
-    /// Whether a leader proposes a bundle only once f others hold it too.
-    pub wait_for_holders: bool,
 }
 
 impl Default for Tuning {
@@ -44,7 +42,6 @@ impl Default for Tuning {
             silence_ms: 300,
             spare_checkers: 2,
             check_grace_ms: 35,
-            wait_for_holders: false,
         }
     }
 }

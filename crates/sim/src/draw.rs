@@ -138,7 +138,6 @@ fn tuning(dice: &mut Dice) -> Tuning {
     }
     Tuning {
         prompt_ms: Tuning::default().prompt_ms,
-        wait_for_holders: false,
         bundle_ms: dice.one_of(&[0, 10, 40]),
         block_ms: dice.one_of(&[0, 20, 60]),
         linger_ms: dice.one_of(&[0, 4]),

@@ -110,7 +110,6 @@ pub struct Core {
     resends: Resends,
     retiring: bool,
     stepped_ms: u64,
-    holding: BTreeMap<MemberId, Vec<crate::Cursor>>,
     /// When a bundle, and when a proposal, was last seen.
     bundle_seen_ms: Option<u64>,
     block_seen_ms: u64,
@@ -161,7 +160,6 @@ impl Core {
             resends: Resends::default(),
             retiring: false,
             stepped_ms: now.steady_ms,
-            holding: BTreeMap::new(),
             bundle_seen_ms: None,
             block_seen_ms: 0,
             crowded_ms: 0,
@@ -216,10 +214,6 @@ impl Core {
             Message::Marker(nonce) => drop(self.markers.insert(from, nonce)),
             Message::Ping => self.answer(from, 0, Message::Pong),
             Message::Pong => {}
-            Message::Holding(mut cursors) => {
-                cursors.truncate(self.committee.size());
-                self.holding.insert(from, cursors);
-            }
             Message::Able(able) => self.peers.set_able(from, able, self.clock.now_ms),
             Message::ReportRequest(nonce) => self.on_report_request(from, nonce),
             Message::Report(nonce, report) => self.on_report(from, nonce, &report),
@@ -252,7 +246,6 @@ impl Core {
             self.check();
             self.sequence()?;
             self.seal();
-            self.tell_holding();
             self.propose();
             self.vote();
             self.fetch_blocks();

@@ -11,8 +11,6 @@ use crate::{Action, Bundle, Load, Message, Reason, Recipient, clock::Repeat, pee
 pub struct Resends {
     bundles: Repeat,
     shares: Repeat,
-    holding: Repeat,
-    told: Vec<crate::Cursor>,
     /// Present while peers have been told that this member cannot lead.
     unable: Option<Repeat>,
 }
@@ -60,26 +58,6 @@ impl Core {
         self.bundle_seen_ms = Some(self.clock.now_ms);
         if !self.is_far_behind() {
             self.pool.insert(bundle, &self.chain.root().cursors);
-        }
-    }
-
-    /// Tells this view's leader, and the next one's, what is held here.
-    pub(super) fn tell_holding(&mut self) {
-        if !self.tuning.wait_for_holders {
-            return;
-        }
-        if self.leader() == self.me {
-            self.pool.limit(&self.holding, self.committee.max_faulty());
-        }
-        let holding = self.pool.holding();
-        if holding != self.resends.told
-            && self.resends.holding.due(&self.clock, self.tuning.linger_ms)
-        {
-            let next = self.chain.root().bench.next_view(&self.committee, self.turn.view);
-            for leader in [self.leader(), crate::leader(&self.committee, next)] {
-                self.outbox.send(Recipient::One(leader), Message::Holding(holding.clone()));
-            }
-            self.resends.told = holding;
         }
     }
 
