@@ -7,9 +7,7 @@ use std::{
 
 use larkspur_api::Code;
 use larkspur_proof::{Batch, MemberId, Transaction};
-use larkspur_protocol::{
-    Action, Check, Core, Event, Halt, Load, Now, PendingSync, Reason, batch_check,
-};
+use larkspur_protocol::{Action, Check, Event, Halt, Load, Now, PendingSync, Reason, batch_check};
 use larkspur_store::Writer;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, watch},
@@ -18,8 +16,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    RunError, Status, background::Background, gateway::Gateway, links::Links, metrics::Metrics,
-    skew::Skew,
+    Engine, RunError, Status, background::Background, gateway::Gateway, links::Links,
+    metrics::Metrics, skew::Skew,
 };
 
 /// How long a member that is told to stop may take to hand over and finish its lane.
@@ -85,9 +83,9 @@ impl Disk {
     }
 }
 
-pub struct Driver {
+pub struct Driver<E> {
     pub me: MemberId,
-    pub core: Core,
+    pub core: E,
     pub clocks: Clocks,
     pub inputs: mpsc::Receiver<Input>,
     pub input_sender: mpsc::Sender<Input>,
@@ -102,7 +100,7 @@ pub struct Driver {
     pub skew: Skew,
 }
 
-impl Driver {
+impl<E: Engine> Driver<E> {
     /// Runs until `stop`, or until the member cannot safely go on.
     pub async fn run(mut self, stop: CancellationToken) -> Result<(), RunError> {
         let (mut inputs, mut submissions) = (Vec::new(), Vec::new());

@@ -3,6 +3,7 @@
 mod background;
 mod config;
 mod driver;
+mod engine;
 pub mod gateway;
 mod keys;
 mod links;
@@ -12,6 +13,7 @@ mod skew;
 mod status;
 
 pub use config::{Config, ConfigError, Limits, TlsFiles};
+pub use engine::Engine;
 pub use keys::{Keys, KeysError};
-pub use run::{RunError, init_data, run};
+pub use run::{RunError, init_data, run, run_with};
 pub use status::Status;

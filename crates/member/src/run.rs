@@ -11,7 +11,7 @@ use std::{
 
 use larkspur_ledger::BaseLedger;
 use larkspur_proof::{Committee, MemberId, codec::Codec};
-use larkspur_protocol::{Core, Halt, Setup, Verifier, founding_promises};
+use larkspur_protocol::{Core, Halt, Now, Setup, Verifier, founding_promises};
 use larkspur_store::{OpenError, Store};
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -22,7 +22,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config, Keys, KeysError, Status,
+    Config, Engine, Keys, KeysError, Status,
     background::{self, Background},
     driver::{Clocks, Disk, Driver},
     gateway::{self, Gateway},
@@ -80,6 +80,15 @@ pub fn init_data(dir: &Path, committee: &Committee) -> Result<(), OpenError> {
 /// Runs a member until `stop`. If its data turns out to be damaged, it sets that aside and comes
 /// back as a member with an empty disk.
 pub fn run(config: &Config, stop: &CancellationToken) -> Result<(), RunError> {
+    run_with(config, stop, Core::new)
+}
+
+/// As [`run`], with whatever `start` makes in the place of the core.
+pub fn run_with<E: Engine>(
+    config: &Config,
+    stop: &CancellationToken,
+    start: impl Fn(Setup, Now) -> Result<E, Halt>,
+) -> Result<(), RunError> {
     let text = fs::read_to_string(&config.committee)
         .map_err(|error| RunError::ReadCommittee(config.committee.clone(), error))?;
     let (committee, keys) = (Arc::new(Committee::from_json(&text)?), Keys::load(&config.key)?);
@@ -97,7 +106,7 @@ pub fn run(config: &Config, stop: &CancellationToken) -> Result<(), RunError> {
             opened => opened?,
         };
         let reader = store.reader.clone();
-        match member.run(store, stop) {
+        match member.run(store, stop, &start) {
             Err(_) if reader.damage().is_some() => {}
             Err(RunError::Halt(halt)) => return Err(publish(&config.data, halt).into()),
             ended => return ended,
@@ -125,7 +134,12 @@ struct Member<'a> {
 
 impl Member<'_> {
     /// Returns only once every thread has ended, and the store is unlocked.
-    fn run(&self, store: Store, stop: &CancellationToken) -> Result<(), RunError> {
+    fn run<E: Engine>(
+        &self,
+        store: Store,
+        stop: &CancellationToken,
+        start: impl Fn(Setup, Now) -> Result<E, Halt>,
+    ) -> Result<(), RunError> {
         let (Self { config, committee, keys, me }, Store { writer, reader, ids, recovered }) =
             (self, store);
         let (me, clocks) = (*me, Clocks::start());
@@ -147,7 +161,7 @@ impl Member<'_> {
             recovered,
             seed: rand::random(),
         };
-        let core = Core::new(setup, clocks.now())?;
+        let core = start(setup, clocks.now())?;
 
         let mut registry = Registry::default();
         let metrics = &Arc::new(Metrics::new(&mut registry));
