@@ -22,7 +22,7 @@ mod world;
 pub use campaign::{Campaign, Summary};
 pub use clients::Answer;
 pub use coverage::{Coverage, Path};
-pub use liars::Lie;
+pub use liars::{Liar, Lie, Plot};
 pub use network::Kind;
 pub use oracle::{Promise, Violation};
 pub use scenario::{Fault, LastWrite, Planned, Scenario, Target, Traffic};

@@ -42,7 +42,7 @@ impl Attack for Equivocator {
             Message::Bundle(bundle) if means.victims.contains(to) => {
                 let cursor = bundle.name().cursor;
                 let double = self.doubles.entry(cursor).or_insert_with(|| {
-                    let transactions = [keys::well_signed(means.draft())];
+                    let transactions = [means.transaction()];
                     Arc::new(Bundle::new(means.me, cursor, &transactions, |s| means.sign(s)))
                 });
                 Some(Message::Bundle(double.clone()))
@@ -70,14 +70,15 @@ impl Attack for Forger {
 
     fn tick(&mut self, means: &mut Means, _: Status) {
         let draft = means.draft();
+        let oversized = vec![0; means.committee.parameters().max_payload_bytes as usize + 1];
         let unfit = match means.dice.within(1..=40) {
             1 => return means.transactions.push(keys::forged(draft)),
             2 => TransactionDraft { ledger_only: true, ..draft },
             3 => TransactionDraft { network: NetworkId(*b"another!"), ..draft },
             4 => TransactionDraft { expiry_ms: means.dice.one_of(&[0, u64::MAX]), ..draft },
-            5 => TransactionDraft { payload: &[0; 65], ..draft },
+            5 => TransactionDraft { payload: &oversized, ..draft },
             _ => return,
         };
-        means.transactions.push(keys::well_signed(unfit));
+        means.transactions.push((means.well_signed)(unfit));
     }
 }

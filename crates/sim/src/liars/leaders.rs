@@ -128,7 +128,7 @@ impl Attack for Crook {
                 let lane = means.dice.one_of(&Vec::from_iter(means.committee.ids()));
                 let lane = means.dice.one_of(&[lane, means.me]);
                 let incarnation = means.dice.one_of(&[1 << 62, u64::MAX]);
-                let sign = means.dice.one_of(&[keys::well_signed, keys::forged]);
+                let sign = means.dice.one_of(&[means.well_signed, keys::forged]);
                 let (cursor, transactions) =
                     (Cursor { incarnation, sequence: 0 }, [sign(means.draft())]);
                 let bundle = Bundle::new(lane, cursor, &transactions, |s| means.sign(s));

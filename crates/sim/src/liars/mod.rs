@@ -11,7 +11,12 @@ use std::sync::Arc;
 use larkspur_proof::{Committee, MemberId, MemberSet, Signature, Transaction, TransactionDraft};
 use larkspur_protocol::{Event, Message, Sign, Statement, Status, Tuning};
 
-use crate::{Scenario, coverage::listed, dice::Dice, keys::Keyring};
+use crate::{
+    Scenario,
+    coverage::listed,
+    dice::Dice,
+    keys::{self, Keyring},
+};
 
 listed! {
     /// A way of lying.
@@ -50,7 +55,7 @@ listed! {
 }
 
 /// The part of a mask that tells one lie.
-trait Attack {
+trait Attack: Send {
     /// Sees an event, and says whether the core may too.
     fn hear(&mut self, _: &mut Means, _: &Event) -> bool {
         true
@@ -70,6 +75,7 @@ struct Means {
     me: MemberId,
     committee: Arc<Committee>,
     keys: Box<dyn Sign>,
+    well_signed: fn(TransactionDraft) -> Transaction,
     dice: Dice,
     honest: MemberSet,
     /// The honest members whom the party treats differently from the rest.
@@ -100,8 +106,33 @@ impl Means {
             payload: b"a liar's",
         }
     }
+
+    fn transaction(&mut self) -> Transaction {
+        (self.well_signed)(self.draft())
+    }
 }
 
+/// Who lies, how, and to whom.
+pub struct Plot<'a> {
+    /// The committee.
+    pub committee: Arc<Committee>,
+    /// Which of its members this liar is.
+    pub me: MemberId,
+    /// Its secrets.
+    pub keys: Box<dyn Sign>,
+    /// Signs a transaction so that this committee takes the signature for good.
+    pub well_signed: fn(TransactionDraft) -> Transaction,
+    /// All that it tells.
+    pub lies: &'a [Lie],
+    /// The members outside the party.
+    pub honest: MemberSet,
+    /// Those of them whom the party treats differently from the rest: at least one.
+    pub victims: MemberSet,
+    /// Decides all that it does by chance.
+    pub seed: u64,
+}
+
+/// One member's mask.
 pub struct Liar {
     is_slow: bool,
     attacks: Vec<Box<dyn Attack>>,
@@ -109,40 +140,65 @@ pub struct Liar {
 }
 
 impl Liar {
-    pub fn new(scenario: &Scenario, keyring: &Keyring, me: MemberId, dice: Dice) -> Self {
-        let (honest, mut party_dice) = (scenario.honest(), Dice::new(!scenario.seed));
-        let victims = 1 + party_dice.index(honest.len() - 1);
+    /// A mask for a core that runs anywhere.
+    pub fn new(plot: Plot) -> Self {
+        let Plot { committee, me, keys, well_signed, lies, honest, victims, seed } = plot;
         let means = Means {
             me,
-            committee: keyring.fixture.committee.clone(),
-            keys: keyring.sign(me),
-            dice,
+            committee,
+            keys,
+            well_signed,
+            dice: Dice::new(seed),
             honest,
-            victims: party_dice.some_of(honest, victims),
+            victims,
             unix_ms: 0,
             messages: Vec::new(),
             transactions: Vec::new(),
         };
-        let attacks = scenario.lies.iter().flat_map(|&lie| attacks(lie)).collect();
-        Self { is_slow: scenario.lies.contains(&Lie::SlowLeader), attacks, means }
+        let attacks = lies.iter().flat_map(|&lie| attacks(lie)).collect();
+        Self { is_slow: lies.contains(&Lie::SlowLeader), attacks, means }
     }
 
+    pub(crate) fn in_scenario(
+        scenario: &Scenario,
+        keyring: &Keyring,
+        me: MemberId,
+        seed: u64,
+    ) -> Self {
+        let (honest, mut party_dice) = (scenario.honest(), Dice::new(!scenario.seed));
+        let victims = 1 + party_dice.index(honest.len() - 1);
+        Self::new(Plot {
+            committee: keyring.fixture.committee.clone(),
+            me,
+            keys: keyring.sign(me),
+            well_signed: keys::well_signed,
+            lies: &scenario.lies,
+            honest,
+            victims: party_dice.some_of(honest, victims),
+            seed,
+        })
+    }
+
+    /// The timing to give its core.
     pub fn tuning(&self, honest: Tuning) -> Tuning {
         let slow = Tuning { block_ms: honest.timeout_ms * 3 / 5, term_ms: 3_600_000, ..honest };
         if self.is_slow { slow } else { honest }
     }
 
+    /// Sees an event, and says whether its core may too.
     pub fn hear(&mut self, event: &Event, unix_ms: u64) -> bool {
         self.means.unix_ms = unix_ms;
         self.attacks.iter_mut().all(|attack| attack.hear(&mut self.means, event))
     }
 
+    /// Takes a message that its core wants sent.
     pub fn say(&mut self, to: MemberId, message: Message) {
         let mut attacks = self.attacks.iter_mut();
         let said = attacks.try_fold(message, |said, attack| attack.say(&mut self.means, to, said));
         self.means.messages.extend(said.map(|message| (to, message)));
     }
 
+    /// Acts unprompted. Call it about 20 times a second.
     pub fn tick(&mut self, status: Status, unix_ms: u64) {
         self.means.unix_ms = unix_ms;
         self.attacks.iter_mut().for_each(|attack| attack.tick(&mut self.means, status));

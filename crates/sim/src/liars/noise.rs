@@ -57,7 +57,7 @@ impl Attack for FalseHistorian {
                 Arc::make_mut(&mut blocks[at]).log_time_ms += 1;
             }
             Message::FetchedBundle(_, bundle) => {
-                let (name, transactions) = (*bundle.name(), [keys::well_signed(means.draft())]);
+                let (name, transactions) = (*bundle.name(), [means.transaction()]);
                 let sign = |statement| means.sign(statement);
                 *bundle = Arc::new(Bundle::new(name.lane, name.cursor, &transactions, sign));
             }
@@ -85,7 +85,7 @@ impl Flooder {
     /// Sends one member more bundles and blocks than it may keep.
     fn swamp(&self, means: &mut Means) {
         let to = means.victims.iter().next().expect("there is a victim");
-        let transactions = [keys::well_signed(means.draft())];
+        let transactions = [means.transaction()];
         for number in 1..=1_200 {
             let cursor = Cursor { incarnation: 1 << 62, sequence: number };
             let bundle = Bundle::new(means.me, cursor, &transactions, |s| means.sign(s));
@@ -128,7 +128,7 @@ impl Flooder {
             }
             11 => {
                 let cursor = Cursor { incarnation: view.0.max(1 << 62), sequence: height.0 };
-                let transactions = [keys::well_signed(means.draft())];
+                let transactions = [means.transaction()];
                 let bundle = Bundle::new(means.me, cursor, &transactions, |s| means.sign(s));
                 Message::Bundle(Arc::new(bundle))
             }

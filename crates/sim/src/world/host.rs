@@ -71,7 +71,8 @@ impl Process {
 impl Host {
     pub fn new(scenario: &Scenario, keyring: &Keyring, address: Address, mut dice: Dice) -> Self {
         let is_liar = scenario.liars.contains(address.member);
-        let liar = is_liar.then(|| Liar::new(scenario, keyring, address.member, dice.fork()));
+        let liar =
+            is_liar.then(|| Liar::in_scenario(scenario, keyring, address.member, dice.any()));
         Self {
             address,
             is_honest: scenario.honest().contains(address.member),
