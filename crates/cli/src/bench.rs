@@ -1,7 +1,8 @@
-use std::{env, path::PathBuf, time::Duration};
+use std::{env, ffi::OsString, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use larkspur_harness::{Topology, bench, cluster, faults, layout::Setting};
+use larkspur_proof::MemberId;
 
 use crate::{
     frame::{Output, Result},
@@ -54,6 +55,13 @@ pub struct Args {
     /// Plays a schedule drawn from the seed
     #[arg(long, conflicts_with_all = ["faults", "down"], help_heading = "Faults")]
     random_faults: bool,
+    /// These members, as in 0,3,6, run the command after `--`
+    #[arg(long, value_name = "MEMBERS", value_delimiter = ',', help_heading = "Faults")]
+    #[arg(requires = "liar", value_parser = clap::value_parser!(u8).range(..100))]
+    liars: Vec<u8>,
+    /// What --liars run, as in: larkspur-liar --lie SlowLeader
+    #[arg(last = true, value_name = "COMMAND", requires = "liars", help_heading = "Faults")]
+    liar: Vec<OsString>,
     #[command(flatten)]
     load: TraceArgs,
     #[command(flatten)]
@@ -73,6 +81,10 @@ pub async fn run(args: Args, output: Output) -> Result {
         round: args.round_seconds,
         parameters: args.parameters.into(),
         settings: args.set,
+        liars: cluster::Liars {
+            members: args.liars.into_iter().map(MemberId).collect(),
+            command: args.liar,
+        },
         topology: Topology::named(&args.topology)?,
         dir: cluster::Options::fresh_dir_in(&args.dir.unwrap_or_else(env::temp_dir)),
         keep: args.keep,

@@ -44,6 +44,8 @@ pub struct Options {
     pub binary: PathBuf,
     /// Members that run another binary, with the same arguments.
     pub other_binaries: BTreeMap<MemberId, PathBuf>,
+    /// Members that attack the others.
+    pub liars: Liars,
     /// How many members.
     pub members: u8,
     /// The length of the ledger's rounds.
@@ -66,12 +68,23 @@ pub struct Options {
     pub keep: bool,
 }
 
+/// Members that run an attacker's program. They must start as any member does, and after that
+/// nothing is expected of them.
+#[derive(Clone, Debug, Default)]
+pub struct Liars {
+    /// Which.
+    pub members: MemberSet,
+    /// A program and its arguments. `--liars 0,3,6` and `--config FILE` are added.
+    pub command: Vec<OsString>,
+}
+
 impl Options {
     /// A cluster for a test: one-second rounds, no proxy, free ports and a temporary directory.
     pub fn new(binary: impl Into<PathBuf>, members: u8) -> Self {
         Self {
             binary: binary.into(),
             other_binaries: BTreeMap::new(),
+            liars: Liars::default(),
             members,
             round: Duration::from_secs(1),
             parameters: Parameters::default(),
@@ -105,6 +118,7 @@ pub struct Cluster {
     _cleaner: Will,
     layout: Layout,
     committee: Arc<Committee>,
+    liars: MemberSet,
     faults: play::Faults,
     unexpected_exits: Vec<String>,
 }
@@ -130,6 +144,9 @@ impl Cluster {
         if !(4..=100).contains(&options.members) {
             return Err(Error::Input("a committee has 4 to 100 members".into()));
         }
+        if options.liars.members.0 >> options.members != 0 {
+            return Err(Error::Input("a liar must be one of the members".into()));
+        }
         let layout = Layout::claim(&options.dir)?;
         let cleaner = disk::will_to_clean_up(layout.dir(), options.keep)?;
         let (killer, network) = (Will::to_kill_its_group()?, Network::new(options)?);
@@ -145,9 +162,7 @@ impl Cluster {
         fs::create_dir(&logs).doing_to("create", &logs)?;
         let process = |name, command| Process::new(name, command, &logs, killer.group());
         let member = |id: MemberId| {
-            let binary = options.other_binaries.get(&id).unwrap_or(&options.binary);
-            let command =
-                vec![binary.into(), "member".into(), "--config".into(), layout.config(id).into()];
+            let command = member_command(options, &layout, id);
             let config = Config::load(&layout.config(id)).map_err(failed)?;
             let snapshot = layout.dir().join(format!("snapshots/member-{id}"));
             Ok(Member {
@@ -165,6 +180,7 @@ impl Cluster {
             _cleaner: cleaner,
             layout,
             committee,
+            liars: options.liars.members,
             faults: play::Faults::default(),
             unexpected_exits: Vec::new(),
         })
@@ -209,6 +225,17 @@ fn mount_volumes(options: &Options, layout: &Layout) -> BTreeMap<MemberId, Volum
         Some((id, volume.inspect_err(warn).ok()?))
     };
     options.ids().filter(|&id| options.may_lose_power.contains(id)).map_while(mount).collect()
+}
+
+fn member_command(options: &Options, layout: &Layout, id: MemberId) -> Vec<OsString> {
+    let Liars { members: liars, command } = &options.liars;
+    let program = if liars.contains(id) {
+        let liars: Vec<_> = liars.iter().map(|liar| liar.to_string()).collect();
+        [command.clone(), vec!["--liars".into(), liars.join(",").into()]].concat()
+    } else {
+        vec![options.other_binaries.get(&id).unwrap_or(&options.binary).into(), "member".into()]
+    };
+    [program, vec!["--config".into(), layout.config(id).into()]].concat()
 }
 
 fn ledger_command(options: &Options, layout: &Layout, network: &Network) -> Vec<OsString> {

@@ -26,6 +26,10 @@ impl Cluster {
         self.committee.ids().filter(|id| self.members[id.index()].process.is_awake()).collect()
     }
 
+    fn awake_and_honest(&self) -> MemberSet {
+        MemberSet(self.awake().0 & !self.liars.0)
+    }
+
     /// What a member says of itself, if it answers.
     pub async fn status(&self, member: MemberId) -> Option<MemberStatus> {
         let mut api = self.members.get(member.index())?.api.clone();
@@ -56,7 +60,9 @@ impl Cluster {
         let deadline = Instant::now() + READY_TIMEOUT;
         loop {
             self.fail_on_exits()?;
-            let Some(why) = self.unready().await.into_iter().next() else { return Ok(()) };
+            let Some(why) = self.unready(self.awake()).await.into_iter().next() else {
+                return Ok(());
+            };
             if Instant::now() > deadline {
                 return Err(Error::Cluster(why));
             }
@@ -64,12 +70,12 @@ impl Cluster {
         }
     }
 
-    /// The members that are awake and do not become ready within `patience`, each with its reason.
+    /// The honest members that are awake and do not become ready within `patience`, each with its reason.
     pub async fn stuck(&mut self, patience: Duration) -> Vec<String> {
         let deadline = Instant::now() + patience;
         loop {
             self.note_exits();
-            let whys = self.unready().await;
+            let whys = self.unready(self.awake_and_honest()).await;
             if whys.is_empty() || Instant::now() > deadline {
                 return whys;
             }
@@ -77,8 +83,7 @@ impl Cluster {
         }
     }
 
-    async fn unready(&mut self) -> Vec<String> {
-        let awake = self.awake();
+    async fn unready(&mut self, awake: MemberSet) -> Vec<String> {
         let statuses = join_all(awake.iter().map(|id| self.status(id))).await;
         let why = |(id, it)| Some(format!("member {id} is not ready: {}", unready(id, it, awake)?));
         let whys: Vec<_> = awake.iter().zip(statuses).filter_map(why).collect();
@@ -142,12 +147,13 @@ impl Cluster {
         self.unexpected_exits().first().map_or(Ok(()), |exit| Err(Error::Cluster(exit.clone())))
     }
 
-    /// What each member has used so far.
+    /// What each honest member has used so far.
     pub fn usage(&mut self) -> Vec<Usage> {
-        self.members.iter_mut().map(|member| member.process.usage()).collect()
+        let honest = self.committee.ids().filter(|&id| !self.liars.contains(id));
+        honest.map(|id| self.members[id.index()].process.usage()).collect()
     }
 
-    /// The counters of each member that is awake and answers, by its process number, since they
+    /// The counters of each honest member that is awake and answers, by its process number, since they
     /// start again when it does.
     pub async fn counters(&self) -> BTreeMap<u32, BTreeMap<String, f64>> {
         let scrape = async |id: MemberId| {
@@ -155,7 +161,7 @@ impl Cluster {
             let metrics = admin::call(Method::GET, address, "/metrics").await.ok()?;
             Some((self.pid(id)?, admin::counters(&metrics)))
         };
-        join_all(self.awake().iter().map(scrape)).await.into_iter().flatten().collect()
+        join_all(self.awake_and_honest().iter().map(scrape)).await.into_iter().flatten().collect()
     }
 }
 
