@@ -1,0 +1,124 @@
+//! Floods that cost CPU, memory and bandwidth, which the simulator does not count. None of them
+//! gets its sender blamed, so the honest members must keep reading.
+
+use std::sync::Arc;
+
+use larkspur_proof::{
+    Committee, Digest, Height, MemberId, Transaction, TransactionDraft, codec::Codec,
+};
+use larkspur_protocol::{
+    Block, BlockId, Bundle, Cursor, Event, Keys, Load, Message, Now, Rank, Sign, Statement, Status,
+};
+
+use crate::{masked::TICK_MS, well_signed};
+
+/// About what a member of a large committee reads from one peer, in each tick.
+const TICK_MESSAGES: u64 = 16 * TICK_MS;
+const TICK_BYTES: usize = (32 << 10) * TICK_MS as usize;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Flood {
+    /// 16,000 small messages a second
+    Chatter,
+    /// 16,000 requests a second, for batches, blocks, bundles and reports
+    Requests,
+    /// 32 MiB a second of full bundles that no block can ever name
+    Bundles,
+    /// 32 MiB a second of blocks that nobody asked for, in messages of the greatest length
+    Junk,
+    /// Keeps its own lane full of copies of one valid transaction, which all must be checked
+    Lane,
+}
+
+pub struct Flooder {
+    flood: Flood,
+    committee: Arc<Committee>,
+    me: MemberId,
+    keys: Keys,
+    ticks: u64,
+    proposed: Option<Arc<Block>>,
+}
+
+impl Flooder {
+    pub fn new(flood: Flood, committee: Arc<Committee>, me: MemberId, keys: Keys) -> Self {
+        Self { flood, committee, me, keys, ticks: 0, proposed: None }
+    }
+
+    pub fn hear(&mut self, event: &Event) {
+        if let Event::Message(_, Message::Proposal(block, _)) = event {
+            self.proposed = Some(block.clone());
+        }
+    }
+
+    /// The messages for everyone, and the transactions for its own lane.
+    pub fn tick(&mut self, status: Status, now: Now) -> (Vec<Message>, Vec<Transaction>) {
+        self.ticks += 1;
+        let Some(block) = &self.proposed else { return Default::default() };
+        let (id, many) = (block.id(), 0..TICK_MESSAGES);
+        let messages = match self.flood {
+            Flood::Chatter => many.map(|number| self.chatter(number, status, id)).collect(),
+            Flood::Requests => many.map(|number| request(number, status, block)).collect(),
+            Flood::Bundles => self.bundles(now),
+            Flood::Junk => self.junk(block).into_iter().collect(),
+            Flood::Lane => {
+                let room =
+                    Load::lane_limit(&self.committee).transactions - status.lane.transactions;
+                return (Vec::new(), vec![self.transaction(now); room]);
+            }
+        };
+        (messages, Vec::new())
+    }
+
+    fn chatter(&self, number: u64, status: Status, block: BlockId) -> Message {
+        let height = block.height.plus(number % 16);
+        match number % 5 {
+            0 => Message::Ping,
+            1 => Message::Able(true),
+            2 => Message::Marker(rand::random()),
+            3 => Message::OrderVote(Rank { view: status.view, height }),
+            _ => Message::Checked(
+                BlockId { height, digest: Digest(rand::random()) },
+                status.connected,
+            ),
+        }
+    }
+
+    fn bundles(&self, now: Now) -> Vec<Message> {
+        let transactions = vec![self.transaction(now); Load::BUNDLE_LIMIT.transactions];
+        let count = (TICK_BYTES / (transactions.len() * transactions[0].bytes().len())) as u64;
+        let bundle = |number| {
+            // No lane can start with any sequence but 0.
+            let cursor = Cursor { incarnation: u64::MAX, sequence: self.ticks * count + number };
+            let sign = |statement: Statement| self.keys.sign(&statement.digest(&self.committee));
+            Message::Bundle(Arc::new(Bundle::new(self.me, cursor, &transactions, sign)))
+        };
+        (0..count).map(bundle).collect()
+    }
+
+    /// Empty blocks, as they take the most memory for their length.
+    fn junk(&self, block: &Block) -> Option<Message> {
+        let is_due = self.ticks.is_multiple_of((Message::MAX_BYTES / TICK_BYTES) as u64);
+        let empty = Block { round: None, bundles: vec![], markers: vec![], ..block.clone() };
+        let count = Message::MAX_BYTES / empty.to_bytes().len() - 1;
+        is_due.then(|| Message::Blocks(vec![Arc::new(empty); count]))
+    }
+
+    fn transaction(&self, now: Now) -> Transaction {
+        well_signed(TransactionDraft {
+            network: self.committee.network(),
+            ledger_only: false,
+            expiry_ms: now.unix_ms + 10_000,
+            salt: self.ticks,
+            payload: &[0; 100],
+        })
+    }
+}
+
+fn request(number: u64, status: Status, block: &Block) -> Message {
+    match number % 4 {
+        0 => Message::ReportRequest(number.into()),
+        1 => Message::BatchesRequest(Height(status.certified.0.saturating_sub(64)), u8::MAX),
+        2 => Message::BlocksRequest(block.id(), Height(0)),
+        _ => Message::ContentsRequest(block.id(), (0..block.bundles.len() as u16).collect(), true),
+    }
+}

@@ -1,0 +1,105 @@
+//! Every attack against real members, judged from outside by the checker of `larkspur bench`.
+
+use std::{ffi::OsString, fs, num::NonZero, path::Path, time::Duration};
+
+use futures::{StreamExt, stream};
+use larkspur_harness::{
+    bench::{self, bench},
+    cluster::{Liars, Options},
+    faults,
+    layout::Setting,
+    load::Trace,
+    report::Report,
+};
+use larkspur_proof::MemberId;
+use larkspur_sim::Lie;
+
+const LIAR: &str = env!("CARGO_BIN_EXE_larkspur-liar");
+const SECONDS: u64 = 4;
+/// A member that kept what one flooder sends would pass this within the longer run.
+const MAX_RSS_MIB: f64 = 400.0;
+const FLOOD_SECONDS: u64 = 12;
+
+/// 200 transactions a second to the members, and 20 to the ledger.
+fn trace(seconds: u64) -> String {
+    let kind = |row| if row % 11 == 0 { "forced" } else { "submit" };
+    let row = |row| format!("{},{row},100,{},\n", row * 1_000_000 / 220, kind(row));
+    (0..220 * seconds).map(row).collect()
+}
+
+/// Member 1 attacks. No promise but P3 is broken, and every transaction is confirmed and settled.
+async fn withstand(attack: &str, members: u8, seconds: u64, faults: &str) -> Report {
+    let larkspur = Path::new(LIAR).with_file_name("larkspur");
+    assert!(larkspur.exists(), "build it first, as `cargo test --workspace` does");
+    let dir = tempfile::tempdir().unwrap();
+    let [trace_file, faults_file] = ["trace", "faults"].map(|name| dir.path().join(name));
+    fs::write(&trace_file, trace(seconds)).unwrap();
+    fs::write(&faults_file, faults).unwrap();
+
+    // Short terms give the liar several turns. Long patience keeps a busy machine from stalling.
+    let tuning = [("term_ms", 200), ("timeout_ms", 2_000), ("silence_ms", 1_200)];
+    let command = [LIAR].into_iter().chain(attack.split(' ')).map(OsString::from).collect();
+    let cluster = Options {
+        liars: Liars { members: [MemberId(1)].into_iter().collect(), command },
+        settings: tuning.map(|(key, ms)| Setting::new(&format!("tuning.{key}"), ms)).into(),
+        round: Duration::from_millis(500),
+        ..Options::new(larkspur, members)
+    };
+    let options = bench::Options {
+        cluster,
+        trace: Trace::open(&trace_file).unwrap(),
+        seed: 1,
+        ahead_mib: 16,
+        down: 0,
+        down_region: 0,
+        faults: faults::read(&faults_file, members.into()).unwrap(),
+        history: None,
+    };
+    let report = bench(options, &|_| ()).await.unwrap_or_else(|error| panic!("{attack}: {error}"));
+
+    let (cluster, offered) = (report.cluster.as_ref().unwrap(), report.counts.offered);
+    let holds = report.passed()
+        && [report.counts.confirmed, report.settled] == [offered; 2]
+        && report.forced_settled == 20 * seconds
+        && report.max_rss_mib.unwrap() < MAX_RSS_MIB
+        && cluster.stuck.is_empty()
+        && cluster.unexpected_exits.is_empty();
+    assert!(holds, "{attack}:\n{report}");
+    report
+}
+
+/// As many at once as there are cores for.
+async fn withstand_each(attacks: impl IntoIterator<Item = String>, seconds: u64) {
+    let at_once = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(6);
+    let one = async |attack: String| drop(withstand(&attack, 4, seconds, "").await);
+    stream::iter(attacks).for_each_concurrent(at_once, one).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_are_served_whatever_a_member_says_to_its_peers() {
+    withstand_each(Lie::ALL.iter().map(|lie| format!("--lie {lie:?}")), SECONDS).await;
+}
+
+#[tokio::test]
+async fn clients_get_past_a_member_that_refuses_falsely_or_never_answers() {
+    withstand_each(["refuse", "swallow"].map(|snub| format!("--snub {snub}")), SECONDS).await;
+}
+
+#[tokio::test]
+async fn a_flood_from_a_member_stops_nobody_and_fills_no_memory() {
+    let floods = ["chatter", "requests", "bundles", "junk"];
+    withstand_each(floods.map(|flood| format!("--flood {flood}")), FLOOD_SECONDS).await;
+}
+
+#[tokio::test]
+async fn a_lane_full_of_copies_does_not_starve_the_others() {
+    let report = withstand("--flood lane", 4, SECONDS, "").await;
+    let checked = report.cluster.unwrap().member_counters["larkspur_signatures_checked_total"];
+    assert!(checked > 4.0 * report.counts.offered as f64, "the flood did not reach the blocks");
+}
+
+/// Of seven, as the wiped member counts toward f too.
+#[tokio::test]
+async fn a_wiped_member_comes_back_past_a_false_historian() {
+    withstand("--lie FalseHistorian", 7, SECONDS, "2000,wipe,2,\n").await;
+}
