@@ -51,8 +51,9 @@ pub struct Config {
     pub tuning: Tuning,
 }
 
+/// One would save half a microsecond a transaction at peak, but is saturated at 250,000 a second.
 fn default_link_threads() -> NonZero<usize> {
-    NonZero::<usize>::MIN
+    const { NonZero::new(2).unwrap() }
 }
 
 fn default_retention_seconds() -> u64 {

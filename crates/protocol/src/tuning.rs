@@ -32,9 +32,9 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            bundle_ms: 10,
-            block_ms: 20,
-            linger_ms: 4,
+            bundle_ms: 16,
+            block_ms: 32,
+            linger_ms: 6,
             prompt_ms: 2,
             term_ms: 1_000,
             idle_ms: 1_000,
