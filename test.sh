@@ -11,6 +11,10 @@ lint() {
   RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps
 }
 
+demo() {
+  cargo run --locked --release -- demo
+}
+
 rust() {
   cargo test --locked --workspace
 }
@@ -41,7 +45,7 @@ audit() {
 }
 
 parts=("$@")
-[ $# -gt 0 ] || parts=(lint rust simulate python typescript deploy audit)
+[ $# -gt 0 ] || parts=(lint demo rust simulate python typescript deploy audit)
 for part in "${parts[@]}"; do
   echo "=== $part"
   began=$SECONDS
