@@ -183,3 +183,17 @@ fn no_single_lie_stops_a_committee() {
         });
     }
 }
+
+/// Each answers pings and proposes nothing that gets a vote, so each must be waited for.
+#[test]
+fn f_liars_who_lead_in_a_row_cost_about_a_second_each() {
+    // The leaders of views 3 to 12.
+    let liars = (3..=12).map(|view| MemberId(view * 13 % 31)).collect();
+    let lies = vec![Lie::Usurper];
+    let scenario = Scenario { liars, lies, healed_ms: 6_000, ..Scenario::calm(0, 31) };
+    let outcome = run(&scenario, Options::default());
+    assert_eq!(outcome.violation, None);
+    let waits_ms = outcome.answers.iter().filter_map(|it| Some(it.confirmed_ms? - it.sent_ms));
+    let longest_ms = waits_ms.max().unwrap();
+    assert!((5_000..11_000).contains(&longest_ms), "{longest_ms} ms");
+}

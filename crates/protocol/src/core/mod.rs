@@ -26,7 +26,7 @@ use self::{
 };
 use crate::{
     Action, BlockId, Event, Footprint, Halt, IdIndex, Load, Message, Now, Qc, Rank, Reason,
-    Recipient, Recovered, Sign, Status, Tc, Timeout, Tuning, Verify, Vote,
+    Recipient, Recovered, Sign, Status, Tc, Timeout, Tuning, Verify, View, Vote,
     chain::Chain,
     clock::Clock,
     crypto::{Judge, Verified},
@@ -91,8 +91,8 @@ pub struct Core {
     order_votes: Recent<Rank>,
     /// Only verified ones.
     timeouts: Recent<Timeout>,
-    /// Since when views have been failing, with no commit in between.
-    failing_since_ms: Option<u64>,
+    /// Since which view, and what time, views have been failing, with no commit in between.
+    failing_since: Option<(View, u64)>,
     failed_views: u64,
 
     chain: Chain,
@@ -149,7 +149,7 @@ impl Core {
             votes: Recent::new(size, 4 * PIPELINE_BLOCKS as usize),
             order_votes: Recent::new(size, 4),
             timeouts: Recent::new(size, 1),
-            failing_since_ms: None,
+            failing_since: None,
             failed_views: 0,
             missing_blocks: BTreeMap::new(),
             last_server: None,

@@ -96,7 +96,7 @@ impl Core {
             self.distrust_disk();
         }
         self.failed_views += 1;
-        self.failing_since_ms.get_or_insert(self.clock.now_ms);
+        self.failing_since.get_or_insert((tc.view(), self.clock.now_ms));
         self.enter(tc.view().next());
         self.tc = Some(tc);
     }
@@ -194,9 +194,11 @@ impl Core {
     }
 
     fn backoff_ms(&self) -> u64 {
-        let failing_ms =
-            self.failing_since_ms.map(|since| self.turn.entered_ms.saturating_sub(since));
-        (failing_ms.unwrap_or(0) / 2).min(MAX_BACKOFF_MS)
+        let Some((first, since_ms)) = self.failing_since else { return 0 };
+        // Up to f leaders in a row may be liars, who would use all the patience that they are given.
+        let may_be_liars = self.turn.view < first.plus(self.committee.max_faulty() as u64);
+        let most_ms = if may_be_liars { self.tuning.timeout_ms } else { MAX_BACKOFF_MS };
+        (self.turn.entered_ms.saturating_sub(since_ms) / 2).min(most_ms)
     }
 
     pub(super) fn survey_peers(&mut self) {

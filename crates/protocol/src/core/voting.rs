@@ -158,7 +158,7 @@ impl Core {
             };
             let fresh = path.into_iter().filter(|id| id.height > done && id.height <= height);
             self.committed.extend(fresh);
-            self.failing_since_ms = None;
+            self.failing_since = None;
             break;
         }
         Ok(())
