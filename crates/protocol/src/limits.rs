@@ -31,7 +31,7 @@ impl Load {
     /// The most in one bundle. The largest transaction that any network allows fits.
     pub const BUNDLE_LIMIT: Self = Self { transactions: 1024, bytes: 256 << 10 };
     /// The most in one block's bundles.
-    pub const BLOCK_LIMIT: Self = Self { transactions: 20480, bytes: 5 << 20 };
+    pub const BLOCK_LIMIT: Self = Self { transactions: 8192, bytes: 2 << 20 };
 
     /// One transaction's load.
     pub fn of(transaction: &Transaction) -> Self {
