@@ -28,6 +28,7 @@ struct Request {
     ledger_ms: Option<u64>,
     last: Height,
     attempts: u32,
+    asked_ms: u64,
     retry_ms: u64,
     declined: bool,
 }
@@ -38,7 +39,7 @@ pub struct CatchUp {
     requests: BTreeMap<u64, Request>,
     /// Verified, and waiting for their turn.
     arrived: BTreeMap<Height, Batch>,
-    /// Peers that left a request unanswered. They are asked again only when nobody else is left.
+    /// Peers that left a request unanswered, or were slow. They are asked again only when nobody else is left.
     unhelpful: MemberSet,
 }
 
@@ -83,10 +84,17 @@ impl CatchUp {
                 ledger_ms = Some(clock.now_ms);
                 plan.push((Holder::Ledger, from, count));
             }
-            let retry_ms = clock.now_ms + ANSWER_MS;
+            let (asked_ms, retry_ms) = (clock.now_ms, clock.now_ms + ANSWER_MS);
             clock.passed(retry_ms, 0);
-            let request =
-                Request { peer, ledger_ms, last: end, attempts, retry_ms, declined: false };
+            let request = Request {
+                peer,
+                ledger_ms,
+                last: end,
+                attempts,
+                asked_ms,
+                retry_ms,
+                declined: false,
+            };
             self.requests.insert(run, request);
         }
         plan
@@ -102,8 +110,11 @@ impl CatchUp {
     pub fn arrive(&mut self, batch: Batch, now_ms: u64) {
         let height = batch.header().height;
         if let Some(request) = self.requests.get_mut(&(height.0 / RUN_BATCHES)) {
-            // A source that trickles gains little: a run of 16 gets 2.6 seconds at the most.
+            // A slow source may finish its run, within 2.6 seconds, but is not given another.
             request.retry_ms = request.retry_ms.max(now_ms) + ANSWER_MS / 10;
+            if let Some(peer) = request.peer.filter(|_| now_ms > request.asked_ms + ANSWER_MS) {
+                self.unhelpful.insert(peer);
+            }
         }
         self.arrived.insert(height, batch);
     }
@@ -178,8 +189,21 @@ impl Search {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
     use super::*;
     use crate::Now;
+
+    #[test]
+    fn a_peer_that_trickles_is_not_asked_again() {
+        let at = |steady_ms| Clock::new(Now { steady_ms, unix_ms: 0 });
+        let (mut catch_up, mut log) = (CatchUp::default(), Fixture::new(4).log());
+        let lowest = |peers: MemberSet| peers.iter().next();
+        catch_up.plan(&at(0), (Height(1), Height(15)), MemberSet(0b110), lowest);
+        (1..=15).for_each(|step| catch_up.arrive(log.append(step, Vec::new()), step * 150));
+        let plan = catch_up.plan(&at(2_300), (Height(16), Height(31)), MemberSet(0b110), lowest);
+        assert_eq!(plan, [(Holder::Peer(MemberId(2)), Height(16), 16)]);
+    }
 
     /// The ledger never says that it lacks a batch, so waiting for it alone wastes a second.
     #[test]
