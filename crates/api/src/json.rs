@@ -1,16 +1,26 @@
-//! The JSON that members and the ledger both serve. Fields in base64 hold the canonical formats;
+//! The JSON that members and the ledger both speak. Fields in base64 hold the canonical formats;
 //! the others repeat what is in them, for people, and prove nothing.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use larkspur_proof::{CertifiedHeader, FinalRound, codec::Codec};
-use serde::Serialize;
-use utoipa::ToSchema;
+use larkspur_proof::{CertifiedHeader, FinalRound, Height, Position, codec::Codec};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
-use crate::ErrorBody;
+use crate::{Code, ErrorBody, Refusal};
 
 /// A value's encoding, in base64.
 pub fn base64(value: &impl Codec) -> String {
     BASE64_STANDARD.encode(value.to_bytes())
+}
+
+/// The bytes in a field of a request.
+pub fn from_base64(text: &str) -> Result<Vec<u8>, Refusal> {
+    BASE64_STANDARD.decode(text).map_err(|error| malformed(format!("not base64: {error}")))
+}
+
+/// The refusal of a request that cannot be read.
+pub fn malformed(why: impl ToString) -> Refusal {
+    Refusal::new(Code::Malformed, why.to_string())
 }
 
 /// A certified batch.
@@ -82,6 +92,35 @@ impl From<&FinalRound> for RoundSummary {
             settled_head: header.settled_head.to_string(),
             final_round: base64(round),
         }
+    }
+}
+
+/// What is asked of a feed.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct FeedQuery {
+    /// Start at this height.
+    height: Option<u64>,
+    /// Start at the batch that holds this position, or else at the first one after it.
+    #[param(value_type = Option<String>, example = "1042.17")]
+    position: Option<Position>,
+    /// Leave the batches' data out.
+    #[serde(default)]
+    pub headers_only: bool,
+}
+
+impl FeedQuery {
+    /// Where to start, in the server's own terms. `None` is the newest batch.
+    pub fn start<T>(
+        &self,
+        at_height: fn(Height) -> T,
+        at_position: fn(Position) -> T,
+    ) -> Result<Option<T>, Refusal> {
+        if self.height.is_some() && self.position.is_some() {
+            return Err(malformed("Give a height or a position, not both."));
+        }
+        Ok(self.height.map(Height).map(at_height).or(self.position.map(at_position)))
     }
 }
 

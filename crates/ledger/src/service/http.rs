@@ -13,17 +13,15 @@ use axum::{
     response::IntoResponse,
     routing::{get, post},
 };
-use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::StreamExt;
 use larkspur_api::{
     Code, ErrorBody, Refusal,
-    json::{BatchSummary, FeedLine},
+    json::{BatchSummary, FeedLine, FeedQuery, from_base64, malformed},
     server::Connection,
 };
-use larkspur_proof::{Height, Position, Round};
-use serde::Deserialize;
-use utoipa::{IntoParams, OpenApi};
+use larkspur_proof::Round;
+use utoipa::OpenApi;
 
 use super::{
     Ledger,
@@ -61,10 +59,6 @@ pub(super) fn router(ledger: Arc<Ledger>) -> Router {
         .with_state(ledger)
 }
 
-fn malformed(why: impl ToString) -> Refusal {
-    Refusal::new(Code::Malformed, why.to_string())
-}
-
 /// Force a transaction
 ///
 /// Gives it a slot in the open round (`accepted`), unless it is `settled` already. Sending the
@@ -78,8 +72,7 @@ async fn force(
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Json<StandingBody>, Refusal> {
     let body: ForceBody = serde_json::from_slice(&body.map_err(malformed)?).map_err(malformed)?;
-    let transaction = BASE64_STANDARD.decode(body.transaction);
-    let transaction = transaction.map_err(|error| malformed(format!("not base64: {error}")))?;
+    let transaction = from_base64(&body.transaction)?;
     Ok(Json(ledger.force(&transaction).await?.into()))
 }
 
@@ -138,20 +131,6 @@ async fn round(
     Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(body)))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-struct FeedQuery {
-    /// Start at this height.
-    height: Option<u64>,
-    /// Start at the batch that holds this position, or else at the first one after it.
-    #[param(value_type = Option<String>, example = "1042.17")]
-    position: Option<Position>,
-    /// Leave the batches' data out.
-    #[serde(default)]
-    headers_only: bool,
-}
-
 /// Follow the settled log
 ///
 /// One JSON object a line, without end. With no `height` or `position`, it starts at the newest
@@ -165,11 +144,8 @@ async fn follow(
     Extension(connection): Extension<Connection>,
     query: Result<Query<FeedQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, Refusal> {
-    let Query(FeedQuery { height, position, headers_only }) = query.map_err(malformed)?;
-    if height.is_some() && position.is_some() {
-        return Err(malformed("Give a height or a position, not both."));
-    }
-    let start = height.map(Height).map(Start::Height).or(position.map(Start::Position));
+    let Query(query) = query.map_err(malformed)?;
+    let (start, headers_only) = (query.start(Start::Height, Start::Position)?, query.headers_only);
     let encode = |item: Item| match item {
         Item::Round(round) => FeedLine::Round(round.into()).encode(),
         Item::Batch(header, batch) => {

@@ -13,15 +13,17 @@ use axum::{
     response::IntoResponse,
     routing::{get, post},
 };
-use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::StreamExt;
-use larkspur_api::{Code, ErrorBody, MAX_SUBMIT_BYTES, Refusal, json::FeedLine, v1};
-use larkspur_proof::{Height, Position, Preconfirmation, Transaction, codec::Codec};
-use serde::Deserialize;
+use larkspur_api::{
+    Code, ErrorBody, MAX_SUBMIT_BYTES, Refusal,
+    json::{FeedLine, FeedQuery, from_base64, malformed},
+    v1,
+};
+use larkspur_proof::{Preconfirmation, Transaction, codec::Codec};
 use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
-use utoipa::{IntoParams, OpenApi};
+use utoipa::OpenApi;
 
 use super::{
     Shared, explorer,
@@ -71,10 +73,6 @@ pub(super) fn router(shared: &Arc<Shared>) -> Router {
         .with_state(shared.clone())
 }
 
-fn malformed(why: impl ToString) -> Refusal {
-    Refusal::new(Code::Malformed, why.to_string())
-}
-
 /// Submit a transaction
 ///
 /// Waits for its pre-confirmation. Sending the same bytes again is always safe, and gives the same
@@ -93,8 +91,7 @@ async fn submit(
         _ => malformed(rejection),
     })?;
     let SubmitBody { transaction } = serde_json::from_slice(&body).map_err(malformed)?;
-    let transaction = BASE64_STANDARD.decode(transaction).map(Bytes::from);
-    let transaction = transaction.map_err(|error| malformed(format!("not base64: {error}")))?;
+    let transaction = Bytes::from(from_base64(&transaction)?);
     let mut stream = Stream::new(shared, client);
     stream.submit(slice::from_ref(&transaction));
     let answer = timeout(SUBMIT_PATIENCE, stream.answers()).await.map_err(|_| Code::Pending)?;
@@ -155,20 +152,6 @@ async fn by_position(
     Ok(Json(lookup::lookup(&shared, &client, key).await?.into()))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-struct FeedQuery {
-    /// Start at this height.
-    height: Option<u64>,
-    /// Start at the batch that holds this position, or else at the first one after it.
-    #[param(value_type = Option<String>, example = "1042.17")]
-    position: Option<Position>,
-    /// Leave the batches' data out.
-    #[serde(default)]
-    headers_only: bool,
-}
-
 /// Follow the certified log
 ///
 /// One JSON object a line, without end. With no `height` or `position`, it starts at the newest
@@ -182,11 +165,8 @@ async fn follow(
     Extension(client): Extension<Arc<Client>>,
     query: Result<Query<FeedQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, Refusal> {
-    let Query(FeedQuery { height, position, headers_only }) = query.map_err(malformed)?;
-    if height.is_some() && position.is_some() {
-        return Err(malformed("Give a height or a position, not both."));
-    }
-    let from = height.map(Height).map(Cursor::Height).or(position.map(Cursor::Position));
+    let Query(query) = query.map_err(malformed)?;
+    let (from, headers_only) = (query.start(Cursor::Height, Cursor::Position)?, query.headers_only);
     let encode = |item| FeedLine::from(item).encode();
     let lines = feed::open(shared, client, from, headers_only, encode).await?.map(|line| {
         Ok::<_, Infallible>(line.unwrap_or_else(|end| FeedLine::Error(end.into()).encode()))
