@@ -1,13 +1,9 @@
 //! A member's two secrets, and the file that holds them.
 
-use std::{
-    fs::{self, File},
-    io::{self, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
-    path::{Path, PathBuf},
-};
+use std::path::Path;
 
 use larkspur_proof::{CertifyingSecret, Committee, MemberEntry, MemberId, SecretKey};
+use larkspur_store::key_file::{self, KeysError};
 use serde::{Deserialize, Serialize};
 
 /// A member's secrets. It has no `Debug`, so that it cannot end up in a log.
@@ -18,23 +14,6 @@ pub struct Keys {
     identity_seed: [u8; 32],
     #[serde(with = "hex")]
     certifying_seed: [u8; 32],
-}
-
-/// Why a key file cannot be used.
-#[derive(Debug, thiserror::Error)]
-pub enum KeysError {
-    /// It cannot be read.
-    #[error("cannot read the key file {0}")]
-    Read(PathBuf, #[source] io::Error),
-    /// It cannot be written, or is already there.
-    #[error("cannot create the key file {0}")]
-    Create(PathBuf, #[source] io::Error),
-    /// The parser's own error is left out, because it would quote the secret.
-    #[error("{0} is not a member's key file")]
-    Malformed(PathBuf),
-    /// Any user of the machine can read or change it.
-    #[error("the key file {0} is open to every user: run `chmod 600 {0}`")]
-    Exposed(PathBuf),
 }
 
 impl Keys {
@@ -50,23 +29,13 @@ impl Keys {
 
     /// Writes a new file that only its owner can read. It never replaces one.
     pub fn save(&self, path: &Path) -> Result<(), KeysError> {
-        let text = toml::to_string(self).expect("two strings are valid TOML");
-        let write = || {
-            let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-            file.write_all(text.as_bytes())?;
-            file.sync_all()
-        };
-        write().map_err(|error| KeysError::Create(path.to_owned(), error))
+        key_file::create(path, &toml::to_string(self).expect("two strings are valid TOML"))
     }
 
-    /// Reads a key file. Its group may have access, as orchestrators mount secrets that way.
+    /// Reads a key file, unless every user can.
     pub fn load(path: &Path) -> Result<Self, KeysError> {
-        let unreadable = |error| KeysError::Read(path.to_owned(), error);
-        if fs::metadata(path).map_err(unreadable)?.permissions().mode() & 0o006 != 0 {
-            return Err(KeysError::Exposed(path.to_owned()));
-        }
-        let text = fs::read_to_string(path).map_err(unreadable)?;
-        toml::from_str(&text).map_err(|_| KeysError::Malformed(path.to_owned()))
+        toml::from_slice(&key_file::read(path)?)
+            .map_err(|_| KeysError::Malformed(path.to_owned(), "a member's key file"))
     }
 
     /// The seed of the identity key, for the TLS library.
@@ -115,14 +84,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_key_file_is_private_and_is_never_replaced() {
+    fn keys_read_back() {
         let dir = tempfile::tempdir().unwrap();
         let (path, keys) = (dir.path().join("member.key"), Keys::generate());
         keys.save(&path).unwrap();
-        assert!(matches!(Keys::generate().save(&path), Err(KeysError::Create(..))));
         assert_eq!(Keys::load(&path).unwrap().entry("a", "b", "c"), keys.entry("a", "b", "c"));
-
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
-        assert!(matches!(Keys::load(&path), Err(KeysError::Exposed(_))));
     }
 }

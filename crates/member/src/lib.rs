@@ -14,6 +14,7 @@ mod status;
 
 pub use config::{Config, ConfigError, Limits, TlsFiles};
 pub use engine::Engine;
-pub use keys::{Keys, KeysError};
+pub use keys::Keys;
+pub use larkspur_store::key_file::KeysError;
 pub use run::{RunError, init_data, run, run_with};
 pub use status::Status;

@@ -9,6 +9,7 @@ mod directory;
 mod error;
 mod frame;
 mod ids;
+pub mod key_file;
 mod log_file;
 mod manifest;
 mod open;

@@ -1,0 +1,61 @@
+//! Files that hold secrets, whether a member's or the ledger's.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+/// Why a key file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum KeysError {
+    /// It cannot be read.
+    #[error("cannot read the key file {0}")]
+    Read(PathBuf, #[source] io::Error),
+    /// It cannot be written, or is already there.
+    #[error("cannot create the key file {0}")]
+    Create(PathBuf, #[source] io::Error),
+    /// Says what it should be. The parser's own error is left out, as it would quote the secret.
+    #[error("{0} is not {1}")]
+    Malformed(PathBuf, &'static str),
+    /// Any user of the machine can read or change it.
+    #[error("the key file {0} is open to every user: run `chmod 600 {0}`")]
+    Exposed(PathBuf),
+}
+
+/// Writes a new file that only its owner can read. It never replaces one.
+pub fn create(path: &Path, text: &str) -> Result<(), KeysError> {
+    let write = || {
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().map_err(|error| KeysError::Create(path.to_owned(), error))
+}
+
+/// Reads a key file. Its group may have access, as orchestrators mount secrets that way.
+pub fn read(path: &Path) -> Result<Vec<u8>, KeysError> {
+    let unreadable = |error| KeysError::Read(path.to_owned(), error);
+    if fs::metadata(path).map_err(unreadable)?.permissions().mode() & 0o006 != 0 {
+        return Err(KeysError::Exposed(path.to_owned()));
+    }
+    fs::read(path).map_err(unreadable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_file_is_private_and_is_never_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("key");
+        create(&path, "secret").unwrap();
+        assert!(matches!(create(&path, "another"), Err(KeysError::Create(..))));
+        assert_eq!(read(&path).unwrap(), b"secret");
+
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+        assert!(matches!(read(&path), Err(KeysError::Exposed(_))));
+    }
+}
