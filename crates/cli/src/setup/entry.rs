@@ -24,7 +24,7 @@ pub struct MemberArgs {
     /// Where other members will reach yours
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     peer_address: String,
-    /// Where clients will reach it, as in https://sequencer.example.com
+    /// Where clients will reach it, as in `https://sequencer.example.com`
     #[arg(long, value_parser = url)]
     url: String,
 }
