@@ -22,7 +22,7 @@ pub struct Scenario {
     pub delays_ms: Vec<Vec<u64>>,
     /// The most that a sync, or a check of signatures, usually takes.
     pub work_ms: u64,
-    /// At each start, a member's wall clock is set up to this far behind, until the faults heal.
+    /// At each start, a member's wall clock is set up to this far behind.
     pub skew_ms: u64,
     /// The time between the ledger's rounds.
     pub round_ms: u64,

@@ -15,7 +15,11 @@ impl World<'_> {
     }
 
     pub(super) fn wall_clock_ms(&self, host: usize) -> u64 {
-        let skew_ms = if self.goal.is_none() { self.hosts[host].skew_ms } else { 0 };
+        // Progress is owed with clocks a second apart, so the error outlives the faults. It shrinks
+        // only where lifetimes are so short that every new transaction would look too long-lived.
+        let bearable_ms = u64::from(self.scenario.parameters.max_lifetime_ms) / 8;
+        let most_ms = if self.goal.is_none() { u64::MAX } else { bearable_ms };
+        let skew_ms = self.hosts[host].skew_ms.min(most_ms);
         let errors_ms = self.faults_of(host).filter_map(|fault| match fault {
             Fault::WrongClock(by_ms) => Some(by_ms),
             _ => None,
