@@ -24,6 +24,12 @@ fn tears(record: &[u8]) -> Vec<Vec<u8>> {
     tears
 }
 
+/// Each tear, with each thing that may be left of the note of the file's end, which is never synced.
+fn tears_and_notes(record: &[u8], noted: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let notes = [noted.to_vec(), vec![], vec![0; noted.len()]];
+    tears(record).into_iter().flat_map(|it| notes.clone().map(|note| (it.clone(), note))).collect()
+}
+
 #[tokio::test]
 async fn a_restart_forgets_nothing() {
     let mut ledger = TestLedger::new();
@@ -82,10 +88,11 @@ async fn a_torn_forced_record_is_dropped_and_its_slot_goes_to_the_next() {
     ledger.force(&answered).await.unwrap();
     let [synced, noted] = ["forced", "forced.end"].map(|it| fs::read(ledger.file(it)).unwrap());
     ledger.force(&torn).await.unwrap();
-    for tear in tears(&fs::read(ledger.file("forced")).unwrap()[synced.len()..]) {
+    let whole = fs::read(ledger.file("forced")).unwrap();
+    for (tear, note) in tears_and_notes(&whole[synced.len()..], &noted) {
         ledger.stop();
         fs::write(ledger.file("forced"), [&synced[..], &tear].concat()).unwrap();
-        fs::write(ledger.file("forced.end"), &noted).unwrap();
+        fs::write(ledger.file("forced.end"), note).unwrap();
         ledger.start().unwrap();
         assert_eq!(ledger.standing(&torn).await, Err(Code::NotFound));
         assert_eq!(ledger.force(&next).await, Ok(Receipt(at(1, 1))));
@@ -100,10 +107,11 @@ async fn a_torn_round_is_closed_again_with_every_receipt_kept() {
     let [synced, noted] = ["rounds", "rounds.end"].map(|it| fs::read(ledger.file(it)).unwrap());
     ledger.force(&forced).await.unwrap();
     ledger.close().await;
-    for tear in tears(&fs::read(ledger.file("rounds")).unwrap()[synced.len()..]) {
+    let whole = fs::read(ledger.file("rounds")).unwrap();
+    for (tear, note) in tears_and_notes(&whole[synced.len()..], &noted) {
         ledger.stop();
         fs::write(ledger.file("rounds"), [&synced[..], &tear].concat()).unwrap();
-        fs::write(ledger.file("rounds.end"), &noted).unwrap();
+        fs::write(ledger.file("rounds.end"), note).unwrap();
         ledger.start().unwrap();
         assert_eq!(ledger.base().status().await.unwrap().final_round.as_ref(), Some(&first.round));
         ledger.close().await;
