@@ -14,8 +14,13 @@ export LARKSPUR_BIN
 # Unpacked, not installed: that needs no root, and starts no service.
 if ! command -v promtool prometheus > /dev/null && [[ ! -d .tools/usr ]]; then
     mkdir -p .tools
-    (cd .tools && apt-get download prometheus && dpkg -x prometheus_*.deb .) ||
-        { echo "Run 'apt-get update', or put prometheus and promtool on the PATH." >&2; exit 1; }
+    as_root=$([[ $(id -u) == 0 ]] || echo sudo)
+    # A new machine has no list of packages, or one that is out of date.
+    (
+        cd .tools
+        apt-get download prometheus || { $as_root apt-get update -qq && apt-get download prometheus; }
+        dpkg -x prometheus_*.deb .
+    )
 fi
 [[ -d .venv ]] || python3 -m venv .venv
 export PATH=$PWD/.venv/bin:$PATH:$PWD/.tools/usr/bin
