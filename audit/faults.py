@@ -92,6 +92,7 @@ class Host:
         self.active = set()
         self.process = None
         self.start_at = 0
+        self.started = 0  # In the schedule's time.
         self.is_up = False
         self.log("down", "boot")
 
@@ -152,13 +153,16 @@ class Host:
         if self.process and self.process.poll() is not None:
             # A failed write may stop a process, and a power cut may reach it just before this script.
             is_cut = any(cut.begin <= now < cut.end for cut in self.power_cuts)
-            was_full = any(f.kind == "fill" and f.begin <= now < f.end + STOP_SECONDS for f in self.faults)
-            excused = was_full or (is_cut and self.process.returncode == -signal.SIGKILL)
+            # It must have met the full disk itself, and must end with an error, not with a panic's signal.
+            fills = [f for f in self.faults if f.kind == "fill" and self.started < f.end]
+            was_full = any(f.begin <= now < f.end + STOP_SECONDS for f in fills)
+            excused = (was_full and self.process.returncode > 0) or (is_cut and self.process.returncode == -signal.SIGKILL)
             self.log("down" if excused else "crash", f"exit_{self.process.returncode}")
             self.process, self.is_up = None, False
             self.start_at = time.monotonic() + RESTART_SECONDS
         if not self.process and not kinds.intersection(KEEP_DOWN) and time.monotonic() > self.start_at:
             self.log("start", "")
+            self.started = now
             prctl = ctypes.CDLL(None).prctl
             self.process = subprocess.Popen(
                 self.args.command, preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
@@ -173,9 +177,9 @@ class Host:
             self.begin(fault)
         self.active = due
         kinds = {fault.kind for fault in due}
-        self.supervise(now, kinds)
         blackholes = {socket.gethostbyname(self.addresses[peer]) for fault in due for peer in fault.peers}
         self.machine.set(sum(fault.seconds for fault in due), blackholes, "fill" in kinds)
+        self.supervise(now, kinds)
         if not self.is_up and not any(fault.down for fault in due) and self.admin("/readyz"):
             self.is_up = True
             self.log("up", "")

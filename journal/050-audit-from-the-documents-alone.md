@@ -44,8 +44,9 @@ log cannot show them.
 
 - It called `pruned` on a `Submit` stream an unknown code. It is documented, and is now checked for truth.
 - It called the ledger's `shutting_down` false, and its exit 0.4 s after a full disk was freed a crash.
-  G12 lets it stop after a failed write. The code now passes only while the fault log has the ledger
-  down, and the exit only within 3 s of a full disk.
+  G12 lets it stop after a failed write. The code now passes only from a ledger that is down and
+  then does exit. An exit passes only with an error code, from a process that met the full disk, and
+  within 3 s of it.
 - Its own failover stopped for good when a pending transaction was forced again. That showed as waits
   as long as a pause, which we first put down to a busy machine.
 

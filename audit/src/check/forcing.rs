@@ -44,7 +44,7 @@ impl Checker<'_> {
                 self.report.judge(Check::TrueExpired, is_true, example);
             }
             Err(UNREACHABLE | "overloaded" | "inbox_full" | "disk_full") => {}
-            Err("shutting_down") if self.is_ledger_down(call) => {}
+            Err("shutting_down") if self.is_ledger_stopping(call) => {}
             Err(code) => {
                 self.report.judge(
                     Check::P4TrueRefusal,
@@ -67,7 +67,7 @@ impl Checker<'_> {
         let answer = match answer {
             Ok(answer) => answer,
             Err(UNREACHABLE | "overloaded") => return Ok(()),
-            Err("shutting_down") if self.is_ledger_down(call) => return Ok(()),
+            Err("shutting_down") if self.is_ledger_stopping(call) => return Ok(()),
             Err(code) => {
                 let is_true = code == "not_found" && !self.ledger_must_know(&fate, call);
                 self.report.judge(Check::TrueNotFound, is_true, example);
@@ -96,8 +96,13 @@ impl Checker<'_> {
         Ok(())
     }
 
-    fn is_ledger_down(&self, call: Call) -> bool {
-        self.faults.outages(Host::Ledger).iter().any(|outage| outage.contains(&call.answered_ms))
+    /// A ledger that is only stalled, or starting, has no right to say that it is shutting down.
+    fn is_ledger_stopping(&self, call: Call) -> bool {
+        let mut outages = self.faults.outages(Host::Ledger).iter();
+        outages.any(|outage| {
+            outage.contains(&call.answered_ms)
+                && self.faults.exits(Host::Ledger, call.asked_ms - CLOCK_SLACK_MS..outage.end)
+        })
     }
 
     fn was_settled(&self, fate: &Fate, call: Call) -> bool {

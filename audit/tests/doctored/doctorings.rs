@@ -117,6 +117,13 @@ pub const ALL: &[Doctoring] = &[
         deny(run, "not_found", |question| matches!(question, Question::LedgerLookup { .. }));
     }),
     ("what is unsettled is pruned", &[TruePruned], |run| deny(run, "pruned", is_lookup)),
+    ("new submissions are called pruned", &[TruePruned], |run| refuse(run, "pruned")),
+    ("a ledger that never stopped by itself says that it is stopping", &[P4TrueRefusal], |run| {
+        // With these lines gone, the ledger counts as down from first to last.
+        let is_up = |line: &&str| line.contains(r#""ledger""#) && line.contains(r#""up""#);
+        run.faults = run.faults.lines().filter(|line| !is_up(line)).collect::<Vec<_>>().join("\n");
+        deny(run, "shutting_down", |question| matches!(question, Question::Force { .. }));
+    }),
     ("a member answers from its first state", &[FreshState], |run| {
         let mut first = None;
         for event in &mut run.events {
