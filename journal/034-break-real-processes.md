@@ -32,6 +32,10 @@ Three bugs were planted. A leader that does not hand over, and a newcomer that s
 caught. A member that prunes everything was not: the test stalled the ledger before its first round, so
 nothing ever asked for pruning. It now waits for a round first, and catches it.
 
+One test went stale. It stalled the ledger, and waited for peers to prune batches whose ids outlived
+the last round. "Keep a batch for as long as a resend of its transactions is owed the same answer" forbids
+that. It now stalls the ledger after those ids expire, and asserts what it did before.
+
 ## Schedules of faults
 
     larkspur bench --members N --rate 3000 --seconds 40 --round-seconds 1 --topology T --random-faults

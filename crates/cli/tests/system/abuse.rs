@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use crate::{
-    flood::Flood,
+    flood::{Flood, Tally},
     settlement::fill_files,
     stage::{BINARY, Stage, committee_of, until},
 };
@@ -98,7 +98,11 @@ async fn overload(members: &[u8]) {
     confine(&stage);
     let flood = |(&member, pool)| Flood::start(&stage.till, MemberId(member), pool);
     let (began, floods) = (Instant::now(), Vec::from_iter(members.iter().zip(pools).map(flood)));
-    let is_served = |flood: &Flood| flood.tally().confirmed >= 100_000;
+    // It goes on until each has been served, and has offered ten times what was confirmed.
+    let is_served = |flood: &Flood| {
+        let Tally { confirmed, refused, .. } = flood.tally();
+        confirmed >= 100_000 && confirmed + refused.values().sum::<u64>() >= 10 * confirmed
+    };
     serve_a_light_client(&stage, TARGET, "under overload", || floods.iter().all(is_served)).await;
     for tally in join_all(floods.into_iter().map(Flood::end)).await {
         eprintln!("in {:.1?}: {tally:?}", began.elapsed());

@@ -162,8 +162,10 @@ async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_ever
 
     // With the ledger stopped here, a newcomer needs these batches, and its peers prune them.
     let needed = fill_files(&stage).await;
-    let last = till.confirm(1).await[0].position();
-    stage.round_once("they are settled", |round| round.settled_head > last).await;
+    // Their ids lived half a lifetime, but a newcomer cannot know that, and goes back a whole one.
+    let last = till.confirm(1).await.remove(0);
+    stage.round_once("they are settled", |round| round.settled_head > last.position()).await;
+    stage.round_once("their ids may go", |round| round.closed_ms > last.id.expiry_ms()).await;
     stage.hit_all(Action::LedgerStall).await;
     let _load = till.keep_paying();
     let mut kept_by_peers = Height(u64::MAX);
