@@ -116,10 +116,14 @@ served the last one. Asked at random, a third of the holders are liars, and bloc
 ## What we got wrong
 
 - **A wiped member that trusts its empty disk** did no harm in 7,000 seeds, most likely because R2
-  stops it at the first signature of its own that it is shown. The planted bug removes R2 as well.
+  stops it at the first signature of its own that it is shown. So the planted bug removed R2 as well,
+  as in the table. That gave up too soon: with R2 left in, seeds 9770, 16772 and 24996 of the first
+  40,000 made a member vote for two blocks. The bug is planted alone again.
 - **A clock fault that never healed.** We first left each start's clock error in place after the
   faults ended. With an error of up to 1 s and a lifetime of 1.5 s, members rightly refused every
-  new transaction as too long-lived, and the run never ended. The error now ends with the others.
+  new transaction as too long-lived, and the run never ended. We then ended the error with the
+  others, which asked too little, as progress is owed with clocks a second apart. It now stays, cut
+  to an eighth of the lifetime.
 - **Cheap signatures were too cheap.** In seed 116744 the flooder garbled one byte of its own
   signature, which made it member 0's. Shown a vote of "its own" for view 2^64 - 1, member 0 rightly
   stopped signing, and with the liar that made two. A signature now names its signer twice.

@@ -1,6 +1,6 @@
 # Read the code to break it
 
-Our tests are written by whoever wrote the code, and share its blind spots. So one developer who had
+Our tests are written by whoever wrote the code, and share its blind spots. So somebody who had
 written none of it read it against P1 to P8: all of `protocol`, and the parts of `proof`, `store`,
 `ledger` and `member` that sign, write, recover and answer. Each finding in code was first shown by a
 test that failed.
