@@ -23,3 +23,23 @@ any, and everything settled at its position.
 
 Two things stand out. With ten down, the wait steps from 178 to about 225 ms after ten seconds and
 stays there. And the first seconds of a heavy load are slow.
+
+## A backlog, and real rounds
+
+Four members on two-core machines, a ledger and a load machine, 40,000 a second, one-minute rounds
+(`tools/hosts/plans/backlog.json`, the same build). The ledger is stalled from the start. At the peak
+every member is killed and started again; 20 s later the ledger carries on, and the load goes on for
+another 44 s or more. Every position was checked against the ledger.
+
+| backlog at the restart | payloads | confirmed and settled | largest member | ledger | longest gap |
+|---|---|---|---|---|---|
+| 29.0 million | default | 32,000,000 of 32,000,000 | 296 MiB | 257 MiB | 409 ms |
+| 87.0 million | 8 bytes | 89,600,000 of 89,600,000 | 278 MiB | 251 MiB | 405 ms |
+
+The longest gap is the restart: members were ready after 0.3 s, and the slowest after 1.4 s. The machines
+were not rebooted, so some files may have come from the page cache. A stalled
+ledger still takes posts, so the backlog was unsettled, but not unposted.
+
+One round of 12 minutes on 31 machines (`twelve-minutes.json`, at "Keep the logs of members that share a
+host apart") settled all of 29,028,000 at their positions. The wait was 138/177 ms, the worst 5 s had
+144/264 ms, and the largest member took 360 MiB.

@@ -1,0 +1,54 @@
+#!/usr/bin/env python3
+"""Draws the plots of docs/performance.md from reports. It needs matplotlib.
+
+    plot.py time OUT.svg TITLE=REPORT...     the wait in each second, one panel a report
+    plot.py load OUT.svg LABEL=REPORT,...    the wait against the load, one pair of lines a label
+"""
+
+import json
+import sys
+from pathlib import Path
+
+import matplotlib.pyplot as plt
+
+plt.rcParams |= {"svg.fonttype": "none", "axes.spines.top": False, "axes.spines.right": False}
+
+
+def read(path):
+    return json.loads(Path(path).read_text())
+
+
+def over_time(named):
+    figure, panels = plt.subplots(1, len(named), figsize=(4 * len(named), 3.2), sharey=True)
+    for panel, (title, path) in zip(panels, named):
+        report = read(path)
+        for key in ("p99", "p50"):
+            waits = [second[f"{key}_ms"] for second in report["seconds"]]
+            panel.stairs(waits, range(len(waits) + 1), baseline=None, label=key, linewidth=1.6)
+        events = next(host["events"] for host in report["hosts"] if host["events"])
+        panel.axvspan(events[0][0], events[1][0], color="0.92", zorder=0)
+        panel.set(title=title, xlabel="seconds", ylim=(0, 1000))
+    panels[0].set_ylabel("wait, ms")
+    panels[0].legend(frameon=False)
+    return figure
+
+
+def against_load(named):
+    figure, panel = plt.subplots(figsize=(7, 3.6))
+    for number, (label, paths) in enumerate(named):
+        reports = [read(path) for path in paths.split(",")]
+        rates = [report["run"]["rate"] / 1000 for report in reports]
+        for key, style in (("p99", "o--"), ("p50", "o-")):
+            waits = [report[f"{key}_ms"] for report in reports]
+            panel.plot(rates, waits, style, color=f"C{number}", label=f"{label}, {key}")
+    panel.set(xlabel="thousands of transactions a second", ylabel="wait, ms", yscale="log")
+    panel.set_yticks([100, 300, 1000, 3000], ["100", "300", "1,000", "3,000"])
+    panel.minorticks_off()
+    panel.legend(frameon=False)
+    return figure
+
+
+if __name__ == "__main__":
+    kind, out, *named = sys.argv[1:]
+    draw = {"time": over_time, "load": against_load}[kind]
+    draw([pair.split("=") for pair in named]).savefig(out, bbox_inches="tight")
