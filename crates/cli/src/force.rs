@@ -10,7 +10,8 @@ use crate::{
 
 /// Send a transaction straight to the ledger, past the committee, and save its receipt
 ///
-/// It needs no member. The transaction is final when the ledger's open round closes.
+/// It needs no member. The transaction is final when the ledger's open round closes. It is then
+/// "settled ahead", and "settled" once the committee has closed the segment before it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur force 'withdraw everything' --ledger-only --wait")]
 pub struct Args {

@@ -1,8 +1,12 @@
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, anyhow};
-use larkspur_client::{Options, Outcome, Route, Standing};
-use larkspur_proof::MemberId;
+use larkspur_client::{Code, Options, Outcome, Retry, Route, Standing};
+use larkspur_proof::{MemberId, Transaction};
+use serde_json::json;
 
 use crate::{
     frame::{Advise, CommitteeArg, Output, Result},
@@ -18,6 +22,9 @@ pub struct Args {
     /// Where to write the pre-confirmation [default: named after the transaction]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Send nothing, and write the signed transaction instead: for --again, or for the HTTP API
+    #[arg(long, conflicts_with_all = ["again", "member", "timeout"])]
+    sign_only: bool,
     /// Try this member first
     #[arg(long, value_name = "NUMBER")]
     member: Option<u8>,
@@ -42,6 +49,9 @@ pub async fn run(args: Args, output: Output) -> Result {
         member => member.map_or(Route::Nearest, Route::First),
     };
     let transaction = args.transaction.transaction(&client, false)?;
+    if args.sign_only {
+        return save_unsent(&transaction, args.out.as_deref(), output);
+    }
     match client.submit_by(transaction.clone(), route).await {
         Outcome::Confirmed(preconfirmation) => {
             let standing = Standing::Certified(preconfirmation);
@@ -52,9 +62,23 @@ pub async fn run(args: Args, output: Output) -> Result {
             let summary = Summary::of(&standing).in_file(file);
             output.print(&summary, &summary)
         }
+        Outcome::Refused(refusal)
+            if refusal.code.retry() != Retry::Never && refusal.code != Code::Unreachable =>
+        {
+            Err(TransactionArgs::refused_for_now(&transaction, refusal))
+        }
         Outcome::Refused(refusal) => Err(user::explain(refusal.into())),
         Outcome::Unknown { .. } => {
             Err(TransactionArgs::unknown(&transaction, "submit", "no confirmation came in time"))
         }
     }
+}
+
+fn save_unsent(transaction: &Transaction, out: Option<&Path>, output: Output) -> Result {
+    let path = TransactionArgs::save(transaction, out)?;
+    let (id, file) = (transaction.id(), path.display().to_string());
+    output.print(
+        &json!({ "id": id, "file": file }),
+        format_args!("signed, and not sent\n  id      {id}\n  file    {file}"),
+    )
 }

@@ -1,4 +1,4 @@
-//! The operators' documents, held against the binary: setup.md is run, and configuration.md is whole.
+//! The documents, held against the binary: their blocks of shell are run, and configuration.md is whole.
 
 use std::{
     collections::BTreeMap,
@@ -14,6 +14,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const SETUP: &str = include_str!("../../../docs/operate/setup.md");
+const RUNBOOK: &str = include_str!("../../../docs/operate/runbook.md");
+const API: &str = include_str!("../../../docs/integrate/api.md");
 const CONFIGURATION: &str = include_str!("../../../docs/operate/configuration.md");
 
 /// The guide's steps, by number: its blocks of shell.
@@ -35,10 +37,13 @@ refused() {
 }
 "#;
 
+fn shell_blocks(document: &str) -> impl Iterator<Item = &str> {
+    document.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap())
+}
+
 /// Follows the guide up to a step, and then runs `more` in the same shell.
 fn follow_guide(steps: usize, more: &str) -> TempDir {
-    let blocks = SETUP.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    let guide: String = blocks.take(steps).collect();
+    let guide: String = shell_blocks(SETUP).take(steps).collect();
     // Loopback addresses of its own, so that its ports are free.
     let subnet = format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>());
     let script = format!("{PRELUDE}{guide}{more}").replace("127.0.1.", &subnet);
@@ -75,6 +80,37 @@ fn four_organisations_follow_the_guide_and_each_keeps_its_secret() {
         let secrets: Vec<_> = text.split(['"', '\n']).filter(|word| word.len() == 64).collect();
         assert!(!secrets.is_empty() && !secrets.iter().any(|secret| published.contains(secret)));
     }
+}
+
+#[test]
+fn the_runbook_s_rehearsal_restarts_every_member_and_recovers_a_lost_disk() {
+    let rehearsal: String = shell_blocks(RUNBOOK).collect();
+    follow_guide(RUNNING, &format!("{rehearsal}grep 'the disk is empty' birch/log"));
+}
+
+#[test]
+fn the_post_in_the_api_guide_gets_a_preconfirmation() {
+    let post = shell_blocks(API).collect::<String>().replace("127.0.0.1:", "127.0.1.1:");
+    let more = format!(
+        r#"export LARKSPUR_COMMITTEE=committee.json
+         {{ {post} }} | grep -o '"preconfirmation":"[^"]*' | cut -d'"' -f4 | base64 -d > answer
+         larkspur verify answer | grep 'pay 5 to Bo'"#
+    );
+    follow_guide(RUNNING, &more);
+}
+
+#[test]
+fn a_transaction_that_no_member_takes_is_saved_and_can_be_forced() {
+    follow_guide(
+        JOINED,
+        "export LARKSPUR_COMMITTEE=committee.json
+         larkspur ledger --key ledger/ledger.key --data ledger/data --listen 127.0.1.5:7000 &
+         larkspur member --config alder/member.toml &
+         until curl -sf 127.0.1.1:7300/livez && curl -s 127.0.1.5:7000; do sleep 0.2; done
+         refused 1 'The committee has stopped' larkspur status
+         refused 4 'force --again' larkspur submit 'pay 5 to Bo'
+         larkspur force --again *.lktx | grep accepted",
+    );
 }
 
 #[test]

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::{ENTRY_FILE, create_json, entry, read_json};
 use crate::{
-    frame::{CommitteeArg, Exit, Failure, Output, Result},
+    frame::{Advise, CommitteeArg, Exit, Failure, Output, Result},
     trial::ParameterArgs,
 };
 
@@ -67,7 +67,8 @@ pub fn assemble(args: AssembleArgs, output: Output) -> Result {
 pub fn check(args: &CheckArgs, output: Output) -> Result {
     let committee = load(&args.committee)?;
     let (file, path) = (committee.file(), args.dir.join(ENTRY_FILE));
-    let ours: Value = read_json(&path, "an entry")?;
+    let ours: Value = read_json(&path, "an entry")
+        .advise("pass your directory from step 1, or copy the entry that you published into it")?;
     let member = file.members.iter().position(|entry| json!(entry) == ours);
     let seat = match member {
         Some(number) => format!("member {number}"),

@@ -37,7 +37,8 @@ pub async fn show(client: &Client, output: Output) -> Result {
     )?;
     if ready < quorum {
         return Err(anyhow!("too few members are ready")).advise(
-            "start a local committee with `larkspur dev`, or go past it with `larkspur force`",
+            "users can go past the committee with `larkspur force`. Operators: see \
+             \"The committee has stopped\" in docs/operate/runbook.md",
         );
     }
     ledger.map(drop).advise("confirmations go on without the ledger; settlement waits for it")

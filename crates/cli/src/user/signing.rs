@@ -2,12 +2,12 @@
 
 use std::{
     io::{self, IsTerminal, Read},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, anyhow};
-use larkspur_client::Client;
+use larkspur_client::{Client, Refusal};
 use larkspur_proof::{Preconfirmation, SecretKey, Transaction, TransactionDraft, codec::Codec};
 
 use super::{proofs::file_name, read, write};
@@ -66,12 +66,34 @@ impl TransactionArgs {
         }
     }
 
+    /// Writes the signed transaction to `out`, or else to a file named after it, and says where.
+    pub fn save(transaction: &Transaction, out: Option<&Path>) -> anyhow::Result<PathBuf> {
+        let path = out.map_or_else(|| file_name(transaction.id(), "lktx"), Path::to_path_buf);
+        write(&path, transaction.bytes())?;
+        Ok(path)
+    }
+
+    /// The failure for a transaction that no member takes at present. It saves the transaction,
+    /// because a faulty member may refuse it and still pass it on.
+    pub fn refused_for_now(transaction: &Transaction, refusal: Refusal) -> Failure {
+        let advice = match Self::save(transaction, None) {
+            Ok(path) => format!(
+                "no member takes it now, and `larkspur status` shows why. Do not sign it anew: \
+                 retry with `larkspur submit --again {0}`, or go past the committee with \
+                 `larkspur force --again {0}`",
+                path.display()
+            ),
+            Err(error) => format!("{error:#}, so it cannot be sent again"),
+        };
+        Failure::new(Exit::Refused, refusal).advise(advice)
+    }
+
     /// The failure for a transaction that may or may not have been taken. It saves the
     /// transaction, because signing the payload again would make a second one.
     pub fn unknown(transaction: &Transaction, command: &str, why: &str) -> Failure {
-        let (id, path) = (transaction.id(), file_name(transaction.id(), "lktx"));
-        let resend = match write(&path, transaction.bytes()) {
-            Ok(()) => {
+        let id = transaction.id();
+        let resend = match Self::save(transaction, None) {
+            Ok(path) => {
                 format!("send the same bytes: `larkspur {command} --again {}`", path.display())
             }
             Err(error) => format!("{error:#}, so it cannot be sent again"),

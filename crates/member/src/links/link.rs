@@ -40,6 +40,8 @@ const INLINE_DECODE_BYTES: usize = 512 << 10;
 pub enum Broken {
     #[error(transparent)]
     Io(#[from] io::Error),
+    #[error("it closed the connection")]
+    Closed,
     #[error("it sent what is not a message: {0}")]
     Malformed(#[from] larkspur_proof::Error),
     #[error("it does not read what it is sent")]
@@ -68,7 +70,11 @@ impl Link {
             ended = self.read(reader, &heard) => ended,
             ended = self.watch(&heard, &spoke) => ended,
         };
-        broken
+        match broken {
+            // Every restart of a peer ends so, and the TLS library words it as a fault.
+            Broken::Io(error) if error.kind() == io::ErrorKind::UnexpectedEof => Broken::Closed,
+            broken => broken,
+        }
     }
 
     async fn write(&self, mut writer: impl AsyncWrite + Unpin, spoke: &AtomicBool) -> Ended {
