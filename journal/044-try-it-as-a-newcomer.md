@@ -36,9 +36,9 @@ The explorer was not opened in a browser, and the systemd commands were not run.
 | The first member up says `catching_up`, with nothing to catch up with. | The runbook says so. |
 | Every clean restart made its peers log a TLS error, with a link to the library's manual. | "it closed the connection". |
 | `force --wait` ended at `settled_ahead` on a healthy committee. The README speaks of that only for a silent one. | Explained in the guide and in `--help`. |
-| The TypeScript guide's code did not compile as strict TypeScript: it needs an ES module, and `proof.transaction` may be undefined. | The guide says both. |
+| The TypeScript guide's code did not compile as strict TypeScript: it needs an ES module, and `proof.transaction` may be undefined. | The guide says both, and its code now passes `tsc --strict` (checked by hand). |
 | Python: a wrong guess at a pre-confirmation's height, and ids that print as raw bytes. | The guide gives both. |
 | The quick start left proofs and a secret key in the clone, ready to be committed. | `.gitignore`. |
 
-The two commands that failed outright were both indented blocks, which no test runs. Every fenced block
-that was tried worked.
+The two commands that failed outright were among those that no test ran. The other
+commands that were tried worked.
