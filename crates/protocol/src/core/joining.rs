@@ -34,6 +34,9 @@ pub struct Joining {
     has_joined: bool,
     /// The member has been out of touch since it last asked.
     has_missed: bool,
+    /// The height of the newest QC when a quorum last answered. A client may hold a certificate
+    /// for any batch up to there, though every member has lost it in a restart.
+    maybe_certified: Height,
     asks: Repeat,
     /// The highest certificate that a peer has shown, directly over its header.
     goal: Option<Arc<CertifiedHeader>>,
@@ -53,6 +56,7 @@ impl Joining {
             phase: Phase::asking(me, rng),
             has_joined: false,
             has_missed: false,
+            maybe_certified: Height(0),
             asks: Repeat::default(),
             goal: None,
             catch_up: CatchUp::default(),
@@ -95,7 +99,9 @@ impl Core {
 
     /// Whether the member has reason to think that its log is as long as the committee's.
     pub(super) fn is_level(&self) -> bool {
-        matches!(self.joining.phase, Phase::Joined) && !self.joining.has_missed
+        matches!(self.joining.phase, Phase::Joined)
+            && !self.joining.has_missed
+            && self.log.certified_height() >= self.joining.maybe_certified
     }
 
     /// R6: a member that was paused or stalled asks a quorum again before it answers clients. Its
@@ -197,6 +203,7 @@ impl Core {
                 return self.ask(MemberSet(self.peers.linked().0 & !answered.0));
             }
             let target = self.joining.goal_height();
+            self.joining.maybe_certified = self.signer.high_qc().ballot.block.height;
             self.joining.phase = Phase::CatchingUp { target, since_ms: now_ms };
             if self.has_no_past() && target > Height(0) && !self.has_joined() {
                 self.joining.search = Some(Search::new(target));

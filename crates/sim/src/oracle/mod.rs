@@ -30,6 +30,8 @@ pub enum Promise {
     Agreement,
     /// What one member is given in one stream keeps its order.
     StreamOrder,
+    /// R5: a member that says it is level has every batch that was published before it started.
+    Level,
     /// What a member holds in memory is bounded.
     Bounded,
     /// Once the faults heal, every live honest member catches up, votes and confirms again.

@@ -145,6 +145,8 @@ impl World<'_> {
             if self.hosts[host].process.is_none() && !is_kept_down {
                 self.trace(format_args!("{host} starts"));
                 self.hosts[host].skew_ms = self.dice.within(0..=self.scenario.skew_ms);
+                let newest = self.outcome.published.last_key_value();
+                self.hosts[host].owed = newest.map(|(&(height, _), _)| height).unwrap_or_default();
                 let unix_ms = self.wall_clock_ms(host);
                 if let Err(halt) = self.hosts[host].start(&self.keyring, self.now_ms, unix_ms) {
                     self.on_halt(host, &halt);

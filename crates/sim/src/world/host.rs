@@ -40,6 +40,8 @@ pub struct Host {
     pub life: u32,
     /// How far behind its wall clock was set when it started.
     pub skew_ms: u64,
+    /// The highest batch that any honest member had published when it started.
+    pub owed: Height,
     pub process: Option<Process>,
 }
 
@@ -86,6 +88,7 @@ impl Host {
             is_dead: false,
             life: 0,
             skew_ms: 0,
+            owed: Height(0),
             process: None,
         }
     }

@@ -54,6 +54,9 @@ impl World<'_> {
         let (status, wait_ms) = (process.status, process.core.wake_ms() - now.steady_ms);
         let has_failed = target.is_honest && status.failed_views > before.failed_views;
         self.outcome.coverage.note_if(has_failed, Path::Tc);
+        if target.is_honest && status.refusing.is_none() && status.certified < target.owed {
+            self.judge(Promise::Level.broken(format!("{host} is level at {}", status.certified)));
+        }
         if (status.view, status.voting) != (before.view, before.voting) {
             self.trace(format_args!("{host} is at {status:?}"));
         }
