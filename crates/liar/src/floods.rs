@@ -100,7 +100,8 @@ impl Flooder {
         let is_due = self.ticks.is_multiple_of((Message::MAX_BYTES / TICK_BYTES) as u64);
         let empty = Block { round: None, bundles: vec![], markers: vec![], ..block.clone() };
         let count = Message::MAX_BYTES / empty.to_bytes().len() - 1;
-        is_due.then(|| Message::Blocks(vec![Arc::new(empty); count]))
+        let empty = Arc::new(empty);
+        is_due.then(|| Message::Blocks(vec![empty; count]))
     }
 
     fn transaction(&self, now: Now) -> Transaction {
