@@ -27,6 +27,9 @@ struct Args {
     /// The simulator's lies, as in SlowLeader,LaneCensor
     #[arg(long, value_delimiter = ',', value_parser = lie)]
     lie: Vec<Lie>,
+    /// Never proposes or times out, but answers pings, so that it is waited for
+    #[arg(long)]
+    mute_leader: bool,
     /// What to flood the honest members with
     #[arg(long, value_enum)]
     flood: Option<Flood>,
@@ -75,7 +78,7 @@ fn start(args: &Args, keys: &Keys, setup: Setup, now: Now) -> Result<Masked, Hal
     });
     let peers = setup.committee.ids().filter(|&member| member != me).collect();
     let core = Core::new(Setup { tuning: liar.tuning(setup.tuning), ..setup }, now)?;
-    Ok(Masked::new(core, peers, liar, flooder, args.snub))
+    Ok(Masked::new(core, peers, liar, flooder, args.snub, args.mute_leader))
 }
 
 fn main() -> anyhow::Result<()> {

@@ -30,6 +30,7 @@ pub struct Masked {
     liar: Liar,
     flooder: Option<Flooder>,
     snub: Option<Snub>,
+    is_mute_leader: bool,
     /// `None` until the first transaction. So the committee starts, and then meets the attack
     /// under load, with nobody shunned yet.
     tick_ms: Option<u64>,
@@ -45,9 +46,10 @@ impl Masked {
         liar: Liar,
         flooder: Option<Flooder>,
         snub: Option<Snub>,
+        is_mute_leader: bool,
     ) -> Self {
         let (tick_ms, batches, actions) = Default::default();
-        Self { core, peers, liar, flooder, snub, tick_ms, batches, actions }
+        Self { core, peers, liar, flooder, snub, is_mute_leader, tick_ms, batches, actions }
     }
 
     fn refuse(&mut self, transactions: &[Transaction]) {
@@ -61,6 +63,8 @@ impl Masked {
 
     fn disguise(&mut self, action: Action) {
         match action {
+            Action::Send(_, Message::Proposal(..) | Message::Timeout(..))
+                if self.is_mute_leader => {}
             Action::Send(Recipient::One(to), message) => self.liar.say(to, message),
             Action::Send(Recipient::All, message) => {
                 self.peers.iter().for_each(|to| self.liar.say(to, message.clone()));

@@ -77,7 +77,8 @@ async fn withstand_each(attacks: impl IntoIterator<Item = String>, seconds: u64)
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn clients_are_served_whatever_a_member_says_to_its_peers() {
-    withstand_each(Lie::ALL.iter().map(|lie| format!("--lie {lie:?}")), SECONDS).await;
+    let lies = Lie::ALL.iter().map(|lie| format!("--lie {lie:?}"));
+    withstand_each(lies.chain(["--mute-leader".into()]), SECONDS).await;
 }
 
 #[tokio::test]

@@ -184,16 +184,17 @@ fn no_single_lie_stops_a_committee() {
     }
 }
 
-/// Each answers pings and proposes nothing that gets a vote, so each must be waited for.
+/// Each answers pings, so each must be waited for. These are the leaders of views 3 to 12.
 #[test]
 fn f_liars_who_lead_in_a_row_cost_about_a_second_each() {
-    // The leaders of views 3 to 12.
-    let liars = (3..=12).map(|view| MemberId(view * 13 % 31)).collect();
-    let lies = vec![Lie::Usurper];
-    let scenario = Scenario { liars, lies, healed_ms: 6_000, ..Scenario::calm(0, 31) };
-    let outcome = run(&scenario, Options::default());
-    assert_eq!(outcome.violation, None);
-    let waits_ms = outcome.answers.iter().filter_map(|it| Some(it.confirmed_ms? - it.sent_ms));
-    let longest_ms = waits_ms.max().unwrap();
-    assert!((5_000..11_000).contains(&longest_ms), "{longest_ms} ms");
+    let party = Vec::from_iter((3..=12).map(|view| view * 13 % 31));
+    let (calm, liars) = (Scenario::calm(0, 31), party.iter().copied().map(MemberId).collect());
+    let usurpers = Scenario { liars, lies: vec![Lie::Usurper], healed_ms: 6_000, ..calm.clone() };
+    for scenario in [usurpers, calm.with(0, 40_000, &party, Fault::Mute(Some(Kind::Proposal)))] {
+        let outcome = run(&scenario, Options::default());
+        assert_eq!(outcome.violation, None);
+        let waits_ms = outcome.answers.iter().filter_map(|it| Some(it.confirmed_ms? - it.sent_ms));
+        let longest_ms = waits_ms.max().unwrap();
+        assert!((5_000..11_000).contains(&longest_ms), "{longest_ms} ms");
+    }
 }
