@@ -41,11 +41,14 @@ pub struct CatchUp {
     arrived: BTreeMap<Height, Batch>,
     /// Peers that left a request unanswered, or were slow. They are asked again only when nobody else is left.
     unhelpful: MemberSet,
+    /// The last batch came from the ledger, so peers have probably pruned the next ones too.
+    is_reading_ledger: bool,
 }
 
 impl CatchUp {
     /// The requests to send now, to get the heights `first..=last`. When two peers have failed,
-    /// they may have pruned them, so the ledger is asked as well. It has only what is settled.
+    /// they may have pruned them, so the ledger is asked as well, and from then on at once, until
+    /// a peer brings a batch. The ledger has only what is settled.
     pub fn plan(
         &mut self,
         clock: &Clock,
@@ -80,7 +83,7 @@ impl CatchUp {
             let (peer, count) =
                 (pick(MemberSet(heard.0 & !self.unhelpful.0)), (end.0 - from.0 + 1) as u8);
             plan.extend(peer.map(|peer| (Holder::Peer(peer), from, count)));
-            if (peer.is_none() || attempts >= 2) && ledger_ms.is_none() {
+            if (peer.is_none() || attempts >= 2 || self.is_reading_ledger) && ledger_ms.is_none() {
                 ledger_ms = Some(clock.now_ms);
                 plan.push((Holder::Ledger, from, count));
             }
@@ -107,7 +110,8 @@ impl CatchUp {
     }
 
     /// Keeps a wanted batch whose certificate is good.
-    pub fn arrive(&mut self, batch: Batch, now_ms: u64) {
+    pub fn arrive(&mut self, from: Holder, batch: Batch, now_ms: u64) {
+        self.is_reading_ledger = from == Holder::Ledger;
         let height = batch.header().height;
         if let Some(request) = self.requests.get_mut(&(height.0 / RUN_BATCHES)) {
             // A slow source may finish its run, within 2.6 seconds, but is not given another.
@@ -200,9 +204,24 @@ mod tests {
         let (mut catch_up, mut log) = (CatchUp::default(), Fixture::new(4).log());
         let lowest = |peers: MemberSet| peers.iter().next();
         catch_up.plan(&at(0), (Height(1), Height(15)), MemberSet(0b110), lowest);
-        (1..=15).for_each(|step| catch_up.arrive(log.append(step, Vec::new()), step * 150));
+        for step in 1..=15 {
+            catch_up.arrive(Holder::Peer(MemberId(1)), log.append(step, Vec::new()), step * 150);
+        }
         let plan = catch_up.plan(&at(2_300), (Height(16), Height(31)), MemberSet(0b110), lowest);
         assert_eq!(plan, [(Holder::Peer(MemberId(2)), Height(16), 16)]);
+    }
+
+    /// Waiting for two peers to decline each run would take most of a newcomer's time.
+    #[test]
+    fn the_ledger_is_asked_at_once_for_as_long_as_batches_come_from_it() {
+        let (clock, peer) = (Clock::new(Now { steady_ms: 0, unix_ms: 0 }), MemberId(1));
+        let (mut catch_up, mut log) = (CatchUp::default(), Fixture::new(4).log());
+        for (from, next) in [(Holder::Ledger, 16), (Holder::Peer(peer), 32)] {
+            catch_up.arrive(from, log.append(next, Vec::new()), 0);
+            let plan =
+                catch_up.plan(&clock, (Height(next), Height(next)), MemberSet(2), |_| Some(peer));
+            assert_eq!(plan.iter().any(|asked| asked.0 == Holder::Ledger), from == Holder::Ledger);
+        }
     }
 
     /// The ledger never says that it lacks a batch, so waiting for it alone wastes a second.

@@ -321,7 +321,8 @@ impl Core {
             return;
         }
         if self.judge.certified(&batch.certified) {
-            self.joining.catch_up.arrive(batch, self.clock.now_ms);
+            let holder = from.map_or(Holder::Ledger, Holder::Peer);
+            self.joining.catch_up.arrive(holder, batch, self.clock.now_ms);
         } else if let Some(peer) = from {
             self.blame(peer, "a batch with a bad certificate");
         }
