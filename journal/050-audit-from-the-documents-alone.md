@@ -37,7 +37,13 @@ All on one machine, with four or seven members.
    same bytes sent 1.5 s after their expiry got `pruned`, before any round had closed after that expiry.
    The API promised the same position until then. It was seen once.
 
-Both are wrong refusals. Neither puts anything wrong in the log, so comparing confirmations with the
+3. **After the whole committee was killed, a member denied a transaction confirmed 8 ms before.**
+   Certificates reach the disk with the next sync, so no report showed the last one, and the member
+   took itself to be level one batch short. R5 now waits for the quorum's newest QC to be certified.
+   The simulator had no check of this. With one, 51 of 2,000 seeds failed before the fix, and none of
+   6,000 after it.
+
+All are wrong refusals. None puts anything wrong in the log, so comparing confirmations with the
 log cannot show them.
 
 ## What the audit got wrong
