@@ -107,7 +107,7 @@ impl Core {
         self.pool.advance(&state.cursors);
         self.inboxes.retain(|&round, _| round > state.round);
         self.qcs.retain(|rank, _| rank.height >= block.height);
-        self.checking.forget_up_to(block.height, self.clock.now_ms);
+        self.checking.forget_up_to(block.height);
         self.chain.set_root(state);
         Ok(())
     }

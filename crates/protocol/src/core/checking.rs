@@ -26,10 +26,6 @@ pub struct Checking {
     running: Vec<(BlockId, u64)>,
     /// The longest that one has lately taken. The others' checks probably take as long.
     took_ms: u64,
-    /// The highest block that this member has stepped in for, and when one after it was last
-    /// sequenced. While that goes on, the others are only working through a queue.
-    stepped_in: Height,
-    moved_unaided_ms: u64,
     /// This member's own claims, and since when they have waited to be sent.
     unsent: Vec<Message>,
     unsent_since_ms: u64,
@@ -41,8 +37,6 @@ impl Checking {
             claims: ByHeight::new(sequenced),
             running: Vec::new(),
             took_ms: 0,
-            stepped_in: sequenced,
-            moved_unaided_ms: 0,
             unsent: Vec::new(),
             unsent_since_ms: 0,
         }
@@ -62,11 +56,8 @@ impl Checking {
         self.took_ms = (now_ms - began_ms).max(self.took_ms * 3 / 4).min(MAX_TOOK_MS);
     }
 
-    pub fn forget_up_to(&mut self, sequenced: Height, now_ms: u64) {
+    pub fn forget_up_to(&mut self, sequenced: Height) {
         self.claims.raise_floor(sequenced);
-        if sequenced > self.stepped_in {
-            self.moved_unaided_ms = now_ms;
-        }
     }
 
     /// Sends this member's claims with the next broadcast, or alone if none comes soon.
@@ -106,12 +97,11 @@ impl Core {
             return;
         }
         let patience_ms = self.pace.stretch(self.tuning.check_grace_ms) + 2 * self.checking.took_ms;
-        for id in complete.into_iter().take(MAX_RUNNING) {
+        for id in complete {
             let shared_ms = self.chain.get(&id).and_then(|node| node.checks.shared_ms);
-            let shared_ms = shared_ms.expect("with no check running, its share has been started");
-            let since_ms = shared_ms.max(self.checking.moved_unaided_ms);
+            let since_ms = shared_ms.expect("with no check running, its share has been started");
             let open = self.open_lanes(id);
-            if open.is_empty() {
+            if open.is_empty() || self.checking.running.len() >= MAX_RUNNING {
                 continue;
             }
             let is_called =
@@ -119,7 +109,6 @@ impl Core {
             let called = (1..=RESERVES).take_while(is_called).last();
             let lanes = called.map(|reserves| open.intersection(self.lanes_to_check(reserves)));
             if let Some(lanes) = lanes.filter(|lanes| !lanes.is_empty()) {
-                self.checking.stepped_in = self.checking.stepped_in.max(id.height);
                 self.start_check(id, lanes);
             }
         }
