@@ -5,6 +5,7 @@
 //! transaction is late, and one that was sent no earlier has been confirmed. For the length
 //! of a grace, it must then work off its backlog at a fair share of the fastest member's pace.
 //! The clock runs only while new batches keep coming, so a change of leader convicts nobody.
+//! While everyone is slow, members are far apart and resending gains nothing, so trials last longer.
 
 use std::{
     collections::VecDeque,
@@ -23,6 +24,8 @@ const GRACE_PER_TRANSACTION: Duration = Duration::from_micros(20);
 const SLOWER_BY: u64 = 4;
 /// How long the clock runs after each new batch. Under [`GRACE`], so one batch convicts nobody.
 const CLOCK_RUNS_FOR: Duration = Duration::from_millis(40);
+/// The usual wait is the mean of about this many confirmations, so a few late ones do not move it.
+const USUAL_WAIT_OF: u32 = 4_096;
 /// Several seconds' worth. What older batches confirm counts as seen with the oldest kept.
 const HEIGHTS_KEPT: usize = 256;
 /// How many transactions convictions may move before the budget has to be earned back. It is over
@@ -50,6 +53,7 @@ pub struct Watchdog {
     frontier: Option<Instant>,
     /// How many transactions each member has confirmed from new batches.
     confirmed: Vec<u64>,
+    usual_wait: Duration,
     budget: f64,
     clock: Duration,
     clock_read_at: Instant,
@@ -63,6 +67,7 @@ impl Watchdog {
             progress_at: now,
             frontier: None,
             confirmed: vec![0; members],
+            usual_wait: Duration::ZERO,
             budget: BUDGET,
             clock: Duration::ZERO,
             clock_read_at: now,
@@ -85,6 +90,8 @@ impl Watchdog {
         if self.heights[first_sight].1 >= sent_at {
             self.frontier = self.frontier.max(Some(sent_at));
             self.confirmed[member.index()] += 1;
+            self.usual_wait =
+                (self.usual_wait * (USUAL_WAIT_OF - 1) + (now - sent_at)) / USUAL_WAIT_OF;
             self.budget += EARNED_PER_CONFIRMATION;
         }
     }
@@ -97,8 +104,9 @@ impl Watchdog {
             link.trial = None;
             return false;
         };
+        let backlog = self.usual_wait.saturating_sub(self.hedge_after);
         match &link.trial {
-            Some(trial) if self.clock < trial.deadline => return false,
+            Some(trial) if self.clock < trial.deadline + backlog => return false,
             Some(trial) => {
                 let gains =
                     self.confirmed.iter().zip(&trial.confirmed).map(|(now, then)| now - then);
