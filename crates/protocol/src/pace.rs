@@ -5,8 +5,11 @@
 
 /// The most by which a wait is multiplied.
 const MAX_STRETCH: u64 = 5;
+/// Each this much of lateness beyond the prompt adds a wait's length to it.
+const STEP_US: u64 = 500;
 /// The mean follows about this many wake-ups, which is a few tenths of a second under load.
 const MEMORY: u64 = 32;
+const MAX_LATE_MS: u64 = 20;
 
 pub struct Pace {
     /// The mean lateness of a member that has CPU to spare is below this.
@@ -18,11 +21,7 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(prompt_ms: u64) -> Self {
-        Self {
-            prompt_us: prompt_ms.saturating_mul(1_000).max(1),
-            wake_ms: u64::MAX,
-            mean_late_us: 0,
-        }
+        Self { prompt_us: prompt_ms.saturating_mul(1_000), wake_ms: u64::MAX, mean_late_us: 0 }
     }
 
     pub fn expect_step_at(&mut self, wake_ms: u64) {
@@ -32,15 +31,15 @@ impl Pace {
     /// A step that comes early, for an event, says nothing. One long pause says little.
     pub fn note_step(&mut self, now_ms: u64) {
         if let Some(late_ms) = now_ms.checked_sub(self.wake_ms) {
-            let late_us = (late_ms * 1_000).min(self.prompt_us.saturating_mul(2 * MAX_STRETCH));
+            let late_us = late_ms.min(MAX_LATE_MS) * 1_000;
             self.mean_late_us = (self.mean_late_us * (MEMORY - 1) + late_us) / MEMORY;
         }
     }
 
-    /// `wait_ms`, multiplied by how many times later than prompt the member has been.
+    /// `wait_ms`, made longer by as much as the member has been later than prompt.
     pub fn stretch(&self, wait_ms: u64) -> u64 {
-        let stretched_ms = wait_ms.saturating_mul(self.mean_late_us) / self.prompt_us;
-        stretched_ms.clamp(wait_ms, wait_ms.saturating_mul(MAX_STRETCH))
+        let excess_us = self.mean_late_us.saturating_sub(self.prompt_us);
+        wait_ms.saturating_mul((STEP_US + excess_us).min(STEP_US * MAX_STRETCH)) / STEP_US
     }
 }
 
@@ -59,7 +58,7 @@ mod tests {
         let pace = &mut Pace::new(2);
         assert_eq!(wake(pace, 200, 1), 20);
         assert_eq!(wake(pace, 1, 60_000), 20);
-        assert_eq!(wake(pace, 300, 6), 59);
+        assert_eq!(wake(pace, 300, 3), 58);
         assert_eq!(wake(pace, 200, 1_000), 20 * MAX_STRETCH);
         assert_eq!(wake(pace, 100, 1), 20);
     }
