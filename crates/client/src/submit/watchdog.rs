@@ -26,6 +26,8 @@ const SLOWER_BY: u64 = 4;
 const CLOCK_RUNS_FOR: Duration = Duration::from_millis(40);
 /// The usual wait is the mean of about this many confirmations, so a few late ones do not move it.
 const USUAL_WAIT_OF: u32 = 4_096;
+/// It also fades with time, as a backlog that has been worked off leaves nothing to measure.
+const USUAL_WAIT_FADES_IN: Duration = Duration::from_secs(2);
 /// Several seconds' worth. What older batches confirm counts as seen with the oldest kept.
 const HEIGHTS_KEPT: usize = 256;
 /// How many transactions convictions may move before the budget has to be earned back. It is over
@@ -133,8 +135,12 @@ impl Watchdog {
     fn advance(&mut self, now: Instant) {
         let stopped_at = now.min(self.progress_at + CLOCK_RUNS_FOR);
         self.clock += stopped_at.saturating_duration_since(self.clock_read_at);
+        let fading = (now - self.clock_read_at).div_duration_f64(USUAL_WAIT_FADES_IN);
+        self.usual_wait = self.usual_wait.mul_f64((-fading).exp());
+        // What is earned while a backlog holds trials up is kept for when they end.
+        let most = if self.usual_wait > self.hedge_after { 2.0 * BUDGET } else { BUDGET };
         self.budget =
-            BUDGET.min(self.budget + (now - self.clock_read_at).as_secs_f64() * EARNED_PER_S);
+            most.min(self.budget + (now - self.clock_read_at).as_secs_f64() * EARNED_PER_S);
         self.clock_read_at = now;
     }
 }
