@@ -43,3 +43,19 @@ ledger still takes posts, so the backlog was unsettled, but not unposted.
 One round of 12 minutes on 31 machines (`twelve-minutes.json`, at "Keep the logs of members that share a
 host apart") settled all of 29,028,000 at their positions. The wait was 138/177 ms, the worst 5 s had
 144/264 ms, and the largest member took 360 MiB.
+
+## On one machine
+
+32 virtual cores of a quiet AMD EPYC without AVX-512 IFMA, at the tag. **The baseline fails here.**
+`larkspur bench --members 31 --rate 40000 --seconds 30`, two runs of each, of 1,200,000 transactions.
+A round was closed by hand once the load had ended.
+
+| case | p50 | refused | unknown | CPU a transaction |
+|---|---|---|---|---|
+| all up | 12.1 s, 12.3 s | 413,314; 217,753 | 34,993; 2,253 | 53 µs, 50 µs |
+| `--down 10` | 2.0 s, 86 ms | 60,283; 0 | 0; 0 | 48 µs, 31 µs |
+| `--topology continent` | 15.2 s, 15.6 s | 208,360; 202,872 | 13,644; 15,300 | 50 µs, 53 µs |
+
+Three of the runs also broke P4, by leaving rows unanswered. With `--seconds 8 --burst 400000@3000` and
+the leader killed with 329,000 to 490,000 in flight, three runs refused 192,000 to 230,000 of 720,000.
+All that was confirmed settled at its position. Journals 060 to 064 give the causes and what followed.
