@@ -26,7 +26,7 @@ reads on the first run.
 
 ## What it found
 
-All on one machine, with four or seven members.
+First on one machine, with four or seven members.
 
 1. **A member that woke from a pause denied confirmed transactions.** For up to 370 ms it replayed
    what was in its sockets, saw commits, and took itself to be level. It said `not_found` of
@@ -45,6 +45,36 @@ All on one machine, with four or seven members.
 
 All are wrong refusals. None puts anything wrong in the log, so comparing confirmations with the
 log cannot show them.
+
+## What it found on 31 machines
+
+[The promises](../docs/promises.md#results) has the runs and their counts. The last three settled about
+34 million transactions each. None of the full runs broke a promise about the log.
+
+4. **The second finding was not rare.** The first full run, built before its fix, had 1,256 false
+   `pruned`. Those that we read came while the ledger was down, so that no round could close. On one
+   machine the ledger had been away for seconds only. There was none after the fix.
+5. **A wiped member is slow to come back, the more so far from the ledger. Still open.** It must read five
+   minutes of ids (R4), which its peers had pruned. Late in the run, members 20 ms from the ledger
+   voted after 38 and 40 s, and one 70 ms away after 75 s, the last half minute with no load.
+   - We blamed the two refusals by peers that came before each request to the ledger, and removed
+     them (`7342a24`). In the simulator, recovery went from 6.9 to 3.9 s.
+   - **On real machines that did little:** 35, 37 and 71 s for the same members, and `p6_returns` failed
+     again. Other seeds gave 53, 85 and 128 s, with further faults meanwhile. We did not lengthen the run.
+   - The cause is not known. One lead: the checker, reading the ledger's feed over one connection from
+     as far away, got only 24 to 27 MB/s, and five minutes of this log are over 2 GB.
+   - The member counts toward f all that time. Three times, the next episode's ten then made more than
+     f, and the committee stalled for most of that episode.
+   - Our own tests wipe members on one machine or in the simulator, where no gigabytes cross a real link.
+6. **A leader with a wrong clock costs a whole timeout. Still open.** With ten clocks out, members 20, 2
+   and 15 led in a row, and their views ended 0.5 and 0.8 s apart. p99 over the window was 1.8 s, and p50
+   about 200 ms. The other seeds passed, with other members. A dead leader is skipped at once, and one
+   whose clock is wrong is not, though it may log that it is. The simulator has wrong clocks too. Showing
+   the cost took this order of leaders, and a p99 judged for that fault alone.
+
+A member or a ledger whose disk fills suddenly exits, and exits again at each start until there is
+room. P6 allows that. All were ready within 5 s of the disk being freed. No other process ended by
+itself, and no member set its disk aside.
 
 ## What the audit got wrong
 
