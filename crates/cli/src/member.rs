@@ -23,6 +23,7 @@ pub async fn run(args: Args) -> Result {
     permit::require_spent(&config.key)?;
     reserve_descriptors(config.limits.max_connections.get())?;
     let stop_signal = stop_signal()?;
+    warm_memory(config.warm_memory_mib);
     // Unhandled, a limit on file size would kill the member. Handled, it is a write that fails.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let stop = CancellationToken::new();
@@ -38,4 +39,13 @@ pub async fn run(args: Args) -> Result {
         _ => "nothing has been changed on disk: correct this, then start the member again",
     };
     ended.advise(advice)
+}
+
+/// Touches memory once, and has the allocator keep all that is freed. In a virtual machine a first
+/// touch can cost milliseconds a huge page, which would otherwise be paid just as the load rises.
+fn warm_memory(mib: u16) {
+    if mib > 0 {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+        std::hint::black_box(vec![1u8; usize::from(mib) << 20]);
+    }
 }

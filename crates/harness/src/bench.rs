@@ -97,6 +97,8 @@ pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Resu
 
 fn equip(mut cluster: cluster::Options, faults: &[Fault]) -> cluster::Options {
     cluster.settings.insert(0, Setting::new("retention_seconds", RETENTION_SECONDS));
+    let warm_mib = u32::from(larkspur_member::Config::WARM_MEMORY_MIB);
+    cluster.settings.insert(0, Setting::new("warm_memory_mib", warm_mib));
     cluster.cuttable |= faults.iter().any(|fault| fault.action == Action::Partition);
     for fault in faults.iter().filter(|fault| fault.action.cuts_power()) {
         cluster.may_lose_power.0 |= match fault.target {

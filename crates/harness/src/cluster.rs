@@ -153,7 +153,11 @@ impl Cluster {
         let mut volumes = mount_volumes(options, &layout);
 
         let (mut members, parameters) = (network.members.clone(), options.parameters);
-        members.iter_mut().for_each(|(_, settings)| settings.extend(options.settings.clone()));
+        for (_, settings) in &mut members {
+            // Many clusters may share a machine, and only a benchmark needs its members warm.
+            settings.push(Setting::new("warm_memory_mib", 0));
+            settings.extend(options.settings.clone());
+        }
         let ledger_url = network::url(network.ledger);
         let committee = Arc::new(layout.write(&Plan { members, ledger_url, parameters })?);
         volumes.values().try_for_each(Volume::sync)?;

@@ -35,6 +35,9 @@ pub struct Config {
     /// With less disk free than this, the member refuses transactions.
     #[serde(default = "default_min_free_disk_mib")]
     pub min_free_disk_mib: u64,
+    /// Memory that the member takes from the system as it starts, rather than when the load comes.
+    #[serde(default = "default_warm_memory_mib")]
+    pub warm_memory_mib: u16,
     /// Threads for the protocol and the links to other members.
     #[serde(default = "default_link_threads")]
     pub link_threads: NonZero<usize>,
@@ -54,6 +57,10 @@ pub struct Config {
 /// One would save half a microsecond a transaction at peak, but is saturated at 250,000 a second.
 fn default_link_threads() -> NonZero<usize> {
     const { NonZero::new(2).unwrap() }
+}
+
+fn default_warm_memory_mib() -> u16 {
+    Config::WARM_MEMORY_MIB
 }
 
 fn default_retention_seconds() -> u64 {
@@ -114,6 +121,9 @@ pub enum ConfigError {
 }
 
 impl Config {
+    /// The default: what a member needs in its first seconds at 40,000 transactions a second.
+    pub const WARM_MEMORY_MIB: u16 = 192;
+
     /// The defaults, with `committee.json`, `member.key` and `data` beside the file.
     pub fn new(peer_listen: SocketAddr, api_listen: SocketAddr, admin_listen: SocketAddr) -> Self {
         Self {
@@ -126,6 +136,7 @@ impl Config {
             ledger_url: None,
             retention_seconds: default_retention_seconds(),
             min_free_disk_mib: default_min_free_disk_mib(),
+            warm_memory_mib: default_warm_memory_mib(),
             link_threads: default_link_threads(),
             dial: BTreeMap::new(),
             tls: None,
