@@ -24,7 +24,9 @@ We did not watch BBR's state directly. The evidence is the ten seconds, and the 
 Every socket, between members and for clients, asks for CUBIC, or Reno where that is not allowed
 (`larkspur_api::socket::tune`). A kernel setting would do the same, but 31 operators would each have to know.
 
-The runs that time this against its parent are in [docs/performance.md](../docs/performance.md).
+With it alone, the same case ran at 181 to 184 ms in every 5 s of one run. We did not time it alternately
+against its parent. [docs/performance.md](../docs/performance.md) has three alternate runs against the
+baseline, which steps up to 235 ms in each, while the later version stays at 190 to 203 with longer intervals.
 
 ## What it did not cure
 

@@ -24,7 +24,23 @@ First 5 s of a 10 s run, four-core machines, one run each:
 | 2 | 167/635 ms | 10.6 µs |
 | 3 | 169/700 ms | |
 
-We chose two. Touching memory before the load might remove the rest; we did not try it.
+We chose two.
+
+## Touching memory first
+
+The same slow start showed with 31 members on one machine at 40,000 a second, but not in runs that followed
+each other closely, so our first comparison found nothing. After 25 s of rest it came back: we suppose that
+the virtual machine's host takes free pages away. A member now touches 192 MiB as it starts, and keeps what
+it frees. `larkspur bench --seconds 5 --round-seconds 1 --set warm_memory_mib=N`, alternately, each after 25 s:
+
+| | p50/p99, ms | refused |
+|---|---|---|
+| 0 | 97/959, 1,106/2,327, 2,589/infinite | 0, 0, 5,980 |
+| 192 | 55/84, 60/91, 57/89 | 0 |
+
+It may also be why the first run on a new machine refused transactions in journal 062; we have not gone back
+to see. At 250,000 a second on separate machines it made no clear difference (178/428, 185/1,359 and 184/788,
+against 233/1,107, 194/908 and 188/859), as a member needs twice that much there.
 
 ## The knee on eight cores
 

@@ -44,7 +44,7 @@ def against_load(named):
     panel.set(xlabel="thousands of transactions a second", ylabel="wait, ms", yscale="log")
     panel.set_yticks([100, 300, 1000, 3000], ["100", "300", "1,000", "3,000"])
     panel.minorticks_off()
-    panel.legend(frameon=False)
+    panel.legend(frameon=False, loc="upper left", bbox_to_anchor=(1, 1))
     return figure
 
 
