@@ -8,7 +8,7 @@ versions are measured against it.
 
 Four-core AMD EPYC virtual machines on the `continent` topology, one eight-core load machine a region,
 default traffic, rounds of 5 or 10 s, played by `tools/hosts/run.py`. These are single runs of a
-build made eleven minutes before the tag, with the same protocol. Nothing was refused or unknown in
+build made eleven minutes before the tag, which lacked the simulator's first three fixes. Nothing was refused or unknown in
 any, and everything settled at its position.
 
 | case | p50 | p99 | longest gap | worst 5 s | CPU a transaction |
