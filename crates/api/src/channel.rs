@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
+use http_body_util::BodyExt;
+use hyper::Response;
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
 use tokio::net::TcpStream;
-use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
-use tower::ServiceExt;
+use tonic::{
+    Status,
+    body::Body,
+    transport::{self, ClientTlsConfig, Endpoint},
+};
+use tower::{ServiceExt, util::MapResponse};
 
 use crate::{
     MAX_MESSAGE_BYTES,
@@ -17,6 +23,9 @@ const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// Several streams' worth, so that a feed that nobody reads does not hold up answers.
 const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
 
+/// A connection to a server that is not trusted.
+pub type Channel = MapResponse<transport::Channel, fn(Response<Body>) -> Response<Body>>;
+
 /// A URL that cannot be dialled.
 #[derive(Debug, thiserror::Error)]
 pub enum ChannelError {
@@ -25,7 +34,7 @@ pub enum ChannelError {
     Url(String),
     /// TLS cannot be set up, as when the system has no trusted roots.
     #[error("cannot set up TLS")]
-    Tls(#[from] tonic::transport::Error),
+    Tls(#[from] transport::Error),
 }
 
 /// A channel that connects on first use, and again whenever it has broken. It notices a frozen
@@ -47,7 +56,7 @@ pub fn channel(url: &str) -> Result<Channel, ChannelError> {
         _ = crate::socket::tune(socket.inner());
         socket
     });
-    Ok(endpoint
+    let channel = endpoint
         .connect_timeout(Duration::from_secs(3))
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -55,7 +64,22 @@ pub fn channel(url: &str) -> Result<Channel, ChannelError> {
         .http2_keep_alive_interval(Duration::from_secs(5))
         .keep_alive_timeout(Duration::from_secs(5))
         .keep_alive_while_idle(true)
-        .connect_with_connector_lazy(connector))
+        .connect_with_connector_lazy(connector);
+    Ok(channel.map_response(without_details))
+}
+
+/// `tonic` panics if a status's details are not base64, so any server could stop its clients. We
+/// never read them.
+fn without_details(mut response: Response<Body>) -> Response<Body> {
+    response.headers_mut().remove(Status::GRPC_STATUS_DETAILS);
+    response.map(|body| {
+        Body::new(body.map_frame(|mut frame| {
+            if let Some(trailers) = frame.trailers_mut() {
+                trailers.remove(Status::GRPC_STATUS_DETAILS);
+            }
+            frame
+        }))
+    })
 }
 
 /// A member's API over a new [`channel`], able to read the largest batch.

@@ -8,7 +8,7 @@ mod refusal;
 pub mod server;
 pub mod socket;
 
-pub use channel::{ChannelError, channel, ledger_client, member_client};
+pub use channel::{Channel, ChannelError, channel, ledger_client, member_client};
 pub use code::{Code, Retry};
 pub use refusal::{ErrorBody, Refusal};
 

@@ -7,12 +7,11 @@ use std::{
 };
 
 use larkspur_api::{
-    ChannelError,
+    Channel, ChannelError,
     v1::{ledger_client::LedgerClient, member_client::MemberClient},
 };
 use larkspur_proof::{Committee, MemberId, SecretKey, Transaction, TransactionDraft};
 use tokio::runtime::Handle;
-use tonic::transport::Channel;
 
 use crate::{Certificates, submit::Driver};
 

@@ -15,12 +15,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use larkspur_api::v1::{self, follow_response::Item, ledger_client::LedgerClient};
+use larkspur_api::{
+    Channel,
+    v1::{self, follow_response::Item, ledger_client::LedgerClient},
+};
 use larkspur_proof::{Committee, FinalRound, ForcedReceipt, Height, Position, codec::Codec};
 use log::Log;
 use rayon::prelude::*;
 use tokio::{sync::mpsc, time::timeout};
-use tonic::{Streaming, transport::Channel};
+use tonic::Streaming;
 
 use crate::{
     Error, blocking,

@@ -19,12 +19,11 @@ use std::{
     time::Duration,
 };
 
-use larkspur_api::v1::member_client::MemberClient;
+use larkspur_api::{Channel, v1::member_client::MemberClient};
 use larkspur_client::Client;
 use larkspur_member::Config;
 use larkspur_proof::{Committee, MemberId, MemberSet, Parameters};
 pub use process::Usage;
-use tonic::transport::Channel;
 
 use self::{
     disk::{Disk, Volume},

@@ -11,12 +11,12 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use larkspur_api::{
-    ChannelError, Code, Refusal, ledger_client,
+    Channel, ChannelError, Code, Refusal, ledger_client,
     v1::{self, follow_request, follow_response::Item, ledger_client::LedgerClient},
 };
 use larkspur_proof::{Batch, Committee, FinalRound, Height, Inbox, Round, codec::Codec};
 use tokio::{task::spawn_blocking, time::sleep};
-use tonic::{Streaming, transport::Channel};
+use tonic::Streaming;
 
 /// The most batches in one post. Each costs the ledger a certificate's check, however small it is.
 pub const MAX_POST_BATCHES: usize = 256;

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use larkspur_api::{
-    ChannelError, Code, Refusal,
+    Channel, ChannelError, Code, Refusal,
     v1::{
         FollowRequest, follow_request::From, follow_response::Item, ledger_client::LedgerClient,
         member_client::MemberClient,
@@ -11,7 +11,6 @@ use larkspur_api::{
 };
 use larkspur_proof::{CertifiedHeader, Committee, Height, codec::Codec};
 use tokio::time::timeout;
-use tonic::transport::Channel;
 
 /// A source that does not have the height yet says nothing, so this is how long that takes to tell.
 const PATIENCE: Duration = Duration::from_secs(5);

@@ -8,7 +8,7 @@ use std::{
 
 use hashbrown::HashMap;
 use larkspur_api::{
-    Code, MAX_SUBMIT_BYTES, Refusal,
+    Channel, Code, MAX_SUBMIT_BYTES, Refusal,
     v1::{self, member_client::MemberClient},
 };
 use larkspur_proof::{
@@ -18,7 +18,6 @@ use larkspur_proof::{
 };
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::transport::Channel;
 
 use crate::client::Network;
 

@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use futures::StreamExt;
 use larkspur_api::{
-    Code, Refusal, ledger_client,
+    Channel, Code, Refusal, ledger_client,
     v1::{self, force_response::Outcome, ledger_client::LedgerClient, lookup_request::By},
 };
 use larkspur_ledger::{BaseLedger, Config, Service, ServiceError};
@@ -20,7 +20,6 @@ use tokio::{
     net::TcpStream,
     sync::oneshot,
 };
-use tonic::transport::Channel;
 
 /// So long that a round closes only when a test says so.
 pub const BY_HAND: Duration = Duration::from_secs(3_600);

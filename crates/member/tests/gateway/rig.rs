@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_api::{
-    Code, Refusal, member_client,
+    Channel, Code, Refusal, member_client,
     v1::{self, member_client::MemberClient},
 };
 use larkspur_member::{
@@ -24,7 +24,7 @@ use larkspur_proof::{
 use larkspur_protocol::{Draft, IdIndex, Record, Source, Write};
 use larkspur_store::{Options, Store};
 use tokio::sync::{mpsc, watch};
-use tonic::{Streaming, transport::Channel};
+use tonic::Streaming;
 
 /// Fails a test that would otherwise hang.
 pub async fn soon<T>(future: impl Future<Output = T>) -> T {
