@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_proof::{CertifiedHeader, Digest, Height};
+use larkspur_proof::{CertifiedHeader, Digest, Height, MemberId, MemberSet};
 use larkspur_protocol::{Event, Message, Verify};
 
 use self::{healing::Goal, host::Host};
@@ -55,6 +55,8 @@ pub struct Outcome {
     pub answers: Vec<Answer>,
     /// Each different header that an honest member published.
     pub published: BTreeMap<(Height, Digest), Arc<CertifiedHeader>>,
+    /// For each lane, the honest members that ever said they had checked it.
+    pub checkers: BTreeMap<MemberId, MemberSet>,
     /// Depends on every step of every member.
     pub fingerprint: u64,
 }

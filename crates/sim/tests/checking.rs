@@ -1,0 +1,86 @@
+//! Stories of who checks clients' signatures: rules K1 to K3.
+
+use larkspur_proof::{MemberId, MemberSet};
+use larkspur_sim::{Fault, Kind, Lie, Options, Outcome, Path, Scenario, Traffic, run};
+
+/// With 31 members, a lane falls to its own and the next 12, and the rest step in by sevens.
+const SIZE: u8 = 31;
+const ASKED: u8 = 12;
+const THIRD: u8 = 7;
+const BUSY_MS: u64 = 1_500;
+
+/// Enough load that every lane is used.
+fn busy(seed: u64, size: u8) -> Scenario {
+    let calm = Scenario::calm(seed, size.into());
+    Scenario {
+        traffic: Traffic { gap_ms: 2, burst: 1, ..calm.traffic },
+        healed_ms: BUSY_MS,
+        ..calm
+    }
+}
+
+/// These members vote and answer pings, so they count as working. But their checks reach nobody.
+fn with_silent(silent: impl Iterator<Item = u8>) -> Scenario {
+    busy(0, SIZE).with(0, BUSY_MS, &Vec::from_iter(silent), Fault::Mute(Some(Kind::Checked)))
+}
+
+/// Plays it, and requires that no client waited for the faults to end.
+fn played(scenario: &Scenario) -> Outcome {
+    let outcome = run(scenario, Options::default());
+    assert_eq!(outcome.violation, None);
+    let waits_ms = outcome.answers.iter().filter_map(|it| Some(it.confirmed_ms? - it.sent_ms));
+    let longest_ms = waits_ms.max().unwrap();
+    assert!(longest_ms < 300, "a client waited {longest_ms} ms");
+    outcome
+}
+
+/// Requires that each lane was checked by its own member, the `after` that follow it, and no other.
+fn assert_checkers(outcome: &Outcome, after: impl Fn(u8) -> u8) {
+    for lane in 0..SIZE {
+        let nearest = (0..=after(lane)).map(|step| MemberId((lane + step) % SIZE));
+        let checkers = outcome.checkers[&MemberId(lane)];
+        assert_eq!(checkers, nearest.collect(), "{} checked lane {lane}", checkers.len());
+    }
+}
+
+#[test]
+fn the_word_of_f_plus_one_checkers_is_enough() {
+    let mut scenario = busy(0, SIZE);
+    scenario.tuning.spare_checkers = 0;
+    assert_checkers(&played(&scenario), |_| 10);
+}
+
+/// Each liar forges in its own lane, and all of them say at once that every lane is good.
+#[test]
+fn the_word_of_f_false_witnesses_is_not_enough() {
+    for (seed, size) in (0..4).flat_map(|seed| [(seed, 7), (seed, 10)]) {
+        let calm = Scenario { healed_ms: 6_000, ..busy(seed, size) };
+        let liars = MemberSet((1 << calm.max_faulty()) - 1);
+        let scenario = Scenario { liars, lies: vec![Lie::FalseWitness], ..calm };
+        let outcome = run(&scenario, Options::default());
+        assert_eq!(outcome.violation, None, "with seed {seed} and {size} members");
+        // Those who were not asked learn that a lane is bad only by stepping in.
+        let took = |path| outcome.coverage.count(path) > 0;
+        assert!(took(Path::ForgeryFound) && took(Path::FallbackCheck));
+    }
+}
+
+/// Every lane loses at least four of its 13 checkers, and the nearest third makes up for them.
+#[test]
+fn when_every_third_checker_is_silent_only_the_nearest_third_steps_in() {
+    let outcome = played(&with_silent((0..10).map(|nth| 3 * nth)));
+    assert_checkers(&outcome, |_| ASKED + THIRD);
+}
+
+#[test]
+fn when_f_checkers_in_a_row_are_silent_each_lane_calls_only_as_many_thirds_as_it_needs() {
+    let heard = |lane: u8, after: u8| (0..=after).filter(|step| (lane + step) % SIZE >= 10).count();
+    let enough = |lane| (ASKED..).step_by(THIRD.into()).find(|&it| heard(lane, it) > 10).unwrap();
+    assert_eq!([0, 5, 10].map(enough), [ASKED + 2 * THIRD, ASKED + THIRD, ASKED]);
+    assert_checkers(&played(&with_silent(0..10)), enough);
+}
+
+#[test]
+fn when_no_checker_is_heard_each_member_checks_everything() {
+    assert_checkers(&played(&with_silent(0..SIZE)), |_| SIZE - 1);
+}
