@@ -4,6 +4,7 @@
 //! runs each on its seeds and on random changes to them.
 
 mod book;
+mod checker;
 mod committee;
 mod files;
 mod formats;
@@ -41,16 +42,25 @@ pub const TARGETS: &[Target] = &[
     texts::SETTINGS,
     texts::TRACE,
     texts::FAULTS,
-    texts::HISTORY,
+    texts::TOPOLOGY,
+    texts::PEM,
+    checker::HISTORY,
+    checker::SETTLED_LOG,
+    checker::TALLY,
     committee::MESSAGE,
     committee::LIAR,
     committee::RESTART,
     book::BOOK,
     files::STORE_FILES,
     files::LEDGER_FILES,
+    servers::WATCHER_FILES,
     servers::MEMBER_API,
     servers::LEDGER_API,
+    servers::WATCHER_API,
+    servers::ADMIN_API,
+    servers::LINK,
     servers::CLIENT,
+    servers::LEDGER_READERS,
 ];
 
 /// The steps that an input spells, as far as it makes sense.

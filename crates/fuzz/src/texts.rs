@@ -2,13 +2,10 @@
 
 use std::{fmt::Display, io::Write, path::Path, str::FromStr};
 
-use larkspur_harness::{
-    faults,
-    history::{self, Ended, Outcome, Record, Run},
-    load::{Kind, Share, Trace},
-};
+use larkspur_api::server::Tls;
+use larkspur_harness::{Topology, faults, load::Trace};
 use larkspur_member::{Config, Keys};
-use larkspur_proof::{Committee, Digest, Height, Position, TxId, codec::Codec};
+use larkspur_proof::{Committee, Digest, Position, TxId};
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -16,14 +13,14 @@ use crate::{
     sample::{SAMPLE, committee},
 };
 
-fn file_of(input: &[u8]) -> NamedTempFile {
+pub fn file_of(input: &[u8]) -> NamedTempFile {
     let mut file = NamedTempFile::new().expect("there is a temporary directory");
     file.write_all(input).expect("it has room");
     file
 }
 
 /// What `write` puts in a new file.
-fn written(write: impl FnOnce(&Path)) -> Vec<u8> {
+pub fn written(write: impl FnOnce(&Path)) -> Vec<u8> {
     let dir = tempfile::tempdir().expect("there is a temporary directory");
     let path = dir.path().join("file");
     write(&path);
@@ -106,44 +103,28 @@ pub const FAULTS: Target = Target {
     },
 };
 
-fn history_records() -> Vec<Record> {
-    let run =
-        Run { fingerprint: committee().fingerprint(), start_unix_us: 1, duration_us: 9, seed: 1 };
-    let outcomes = [
-        Outcome::Confirmed { height: Height(1), entry: 0 },
-        Outcome::Refused("overloaded".into()),
-        Outcome::Unknown(None),
-        Outcome::Accepted(SAMPLE.receipt().to_bytes().into()),
-    ];
-    let row = |(number, outcome)| {
-        let (kind, id) = (Kind::Submit, SAMPLE.transactions[0].id().into());
-        Record::Row(Ended {
-            number,
-            kind,
-            origin: kind,
-            id,
-            due_us: 1,
-            late_us: 2,
-            wait_us: 3,
-            outcome,
-        })
-    };
-    let mut records = vec![
-        Record::Start { run, shares: vec![Share::all_of(0)] },
-        Record::Certificate(SAMPLE.batches[0].certified.to_bytes().into()),
-    ];
-    records.extend((0..).zip(outcomes).map(row));
-    records.push(Record::End { rows: 4, max_preconfirmation_bytes: 500 });
-    records
-}
-
-pub const HISTORY: Target = Target {
-    name: "history",
-    seeds: || {
-        vec![written(|path| {
-            let mut writer = history::Writer::create(path).expect("it is new");
-            history_records().iter().for_each(|record| writer.write(record).expect("it has room"));
-        })]
+pub const TOPOLOGY: Target = Target {
+    name: "topology",
+    seeds: || vec!["0.5,20,60\n20,1,45\n60,45,1e0\n".into()],
+    run: |input| {
+        let Ok(read) = Topology::named(&file_of(input).path().to_string_lossy()) else {
+            return false;
+        };
+        let regions = committee().ids().map(|member| read.region_of(member));
+        regions.for_each(|region| _ = read.delay(region, Topology::LEDGER_REGION));
+        true
     },
-    run: |input| history::read(file_of(input).path(), |_| Ok(())).is_ok(),
+};
+
+/// A server's certificate and its key, in one file.
+pub const PEM: Target = Target {
+    name: "pem",
+    seeds: || {
+        let made = rcgen::generate_simple_self_signed(["a".to_owned()]).expect("it is a name");
+        vec![(made.cert.pem() + &made.signing_key.serialize_pem()).into()]
+    },
+    run: |input| {
+        let file = file_of(input);
+        Tls::from_pem_files(file.path(), file.path()).is_ok()
+    },
 };

@@ -20,7 +20,7 @@ use larkspur_api::{
     v1::{self, follow_response::Item, ledger_client::LedgerClient},
 };
 use larkspur_proof::{Committee, FinalRound, ForcedReceipt, Height, Position, codec::Codec};
-use log::Log;
+pub use log::Log;
 use rayon::prelude::*;
 use tokio::{sync::mpsc, time::timeout};
 use tonic::Streaming;
@@ -61,16 +61,17 @@ pub async fn check(
         }
         log = read_batches(&mut ledger, log, last.header.settled_height).await?;
     }
-    blocking(move || judge_all(log, &histories)).await
+    blocking(move || judge_all(&log, &histories)).await
 }
 
-fn judge_all(log: Log, histories: &[PathBuf]) -> Result<Tally, Error> {
-    let tallies = histories.par_iter().map(|path| judge::judge(path, &log));
+/// Holds histories of one run against a log that has been read to its end.
+pub fn judge_all(log: &Log, histories: &[PathBuf]) -> Result<Tally, Error> {
+    let tallies = histories.par_iter().map(|path| judge::judge(path, log));
     let mut tallies = tallies.collect::<Result<Vec<_>, _>>()?.into_iter();
     let mut all = tallies.next().ok_or(Error::Input("there is no history to check".into()))?;
     tallies.try_for_each(|tally| all.merge(tally))?;
     all.log_entries = log.entries();
-    all.violations.merge(log.violations);
+    all.violations.merge(log.violations.clone());
     Ok(all)
 }
 

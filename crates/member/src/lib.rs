@@ -16,5 +16,6 @@ pub use config::{Config, ConfigError, Limits, TlsFiles};
 pub use engine::Engine;
 pub use keys::Keys;
 pub use larkspur_store::key_file::KeysError;
+pub use links::tls_endpoints;
 pub use run::{RunError, init_data, run, run_with};
 pub use status::Status;

@@ -95,7 +95,7 @@ fn played(steps: &[Step]) -> World {
 }
 
 /// The last message of each kind in the stories.
-fn messages() -> Vec<Vec<u8>> {
+pub fn messages() -> Vec<Vec<u8>> {
     let overheard = stories().into_iter().flat_map(|story| played(&story).overheard);
     let by_tag: BTreeMap<_, _> =
         overheard.map(|message| message.to_bytes()).map(|bytes| (bytes[0], bytes)).collect();

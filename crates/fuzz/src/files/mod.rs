@@ -9,7 +9,8 @@ use larkspur_proof::{Batch, Height};
 use larkspur_protocol::{Body, Draft, IdIndex, Record, Source, Write};
 use larkspur_store::{OpenError, Options, Store};
 
-use self::damage::{Damage, FLIP, Snapshot};
+pub use self::damage::Snapshot;
+use self::damage::{Damage, FLIP};
 use crate::{
     Target,
     sample::{SAMPLE, START_MS, committee},

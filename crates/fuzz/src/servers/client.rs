@@ -1,24 +1,16 @@
 //! The SDK, against members and a ledger that answer anything. It may believe only what is true.
 
-use std::{convert::Infallible, future, sync::LazyLock, time::Duration};
+use std::{sync::LazyLock, time::Duration};
 
-use axum::{
-    Router,
-    body::Body,
-    extract::Request,
-    http::{HeaderMap, HeaderName, HeaderValue, header::CONTENT_TYPE},
-};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use larkspur_api::{
-    server,
-    v1::{self, follow_response::Item, force_response, standing::Proof},
-};
+use larkspur_api::v1::{self, follow_response::Item, force_response, standing::Proof};
 use larkspur_client::{Client, Key, Options, Outcome, Standing, Start, Update};
 use larkspur_proof::{Height, MemberId, codec::Codec};
-use tokio::{net::TcpListener, runtime, time::timeout};
 
-use super::frame;
+use super::{
+    frame,
+    impostor::{self, Answer},
+};
 use crate::{
     Target,
     sample::{SAMPLE, committee},
@@ -32,26 +24,19 @@ const FORCE: u8 = 4;
 const STANDING: u8 = 5;
 const LEDGER_STATUS: u8 = 6;
 
-/// The first byte chooses a call, and the rest is the body of every answer.
 pub const CLIENT: Target = Target {
     name: "client",
     seeds,
     run: |input| {
-        let Some((kind, answer)) = input.split_first() else { return false };
-        // The SDK waits for a better answer for as long as it is let, which only seeds deserve.
-        let is_seed = SEEDS.iter().any(|seed| seed == input);
-        let patience = Duration::from_millis(if is_seed { 30_000 } else { 20 });
-        let runtime = runtime::Builder::new_current_thread().enable_all().build();
-        runtime.expect("it can start").block_on(async {
-            let client = served_with(kind % 7, Bytes::copy_from_slice(answer)).await;
-            timeout(patience, call(&client, kind % 7)).await.unwrap_or(false)
-        })
+        let is_believed =
+            async |kind, answer| call(&served_with(kind % 7, answer).await, kind % 7).await;
+        impostor::play(input, &SEEDS, |_| Duration::from_millis(20), is_believed)
     },
 };
 
 static SEEDS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(seeds);
 
-fn bytes(value: &impl Codec) -> Bytes {
+pub(super) fn bytes(value: &impl Codec) -> Bytes {
     value.to_bytes().into()
 }
 
@@ -88,24 +73,16 @@ fn seeds() -> Vec<Vec<u8>> {
         standing(Proof::ForcedProof(bytes(&SAMPLE.forced_proof()))),
         (LEDGER_STATUS, frame(&v1::LedgerStatus { final_round: round, ..Default::default() })),
     ];
-    answers.map(|(kind, answer)| [vec![kind], answer].concat()).into()
+    answers.map(|(kind, answer)| Answer::success(&answer).to(kind)).into()
 }
 
-async fn served_with(kind: u8, answer: Bytes) -> Client {
-    let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
-    // As in `ask`. Accepted sockets inherit it.
-    socket2::SockRef::from(&listener).set_linger(Some(Duration::ZERO)).expect("it is a socket");
-    let url = format!("http://{}", listener.local_addr().expect("it is bound"));
-    let router = Router::new().fallback(async move |request: Request| {
+async fn served_with(kind: u8, answer: Answer) -> Client {
+    let url = impostor::serve(move |path| {
         // Other calls to members start with this one, and go no further unless it is right.
-        let is_greeting = kind != MEMBER_STATUS && request.uri().path().ends_with("Member/Status");
-        let answer = if is_greeting { frame(&status()).into() } else { answer };
-        request.into_body().frame().await;
-        let ok = (HeaderName::from_static("grpc-status"), HeaderValue::from_static("0"));
-        let trailers = future::ready(Some(Ok::<_, Infallible>(HeaderMap::from_iter([ok]))));
-        ([(CONTENT_TYPE, "application/grpc")], Body::new(Full::new(answer).with_trailers(trailers)))
-    });
-    tokio::spawn(server::serve(listener, router, server::Options::default(), future::pending()));
+        let is_greeting = kind != MEMBER_STATUS && path.ends_with("Member/Status");
+        if is_greeting { Answer::success(&frame(&status())) } else { answer.clone() }
+    })
+    .await;
     let member_urls = committee().ids().map(|member| (member, url.clone())).collect();
     let options = Options { member_urls, ledger_url: Some(url), ..Options::default() };
     Client::new(committee().clone(), options).expect("the URL is good")

@@ -36,7 +36,7 @@ pub const LEDGER_API: Target = Target {
     run: |input| is_served(LEDGER.0.api, input),
 };
 
-static LEDGER: LazyLock<(Ledger, TempDir)> = LazyLock::new(|| {
+pub static LEDGER: LazyLock<(Ledger, TempDir)> = LazyLock::new(|| {
     let dir = tempfile::tempdir().expect("there is a temporary directory");
     let ledger = Ledger::start(dir.path()).expect("it is empty");
     ledger.fill();
@@ -46,7 +46,7 @@ static LEDGER: LazyLock<(Ledger, TempDir)> = LazyLock::new(|| {
 /// It closes a round only when told to, and stops when it is dropped.
 pub struct Ledger {
     pub api: SocketAddr,
-    admin: SocketAddr,
+    pub admin: SocketAddr,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 

@@ -26,10 +26,15 @@ pub const MEMBER_API: Target = Target {
         [reads("Member"), vec![submit, post_json("/v1/transactions", &SAMPLE.transactions[0])]]
             .concat()
     },
-    run: |input| is_served(*GATEWAY, input),
+    run: |input| is_served(GATEWAY.api, input),
 };
 
-static GATEWAY: LazyLock<SocketAddr> = LazyLock::new(|| {
+pub struct Ports {
+    api: SocketAddr,
+    pub admin: SocketAddr,
+}
+
+pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
     let dir = tempfile::tempdir().expect("there is a temporary directory");
     let mut store = open_store(dir.path()).expect("it is empty");
     SAMPLE.batches.iter().for_each(|batch| append(&mut store, batch));
@@ -47,12 +52,12 @@ static GATEWAY: LazyLock<SocketAddr> = LazyLock::new(|| {
         registry: Default::default(),
     };
     let gateway = Gateway::start(context).expect("a port is free");
-    let address = gateway.api_address();
+    let ports = Ports { api: gateway.api_address(), admin: gateway.admin_address() };
     thread::spawn(move || {
         let _kept = (dir, store, status);
         while let Some(transactions) = taken.blocking_recv() {
             gateway.dropped(transactions.iter().map(|tx| *tx.id()).collect(), Code::Overloaded);
         }
     });
-    address
+    ports
 });

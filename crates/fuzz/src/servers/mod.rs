@@ -1,8 +1,12 @@
-//! Both ends of the gRPC and HTTP interfaces, over real sockets.
+//! Both ends of the gRPC and HTTP interfaces, and a link between members, over real sockets.
 
 mod client;
+mod impostor;
 mod ledger;
+mod ledger_readers;
+mod link;
 mod member;
+mod watcher;
 
 use std::{
     io::{BufRead, BufReader, Read, Write},
@@ -16,29 +20,47 @@ use larkspur_proof::{Transaction, codec::Codec};
 pub use self::{
     client::CLIENT,
     ledger::{LEDGER_API, Ledger},
+    ledger_readers::LEDGER_READERS,
+    link::LINK,
     member::MEMBER_API,
+    watcher::{WATCHER_API, WATCHER_FILES},
 };
-use crate::sample::SAMPLE;
+use crate::{Target, sample::SAMPLE};
+
+/// Nothing listens there.
+const NOWHERE: &str = "http://127.0.0.1:1";
 
 /// A feed never ends, so an answer is taken as whole once it pauses for this long.
 const PAUSE: Duration = Duration::from_millis(3);
 
-/// Sends a request, given as a method and a path, a line feed and a body. Returns the status of
-/// the answer, or 400 for a gRPC call refused outright. gRPC handlers do not mind which version of
-/// HTTP carries their frames.
+/// Each request goes to a member's admin port, and to the ledger's.
+pub const ADMIN_API: Target = Target {
+    name: "admin_api",
+    seeds: || {
+        let lines = ["GET /livez", "GET /readyz", "GET /metrics", "POST /stall", "POST /resume"];
+        lines.map(|line| format!("{line}\taccept: */*\n").into()).into()
+    },
+    run: |input| is_served(member::GATEWAY.admin, input) | is_served(ledger::LEDGER.0.admin, input),
+};
+
+/// Sends a request, given as a method and a path, headers that each follow a tab, a line feed and
+/// a body. Returns the status of the answer, or 400 for a gRPC call refused outright. gRPC
+/// handlers do not mind which version of HTTP carries their frames.
 pub fn ask(server: SocketAddr, request: &[u8]) -> Option<u16> {
     let (line, body) = request.split_at(request.iter().position(|&byte| byte == b'\n')?);
     let body = &body[1..];
     let kind = if line.starts_with(b"POST /larkspur") { "grpc" } else { "json" };
-    let headers = format!(
-        " HTTP/1.1\r\nhost: fuzz\r\nconnection: close\r\n\
-         content-type: application/{kind}\r\ncontent-length: {}\r\n\r\n",
-        body.len()
-    );
+    let mut fields = line.split(|&byte| byte == b'\t');
+    let first = [fields.next()?, b" HTTP/1.1\r\nhost: fuzz\r\nconnection: close"].concat();
+    let last = format!("content-type: application/{kind}\r\ncontent-length: {}", body.len());
+    // The server would wait for the rest of a body that the input says is longer.
+    let is_about_length = |field: &[u8]| field.to_ascii_lowercase().starts_with(b"transfer-enc");
+    let fields = fields.filter(|field| !field.is_empty() && !is_about_length(field));
+    let lines = [&first[..]].into_iter().chain(fields).chain([last.as_bytes(), b"", body]);
     let mut socket = TcpStream::connect(server).ok()?;
     // An orderly close would keep its port for a minute, and the ports would run out.
     socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO)).ok()?;
-    socket.write_all(&[line, headers.as_bytes(), body].concat()).ok()?;
+    socket.write_all(&Vec::from_iter(lines).join(&b"\r\n"[..])).ok()?;
     let lines = BufReader::new(&socket).lines().map_while(Result::ok);
     let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
     socket.set_read_timeout(Some(PAUSE)).ok()?;
@@ -63,7 +85,8 @@ fn frame(message: &impl prost::Message) -> Vec<u8> {
 }
 
 fn grpc(method: &str, message: &impl prost::Message) -> Vec<u8> {
-    [format!("POST /larkspur.v1.{method}\n").into(), frame(message)].concat()
+    let headers = "grpc-encoding: identity\tgrpc-accept-encoding: gzip\tgrpc-timeout: 9S";
+    [format!("POST /larkspur.v1.{method}\t{headers}\n").into(), frame(message)].concat()
 }
 
 fn post_json(path: &str, transaction: &Transaction) -> Vec<u8> {
@@ -87,7 +110,7 @@ fn reads(service: &str) -> Vec<Vec<u8>> {
         let request = v1::FollowRequest { from: Some(from), headers_only: false };
         grpc(&format!("{service}/Follow"), &request)
     });
-    let gets = paths.map(|path| format!("GET /v1/{path}\n").into());
+    let gets = paths.map(|path| format!("GET /v1/{path}\torigin: http://a\n").into());
     [&gets[..], &lookups, &follows, &[grpc(&format!("{service}/Status"), &())]].concat()
 }
 

@@ -24,7 +24,7 @@ use crate::{
 const SIGNATURES_A_CHECK: usize = 1024;
 
 /// The settled log, at eight bytes a transaction.
-pub(super) struct Log {
+pub struct Log {
     committee: Arc<Committee>,
     /// From round 1, each with what it forced.
     rounds: Vec<(RoundHeader, Vec<ShortId>)>,
@@ -47,7 +47,8 @@ fn mark(id: ShortId) -> Mark {
 }
 
 impl Log {
-    pub(super) fn new(committee: Arc<Committee>) -> Self {
+    /// An empty log.
+    pub fn new(committee: Arc<Committee>) -> Self {
         Self {
             committee,
             rounds: Vec::new(),
@@ -60,7 +61,7 @@ impl Log {
     }
 
     /// Takes the next final round. All rounds must come before any batch.
-    pub(super) fn push_round(&mut self, inbox: Bytes) -> Result<(), Error> {
+    pub fn push_round(&mut self, inbox: Bytes) -> Result<(), Error> {
         let Inbox { round, entries } = Inbox::from_bytes(inbox).map_err(unreadable)?;
         round.verify(&self.committee).map_err(unreadable)?;
         let (header, last) = (round.header, self.last_round());
@@ -82,7 +83,7 @@ impl Log {
     }
 
     /// Takes the next batches, checking their certificates and signatures on every core.
-    pub(super) fn push_batches(&mut self, batches: Vec<Bytes>) -> Result<(), Error> {
+    pub fn push_batches(&mut self, batches: Vec<Bytes>) -> Result<(), Error> {
         let verify = |bytes| {
             let batch = Batch::from_bytes(bytes).map_err(unreadable)?;
             let certified = batch.certified.verify(&self.committee);

@@ -118,7 +118,7 @@ impl World {
         let mut log = Log::new(committee.clone());
         self.rounds.iter().for_each(|inbox| log.push_round(inbox.to_bytes().into()).unwrap());
         log.push_batches(self.batches.iter().map(|it| it.to_bytes().into()).collect()).unwrap();
-        judge_all(log, &[file.path().to_owned()]).unwrap()
+        judge_all(&log, &[file.path().to_owned()]).unwrap()
     }
 }
 

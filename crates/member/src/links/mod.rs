@@ -20,6 +20,7 @@ use self::{
 pub use self::{
     link::WAITING_MESSAGES,
     queue::{Frame, Queue},
+    tls::endpoints as tls_endpoints,
 };
 use crate::{Config, Keys, driver::Input, metrics::Metrics};
 

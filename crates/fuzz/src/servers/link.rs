@@ -1,0 +1,181 @@
+//! A real member, and a peer with a member's key that says anything inside TLS.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    sync::{
+        LazyLock,
+        mpsc::{self, Receiver, SyncSender},
+    },
+    thread,
+    time::Duration,
+};
+
+use larkspur_member::{Config, Engine, Keys, run_with, tls_endpoints};
+use larkspur_proof::{MemberId, codec::Codec, fixtures::Fixture};
+use larkspur_protocol::{Action, Core, Event, Halt, Message, Now, Status};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncWriteExt, copy, sink},
+    net::{TcpSocket, TcpStream},
+    runtime::{self, Runtime},
+    time::sleep,
+};
+use tokio_rustls::TlsConnector;
+use tokio_util::sync::CancellationToken;
+
+use super::NOWHERE;
+use crate::{Target, committee::messages};
+
+/// A member pauses after each link to a peer, so many peers take turns.
+const PEERS: u8 = 30;
+const WIRE_VERSION: u8 = 1;
+const PATIENCE: Duration = Duration::from_secs(15);
+
+static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| Fixture::new(usize::from(PEERS) + 1));
+
+fn greeting() -> Vec<u8> {
+    [&[WIRE_VERSION], &FIXTURE.committee.fingerprint().0[..]].concat()
+}
+
+/// The greeting, and frames. The core must get just the messages before the first bad frame, from
+/// the peer that sent them, and nothing after a bad greeting.
+pub const LINK: Target = Target {
+    name: "link",
+    seeds: || {
+        let frame = |bytes: &[u8]| [&(bytes.len() as u32).to_be_bytes(), bytes].concat();
+        let (heartbeat, ping) = (frame(&[]), frame(&Message::Ping.to_bytes()));
+        let seed = |it: Vec<u8>| [greeting(), frame(&it), heartbeat.clone(), ping.clone()].concat();
+        messages().into_iter().map(seed).collect()
+    },
+    run: |input| {
+        static STAGE: LazyLock<Mutex<Stage>> = LazyLock::new(|| Mutex::new(Stage::new()));
+        let mut stage = STAGE.lock();
+        let peer = stage.say(input);
+        let Some(frames) = input.strip_prefix(&greeting()[..]) else {
+            assert!(stage.events.try_recv().is_err(), "a bad greeting was taken");
+            return false;
+        };
+        let (sent, rest) = messages_in(frames);
+        assert_eq!(stage.heard_from(peer), sent);
+        rest.is_empty()
+    },
+};
+
+/// The specification's reading of some frames: the messages before the first bad one, and the rest.
+fn messages_in(mut frames: &[u8]) -> (Vec<Message>, &[u8]) {
+    let mut messages = Vec::new();
+    while let Some((length, rest)) = frames.split_first_chunk()
+        && let Some((frame, rest)) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)
+    {
+        match Message::from_bytes(frame.to_vec()) {
+            Ok(message) => messages.push(message),
+            Err(_) if frame.is_empty() => {}
+            Err(_) => break,
+        }
+        frames = rest;
+    }
+    (messages, frames)
+}
+
+/// Stands in for the core, and passes on what links tell it.
+struct Listener(Status, SyncSender<Event>);
+
+impl Engine for Listener {
+    fn handle(&mut self, event: Event, _: Now) {
+        if matches!(event, Event::LinkUp(_) | Event::LinkDown(_) | Event::Message(..)) {
+            self.1.try_send(event).expect("no input holds so many frames");
+        }
+    }
+
+    fn step(&mut self, _: Now) -> Result<Vec<Action>, Halt> {
+        Ok(Vec::new())
+    }
+
+    fn wake_ms(&self) -> u64 {
+        u32::MAX.into()
+    }
+
+    fn status(&self) -> Status {
+        self.0
+    }
+}
+
+struct Stage {
+    runtime: Runtime,
+    address: SocketAddr,
+    connectors: Vec<TlsConnector>,
+    events: Receiver<Event>,
+    turn: u8,
+}
+
+impl Stage {
+    /// Starts the last member, whom all others dial.
+    fn new() -> Self {
+        let keys = |member| Keys::from_seeds(Fixture::seed(member), Fixture::seed(member));
+        let any_port = ([127, 0, 0, 1], 0).into();
+        // Bound but not listening, it keeps the port from everyone who does not ask for it by name.
+        let reserved = TcpSocket::new_v4().expect("there are sockets");
+        reserved.set_reuseaddr(true).and_then(|()| reserved.bind(any_port)).expect("it is free");
+        let address = reserved.local_addr().expect("it is bound");
+        let dir = tempfile::tempdir().expect("there is a temporary directory");
+        let config = Config {
+            committee: dir.path().join("committee.json"),
+            key: dir.path().join("member.key"),
+            data: dir.path().join("data"),
+            ledger_url: Some(NOWHERE.into()),
+            warm_memory_mib: 0,
+            ..Config::new(address, any_port, any_port)
+        };
+        let json = serde_json::to_vec(FIXTURE.committee.file()).expect("it is valid JSON");
+        fs::write(&config.committee, json).expect("it has room");
+        keys(PEERS).save(&config.key).expect("it is new");
+        let (tell, events) = mpsc::sync_channel(1 << 12);
+        thread::spawn(move || {
+            let _kept = (dir, reserved);
+            let start = |setup, now| Ok(Listener(Core::new(setup, now)?.status(), tell.clone()));
+            run_with(&config, &CancellationToken::new(), start).expect("no peer can stop it");
+        });
+        let connector = |peer| tls_endpoints(&FIXTURE.committee, &keys(peer)).0;
+        let runtime = runtime::Builder::new_current_thread().enable_all().build();
+        let (runtime, connectors) = (runtime.expect("it can start"), (0..PEERS).map(connector));
+        Self { runtime, address, connectors: connectors.collect(), events, turn: 0 }
+    }
+
+    /// The next peer calls, says `bytes`, and waits for the member to hang up.
+    fn say(&mut self, bytes: &[u8]) -> MemberId {
+        self.turn = (self.turn + 1) % PEERS;
+        let call = async {
+            let socket = loop {
+                match TcpStream::connect(self.address).await {
+                    Ok(socket) => break socket,
+                    Err(_) => sleep(Duration::from_millis(10)).await,
+                }
+            };
+            // As in `ask`.
+            socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+            socket.set_nodelay(true)?;
+            let name = "member".try_into().expect("it is a valid name");
+            let mut stream = self.connectors[usize::from(self.turn)].connect(name, socket).await?;
+            stream.write_all(bytes).await?;
+            stream.get_mut().1.send_close_notify();
+            stream.flush().await?;
+            copy(&mut stream, &mut sink()).await
+        };
+        // The member may hang up at any point.
+        _ = self.runtime.block_on(call);
+        MemberId(self.turn)
+    }
+
+    /// The messages of one link, from its coming up to its going down.
+    fn heard_from(&self, peer: MemberId) -> Vec<Message> {
+        let next = || self.events.recv_timeout(PATIENCE).expect("the link comes and goes");
+        assert!(matches!(next(), Event::LinkUp(from) if from == peer));
+        let message = || match next() {
+            Event::Message(from, message) if from == peer => Some(message),
+            Event::LinkDown(from) if from == peer => None,
+            _ => panic!("a link spoke for another peer"),
+        };
+        std::iter::from_fn(message).collect()
+    }
+}
