@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_api::Code;
-use larkspur_proof::{Batch, MemberId, Transaction};
+use larkspur_proof::{MemberId, Transaction};
 use larkspur_protocol::{Action, Check, Event, Halt, Load, Now, PendingSync, Reason, batch_check};
 use larkspur_store::Writer;
 use tokio::{
@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Engine, RunError, Status, background::Background, gateway::Gateway, links::Links,
-    metrics::Metrics, skew::Skew,
+    metrics::Metrics,
 };
 
 /// How long a member that is told to stop may take to hand over and finish its lane.
@@ -97,7 +97,7 @@ pub struct Driver<E> {
     pub status: watch::Sender<Status>,
     pub status_lifetime: Duration,
     pub metrics: Arc<Metrics>,
-    pub skew: Skew,
+    pub is_clock_wrong: bool,
 }
 
 impl<E: Engine> Driver<E> {
@@ -161,22 +161,13 @@ impl<E: Engine> Driver<E> {
             Action::Check(check) => self.check(check),
             Action::Serve { to, from, count } => self.background.serve(to, from, count),
             Action::ReadLedger { from, count } => self.background.read_ledger(from, count),
-            Action::Publish(batch) => self.publish(batch),
+            Action::Publish(batch) => self.gateway.publish(batch),
             Action::Refuse(reason, ids) => self.gateway.dropped(ids, code(reason)),
             Action::Blame(peer, what) => {
                 self.metrics.lies.inc();
                 tracing::warn!(%peer, what, "a member has lied, and is ignored for a while");
             }
         }
-    }
-
-    fn publish(&mut self, batch: Batch) {
-        if self.status.borrow().voting
-            && let Some(ahead_ms) = self.skew.note(batch.header().log_time_ms, self.clocks.now())
-        {
-            tracing::error!(ahead_ms, "the clock is too far from log time for this member to vote");
-        }
-        self.gateway.publish(batch);
     }
 
     /// The core bounds how many checks are under way.
@@ -195,6 +186,10 @@ impl<E: Engine> Driver<E> {
             .or(self.background.is_disk_full().then_some(Code::DiskFull));
         let has_failed = self.metrics.failed_views.get() < core.failed_views;
         self.metrics.observe(core);
+        let ahead_ms = core.clock_ahead_ms;
+        if !std::mem::replace(&mut self.is_clock_wrong, ahead_ms != 0) && ahead_ms != 0 {
+            tracing::error!(ahead_ms, "the clock is wrong, so this member goes by the others'");
+        }
         self.background.note_absorbed(core.absorbed);
         self.status.send_if_modified(|status| {
             if has_failed {

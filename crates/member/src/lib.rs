@@ -9,7 +9,6 @@ mod keys;
 mod links;
 mod metrics;
 mod run;
-mod skew;
 mod status;
 
 pub use config::{Config, ConfigError, Limits, TlsFiles};

@@ -225,7 +225,7 @@ impl Member<'_> {
             status,
             status_lifetime: Duration::from_millis(config.tuning.status_lifetime_ms()),
             metrics,
-            skew: Default::default(),
+            is_clock_wrong: false,
         };
         // As a task, the core shares a thread with the links, and a message wakes no other.
         let ended = main.block_on(main.spawn(driver.run(stop.clone())));

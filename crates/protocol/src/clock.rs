@@ -24,6 +24,10 @@ impl Clock {
         Self { now_ms: now.steady_ms, unix_ms: now.unix_ms, wake_ms: Cell::new(u64::MAX) }
     }
 
+    pub fn now(&self) -> Now {
+        Now { steady_ms: self.now_ms, unix_ms: self.unix_ms }
+    }
+
     /// Whether `wait_ms` have passed since `since_ms`. If not, the core asks to be woken then.
     pub fn passed(&self, since_ms: u64, wait_ms: u64) -> bool {
         let at_ms = since_ms.saturating_add(wait_ms);

@@ -175,6 +175,8 @@ pub struct Status {
     pub absorbed: Round,
     /// How many views it has left by a TC since it started.
     pub failed_views: u64,
+    /// How far its wall clock is ahead of the time that it goes by: 0 unless a quorum overrules it.
+    pub clock_ahead_ms: i128,
 }
 
 impl Status {

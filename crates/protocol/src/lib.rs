@@ -33,6 +33,7 @@ mod state;
 mod tally;
 mod tuning;
 mod votes;
+mod wall_clocks;
 
 pub use block::{Block, BlockId, Marker};
 pub use bundle::{Bundle, BundleRef, Cursor};
@@ -41,7 +42,7 @@ pub use crypto::{Keys, Sign, Statement, Verifier, Verify};
 pub use durable::{Body, Draft, IdIndex, IndexFailure, Record, Recovered, Source, Write};
 pub use event::{Action, Check, Checked, Event, Footprint, Halt, Reason, Recipient, Status};
 pub use leaders::leader;
-pub use limits::{FUTURE_MS, Load, PAST_MS};
+pub use limits::Load;
 pub use message::{Message, Report};
 pub use outbox::{PendingSync, Synced};
 pub use signer::founding_promises;

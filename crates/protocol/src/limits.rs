@@ -13,7 +13,7 @@ pub const PIPELINE_BLOCKS: u64 = 8;
 /// How far past the certified log a leader proposes bundles. Voters allow twice as much, and wait
 /// beyond that, so that ordering cannot run away from certification.
 pub const UNCERTIFIED_BLOCKS: u64 = 24;
-/// How far a block's log time may be ahead of a voter's clock.
+/// How far a block's log time may be ahead of a voter's time.
 pub const FUTURE_MS: u64 = 2_000;
 /// How far it may be behind.
 pub const PAST_MS: u64 = 5_000;

@@ -83,6 +83,10 @@ messages! {
     20 => Batch(batch: Batch),
     /// "I have no certified batch of this height."
     21 => Lacking(height: Height),
+    /// "What time is it?" The number is the sender's steady clock.
+    30 => TimeRequest(asked_ms: u64),
+    /// That number, and the sender's own wall clock.
+    31 => Time(asked_ms: u64, unix_ms: u64),
 }
 
 impl Message {

@@ -55,6 +55,8 @@ listed! {
         MidwayStart,
         /// A member opened a second incarnation of its lane without a restart.
         LaneReopened,
+        /// A member went by the others' clocks rather than its own.
+        ClockOverruled,
         /// A forced slot was void.
         Void,
         /// A transaction was forced that had already settled.

@@ -50,6 +50,25 @@ fn a_bundle_from_before_a_restart_is_not_taken_for_a_new_one() {
     });
 }
 
+/// One clock is wrong from the start, and one jumps. Each of their members leads meanwhile.
+#[test]
+fn wrong_clocks_cost_no_view() {
+    // The first leader is given up, as it has not yet joined when the others have.
+    let at_start = play(5, |seed| Scenario::calm(seed, 7)).count(Path::Tc);
+    for errors_ms in [[HOUR_MS, -HOUR_MS], [4_000, 30_000], [-6_000, -120_000]] {
+        let coverage = play(5, |seed| {
+            Scenario::calm(seed, 7).with(0, 15_000, &[2], Fault::WrongClock(errors_ms[0])).with(
+                500 + 300 * seed,
+                15_000,
+                &[5],
+                Fault::WrongClock(errors_ms[1]),
+            )
+        });
+        assert_eq!(coverage.count(Path::ClockOverruled), 10);
+        assert_eq!(coverage.count(Path::Tc), at_start);
+    }
+}
+
 /// Every honest member remembers voting for a block, but has lost its bundles. The leader
 /// proposes a child, and serves nobody.
 #[test]

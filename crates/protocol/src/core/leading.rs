@@ -44,7 +44,7 @@ impl Core {
         let (view, height, clock) =
             (self.turn.view, parent.ballot.block.height.next(), &self.clock);
         let is_last = self.retiring || clock.passed(self.turn.entered_ms, self.tuning.term_ms);
-        let log_time_ms = clock.unix_ms.max(parent.log_time_ms.saturating_add(1));
+        let log_time_ms = self.agreed_ms().max(parent.log_time_ms.saturating_add(1));
 
         let has_room = height <= self.log.certified_height().plus(UNCERTIFIED_BLOCKS);
         let inbox = self.inboxes.get(&parent.round.next()).map(|inbox| &inbox.round.header);

@@ -40,6 +40,7 @@ use crate::{
     pool::Pool,
     signer::Signer,
     tally::Recent,
+    wall_clocks::WallClocks,
 };
 
 /// All that a member starts from.
@@ -69,6 +70,7 @@ pub struct Core {
     tuning: Tuning,
     rng: ChaCha20Rng,
     clock: Clock,
+    wall_clocks: WallClocks,
     pace: Pace,
     judge: Judge,
     signer: Signer,
@@ -136,6 +138,7 @@ impl Core {
         let high_qc = signer.high_qc().clone();
         Ok(Self {
             clock: Clock::new(now),
+            wall_clocks: WallClocks::new(&committee),
             pace: Pace::new(tuning.prompt_ms),
             outbox: Outbox::default(),
             peers: Peers::new(me, size),
@@ -214,6 +217,12 @@ impl Core {
             Message::Marker(nonce) => drop(self.markers.insert(from, nonce)),
             Message::Ping => self.answer(from, 0, Message::Pong),
             Message::Pong => {}
+            Message::TimeRequest(asked_ms) => {
+                self.answer(from, 0, Message::Time(asked_ms, self.clock.unix_ms));
+            }
+            Message::Time(asked_ms, unix_ms) => {
+                self.wall_clocks.note(from, asked_ms, unix_ms, self.clock.now_ms);
+            }
             Message::Able(able) => self.peers.set_able(from, able, self.clock.now_ms),
             Message::ReportRequest(nonce) => self.on_report_request(from, nonce),
             Message::Report(nonce, report) => self.on_report(from, nonce, &report),
@@ -286,6 +295,7 @@ impl Core {
             certified: self.log.certified_height(),
             absorbed: self.chain.root().round,
             failed_views: self.failed_views,
+            clock_ahead_ms: i128::from(self.clock.unix_ms) - i128::from(self.agreed_ms()),
         }
     }
 
@@ -312,6 +322,11 @@ impl Core {
         lacks_quorum(self.peers.linked())
             || (lacks_quorum(self.peers.heard()) && waited_ms >= timeout_ms)
             || waited_ms >= 2 * timeout_ms + if has_work { 0 } else { 2 * idle_ms }
+    }
+
+    /// T5: the time by which log time is proposed and judged.
+    fn agreed_ms(&self) -> u64 {
+        self.wall_clocks.agreed_ms(self.clock.now())
     }
 
     /// Ignores a peer that has sent what no honest member sends.

@@ -65,6 +65,7 @@ impl Core {
         self.peers.link_up(peer, self.clock.now_ms);
         let to = Recipient::One(peer);
         self.outbox.send(to, Message::Able(self.resends.unable.is_none()));
+        self.outbox.send(to, Message::TimeRequest(self.clock.now_ms));
         self.outbox.send(to, self.joining.question());
         self.lane.sent().for_each(|bundle| self.outbox.send(to, Message::Bundle(bundle.clone())));
     }

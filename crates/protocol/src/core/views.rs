@@ -210,6 +210,9 @@ impl Core {
         for peer in self.peers.survey(&self.clock, busy, silence_ms) {
             self.outbox.send(Recipient::One(peer), Message::Ping);
         }
+        if self.wall_clocks.should_ask(&self.clock) {
+            self.outbox.send(Recipient::All, Message::TimeRequest(now_ms));
+        }
         let peers = &self.peers;
         self.pool.judge_owed(now_ms, |lane, since_ms| {
             !peers.is_silent(lane) && peers.is_linked_since(lane, since_ms)

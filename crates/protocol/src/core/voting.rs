@@ -66,10 +66,10 @@ impl Core {
         let node = self.chain.get(&id).expect("the path is linked");
         let block = node.block.clone();
         let parent_time_ms = self.chain.state(&block.parent).expect("it is linked").log_time_ms;
-        let latest_ms =
-            self.clock.unix_ms.saturating_add(FUTURE_MS).max(parent_time_ms.saturating_add(1));
+        let agreed_ms = self.agreed_ms();
+        let latest_ms = agreed_ms.saturating_add(FUTURE_MS).max(parent_time_ms.saturating_add(1));
         let is_timely =
-            (self.clock.unix_ms.saturating_sub(PAST_MS)..=latest_ms).contains(&block.log_time_ms);
+            (agreed_ms.saturating_sub(PAST_MS)..=latest_ms).contains(&block.log_time_ms);
         let has_room = block.bundles.is_empty() && block.round.is_none()
             || id.height <= self.log.certified_height().plus(2 * UNCERTIFIED_BLOCKS);
         if block.view != self.turn.view

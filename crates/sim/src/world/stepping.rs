@@ -54,6 +54,8 @@ impl World<'_> {
         let (status, wait_ms) = (process.status, process.core.wake_ms() - now.steady_ms);
         let has_failed = target.is_honest && status.failed_views > before.failed_views;
         self.outcome.coverage.note_if(has_failed, Path::Tc);
+        let is_overruled = status.clock_ahead_ms != 0 && before.clock_ahead_ms == 0;
+        self.outcome.coverage.note_if(target.is_honest && is_overruled, Path::ClockOverruled);
         if target.is_honest && status.refusing.is_none() && status.certified < target.owed {
             self.judge(Promise::Level.broken(format!("{host} is level at {}", status.certified)));
         }
