@@ -56,9 +56,10 @@ impl ChainState {
             return None;
         }
 
-        // B2: a hand-over goes where the bench says.
+        // B2: a hand-over skips only those who are on the bench, or for whom it has room.
         state.bench = self.bench_in(committee, block.view);
-        if block.next_view.is_some_and(|next| next != state.bench.next_view(committee, block.view))
+        if let Some(next) = block.next_view
+            && next != state.bench.hand_over(committee, block.view, |view, _| view < next)
         {
             return None;
         }
@@ -84,7 +85,8 @@ impl ChainState {
     /// The bench as a child in `view` finds it.
     pub fn bench_in(&self, committee: &Committee, view: View) -> Bench {
         let mut bench = self.bench.clone();
-        if view > self.ballot.view {
+        // Before the first block, views fail because members are still starting.
+        if view > self.ballot.view && self.ballot != Ballot::GENESIS {
             bench.open_view(committee, self.ballot.next_view.unwrap_or(self.ballot.view), view);
         }
         bench

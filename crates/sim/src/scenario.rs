@@ -1,9 +1,9 @@
 //! All that a run depends on: who the members are, and what goes wrong when.
 
 use larkspur_proof::{MemberId, MemberSet, Parameters};
-use larkspur_protocol::Tuning;
+use larkspur_protocol::{Tuning, View, leader};
 
-use crate::{Kind, Lie};
+use crate::{Kind, Lie, keys::Keyring};
 
 /// One run. Draw one with [`Scenario::draw`], or tell a story starting from [`Scenario::calm`].
 #[derive(Clone, Debug)]
@@ -173,6 +173,12 @@ impl Scenario {
         self.faults.push(Planned { at_ms, for_ms, target, fault });
         self.healed_ms = self.healed_ms.max(at_ms + for_ms);
         self
+    }
+
+    /// The numbers of the members who lead these views.
+    pub fn leaders(&self, views: impl IntoIterator<Item = u64>) -> Vec<u8> {
+        let fixture = Keyring::new(self.size, self.parameters, self.real_keys).fixture;
+        views.into_iter().map(|view| leader(&fixture.committee, View(view)).0).collect()
     }
 
     /// Every member.

@@ -203,6 +203,15 @@ fn no_single_lie_stops_a_committee() {
     }
 }
 
+/// They would have led one after another. They are passed over in three rotations.
+#[test]
+fn members_that_die_before_their_turn_cost_no_view() {
+    let calm = Scenario { healed_ms: 25_000, ..Scenario::calm(0, 10) };
+    let failed_views = |scenario: &Scenario| play(1, |_| scenario.clone()).count(Path::Tc);
+    let deaths = calm.clone().with(500, 1, &calm.leaders(5..=7), Fault::Death);
+    assert_eq!(failed_views(&deaths), failed_views(&calm));
+}
+
 /// Each answers pings, so each must be waited for. These are the leaders of views 3 to 12.
 #[test]
 fn f_liars_who_lead_in_a_row_cost_about_a_second_each() {

@@ -68,7 +68,9 @@ impl Core {
         }
         let bundles = self.only_authentic(bundles);
         let markers = std::mem::take(&mut self.markers).into_iter();
-        let next_view = || parent.bench_in(&self.committee, view).next_view(&self.committee, view);
+        let is_down = |_, member| !self.peers.is_working(member, self.clock.now_ms);
+        let next_view =
+            || parent.bench_in(&self.committee, view).hand_over(&self.committee, view, is_down);
         Some(Block {
             view,
             parent: parent.ballot.block,
