@@ -10,6 +10,8 @@ pub const BLOCK_BUNDLES: usize = 1024;
 pub const LANE_BUNDLES: usize = 512;
 /// How far a leader proposes past its newest QC. Voters allow twice as much.
 pub const PIPELINE_BLOCKS: u64 = 8;
+/// How many blocks the next leader proposes before the QC that starts its view.
+pub const EARLY_BLOCKS: usize = 4;
 /// How far past the certified log a leader proposes bundles. Voters allow twice as much, and wait
 /// beyond that, so that ordering cannot run away from certification.
 pub const UNCERTIFIED_BLOCKS: u64 = 24;

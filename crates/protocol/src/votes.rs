@@ -77,6 +77,11 @@ impl Qc {
     /// The one QC that needs no votes.
     pub const GENESIS: Self =
         Self { ballot: Ballot::GENESIS, signers: MemberSet(0), signatures: Vec::new() };
+
+    /// The view that it shows to have begun.
+    pub fn view_after(&self) -> View {
+        self.ballot.next_view.unwrap_or(self.ballot.view)
+    }
 }
 
 /// "I vote and order-vote no more in this view or any before it, and this is my newest QC."
@@ -125,3 +130,10 @@ pub struct Progress {
 }
 
 codec_of_fields!(Progress { qc, tc });
+
+impl Progress {
+    /// The view that they show to have begun.
+    pub fn view(&self) -> View {
+        self.qc.view_after().max(self.tc.as_ref().map_or(View(0), |tc| tc.view().next()))
+    }
+}

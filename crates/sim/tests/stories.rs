@@ -212,6 +212,18 @@ fn members_that_die_before_their_turn_cost_no_view() {
     assert_eq!(failed_views(&deaths), failed_views(&calm));
 }
 
+/// A round trip is three times the pace here, so a leader that waited for the QC would leave a gap.
+#[test]
+fn blocks_keep_their_pace_across_hand_overs() {
+    let mut scenario = Scenario { delays_ms: vec![vec![48]], ..Scenario::calm(0, 7) };
+    scenario.traffic = Traffic { gap_ms: 2, burst: 1, ..scenario.traffic };
+    let outcome = run(&Scenario { healed_ms: 8_000, ..scenario }, Options::default());
+    assert_eq!(outcome.violation, None);
+    let times_ms = Vec::from_iter(outcome.published.values().map(|it| it.header.log_time_ms));
+    let longest_ms = times_ms[30..200].windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(longest_ms <= 50, "{longest_ms} ms");
+}
+
 /// Each answers pings, so each must be waited for. These are the leaders of views 3 to 12.
 #[test]
 fn f_liars_who_lead_in_a_row_cost_about_a_second_each() {

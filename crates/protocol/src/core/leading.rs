@@ -4,22 +4,51 @@ use std::sync::Arc;
 
 use super::Core;
 use crate::{
-    Block, Bundle, Marker, Message, Recipient,
-    limits::{PIPELINE_BLOCKS, UNCERTIFIED_BLOCKS},
+    Block, Bundle, Marker, Message, Recipient, View, leaders,
+    limits::{EARLY_BLOCKS, PIPELINE_BLOCKS, UNCERTIFIED_BLOCKS},
+    node::Node,
     pool::Selection,
     state::ChainState,
 };
 
 impl Core {
     pub(super) fn propose(&mut self) {
-        while let Some(parent) = self.parent_to_extend() {
-            let Some(block) = self.next_block(&parent).map(Arc::new) else { return };
-            let progress = self.progress();
-            self.outbox.send(Recipient::All, Message::Proposal(block.clone(), progress.clone()));
-            let id = block.id();
-            self.on_proposal(self.me, block, progress);
+        while let Some(parent) = self.parent_to_extend()
+            && let Some(block) = self.next_block(&parent, self.turn.view)
+        {
+            let (id, node) = (block.id(), self.send_proposal(block));
+            self.take_proposal(node);
             assert_eq!(self.newest_proposal(), Some(id), "a leader takes its own proposal");
         }
+        while let Some((parent, view)) = self.parent_to_extend_early()
+            && let Some(block) = self.next_block(&parent, view)
+            && let Some(state) = parent.after(&self.committee, &block)
+        {
+            let node = self.send_proposal(block);
+            self.early.push(self.me, node);
+            self.turn.sent_early.push(Arc::new(state));
+            self.block_seen_ms = self.clock.now_ms;
+        }
+    }
+
+    fn send_proposal(&mut self, block: Block) -> Node {
+        let block = Arc::new(block);
+        self.outbox.send(Recipient::All, Message::Proposal(block.clone(), self.progress()));
+        Node::new(block).expect("a leader's own block is within the limits")
+    }
+
+    /// E4: the next leader starts as soon as it sees the block that hands over to it. Its blocks
+    /// are then with the voters when that block's QC lets them vote.
+    fn parent_to_extend_early(&self) -> Option<(Arc<ChainState>, View)> {
+        let last = self.chain.state(&self.newest_proposal()?)?;
+        let (view, sent) = (last.ballot.next_view?, &self.turn.sent_early);
+        let parent = sent.last().unwrap_or(last);
+        let may_extend = sent.len() < EARLY_BLOCKS
+            && (sent.is_empty() || parent.ballot.next_view.is_none())
+            && self.signer.is_trusted()
+            && self.signer.timed_out() < self.turn.view
+            && leaders::leader(&self.committee, view) == self.me;
+        may_extend.then(|| (parent.clone(), view))
     }
 
     /// The state after the block that this member should extend now, if it should.
@@ -40,10 +69,10 @@ impl Core {
     }
 
     /// The next block, if it is time for one.
-    fn next_block(&mut self, parent: &ChainState) -> Option<Block> {
-        let (view, height, clock) =
-            (self.turn.view, parent.ballot.block.height.next(), &self.clock);
-        let is_last = self.retiring || clock.passed(self.turn.entered_ms, self.tuning.term_ms);
+    fn next_block(&mut self, parent: &ChainState, view: View) -> Option<Block> {
+        let (height, clock) = (parent.ballot.block.height.next(), &self.clock);
+        let entered_ms = if view == self.turn.view { self.turn.entered_ms } else { clock.now_ms };
+        let is_last = self.retiring || clock.passed(entered_ms, self.tuning.term_ms);
         let log_time_ms = self.agreed_ms().max(parent.log_time_ms.saturating_add(1));
 
         let has_room = height <= self.log.certified_height().plus(UNCERTIFIED_BLOCKS);
@@ -57,12 +86,15 @@ impl Core {
         // After a TC, the blocks before may be waiting for a commit, which only a new one brings.
         let takes_over = parent.ballot.view < view && parent.ballot.next_view != Some(view);
         let has_work = !bundles.is_empty() || round.is_some() || !self.markers.is_empty();
+        // Another leader's block was made some time before it was seen here.
+        let made_ms = clock.now_ms.saturating_sub(log_time_ms - parent.log_time_ms);
+        let paced_from_ms = made_ms.min(self.block_seen_ms);
         let is_due = is_full
             || self.retiring
             || ((has_work || takes_over)
-                && clock.passed(self.block_seen_ms, self.pace.stretch(self.tuning.block_ms)))
+                && clock.passed(paced_from_ms, self.pace.stretch(self.tuning.block_ms)))
             || clock.passed(self.quiet_since_ms(), self.tuning.idle_ms)
-            || (is_last && clock.passed(self.turn.entered_ms, self.tuning.idle_ms));
+            || (is_last && clock.passed(entered_ms, self.tuning.idle_ms));
         if !is_due {
             return None;
         }

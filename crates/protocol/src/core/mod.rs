@@ -31,7 +31,7 @@ use crate::{
     clock::Clock,
     crypto::{Judge, Verified},
     lane::Lane,
-    limits::PIPELINE_BLOCKS,
+    limits::{EARLY_BLOCKS, PIPELINE_BLOCKS},
     log::Log,
     node::{Attempts, Node},
     outbox::Outbox,
@@ -85,6 +85,8 @@ pub struct Core {
     markers: BTreeMap<MemberId, u128>,
 
     turn: Turn,
+    /// What each member proposed before its view had begun.
+    early: Recent<Node>,
     /// The TC of the highest view.
     tc: Option<Verified<Tc>>,
     /// Recent QCs, for blocks that the log has not passed.
@@ -146,7 +148,8 @@ impl Core {
             pool: Pool::new(&committee),
             inboxes: BTreeMap::new(),
             markers: BTreeMap::new(),
-            turn: Turn::new(views::view_after(&high_qc), now.steady_ms),
+            turn: Turn::new(high_qc.view_after(), now.steady_ms),
+            early: Recent::new(size, EARLY_BLOCKS),
             tc: None,
             qcs: [(high_qc.ballot.rank(), high_qc)].into(),
             votes: Recent::new(size, 4 * PIPELINE_BLOCKS as usize),

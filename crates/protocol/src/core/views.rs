@@ -7,7 +7,7 @@ use larkspur_proof::{Digest, Height, MemberId};
 use super::Core;
 use crate::{
     Message, Progress, Qc, Recipient, Statement, Tc, Timeout, View, clock::Repeat,
-    crypto::Verified, leaders, tally::nth_highest,
+    crypto::Verified, leaders, state::ChainState, tally::nth_highest,
 };
 
 /// Patience grows by half the time that views have been failing, up to this much.
@@ -25,18 +25,16 @@ pub struct Turn {
     pub entered_ms: u64,
     /// The first block that the leader sent for each height.
     pub proposals: BTreeMap<Height, Digest>,
+    /// If the view hands over to this member: the state after each block that it has sent early.
+    pub sent_early: Vec<Arc<ChainState>>,
     timeout: Repeat,
 }
 
 impl Turn {
     pub fn new(view: View, entered_ms: u64) -> Self {
-        Self { view, entered_ms, proposals: BTreeMap::new(), timeout: Repeat::default() }
+        let (proposals, sent_early, timeout) = Default::default();
+        Self { view, entered_ms, proposals, sent_early, timeout }
     }
-}
-
-/// The view that a QC shows to have begun.
-pub fn view_after(qc: &Qc) -> View {
-    qc.ballot.next_view.unwrap_or(qc.ballot.view)
 }
 
 impl Core {
@@ -46,7 +44,7 @@ impl Core {
 
     pub(super) fn progress(&self) -> Progress {
         let qc = Arc::clone(self.signer.high_qc());
-        let tc = self.tc.as_deref().filter(|tc| tc.view() >= view_after(&qc)).cloned();
+        let tc = self.tc.as_deref().filter(|tc| tc.view() >= qc.view_after()).cloned();
         Progress { qc, tc }
     }
 
@@ -82,7 +80,8 @@ impl Core {
             if self.has_joined() {
                 self.outbox.hold(self.signer.order_vote());
             }
-            self.enter(view_after(&qc));
+            self.enter(qc.view_after());
+            self.take_early_proposals();
         }
         self.qcs.insert(qc.ballot.rank(), qc);
         if self.qcs.len() > KEPT_QCS {
@@ -181,7 +180,8 @@ impl Core {
             .is_some_and(|since_ms| self.clock.passed(since_ms.max(excused_ms), patience_ms));
         let term_ms = self.tuning.term_ms.max(self.tuning.idle_ms);
         // When a whole rotation has failed, the next leader is no better, and haste only spins.
-        let has_hope = view <= view_after(self.signer.high_qc()).plus(self.committee.size() as u64);
+        let has_hope =
+            view <= self.signer.high_qc().view_after().plus(self.committee.size() as u64);
         let is_useless = (is_gone || is_skipped)
             && (has_hope || self.clock.passed(entered_ms, self.tuning.timeout_ms));
         let is_mute = self.clock.passed(self.quiet_since_ms(), self.tuning.idle_ms + patience_ms);

@@ -19,22 +19,48 @@ impl Core {
         if from != leaders::leader(&self.committee, block.view) {
             return self.blame(from, "a proposal out of turn");
         }
+        let is_early = progress.view() < block.view;
         let justifies = block.view >= self.turn.view
             && block.parent.height >= self.chain.height()
             && progress.qc.ballot.block == block.parent;
         if !self.learn(from, progress, justifies) || self.is_far_behind() {
             return;
         }
+        match Node::new(block) {
+            Some(node) if is_early => {
+                self.early.push(from, node);
+                self.take_early_proposals();
+            }
+            Some(node) => self.take_proposal(node),
+            None => {}
+        }
+    }
+
+    /// E4: what a leader sent early counts once its view has begun, if it extends the block that
+    /// handed over. The leader may have been shown a false one, and will then propose afresh.
+    pub(super) fn take_early_proposals(&mut self) {
+        let (view, high) = (self.turn.view, self.signer.high_qc().ballot);
+        let leader = self.leader();
+        while let Some(node) = self.early.of(leader).pop_back_if(|node| node.block.view <= view) {
+            let handed_over = (high.next_view == Some(view)).then_some(high.block);
+            if high.view == view
+                || self.newest_proposal().or(handed_over) == Some(node.block.parent)
+            {
+                self.take_proposal(node);
+            }
+        }
+    }
+
+    pub(super) fn take_proposal(&mut self, node: Node) {
         // A view's last block may come after its QC, which ends the view. It is still needed.
-        let id = block.id();
+        let id = node.block.id();
         let highest = self.signer.high_qc().ballot.block.height.plus(2 * PIPELINE_BLOCKS);
-        let is_proposal = block.view == self.turn.view
+        let is_proposal = node.block.view == self.turn.view
             && id.height <= highest
             && !self.turn.proposals.contains_key(&id.height);
         let has_qc = self.qcs.values().any(|qc| qc.ballot.block == id);
         if (is_proposal || has_qc || self.missing_blocks.contains_key(&id))
             && id.height > self.chain.height()
-            && let Some(node) = Node::new(block)
         {
             self.chain.insert(id, node);
             if is_proposal {
