@@ -1,21 +1,22 @@
 //! Who leads. A view's leader depends on its number alone, so members at any heights agree on it.
 //! Members that failed as leaders, or seem to be down, are skipped by skipping their views.
 
-use larkspur_proof::{Committee, MemberId, codec_of_fields};
+use larkspur_proof::{Committee, Domain, MemberId, codec::Codec, codec_of_fields};
 
 use crate::View;
 
+const LOT: Domain = Domain::new("larkspur/lot/v1");
 /// For how many turns of the whole committee a failed leader is skipped.
 const BENCHED_ROTATIONS: u64 = 8;
 
-/// E1: the leader of a view. The lead goes round in long strides, because members with
-/// neighbouring numbers tend to fail together.
+/// E1: the leader of a view. Each member leads once in a rotation of n views, in an order drawn
+/// anew by lot. So no choice of seats lets liars lead one after another for long.
 pub fn leader(committee: &Committee, view: View) -> MemberId {
     let size = committee.size() as u64;
-    let is_coprime =
-        |stride: &u64| (2..=*stride).all(|d| !(stride.is_multiple_of(d) && size.is_multiple_of(d)));
-    let stride = (size * 3 / 7..).find(is_coprime).expect("size - 1 is coprime to size");
-    MemberId((view.0 % size * stride % size) as u8)
+    let rotation = [committee.network().to_bytes(), (view.0 / size).to_bytes()].concat();
+    let lot = |member: MemberId| (LOT.hash(&[&rotation[..], &[member.0]].concat()), member);
+    let mut lots: Vec<_> = committee.ids().map(lot).collect();
+    lots.select_nth_unstable((view.0 % size) as usize).1.1
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +79,18 @@ mod tests {
     use larkspur_proof::{MemberSet, fixtures::Fixture};
 
     use super::*;
+
+    #[test]
+    fn ten_who_lead_in_a_row_once_do_not_do_so_again() {
+        let committee = &Fixture::new(31).committee;
+        let leaders = Vec::from_iter((0..31 * 100).map(|view| leader(committee, View(view))));
+        assert!(
+            leaders.chunks(31).all(|all| MemberSet::from_iter(all.iter().copied()).len() == 31)
+        );
+        let (party, later) = (&leaders[..10], &leaders[31..]);
+        let runs = later.split(|member| !party.contains(member));
+        assert!(runs.map(<[_]>::len).max() < Some(8));
+    }
 
     /// Liars pass over every honest leader that they may.
     #[test]

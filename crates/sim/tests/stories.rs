@@ -227,8 +227,9 @@ fn blocks_keep_their_pace_across_hand_overs() {
 /// Each answers pings, so each must be waited for. These are the leaders of views 3 to 12.
 #[test]
 fn f_liars_who_lead_in_a_row_cost_about_a_second_each() {
-    let party = Vec::from_iter((3..=12).map(|view| view * 13 % 31));
-    let (calm, liars) = (Scenario::calm(0, 31), party.iter().copied().map(MemberId).collect());
+    let calm = Scenario::calm(0, 31);
+    let party = calm.leaders(3..=12);
+    let liars = party.iter().copied().map(MemberId).collect();
     let usurpers = Scenario { liars, lies: vec![Lie::Usurper], healed_ms: 6_000, ..calm.clone() };
     for scenario in [usurpers, calm.with(0, 40_000, &party, Fault::Mute(Some(Kind::Proposal)))] {
         let outcome = run(&scenario, Options::default());

@@ -46,7 +46,7 @@ impl Core {
     /// Asks for the blocks that this step missed, and forgets those that it did not.
     pub(super) fn fetch_blocks(&mut self) {
         self.missing_blocks.retain(|_, (_, missed)| std::mem::take(missed));
-        let leader = Some(self.leader()).filter(|&leader| self.peers.heard().contains(leader));
+        let leader = Some(self.turn.leader).filter(|&leader| self.peers.heard().contains(leader));
         for (&id, (attempts, _)) in &mut self.missing_blocks {
             let Some(before) = attempts.due(&self.clock) else { continue };
             let peer =

@@ -54,7 +54,9 @@ impl Core {
     /// The state after the block that this member should extend now, if it should.
     fn parent_to_extend(&mut self) -> Option<Arc<ChainState>> {
         let (view, high) = (self.turn.view, self.signer.high_qc().ballot);
-        if self.leader() != self.me || !self.signer.is_trusted() || self.signer.timed_out() >= view
+        if self.turn.leader != self.me
+            || !self.signer.is_trusted()
+            || self.signer.timed_out() >= view
         {
             return None;
         }

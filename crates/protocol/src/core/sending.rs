@@ -71,7 +71,7 @@ impl Core {
     }
 
     pub(super) fn resend(&mut self) {
-        let (timeout_ms, leader) = (self.tuning.timeout_ms, self.leader());
+        let (timeout_ms, leader) = (self.tuning.timeout_ms, self.turn.leader);
         // A leader that was behind may have let the lane's bundles go.
         if self
             .lane

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_proof::{Digest, Height, MemberId};
+use larkspur_proof::{Committee, Digest, Height, MemberId};
 
 use super::Core;
 use crate::{
@@ -22,6 +22,7 @@ const KEPT_QCS: usize = 64;
 /// What a member knows of the current view.
 pub struct Turn {
     pub view: View,
+    pub leader: MemberId,
     pub entered_ms: u64,
     /// The first block that the leader sent for each height.
     pub proposals: BTreeMap<Height, Digest>,
@@ -31,17 +32,20 @@ pub struct Turn {
 }
 
 impl Turn {
-    pub fn new(view: View, entered_ms: u64) -> Self {
+    pub fn new(committee: &Committee, view: View, entered_ms: u64) -> Self {
         let (proposals, sent_early, timeout) = Default::default();
-        Self { view, entered_ms, proposals, sent_early, timeout }
+        Self {
+            view,
+            leader: leaders::leader(committee, view),
+            entered_ms,
+            proposals,
+            sent_early,
+            timeout,
+        }
     }
 }
 
 impl Core {
-    pub(super) fn leader(&self) -> MemberId {
-        leaders::leader(&self.committee, self.turn.view)
-    }
-
     pub(super) fn progress(&self) -> Progress {
         let qc = Arc::clone(self.signer.high_qc());
         let tc = self.tc.as_deref().filter(|tc| tc.view() >= qc.view_after()).cloned();
@@ -105,7 +109,7 @@ impl Core {
             let mut keep = vec![self.signer.high_qc().ballot.block];
             keep.extend(self.committed.back());
             self.chain.forget_abandoned(self.turn.view, &keep);
-            self.turn = Turn::new(view, self.clock.now_ms);
+            self.turn = Turn::new(&self.committee, view, self.clock.now_ms);
         }
     }
 
@@ -160,7 +164,7 @@ impl Core {
     }
 
     fn should_give_up(&self) -> bool {
-        let (view, leader, entered_ms) = (self.turn.view, self.leader(), self.turn.entered_ms);
+        let (view, leader, entered_ms) = (self.turn.view, self.turn.leader, self.turn.entered_ms);
         let voted = self.signer.voted();
         let is_gone = if leader == self.me {
             // A restart in the middle of its own view leaves a leader unsure what it has proposed.

@@ -40,7 +40,7 @@ impl Core {
     /// handed over. The leader may have been shown a false one, and will then propose afresh.
     pub(super) fn take_early_proposals(&mut self) {
         let (view, high) = (self.turn.view, self.signer.high_qc().ballot);
-        let leader = self.leader();
+        let leader = self.turn.leader;
         while let Some(node) = self.early.of(leader).pop_back_if(|node| node.block.view <= view) {
             let handed_over = (high.next_view == Some(view)).then_some(high.block);
             if high.view == view
