@@ -26,7 +26,7 @@ fn tears(record: &[u8]) -> Vec<Vec<u8>> {
 
 /// Each tear, with each thing that may be left of the note of the file's end, which is never synced.
 fn tears_and_notes(record: &[u8], noted: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
-    let notes = [noted.to_vec(), vec![], vec![0; noted.len()]];
+    let notes = [noted.to_vec(), vec![], vec![0; noted.len()], vec![0xff; noted.len()]];
     tears(record).into_iter().flat_map(|it| notes.clone().map(|note| (it.clone(), note))).collect()
 }
 
