@@ -1,6 +1,6 @@
 //! Stories of who checks clients' signatures: rules K1 to K3.
 
-use larkspur_proof::{MemberId, MemberSet};
+use larkspur_proof::{Height, MemberId, MemberSet};
 use larkspur_sim::{Fault, Kind, Lie, Options, Outcome, Path, Scenario, Traffic, run};
 
 /// With 31 members, a lane falls to its own and the next 12, and the rest step in by sevens.
@@ -8,12 +8,16 @@ const SIZE: u8 = 31;
 const ASKED: u8 = 12;
 const THIRD: u8 = 7;
 const BUSY_MS: u64 = 1_500;
+/// The blocks below this come before the ledger's first round. Members hear of a round at different
+/// times, so some are late for the block that absorbs it, and others rightly step in.
+const BEFORE_ROUND: Height = Height(40);
 
 /// Enough load that every lane is used.
 fn busy(seed: u64, size: u8) -> Scenario {
     let calm = Scenario::calm(seed, size.into());
     Scenario {
         traffic: Traffic { gap_ms: 2, burst: 1, ..calm.traffic },
+        round_ms: BUSY_MS,
         healed_ms: BUSY_MS,
         ..calm
     }
@@ -38,7 +42,9 @@ fn played(scenario: &Scenario) -> Outcome {
 fn assert_checkers(outcome: &Outcome, after: impl Fn(u8) -> u8) {
     for lane in 0..SIZE {
         let nearest = (0..=after(lane)).map(|step| MemberId((lane + step) % SIZE));
-        let checkers = outcome.checkers[&MemberId(lane)];
+        let blocks =
+            outcome.checkers.range((MemberId(lane), Height(0))..(MemberId(lane), BEFORE_ROUND));
+        let checkers: MemberSet = blocks.flat_map(|(_, checkers)| checkers.iter()).collect();
         assert_eq!(checkers, nearest.collect(), "{} checked lane {lane}", checkers.len());
     }
 }

@@ -55,8 +55,8 @@ pub struct Outcome {
     pub answers: Vec<Answer>,
     /// Each different header that an honest member published.
     pub published: BTreeMap<(Height, Digest), Arc<CertifiedHeader>>,
-    /// For each lane, the honest members that ever said they had checked it.
-    pub checkers: BTreeMap<MemberId, MemberSet>,
+    /// For each lane and height, the honest members that said they had checked it.
+    pub checkers: BTreeMap<(MemberId, Height), MemberSet>,
     /// Depends on every step of every member.
     pub fingerprint: u64,
 }

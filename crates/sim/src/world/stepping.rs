@@ -228,10 +228,10 @@ impl World<'_> {
         target.observe(message, self.now_ms, &mut self.outcome.coverage);
         let verdict = target.conduct.observe(member, message);
         self.judge(verdict);
-        if let Message::Checked(_, lanes) = message {
-            lanes
-                .iter()
-                .for_each(|lane| _ = self.outcome.checkers.entry(lane).or_default().insert(member));
+        if let Message::Checked(block, lanes) = message {
+            for lane in lanes.iter() {
+                self.outcome.checkers.entry((lane, block.height)).or_default().insert(member);
+            }
         }
         if let Message::Share(_, header, _) = *message {
             let before = self.log.height();
