@@ -19,7 +19,7 @@ pub struct TraceArgs {
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(..=10_000_000))]
     rate: u64,
     /// For how long
-    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=larkspur_harness::history::MAX_SECONDS))]
     seconds: u64,
     /// Adds this many transactions, all due at one instant, as in 400000@10000
     #[arg(long, value_name = "COUNT@MS", value_parser = flood, conflicts_with = "trace")]

@@ -20,6 +20,9 @@ const MAGIC: &[u8; 5] = b"LKHI\x01";
 /// A frame is written once it is this long, and a reader refuses one of twice the length.
 const FRAME_BYTES: usize = 1 << 18;
 
+/// The longest run. A tally keeps each of its seconds, so a file that claims more is refused.
+pub const MAX_SECONDS: u64 = 24 * 3600;
+
 /// What every share of one run has in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
@@ -31,6 +34,12 @@ pub struct Run {
     pub duration_us: u64,
     /// Fixes the accounts' keys, the payloads and the default traffic.
     pub seed: u64,
+}
+
+impl Run {
+    pub(crate) fn has_duration_in_range(&self) -> bool {
+        (1..=MAX_SECONDS * 1_000_000).contains(&self.duration_us)
+    }
 }
 
 /// One item of a history.

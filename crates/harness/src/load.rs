@@ -131,6 +131,9 @@ impl Load {
 
         let (fingerprint, start_unix_us) = (committee.fingerprint(), unix_us(latest_start));
         let run = Run { fingerprint, start_unix_us, duration_us: trace.duration_us, seed };
+        if !run.has_duration_in_range() {
+            return Err(Error::Input("a load lasts a day at most".into()));
+        }
         let signer = Signer { committee, run, regions, shares: shares.clone() };
         let ahead = signer.start(trace.rows, ahead_mib)?;
         Ok(Self { run, shares, clients, deadline, ahead, in_flight: InFlight::default() })

@@ -16,8 +16,8 @@ use crate::{
     report::{Promise, Tally},
 };
 
-/// A history that claims longer times than this is refused, since they size the tally.
-const MAX_TIME_US: u64 = 30 * 24 * 3600 * 1_000_000;
+/// A history that claims a longer wait is refused, since waits size the tally.
+const MAX_WAIT_US: u64 = 3600 * 1_000_000;
 const MAX_FORCED_ROUNDS: u64 = 2;
 
 pub(super) fn judge(path: &Path, log: &Log) -> Result<Tally, Error> {
@@ -58,7 +58,7 @@ impl<'a> Judge<'a> {
         if tally.run.fingerprint != log.committee().fingerprint() {
             return Err("it was recorded against another committee");
         }
-        if !(1..=MAX_TIME_US).contains(&tally.run.duration_us) {
+        if !tally.run.has_duration_in_range() {
             return Err("its duration is out of range");
         }
         let (certificates, heights, served_s, unknown_s) = Default::default();
@@ -81,7 +81,7 @@ impl<'a> Judge<'a> {
     }
 
     fn row(&mut self, row: &Ended) -> Result<(), &'static str> {
-        if row.due_us > self.tally.run.duration_us || row.late_us.max(row.wait_us) > MAX_TIME_US {
+        if row.due_us > self.tally.run.duration_us || row.late_us.max(row.wait_us) > MAX_WAIT_US {
             return Err("a row's times are out of range");
         }
         self.rows += 1;

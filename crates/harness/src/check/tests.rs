@@ -104,9 +104,13 @@ impl World {
 
     /// Settles everything, and tallies the rows in `rows` as the share of `region`.
     fn tally(&self, region: u32, rows: Range<usize>) -> Tally {
+        self.judged(region, rows, 10_000_000).unwrap()
+    }
+
+    fn judged(&self, region: u32, rows: Range<usize>, duration_us: u64) -> Result<Tally, Error> {
         let (committee, file) = (&self.fixture.committee, NamedTempFile::new().unwrap());
         let (fingerprint, start_unix_us) = (committee.fingerprint(), START_MS * 1000);
-        let run = Run { fingerprint, start_unix_us, duration_us: 10_000_000, seed: 0 };
+        let run = Run { fingerprint, start_unix_us, duration_us, seed: 0 };
         let mut records = vec![Record::Start { run, shares: vec![Share::all_of(region)] }];
         records
             .extend(self.certificates.iter().map(|it| Record::Certificate(it.to_bytes().into())));
@@ -118,7 +122,7 @@ impl World {
         let mut log = Log::new(committee.clone());
         self.rounds.iter().for_each(|inbox| log.push_round(inbox.to_bytes().into()).unwrap());
         log.push_batches(self.batches.iter().map(|it| it.to_bytes().into()).collect()).unwrap();
-        judge_all(&log, &[file.path().to_owned()]).unwrap()
+        judge_all(&log, &[file.path().to_owned()])
     }
 }
 
@@ -281,4 +285,13 @@ fn shares_checked_apart_add_up_to_the_same_report() {
 
     let json = |tally| serde_json::to_value(Report { shares: vec![], ..Report::new(tally, &[]) });
     assert_eq!(json(merged).unwrap(), json(world.tally(0, 0..6)).unwrap());
+}
+
+#[test]
+fn a_history_whose_times_would_fill_the_memory_is_refused() {
+    const DAY_US: u64 = 86_400_000_000;
+    let mut world = World::honest();
+    assert!(world.judged(0, 0..6, DAY_US).is_ok() && world.judged(0, 0..6, 30 * DAY_US).is_err());
+    world.rows[0].wait_us = DAY_US;
+    assert!(world.judged(0, 0..6, DAY_US).is_err());
 }

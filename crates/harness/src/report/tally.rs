@@ -13,12 +13,17 @@ use super::{
 use crate::{
     Error,
     error::Doing,
-    history::{Ended, Outcome, Run},
+    history::{Ended, MAX_SECONDS, Outcome, Run},
     load::{Kind, Share},
 };
 
 const MAGIC: &[u8; 5] = b"LKTA\x01";
 const MAX_UNPACKED_BYTES: u64 = 1 << 30;
+
+/// Counts come from files, so they may be anything.
+fn add(sum: &mut u64, count: u64) {
+    *sum = sum.saturating_add(count);
+}
 
 /// Rows, and how they ended. The last three add up to the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,10 +49,10 @@ impl Counts {
     }
 
     pub(super) fn merge(&mut self, other: Self) {
-        self.offered += other.offered;
-        self.confirmed += other.confirmed;
-        self.refused += other.refused;
-        self.unknown += other.unknown;
+        add(&mut self.offered, other.offered);
+        add(&mut self.confirmed, other.confirmed);
+        add(&mut self.refused, other.refused);
+        add(&mut self.unknown, other.unknown);
     }
 }
 
@@ -149,13 +154,13 @@ impl Tally {
             self.other_rows.entry(kind).or_default().merge(counts);
         }
         for (code, count) in other.refusals {
-            *self.refusals.entry(code).or_default() += count;
+            add(self.refusals.entry(code).or_default(), count);
         }
-        self.settled += other.settled;
+        add(&mut self.settled, other.settled);
         let (ours, theirs) = (&mut self.forced, other.forced);
-        ours.accepted += theirs.accepted;
-        ours.settled += theirs.settled;
-        ours.behind_head += theirs.behind_head;
+        add(&mut ours.accepted, theirs.accepted);
+        add(&mut ours.settled, theirs.settled);
+        add(&mut ours.behind_head, theirs.behind_head);
         ours.max_rounds = ours.max_rounds.max(theirs.max_rounds);
         ours.max_rounds_to_head = ours.max_rounds_to_head.max(theirs.max_rounds_to_head);
         self.max_preconfirmation_bytes =
@@ -178,8 +183,46 @@ impl Tally {
         let unpack = || {
             let (packed, mut plain) = (bytes.strip_prefix(MAGIC)?, Vec::new());
             GzDecoder::new(packed).take(MAX_UNPACKED_BYTES).read_to_end(&mut plain).ok()?;
+            // A second takes far more memory than file, so their number is judged first.
+            let (run, _, seconds): (Run, Vec<Share>, u64) = postcard::from_bytes(&plain).ok()?;
+            (run.has_duration_in_range() && seconds <= MAX_SECONDS + 1).then_some(())?;
             postcard::from_bytes(&plain).ok()
         };
         unpack().ok_or_else(|| Error::Input(format!("{} is not a tally", path.display())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::Digest;
+
+    use super::*;
+    use crate::report::Report;
+
+    fn reloaded(region: u32, change: impl FnOnce(&mut Tally)) -> Result<Tally, Error> {
+        let run = Run { fingerprint: Digest::ZERO, start_unix_us: 0, duration_us: 1, seed: 0 };
+        let mut tally = Tally::new(run, vec![Share::all_of(region)]);
+        change(&mut tally);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        tally.save(file.path()).and_then(|()| Tally::load(file.path()))
+    }
+
+    #[test]
+    fn a_tally_of_more_than_a_day_is_refused() {
+        assert!(reloaded(0, |tally| tally.run.duration_us = u64::MAX).is_err());
+        assert!(reloaded(0, |tally| _ = slot(&mut tally.seconds, MAX_SECONDS + 1)).is_err());
+    }
+
+    #[test]
+    fn counts_that_no_run_could_reach_add_up_to_the_most() {
+        let inflate = |tally: &mut Tally| {
+            tally.settled = u64::MAX;
+            slot(&mut tally.seconds, 0).counts.offered = u64::MAX;
+            (1..3).for_each(|us| tally.waits.record(us, u64::MAX));
+        };
+        let [mut sum, other] = [0, 1].map(|region| reloaded(region, inflate).unwrap());
+        sum.merge(other).unwrap();
+        let report = Report::new(sum, &[]);
+        assert_eq!((report.settled, report.counts.offered), (u64::MAX, u64::MAX));
     }
 }
