@@ -47,7 +47,20 @@ impl Scenario {
         };
         scenario.draw_dishonest(dice);
         scenario.draw_faults(dice);
+        if dice.percent(2) {
+            scenario.draw_standstill(dice);
+        }
         scenario
+    }
+
+    /// The first leader loses its disk, and is back in the same view before anyone has heard a vote
+    /// of its own to remind it of (R2). Only R1 then keeps it from voting again.
+    fn draw_standstill(&mut self, dice: &mut Dice) {
+        let unheard = [Kind::Vote, Kind::Timeout].map(|kind| Fault::Mute(Some(kind)));
+        let target = Target::Members(self.everyone());
+        self.faults.extend(unheard.map(|fault| Planned { at_ms: 0, for_ms: 1_000, target, fault }));
+        let (at_ms, for_ms) = (dice.within(100..=400), dice.within(1..=50));
+        self.faults.push(Planned { at_ms, for_ms, target: Target::Leader, fault: Fault::Wipe });
     }
 
     fn draw_dishonest(&mut self, dice: &mut Dice) {
