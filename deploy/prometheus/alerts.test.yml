@@ -148,6 +148,18 @@ tests:
               runbook: runbook.md#a-peer-lied
   - interval: 1m
     input_series:
+      - { series: 'larkspur_overdrafts_total{instance="bad"}', values: 0x5 1x55 }
+      - { series: 'larkspur_overdrafts_total{instance="good"}', values: 3x60 }
+    alert_rule_test:
+      - alertname: LarkspurPeerFloods
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: A peer sent more than an honest member needs to.
+              runbook: runbook.md#a-peer-floods
+  - interval: 1m
+    input_series:
       - { series: 'larkspur_ledger_round_closed_timestamp_seconds{instance="bad"}', values: 60x60 }
       - { series: 'larkspur_ledger_round_closed_timestamp_seconds{instance="good"}', values: 720x60 }
       - { series: 'larkspur_ledger_round{instance="bad"}', values: 1x60 }

@@ -78,6 +78,12 @@ groups:
         annotations:
           summary: A peer sent what no honest member sends.
           runbook: runbook.md#a-peer-lied
+      - alert: LarkspurPeerFloods
+        expr: increase(larkspur_overdrafts_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A peer sent more than an honest member needs to.
+          runbook: runbook.md#a-peer-floods
   - name: larkspur-ledger
     rules:
       - alert: LarkspurLedgerStalled

@@ -1,5 +1,5 @@
-//! Floods that cost CPU, memory and bandwidth, which the simulator does not count. None of them
-//! gets its sender blamed, so the honest members must keep reading.
+//! Floods that cost CPU, memory and bandwidth, which the simulator does not count. Only junk gets
+//! its sender blamed. The rest could come from an honest member, but for their amount.
 
 use std::sync::Arc;
 
@@ -32,6 +32,8 @@ pub enum Flood {
 
 pub struct Flooder {
     flood: Flood,
+    /// In how many ticks out of 100 it floods.
+    percent: u64,
     committee: Arc<Committee>,
     me: MemberId,
     keys: Keys,
@@ -40,8 +42,14 @@ pub struct Flooder {
 }
 
 impl Flooder {
-    pub fn new(flood: Flood, committee: Arc<Committee>, me: MemberId, keys: Keys) -> Self {
-        Self { flood, committee, me, keys, ticks: 0, proposed: None }
+    pub fn new(
+        flood: Flood,
+        percent: u64,
+        committee: Arc<Committee>,
+        me: MemberId,
+        keys: Keys,
+    ) -> Self {
+        Self { flood, percent, committee, me, keys, ticks: 0, proposed: None }
     }
 
     pub fn hear(&mut self, event: &Event) {
@@ -53,6 +61,9 @@ impl Flooder {
     /// The messages for everyone, and the transactions for its own lane.
     pub fn tick(&mut self, status: Status, now: Now) -> (Vec<Message>, Vec<Transaction>) {
         self.ticks += 1;
+        if self.ticks * self.percent % 100 >= self.percent {
+            return Default::default();
+        }
         let Some(block) = &self.proposed else { return Default::default() };
         let (id, many) = (block.id(), 0..TICK_MESSAGES);
         let messages = match self.flood {

@@ -33,6 +33,9 @@ struct Args {
     /// What to flood the honest members with
     #[arg(long, value_enum)]
     flood: Option<Flood>,
+    /// For how much of the time it floods. A little may stay within its budget
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..=100))]
+    percent: u64,
     /// What to do with clients' transactions, instead of taking them
     #[arg(long, value_enum)]
     snub: Option<Snub>,
@@ -65,7 +68,8 @@ fn start(args: &Args, keys: &Keys, setup: Setup, now: Now) -> Result<Masked, Hal
     let victims = args.victims.map_or(committee.max_faulty(), usize::from);
     let secrets =
         || larkspur_protocol::Keys { identity: keys.identity(), certifying: keys.certifying() };
-    let flooder = args.flood.map(|flood| Flooder::new(flood, committee.clone(), me, secrets()));
+    let flooder =
+        args.flood.map(|flood| Flooder::new(flood, args.percent, committee.clone(), me, secrets()));
     let liar = Liar::new(Plot {
         committee,
         me,

@@ -19,6 +19,7 @@ const SECONDS: u64 = 4;
 /// A member that kept what one flooder sends would pass this within the longer run.
 const MAX_RSS_MIB: f64 = 400.0;
 const FLOOD_SECONDS: u64 = 12;
+const MIB: f64 = (1 << 20) as f64;
 
 /// 200 transactions a second to the members, and 20 to the ledger.
 fn trace(seconds: u64) -> String {
@@ -95,8 +96,30 @@ async fn a_flood_from_a_member_stops_nobody_and_fills_no_memory() {
 #[tokio::test]
 async fn a_lane_full_of_copies_does_not_starve_the_others() {
     let report = withstand("--flood lane", 4, SECONDS, "").await;
-    let checked = report.cluster.unwrap().member_counters["larkspur_signatures_checked_total"];
+    let checked = counted(&report, "signatures_checked");
     assert!(checked > 4.0 * report.counts.offered as f64, "the flood did not reach the blocks");
+}
+
+/// What the mean honest member has counted.
+fn counted(report: &Report, name: &str) -> f64 {
+    let counters = &report.cluster.as_ref().unwrap().member_counters;
+    counters.get(&format!("larkspur_{name}_total")).copied().unwrap_or(0.0)
+}
+
+/// Of seven, whose budgets are smaller. Each flood is of 384 MiB.
+#[tokio::test]
+async fn a_flooder_is_not_read_beyond_its_budget() {
+    let report = withstand("--flood bundles", 7, FLOOD_SECONDS, "").await;
+    assert!(counted(&report, "overdrafts") > 0.0 && counted(&report, "lies") == 0.0, "{report}");
+    assert!(counted(&report, "peer_read_bytes") < 256.0 * MIB, "{report}");
+}
+
+/// It would send 128 MiB, in messages of 16.
+#[tokio::test]
+async fn a_member_that_sends_junk_loses_its_link_and_gets_no_other() {
+    let report = withstand("--flood junk", 4, SECONDS, "").await;
+    assert_eq!(counted(&report, "lies"), 1.0, "{report}");
+    assert!(counted(&report, "peer_read_bytes") < 24.0 * MIB, "{report}");
 }
 
 /// Of seven, as the wiped member counts toward f too.

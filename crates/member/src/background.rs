@@ -16,7 +16,7 @@ use larkspur_protocol::{Event, Message};
 use larkspur_store::Reader;
 use tokio::{
     runtime::Handle,
-    sync::{Semaphore, mpsc, watch},
+    sync::{Mutex, Semaphore, mpsc, watch},
     task::spawn_blocking,
     time::{sleep, timeout},
 };
@@ -31,8 +31,11 @@ use crate::{
 /// Requests for batches beyond this many, from one peer or to the ledger, are dropped.
 const MAX_REQUESTS: usize = 16;
 const LEDGER_READ_TIME: Duration = Duration::from_secs(3);
-/// A peer is served at most this fast, and only while its link has little else waiting.
+/// All peers together are served at most this fast, and each only while its link has little else
+/// waiting. A member that catches up asks many peers at once, and a liar may only pretend to.
 const SERVED_BYTES_PER_S: u32 = 64 << 20;
+/// A smaller batch counts as this large, as finding it costs more than sending it.
+const LEAST_SERVED_BYTES: usize = 64 << 10;
 const SERVE_BELOW_BYTES: usize = 1 << 20;
 const DISK_WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -94,9 +97,10 @@ impl Background {
             Arc::clone(&is_disk_full),
             metrics.clone(),
         ));
+        let pace = Arc::new(Mutex::new(()));
         let server = |peer| {
             let (server, requests) = mpsc::channel(MAX_REQUESTS);
-            runtime.spawn(serve(reader.clone(), links.queue(peer).clone(), requests));
+            runtime.spawn(serve(reader.clone(), links.queue(peer).clone(), pace.clone(), requests));
             server
         };
         Self {
@@ -185,7 +189,12 @@ async fn watch_disk(
 }
 
 /// Serves one peer's requests, one at a time. Damage that a read finds stops the next commit.
-async fn serve(reader: Reader, queue: Arc<Queue>, mut requests: mpsc::Receiver<(Height, u8)>) {
+async fn serve(
+    reader: Reader,
+    queue: Arc<Queue>,
+    pace: Arc<Mutex<()>>,
+    mut requests: mpsc::Receiver<(Height, u8)>,
+) {
     while let Some((from, count)) = requests.recv().await {
         let mut sent_bytes = 0;
         for height in (0..count).map(|step| from.plus(step.into())) {
@@ -198,9 +207,10 @@ async fn serve(reader: Reader, queue: Arc<Queue>, mut requests: mpsc::Receiver<(
                 queue.push(Frame::of(&Message::Lacking(height)));
                 break;
             };
-            sent_bytes += batch.len() as u64;
+            sent_bytes += batch.len().max(LEAST_SERVED_BYTES) as u64;
             queue.push(Frame::of_batch(&batch));
         }
+        let _turn = pace.lock().await;
         sleep(Duration::from_secs(sent_bytes) / SERVED_BYTES_PER_S).await;
     }
 }

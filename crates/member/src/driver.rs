@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_api::Code;
-use larkspur_proof::{MemberId, Transaction};
+use larkspur_proof::{MemberId, MemberSet, Transaction};
 use larkspur_protocol::{Action, Check, Event, Halt, Load, Now, PendingSync, Reason, batch_check};
 use larkspur_store::Writer;
 use tokio::{
@@ -91,6 +91,8 @@ pub struct Driver<E> {
     pub input_sender: mpsc::Sender<Input>,
     pub submissions: mpsc::Receiver<Vec<Transaction>>,
     pub links: Links,
+    /// The peers whose links have been told not to read.
+    pub unread: MemberSet,
     pub disk: Disk,
     pub background: Background,
     pub gateway: Gateway,
@@ -149,6 +151,7 @@ impl<E: Engine> Driver<E> {
             self.act(action);
         }
         let status = self.core.status();
+        self.leave_unread(status.unread);
         self.report(&status, began + self.status_lifetime, is_retiring);
         self.metrics.step_seconds.observe(began.elapsed().as_secs_f64());
         Ok(status)
@@ -165,9 +168,21 @@ impl<E: Engine> Driver<E> {
             Action::Refuse(reason, ids) => self.gateway.dropped(ids, code(reason)),
             Action::Blame(peer, what) => {
                 self.metrics.lies.inc();
+                self.links.gate(peer).shun();
                 tracing::warn!(%peer, what, "a member has lied, and is ignored for a while");
             }
         }
+    }
+
+    fn leave_unread(&mut self, unread: MemberSet) {
+        for peer in MemberSet(unread.0 ^ self.unread.0).iter() {
+            self.links.gate(peer).set_unread(unread.contains(peer));
+            if unread.contains(peer) {
+                self.metrics.overdrafts.inc();
+                tracing::warn!(%peer, "a member is over its budget, and is not read for a while");
+            }
+        }
+        self.unread = unread;
     }
 
     /// The core bounds how many checks are under way.

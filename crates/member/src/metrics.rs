@@ -16,6 +16,8 @@ pub struct Metrics {
     peer_bytes: Counter,
     pub failed_views: Counter,
     pub lies: Counter,
+    pub overdrafts: Counter,
+    pub peer_read_bytes: Counter,
     pub signatures_checked: Counter,
     pub sync_seconds: Histogram,
     pub step_seconds: Histogram,
@@ -36,6 +38,8 @@ impl Metrics {
             peer_bytes: counter("peer_bytes", "Bytes sent to other members, before encryption"),
             failed_views: counter("failed_views", "Views that ended by timeouts"),
             lies: counter("lies", "Times that a peer sent what no honest member sends"),
+            overdrafts: counter("overdrafts", "Times that a peer went over its budget"),
+            peer_read_bytes: counter("peer_read_bytes", "Bytes of messages from other members"),
             signatures_checked: counter("signatures_checked", "Signatures checked for other lanes"),
             free_disk_bytes: add(
                 registry,

@@ -219,6 +219,7 @@ impl Member<'_> {
             input_sender,
             submissions,
             links,
+            unread: Default::default(),
             disk,
             background,
             gateway,

@@ -17,6 +17,8 @@ pub enum Event {
     LinkUp(MemberId),
     /// The link to a peer is down.
     LinkDown(MemberId),
+    /// A peer sent bytes that are not a message.
+    Garbled(MemberId),
     /// Clients' transactions, in order, each of which has passed [`Transaction::verify`].
     Submit(Vec<Transaction>),
     /// The answer to [`Action::Sync`].
@@ -62,7 +64,7 @@ pub enum Action {
     Publish(Batch),
     /// These submitted transactions get no position through this member.
     Refuse(Reason, Vec<TxId>),
-    /// A peer sent what no honest member sends, and is ignored for a while.
+    /// A peer sent what no honest member sends, and is ignored for [`crate::SHUNNED_MS`].
     Blame(MemberId, &'static str),
 }
 
@@ -167,6 +169,8 @@ pub struct Status {
     pub leader: MemberId,
     /// The peers that it has a link to.
     pub connected: MemberSet,
+    /// The peers that are over their budgets. Their links should not be read.
+    pub unread: MemberSet,
     /// What waits in its own lane.
     pub lane: Load,
     /// Its newest certified batch.

@@ -10,6 +10,7 @@
 
 pub mod batch_check;
 mod block;
+mod budget;
 mod bundle;
 mod catch_up;
 mod chain;
@@ -45,6 +46,7 @@ pub use leaders::leader;
 pub use limits::Load;
 pub use message::{Message, Report};
 pub use outbox::{PendingSync, Synced};
+pub use peers::SHUNNED_MS;
 pub use signer::founding_promises;
 pub use tuning::Tuning;
 pub use votes::{Ballot, Progress, Qc, Rank, Tc, Timeout, View, Vote};

@@ -11,9 +11,15 @@ use larkspur_proof::{
 
 use crate::{Block, BlockId, Bundle, Progress, Rank, Timeout, Vote};
 
+/// The longest that a message may be, unless its kind says otherwise. A full proposal in the largest
+/// committee takes about half. Decoding multiplies a message's memory, so this is checked first.
+const SMALL_BYTES: usize = 128 << 10;
+/// The same for a bundle, and for an answer of many blocks.
+const LARGE_BYTES: usize = 2 << 20;
+
 /// Declares the messages, each encoded as its tag and then its fields.
 macro_rules! messages {
-    ($($(#[$doc:meta])* $tag:literal => $name:ident $(($($field:ident: $type:ty),*))?,)*) => {
+    ($($(#[$doc:meta])* $tag:literal $([$most:expr])? => $name:ident $(($($field:ident: $type:ty),*))?,)*) => {
         /// One message between members.
         #[derive(Clone, Debug, PartialEq, Eq)]
         pub enum Message {
@@ -31,7 +37,15 @@ macro_rules! messages {
             }
 
             fn read(input: &mut Bytes) -> Result<Self, Error> {
-                match u8::read(input)? {
+                let tag = u8::read(input)?;
+                let most_bytes = match tag {
+                    $($($tag => $most,)?)*
+                    _ => SMALL_BYTES,
+                };
+                if input.len() > most_bytes {
+                    return Err(Error::Malformed("too long for its kind of message"));
+                }
+                match tag {
                     $($tag => Ok(Self::$name $(($(<$type>::read(input)?),*))?),)*
                     _ => Err(Error::Malformed("unknown kind of message")),
                 }
@@ -42,7 +56,7 @@ macro_rules! messages {
 
 messages! {
     /// The next bundle of the sender's lane.
-    1 => Bundle(bundle: Arc<Bundle>),
+    1 [LARGE_BYTES] => Bundle(bundle: Arc<Bundle>),
     /// The leader's next block, and its proofs.
     2 => Proposal(block: Arc<Block>, progress: Progress),
     /// See [`Vote`].
@@ -70,17 +84,17 @@ messages! {
     /// Asks for a block, and its ancestors above a height.
     14 => BlocksRequest(block: BlockId, above: Height),
     /// A block and some of its ancestors, newest first.
-    15 => Blocks(blocks: Vec<Arc<Block>>),
+    15 [LARGE_BYTES] => Blocks(blocks: Vec<Arc<Block>>),
     /// Asks for some of a block's bundles, by their places in it, and perhaps for its round.
     16 => ContentsRequest(block: BlockId, places: Vec<u16>, inbox: bool),
     /// A bundle of that block.
-    17 => FetchedBundle(block: BlockId, bundle: Arc<Bundle>),
+    17 [LARGE_BYTES] => FetchedBundle(block: BlockId, bundle: Arc<Bundle>),
     /// The round of that block.
-    18 => FetchedInbox(inbox: Arc<Inbox>),
+    18 [Message::MAX_BYTES] => FetchedInbox(inbox: Arc<Inbox>),
     /// Asks for certified batches.
     19 => BatchesRequest(from: Height, count: u8),
     /// A certified batch.
-    20 => Batch(batch: Batch),
+    20 [Message::MAX_BYTES] => Batch(batch: Batch),
     /// "I have no certified batch of this height."
     21 => Lacking(height: Height),
     /// "What time is it?" The number is the sender's steady clock.

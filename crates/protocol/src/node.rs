@@ -31,6 +31,8 @@ pub struct Node {
     /// Its body is on disk, or on the way there. Others may rely on that, so it is kept.
     pub written: bool,
     pub fetches: Option<Attempts>,
+    /// The peers that have asked for any of its contents.
+    pub asked_by: MemberSet,
     pub checks: Checks,
 }
 
@@ -59,6 +61,7 @@ impl Node {
             forged: false,
             written: false,
             fetches: None,
+            asked_by: MemberSet::default(),
             checks: Checks::default(),
         })
     }

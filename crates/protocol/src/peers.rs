@@ -6,7 +6,9 @@ use larkspur_proof::{MemberId, MemberSet};
 use crate::clock::Clock;
 
 /// How long a peer that was caught lying is ignored.
-const MUTED_MS: u64 = 60_000;
+pub const SHUNNED_MS: u64 = 60_000;
+/// A peer that has left a ping unanswered for this long is not merely busy.
+const ABSENT_MS: u64 = 2_000;
 /// How long a peer that says it cannot lead is believed. It repeats itself well before.
 pub const UNABLE_MS: u64 = 1_500;
 /// A peer's requests are served at this many bytes a millisecond, in bursts of up to the second.
@@ -20,7 +22,7 @@ struct Peer {
     /// When the first and the last ping since then went out.
     pinged_ms: Option<(u64, u64)>,
     unable_until_ms: u64,
-    muted_until_ms: u64,
+    shunned_until_ms: u64,
     /// Its allowance is full again at this time, counted in bytes rather than milliseconds.
     allowance_full_at: u64,
 }
@@ -51,15 +53,15 @@ impl Peers {
     pub fn hear(&mut self, member: MemberId, now_ms: u64) -> bool {
         let peer = &mut self.peers[member.index()];
         (peer.heard_ms, peer.pinged_ms) = (now_ms, None);
-        peer.muted_until_ms <= now_ms
+        peer.shunned_until_ms <= now_ms
     }
 
     pub fn set_able(&mut self, member: MemberId, able: bool, now_ms: u64) {
         self.peers[member.index()].unable_until_ms = if able { 0 } else { now_ms + UNABLE_MS };
     }
 
-    pub fn mute(&mut self, member: MemberId, now_ms: u64) {
-        self.peers[member.index()].muted_until_ms = now_ms + MUTED_MS;
+    pub fn shun(&mut self, member: MemberId, now_ms: u64) {
+        self.peers[member.index()].shunned_until_ms = now_ms + SHUNNED_MS;
     }
 
     /// Takes `bytes` from a peer's allowance, and says whether it had them.
@@ -90,11 +92,27 @@ impl Peers {
                 to_ping.push(member);
             }
             let unanswered = peer.pinged_ms.is_some() && clock.passed(first_ms, 2 * ping_ms);
-            if !linked || unanswered || peer.muted_until_ms > clock.now_ms {
+            if !linked || unanswered || peer.shunned_until_ms > clock.now_ms {
                 self.silent.insert(member);
             }
         }
         to_ping
+    }
+
+    /// Until the next survey.
+    pub fn count_as_silent(&mut self, members: MemberSet) {
+        self.silent.0 |= members.0;
+    }
+
+    /// The peers that are really gone. Under a flood, any may be silent for a moment.
+    pub fn absent(&self, now_ms: u64) -> MemberSet {
+        let is_absent = |member: &MemberId| {
+            let peer = &self.peers[member.index()];
+            peer.linked_since_ms.is_none()
+                || peer.shunned_until_ms > now_ms
+                || peer.pinged_ms.is_some_and(|(first_ms, _)| first_ms + ABSENT_MS <= now_ms)
+        };
+        self.silent.iter().filter(is_absent).collect()
     }
 
     pub fn is_silent(&self, member: MemberId) -> bool {

@@ -45,6 +45,8 @@ listed! {
         ForgeryFound,
         /// A liar was blamed.
         Blame,
+        /// A flooder went over its budget.
+        Overdraft,
         /// A member restarted with promises newer than its records.
         TornWrite,
         /// A member signed again after a wipe.

@@ -18,6 +18,7 @@ use tokio::{
 };
 
 use super::{
+    gate::Gate,
     handshake::Stream,
     queue::{Frame, Queue},
 };
@@ -48,12 +49,15 @@ pub enum Broken {
     Overflow,
     #[error("it has gone silent")]
     Silent,
+    #[error("it has lied")]
+    Shunned,
 }
 
 /// This member's side of its links to one peer, one after another.
 pub struct Link {
     pub peer: MemberId,
     pub queue: Arc<Queue>,
+    pub gate: Arc<Gate>,
     pub inputs: mpsc::Sender<Input>,
     pub metrics: Arc<Metrics>,
     /// The most that is read from the peer.
@@ -69,10 +73,16 @@ impl Link {
             ended = self.write(writer, &spoke) => ended,
             ended = self.read(reader, &heard) => ended,
             ended = self.watch(&heard, &spoke) => ended,
+            () = self.gate.shunned() => Err(Broken::Shunned),
         };
         match broken {
             // Every restart of a peer ends so, and the TLS library words it as a fault.
             Broken::Io(error) if error.kind() == io::ErrorKind::UnexpectedEof => Broken::Closed,
+            // TLS rules out damage on the way, and the greeting another version.
+            Broken::Malformed(_) => {
+                _ = self.inputs.send(Event::Garbled(self.peer).into()).await;
+                broken
+            }
             broken => broken,
         }
     }
@@ -94,6 +104,7 @@ impl Link {
         let room = Arc::new(Semaphore::new(WAITING_BYTES));
         let mut paid_until = Instant::now();
         loop {
+            self.gate.readable().await;
             let length = reader.read_u32().await? as usize;
             heard.store(true, Relaxed);
             if length > Message::MAX_BYTES {
@@ -117,6 +128,7 @@ impl Link {
                     return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
                 }
             }
+            self.metrics.peer_read_bytes.inc_by(length as u64);
             let decode = || Message::from_bytes(bytes);
             let message = match length <= INLINE_DECODE_BYTES {
                 true => decode(),

@@ -1,5 +1,6 @@
 //! One authenticated, encrypted TCP link to every other member. The lower number dials.
 
+mod gate;
 mod handshake;
 mod link;
 mod lobby;
@@ -13,6 +14,7 @@ use larkspur_protocol::{Event, Load, Message, Recipient};
 use tokio::{net::TcpListener, sync::mpsc, time::sleep};
 
 use self::{
+    gate::Gate,
     handshake::{Handshaker, Stream},
     link::Link,
     lobby::Lobby,
@@ -29,11 +31,12 @@ const REDIAL: (Duration, Duration) = (Duration::from_millis(25), Duration::from_
 /// Peers together may send this much, and each at least the second number.
 const READ_BYTES_PER_S: (u32, u32) = (800 << 20, 32 << 20);
 
-/// The sending side of all links.
+/// The core's side of all links.
 #[derive(Clone)]
 pub struct Links {
     /// By member number. The member's own is never open.
     queues: Arc<[Arc<Queue>]>,
+    gates: Arc<[Arc<Gate>]>,
 }
 
 /// What the links are made from.
@@ -54,12 +57,14 @@ impl Links {
         // A new link starts with all of the lane's unsequenced bundles.
         let limit_bytes = Load::lane_limit(committee).bytes + 2 * Message::MAX_BYTES;
         let queues: Arc<[_]> = committee.ids().map(|_| Arc::new(Queue::new(limit_bytes))).collect();
+        let gates: Arc<[Arc<Gate>]> = committee.ids().map(|_| Arc::default()).collect();
         let bytes_per_s = (READ_BYTES_PER_S.0 / committee.size() as u32).max(READ_BYTES_PER_S.1);
         let mut callers = Vec::new();
         for (peer, entry) in committee.ids().zip(&committee.file().members) {
             let (queue, inputs, metrics) =
                 (queues[peer.index()].clone(), inputs.clone(), metrics.clone());
-            let link = Link { peer, queue, inputs, metrics, bytes_per_s };
+            let gate = gates[peer.index()].clone();
+            let link = Link { peer, queue, gate, inputs, metrics, bytes_per_s };
             if peer < me {
                 let (caller, calls) = mpsc::channel(1);
                 callers.push(caller);
@@ -70,7 +75,7 @@ impl Links {
             }
         }
         tokio::spawn(accept(listener, handshaker, callers.into()));
-        Self { queues }
+        Self { queues, gates }
     }
 
     /// Queues a message. It is lost if the link is down, or breaks first.
@@ -84,6 +89,10 @@ impl Links {
 
     pub fn queue(&self, peer: MemberId) -> &Arc<Queue> {
         &self.queues[peer.index()]
+    }
+
+    pub fn gate(&self, peer: MemberId) -> &Gate {
+        &self.gates[peer.index()]
     }
 }
 
@@ -123,6 +132,12 @@ async fn serve(
     stream: Stream,
     replacement: impl Future<Output = Option<Stream>>,
 ) -> Option<Stream> {
+    let mut replacement = std::pin::pin!(replacement);
+    tokio::select! {
+        biased;
+        () = link.gate.open() => {}
+        replacement = &mut replacement => return replacement,
+    }
     link.queue.reset(true);
     tracing::debug!(peer = %link.peer, "a link is up");
     link.inputs.send(Event::LinkUp(link.peer).into()).await.ok()?;

@@ -58,6 +58,7 @@ impl Core {
             let Derived { draft, source, carry } = self.log.derive(node, &node.body(id), good)?;
             self.signer.extend(&draft.header)?;
             self.write_body(id);
+            self.pay_for_block(id);
             self.outbox.hold(self.signer.shares([&draft.header].into_iter()));
             self.move_on(carry, &draft.entries)?;
             self.outbox.write(Record::Batch(draft, source));
@@ -67,6 +68,7 @@ impl Core {
 
     /// Takes a verified batch from elsewhere as the next certified one.
     pub(super) fn adopt(&mut self, batch: Batch) -> Result<(), Halt> {
+        self.pay_for_batch();
         if !self.log.drafts().is_empty() {
             let batch = self.log.certify(batch.certified)?;
             self.publish(batch);

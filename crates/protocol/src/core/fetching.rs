@@ -1,12 +1,13 @@
 //! Getting the blocks, bundles and rounds that this member lacks, and serving those it has.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use larkspur_proof::{Height, Inbox, MemberId};
 
 use super::{Core, pick};
 use crate::{
-    Block, BlockId, Bundle, Message, Recipient, Status,
+    Block, BlockId, Bundle, Load, Message, Recipient, Status,
+    budget::MESSAGE_BYTES,
     chain::Gap,
     clock::Clock,
     leaders,
@@ -62,8 +63,8 @@ impl Core {
         let ancestry = self.chain.ancestry(block).take_while(|(id, _)| id.height > above);
         let blocks: Vec<_> =
             ancestry.take(ANSWER_BLOCKS).map(|(_, node)| node.block.clone()).collect();
-        if !blocks.is_empty() {
-            let bytes = blocks.iter().map(|block| size_of_val(&block.bundles[..])).sum();
+        let bytes = blocks.iter().map(|block| size_of_val(&block.bundles[..])).sum();
+        if !blocks.is_empty() && self.budgets.afford(from, bytes) {
             self.answer(from, bytes, Message::Blocks(blocks));
         }
     }
@@ -133,7 +134,10 @@ impl Core {
             .last_server
             .filter(|&peer| heard.contains(peer) && before == u32::from(!holders.contains(peer)));
         if let Some(peer) = proven.or(likely).or_else(|| pick(&mut self.rng, heard)) {
-            let places = node.empty_places().into_iter().map(|place| place as u16).collect();
+            let places: Vec<_> = node.empty_places().iter().map(|&place| place as u16).collect();
+            let bytes = Load::BLOCK_LIMIT.bytes.min(places.len() * Load::BUNDLE_LIMIT.bytes);
+            let inbox_bytes = if node.lacks_inbox() { Inbox::MAX_BYTES } else { 0 };
+            self.budgets.credit(peer, bytes + inbox_bytes + places.len() * MESSAGE_BYTES);
             let request = Message::ContentsRequest(id, places, node.lacks_inbox());
             self.outbox.send(Recipient::One(peer), request);
         }
@@ -146,16 +150,21 @@ impl Core {
         places: &[u16],
         inbox: bool,
     ) {
-        let Some(node) = self.chain.get(&id) else { return };
-        let places = places.iter().take(node.block.bundles.len());
-        let bundles: Vec<_> =
-            places.filter_map(|&place| node.bundle(place.into())).cloned().collect();
-        if let Some(inbox) = node.inbox.clone().filter(|_| inbox) {
+        let Some(node) = self.chain.get_mut(&id) else { return };
+        let is_repeat = node.asked_by.contains(from);
+        node.asked_by.insert(from);
+        let inbox = node.inbox.clone().filter(|_| inbox).map(|inbox| {
             let bytes = inbox.entries.transactions().iter().map(|tx| tx.bytes().len()).sum();
-            self.answer(from, bytes, Message::FetchedInbox(inbox));
-        }
-        for bundle in bundles {
-            self.answer(from, bundle.load().bytes, Message::FetchedBundle(id, bundle));
+            (bytes, Message::FetchedInbox(inbox))
+        });
+        let places = BTreeSet::from_iter(places.iter().take(node.block.bundles.len()));
+        let bundles = places.into_iter().filter_map(|&place| node.bundle(place.into()));
+        let bundles = bundles.map(|it| (it.load().bytes, Message::FetchedBundle(id, it.clone())));
+        for (bytes, message) in Vec::from_iter(inbox.into_iter().chain(bundles)) {
+            // F1: an honest member may lack any block, but seldom asks one peer for it twice.
+            if !is_repeat || self.budgets.afford(from, MESSAGE_BYTES + bytes) {
+                self.answer(from, bytes, message);
+            }
         }
     }
 

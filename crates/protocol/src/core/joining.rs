@@ -8,6 +8,7 @@ use rand_chacha::{ChaCha20Rng, rand_core::Rng};
 use super::{Core, pick};
 use crate::{
     Action, Halt, Marker, Message, Rank, Recipient, Report, Statement,
+    budget::BLOCK_BYTES,
     catch_up::{CatchUp, Holder, RUN_BATCHES, Search},
     clock::Repeat,
     limits::UNCERTIFIED_BLOCKS,
@@ -284,6 +285,7 @@ impl Core {
         {
             self.outbox.act(match holder {
                 Holder::Peer(peer) => {
+                    self.budgets.credit(peer, usize::from(count) * BLOCK_BYTES);
                     Action::Send(Recipient::One(peer), Message::BatchesRequest(from, count))
                 }
                 Holder::Ledger => Action::ReadLedger { from, count },

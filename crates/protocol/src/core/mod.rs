@@ -2,6 +2,7 @@
 //! possible. So the order in which things arrive matters little, and a burst costs one step.
 
 mod certifying;
+mod charging;
 mod checking;
 mod fetching;
 mod joining;
@@ -27,6 +28,7 @@ use self::{
 use crate::{
     Action, BlockId, Event, Footprint, Halt, IdIndex, Load, Message, Now, Qc, Rank, Reason,
     Recipient, Recovered, Sign, Status, Tc, Timeout, Tuning, Verify, View, Vote,
+    budget::Budgets,
     chain::Chain,
     clock::Clock,
     crypto::{Judge, Verified},
@@ -76,6 +78,7 @@ pub struct Core {
     signer: Signer,
     outbox: Outbox,
     peers: Peers,
+    budgets: Budgets,
 
     lane: Lane,
     pool: Pool,
@@ -144,6 +147,7 @@ impl Core {
             pace: Pace::new(tuning.prompt_ms),
             outbox: Outbox::default(),
             peers: Peers::new(me, size),
+            budgets: Budgets::new(&committee, now.steady_ms),
             lane: Lane::new(Load::lane_limit(&committee), rng.next_u64()),
             pool: Pool::new(&committee),
             inboxes: BTreeMap::new(),
@@ -186,11 +190,13 @@ impl Core {
         match event {
             Event::Message(from, message) => {
                 if self.peers.hear(from, now.steady_ms) {
+                    self.charge(from, &message);
                     self.on_message(from, message);
                 }
             }
             Event::LinkUp(peer) => self.on_link_up(peer),
             Event::LinkDown(peer) => self.peers.link_down(peer),
+            Event::Garbled(peer) => self.blame(peer, "bytes that are not a message"),
             Event::Submit(transactions) => self.on_submit(transactions),
             Event::Synced(synced) => {
                 // A member counts its own vote only now, like everyone else.
@@ -248,6 +254,7 @@ impl Core {
         self.clock = Clock::new(now);
         self.pace.note_step(now.steady_ms);
         self.survey_peers();
+        self.review_budgets();
         let slept_ms = now.steady_ms - std::mem::replace(&mut self.stepped_ms, now.steady_ms);
         self.note_absence(slept_ms > self.tuning.status_lifetime_ms());
         self.certify()?;
@@ -294,6 +301,7 @@ impl Core {
             view: self.turn.view,
             leader: self.turn.leader,
             connected: self.peers.linked(),
+            unread: self.budgets.unread(),
             lane: self.lane.load(),
             certified: self.log.certified_height(),
             absorbed: self.chain.root().round,
@@ -332,9 +340,9 @@ impl Core {
         self.wall_clocks.agreed_ms(self.clock.now())
     }
 
-    /// Ignores a peer that has sent what no honest member sends.
+    /// F5: ignores a peer that has sent what no honest member sends.
     fn blame(&mut self, peer: MemberId, what: &'static str) {
-        self.peers.mute(peer, self.clock.now_ms);
+        self.peers.shun(peer, self.clock.now_ms);
         self.outbox.act(Action::Blame(peer, what));
     }
 

@@ -7,6 +7,9 @@ use larkspur_proof::{MemberId, Transaction};
 use super::Core;
 use crate::{Action, Bundle, Load, Message, Reason, Recipient, clock::Repeat, peers::UNABLE_MS};
 
+/// What a new link is charged: a handshake, a report, and the lane all over again.
+const LINK_COST_BYTES: usize = 512 << 10;
+
 #[derive(Default)]
 pub struct Resends {
     bundles: Repeat,
@@ -63,6 +66,8 @@ impl Core {
 
     pub(super) fn on_link_up(&mut self, peer: MemberId) {
         self.peers.link_up(peer, self.clock.now_ms);
+        self.budgets.link_up(peer, self.clock.now_ms);
+        self.budgets.charge(peer, LINK_COST_BYTES);
         let to = Recipient::One(peer);
         self.outbox.send(to, Message::Able(self.resends.unable.is_none()));
         self.outbox.send(to, Message::TimeRequest(self.clock.now_ms));

@@ -14,8 +14,8 @@ use crate::{
 const MAX_BACKOFF_MS: u64 = 5_000;
 /// How long after the last bundle a member goes on watching for silent peers.
 const BUSY_MS: u64 = 2_000;
-/// What checking a peer's timeout takes from its allowance. A liar can sign ever higher ones.
-const CHECK_COST_BYTES: usize = 32 << 10;
+/// What checking a peer's timeout takes from its budget and allowance. A liar can sign ever higher ones.
+pub(super) const CHECK_COST_BYTES: usize = 32 << 10;
 /// How many QCs are kept. Older ones are not needed to commit, as a later commit covers them.
 const KEPT_QCS: usize = 64;
 
@@ -99,6 +99,7 @@ impl Core {
             self.distrust_disk();
         }
         self.failed_views += 1;
+        self.pay_for_failed_view();
         self.failing_since.get_or_insert((tc.view(), self.clock.now_ms));
         self.enter(tc.view().next());
         self.tc = Some(tc);
@@ -122,8 +123,11 @@ impl Core {
         if self.timeouts.of(from).front().is_some_and(|known| known.view >= timeout.view) {
             return;
         }
-        if from != self.me && !self.peers.spend(from, CHECK_COST_BYTES, self.clock.now_ms) {
-            return;
+        if from != self.me {
+            self.budgets.charge(from, CHECK_COST_BYTES);
+            if !self.peers.spend(from, CHECK_COST_BYTES, self.clock.now_ms) {
+                return;
+            }
         }
         let signed = (from, Statement::Timeout(timeout.view, timeout.high), timeout.signature);
         if timeout.high > self.signer.high_qc().ballot.rank() || !self.judge.all([signed]) {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
 use larkspur_protocol::{
-    Ballot, Block, BlockId, Bundle, Cursor, Event, Message, Progress, Qc, Rank, Report, Statement,
-    Status, Timeout, View, Vote,
+    Ballot, Block, BlockId, Bundle, Cursor, Event, Load, Message, Progress, Qc, Rank, Report,
+    Statement, Status, Timeout, View, Vote,
 };
 
 use super::{Attack, Means};
@@ -99,6 +99,13 @@ impl Flooder {
         }
     }
 
+    /// Spends all of its budget with one member, and somewhat more, in the cheapest way.
+    fn overdraw(means: &mut Means) {
+        let to = means.honest.iter().last().expect("there is an honest member");
+        let bytes = Load::lane_limit(&means.committee).bytes + (32 << 20);
+        means.messages.extend(std::iter::repeat_n((to, Message::Pong), bytes / (2 << 10)));
+    }
+
     fn make_up(&self, means: &mut Means, status: Status) -> Option<Message> {
         let dice = &mut means.dice;
         let mut near = |at: u64| {
@@ -168,6 +175,9 @@ impl Attack for Flooder {
         self.ticks += 1;
         if self.ticks == Self::PATIENT_TICKS / 2 {
             self.swamp(means);
+        }
+        if self.ticks == Self::PATIENT_TICKS * 3 / 4 {
+            Self::overdraw(means);
         }
         for _ in 0..Self::PER_TICK {
             let Some(message) = self.make_up(means, status) else { continue };

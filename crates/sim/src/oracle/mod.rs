@@ -22,7 +22,7 @@ pub enum Promise {
     Authentic,
     /// P6: whatever could be certified is on an honest member's disk until it is settled.
     Durable,
-    /// P7: an honest member never signs two things that conflict, and is never blamed.
+    /// P7: an honest member never signs two things that conflict, and is never blamed or unread.
     Blameless,
     /// P8: a forced transaction has the slot on its receipt, or an earlier position.
     Forced,

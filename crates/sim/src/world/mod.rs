@@ -28,6 +28,8 @@ use crate::{
 
 /// What every right wall clock shows when a run begins.
 const START_UNIX_MS: u64 = 1_800_000_000_000;
+/// How long a message from a peer that is not read waits before it is offered again.
+const UNREAD_MS: u64 = 250;
 
 /// How to watch a run. It plays the same way regardless.
 #[derive(Clone, Debug, Default)]
@@ -160,7 +162,11 @@ impl<'a> World<'a> {
     fn happen(&mut self, happening: Happening) {
         match happening {
             Happening::Message { from, to, life, generation, message } => {
-                if self.network.link(from.host, to).generation == generation {
+                let status = self.hosts[to].process.as_ref().map(|process| process.status);
+                if status.is_some_and(|status| status.unread.contains(from.member)) {
+                    let waiting = Happening::Message { from, to, life, generation, message };
+                    self.after(UNREAD_MS, waiting);
+                } else if self.network.link(from.host, to).generation == generation {
                     self.deliver(to, life, Event::Message(from.member, message));
                 }
             }

@@ -1,6 +1,6 @@
 //! What a member's process does round its core: hand it events, and carry out its actions.
 
-use larkspur_proof::{Batch, Height, MemberId, codec::Codec};
+use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
 use larkspur_protocol::{Action, Check, Event, Halt, Message, Recipient, Record, Write};
 
 use super::{Happening, World, trace::Brief};
@@ -59,6 +59,7 @@ impl World<'_> {
         if target.is_honest && status.refusing.is_none() && status.certified < target.owed {
             self.judge(Promise::Level.broken(format!("{host} is level at {}", status.certified)));
         }
+        self.check_unread(host, status.unread);
         if (status.view, status.voting) != (before.view, before.voting) {
             self.trace(format_args!("{host} is at {status:?}"));
         }
@@ -66,6 +67,15 @@ impl World<'_> {
         self.wake(host, wait_ms.max(1));
         actions.into_iter().for_each(|action| self.perform(host, action));
         self.let_liar_act(host);
+    }
+
+    fn check_unread(&mut self, host: usize, unread: MemberSet) {
+        if self.hosts[host].is_honest && !unread.is_empty() {
+            self.outcome.coverage.note(Path::Overdraft);
+            if let Some(peer) = unread.intersection(self.scenario.honest()).iter().next() {
+                self.judge(Promise::Blameless.broken(format!("{host} does not read {peer}")));
+            }
+        }
     }
 
     pub(super) fn on_halt(&mut self, host: usize, halt: &Halt) {
