@@ -6,7 +6,8 @@
 //! could be shown its commit. A liar can act as an honest member too, so this covers a wipe with
 //! no liar, and a member that turns liar after another has recovered.
 //!
-//! Rules that only make a member refuse more are not modelled: V7, B2 to B4, R5 and all timers.
+//! Rules that only make a member refuse more are not modelled: V7, B2 to B5, R5, R6 and all timers.
+//! Nor is R2: a member whose disk was rolled back is the liar. D1 is taken for granted.
 
 mod block;
 mod rules;

@@ -12,7 +12,7 @@ import {
 import { blsHolds, type BlsKey, blsKey, hash, POP, SIG } from "./crypto.js";
 import { ensure } from "./error.js";
 
-/** Twenty seconds of batches at the highest rate. Beyond it the oldest is forgotten. */
+/** Half a minute of batches at the default pace. Beyond it the oldest is forgotten. */
 const REMEMBERED_CERTIFICATES = 1024;
 
 /** A checked committee file. Keep it: it is slow to make, and remembers good certificates. */
