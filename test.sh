@@ -10,6 +10,7 @@ lint() {
   cargo clippy --locked --workspace --all-targets -- -D warnings
   RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps
   tools/check-dependencies
+  tools/check-links
 }
 
 demo() {
