@@ -203,7 +203,8 @@ fn every_key_of_the_configuration_is_documented_with_its_default() {
     }
     let row = |line: &'static str| line.strip_prefix("| `")?.split_once("` | ");
     let rows: BTreeMap<_, _> = CONFIGURATION.lines().filter_map(row).collect();
-    let documented: Vec<_> = rows.keys().collect();
+    let mut documented: Vec<_> = CONFIGURATION.lines().filter_map(row).map(|row| row.0).collect();
+    documented.sort_unstable();
     assert_eq!(documented, keys.keys().collect::<Vec<_>>(), "see docs/operate/configuration.md");
     for (key, default) in keys.iter().filter(|(_, value)| value.is_number()) {
         assert!(rows[key.as_str()].starts_with(&format!("{default} |")), "{key} is {default}");
