@@ -6,7 +6,6 @@ use bytes::Bytes;
 
 use crate::{
     CertifiedHeader, Digest, Domain, Error, Hasher, Header, Position, Preconfirmation, Transaction,
-    TxId,
     codec::Codec,
     merkle::{self, Tree},
 };
@@ -25,17 +24,12 @@ pub struct Entries {
 impl Entries {
     /// `voids` lists, in rising order, the slots whose transaction has an earlier position.
     pub fn new(transactions: Vec<Transaction>, voids: Vec<u32>) -> Self {
-        let tree = Self::tree_of(transactions.iter().map(Transaction::id), &voids);
-        Self { transactions, voids, tree }
-    }
-
-    /// The tree of a batch, from its ids alone.
-    pub fn tree_of<'a>(ids: impl Iterator<Item = &'a TxId>, voids: &[u32]) -> Tree {
-        let leaf = |(id, entry)| match voids.binary_search(&entry) {
-            Ok(_) => merkle::void_leaf(id),
-            Err(_) => merkle::entry_leaf(id),
+        let leaf = |(transaction, entry): (&Transaction, u32)| match voids.binary_search(&entry) {
+            Ok(_) => merkle::void_leaf(transaction.id()),
+            Err(_) => merkle::entry_leaf(transaction.id()),
         };
-        Tree::new(ids.zip(0..).map(leaf).collect())
+        let tree = Tree::new(transactions.iter().zip(0..).map(leaf).collect());
+        Self { transactions, voids, tree }
     }
 
     /// One transaction for each slot, void or not.

@@ -9,9 +9,7 @@ use std::{fmt, iter, sync::Arc};
 
 use crate::{
     CertifiedHeader, Committee, Error, Header, Height, MemberSet, Position, Preconfirmation, TxId,
-    codec::file_of_fields,
-    codec_of_fields,
-    merkle::{self, Path},
+    codec::file_of_fields, codec_of_fields, merkle::Path,
 };
 
 /// What one certificate says: a header, and perhaps one entry of its batch.
@@ -55,11 +53,7 @@ impl Claim {
     pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
         self.certified.verify(committee)?;
         let Some(ClaimedEntry { id, entry, path }) = &self.entry else { return Ok(()) };
-        let (header, leaf) = (&self.certified.header, merkle::entry_leaf(id));
-        if !path.proves(leaf, (*entry).into(), header.count.into(), &header.entries_root) {
-            return Err(Error::Mismatch("the transaction's place in its batch"));
-        }
-        Ok(())
+        self.certified.header.check_entry(id, *entry, path)
     }
 
     /// The headers that the signers answer for: the claim's own, then its voucher's.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::{
-    Committee, Digest, Domain, Error, Height, NetworkId, Position, Round,
+    Committee, Digest, Domain, Error, Height, NetworkId, Position, Round, TxId,
     codec::{self, Codec},
     merkle::{self, Path},
 };
@@ -114,6 +114,15 @@ impl Header {
             && self.log_time_ms > previous.log_time_ms
             && self.first_index == previous.end_index()
             && (same_segment || next_segment)
+    }
+
+    /// Checks that `path` puts transaction `id` in slot `entry` of this batch, and not as a void.
+    pub fn check_entry(&self, id: &TxId, entry: u32, path: &Path) -> Result<(), Error> {
+        let leaf = merkle::entry_leaf(id);
+        if !path.proves(leaf, entry.into(), self.count.into(), &self.entries_root) {
+            return Err(Error::Mismatch("the transaction's place in its batch"));
+        }
+        Ok(())
     }
 
     /// Whether `path` puts this header in the tree of the first `len` headers under `root`.

@@ -3,9 +3,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use crate::{
-    CertifiedHeader, Committee, Error, Position, Transaction, TxId,
-    codec::file_of_fields,
-    merkle::{self, Path},
+    CertifiedHeader, Committee, Error, Position, Transaction, TxId, codec::file_of_fields,
+    merkle::Path,
 };
 
 /// A certificate, and a Merkle proof that a transaction sits at a position in its batch.
@@ -43,10 +42,7 @@ impl Preconfirmation {
             }
             transaction.verify(committee)?;
         }
-        let (header, leaf) = (&self.certified.header, merkle::entry_leaf(&self.id));
-        if !self.path.proves(leaf, self.entry.into(), header.count.into(), &header.entries_root) {
-            return Err(Error::Mismatch("the transaction's place in its batch"));
-        }
+        self.certified.header.check_entry(&self.id, self.entry, &self.path)?;
         Ok(self.position())
     }
 }

@@ -215,10 +215,7 @@ impl SettlementProof {
         if !header.is_in_history(&self.header_path, round.settled_height.0, &round.settled_root) {
             return Err(Error::Mismatch("the header's place among the settled ones"));
         }
-        let leaf = merkle::entry_leaf(&self.id);
-        if !self.path.proves(leaf, self.entry.into(), header.count.into(), &header.entries_root) {
-            return Err(Error::Mismatch("the transaction's place in its batch"));
-        }
+        header.check_entry(&self.id, self.entry, &self.path)?;
         Ok(self.position())
     }
 }
