@@ -32,8 +32,8 @@ use self::{
 };
 use crate::{
     Error, Topology,
-    error::Doing,
-    layout::{Layout, Plan, Setting, failed},
+    error::{Doing, failed},
+    layout::{Layout, Plan, Setting},
 };
 
 /// What cluster to start.

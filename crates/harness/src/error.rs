@@ -30,6 +30,12 @@ pub enum Error {
     },
 }
 
+/// Keeps the whole chain of causes, whichever crate it comes from.
+pub(crate) fn failed(error: impl std::error::Error) -> Error {
+    let causes = std::iter::successors(error.source(), |cause| cause.source());
+    Error::Input(causes.fold(error.to_string(), |text, cause| format!("{text}: {cause}")))
+}
+
 /// Adds what was being done to an I/O error.
 pub(crate) trait Doing<T> {
     fn doing(self, what: &str) -> Result<T, Error>;

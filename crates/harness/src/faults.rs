@@ -59,7 +59,7 @@ const SPELLINGS: [(Action, &str, &str); 13] = [
 
 impl Action {
     /// Its `action` and `arg` in a fault file.
-    pub fn spelling(self) -> (&'static str, &'static str) {
+    fn spelling(self) -> (&'static str, &'static str) {
         let entry = SPELLINGS.iter().find(|(action, ..)| *action == self);
         entry.map(|&(_, name, arg)| (name, arg)).expect("every action is listed")
     }

@@ -28,7 +28,7 @@ pub const MAX_SECONDS: u64 = 24 * 3600;
 pub struct Run {
     /// Of the committee file.
     pub fingerprint: Digest,
-    /// What `at_us` counts from.
+    /// What a row's `due_us` counts from.
     pub start_unix_us: u64,
     /// No row is due later than this.
     pub duration_us: u64,

@@ -12,7 +12,10 @@ use std::{
 use larkspur_member::{Config, Keys};
 use larkspur_proof::{Committee, CommitteeFile, LedgerEntry, MemberId, NetworkId, Parameters};
 
-use crate::{Error, error::Doing};
+use crate::{
+    Error,
+    error::{Doing, failed},
+};
 
 const COMMITTEE_FILE: &str = "committee.json";
 
@@ -188,12 +191,6 @@ impl Layout {
     pub fn ledger_key(&self) -> PathBuf {
         self.ledger().join("ledger.key")
     }
-}
-
-/// Keeps the whole chain of causes, whichever crate it comes from.
-pub(crate) fn failed(error: impl std::error::Error) -> Error {
-    let causes = std::iter::successors(error.source(), |cause| cause.source());
-    Error::Input(causes.fold(error.to_string(), |text, cause| format!("{text}: {cause}")))
 }
 
 #[cfg(test)]

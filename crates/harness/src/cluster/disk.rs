@@ -10,7 +10,10 @@ use std::{
 use larkspur_proof::Committee;
 
 use super::process::Will;
-use crate::{Error, error::Doing, layout::failed};
+use crate::{
+    Error,
+    error::{Doing, failed},
+};
 
 /// Unmounts the cluster's volumes, and then removes `$2` unless it is empty. A killed member may
 /// take a moment to stop making files.
