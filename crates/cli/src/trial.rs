@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, anyhow};
 use larkspur_harness::{
-    load::{Flood, Trace, Traffic},
+    load::{Burst, Trace, Traffic},
     report::Report,
 };
 use larkspur_proof::Parameters;
@@ -22,8 +22,8 @@ pub struct TraceArgs {
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=larkspur_harness::history::MAX_SECONDS))]
     seconds: u64,
     /// Adds this many transactions, all due at one instant, as in 400000@10000
-    #[arg(long, value_name = "COUNT@MS", value_parser = flood, conflicts_with = "trace")]
-    burst: Option<Flood>,
+    #[arg(long, value_name = "COUNT@MS", value_parser = burst, conflicts_with = "trace")]
+    burst: Option<Burst>,
     /// Plays this CSV file (at_us,account,payload_bytes,kind,ref) instead of the default traffic
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
@@ -40,7 +40,7 @@ impl TraceArgs {
     pub fn open(&self) -> Result<(Trace, u64)> {
         // Short enough to read out, and for any JSON parser to keep exact.
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        let traffic = Traffic { rate: self.rate, seconds: self.seconds, flood: self.burst };
+        let traffic = Traffic { rate: self.rate, seconds: self.seconds, burst: self.burst };
         if self.burst.is_some_and(|burst| burst.at_ms / 1000 >= self.seconds) {
             return Err(anyhow!("the burst comes after the load has ended").into());
         }
@@ -49,9 +49,9 @@ impl TraceArgs {
     }
 }
 
-fn flood(text: &str) -> anyhow::Result<Flood> {
+fn burst(text: &str) -> anyhow::Result<Burst> {
     let (count, at_ms) = text.split_once('@').context("expected COUNT@MS")?;
-    Ok(Flood { transactions: count.parse::<u32>()?.into(), at_ms: at_ms.parse()? })
+    Ok(Burst { transactions: count.parse::<u32>()?.into(), at_ms: at_ms.parse()? })
 }
 
 /// The limits in the committee file.

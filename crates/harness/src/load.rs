@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::mpsc, task::JoinSet, time::timeout};
 use tokio_util::sync::CancellationToken;
 pub use trace::{Kind, Trace};
-pub use traffic::{Flood, Traffic};
+pub use traffic::{Burst, Traffic};
 
 use self::{
     pacer::{Outlet, Pacer},

@@ -26,7 +26,7 @@ use crate::{Error, history::Outcome};
 const TICK: Duration = Duration::from_millis(1);
 /// The longest sleep between looks at whether to stop.
 const NAP: Duration = Duration::from_millis(100);
-/// A flood is handed over in pieces, so that the SDK starts on it at once.
+/// A burst is handed over in pieces, so that the SDK starts on it at once.
 const MAX_HANDFUL: usize = 8192;
 /// Calls to the ledger that one share has open. Later ones queue.
 const FORCED_AT_ONCE: usize = 256;

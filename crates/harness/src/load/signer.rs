@@ -229,7 +229,7 @@ mod tests {
 
     #[test]
     fn the_shares_play_every_row_once_and_a_repeat_goes_through_another_member() {
-        let trace = || Trace::generated(Traffic { rate: 5000, seconds: 2, flood: None }, 1);
+        let trace = || Trace::generated(Traffic { rate: 5000, seconds: 2, burst: None }, 1);
         let halves = |region| [0, 1].map(|part| Share { region, part, parts: 2 });
         let shares = (0..4).flat_map(halves);
         let mut signed: Vec<_> = shares.flat_map(|share| sign(trace(), vec![share])).collect();

@@ -23,12 +23,12 @@ pub struct Traffic {
     /// For how long.
     pub seconds: u64,
     /// More rows on top of the rate.
-    pub flood: Option<Flood>,
+    pub burst: Option<Burst>,
 }
 
 /// Transactions from everyone that are all due at the same instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Flood {
+pub struct Burst {
     /// How many.
     pub transactions: u64,
     /// When.
@@ -69,9 +69,9 @@ impl Traffic {
         for _ in self.rate / 2..self.rate {
             arrivals.push((random.random_range(span_us.clone()), random.random_range(0..ACCOUNTS)));
         }
-        if let Some(flood) = self.flood.filter(|flood| flood.at_ms / 1000 == second) {
-            let arrival = |_| (flood.at_ms * 1000, random.random_range(0..ACCOUNTS));
-            arrivals.extend((0..flood.transactions).map(arrival));
+        if let Some(burst) = self.burst.filter(|burst| burst.at_ms / 1000 == second) {
+            let arrival = |_| (burst.at_ms * 1000, random.random_range(0..ACCOUNTS));
+            arrivals.extend((0..burst.transactions).map(arrival));
         }
         arrivals.sort_by_key(|&(at_us, _)| at_us);
         arrivals
@@ -99,7 +99,7 @@ mod tests {
 
     #[test]
     fn the_default_traffic_has_the_documented_shape() {
-        let rows: Vec<_> = Traffic { rate: 100_000, seconds: 4, flood: None }.rows(1).collect();
+        let rows: Vec<_> = Traffic { rate: 100_000, seconds: 4, burst: None }.rows(1).collect();
         assert!(rows.is_sorted_by_key(|row| row.at_us));
         assert!(rows.iter().zip(0..).all(|(row, number)| row.number == number));
         let new: Vec<_> = rows.iter().filter(|row| row.kind == Kind::Submit).collect();
@@ -118,11 +118,11 @@ mod tests {
     }
 
     #[test]
-    fn a_seed_fixes_the_rows_and_a_flood_adds_to_them() {
-        let flood = Some(Flood { transactions: 5000, at_ms: 1500 });
-        let rows = |seed| Traffic { rate: 100, seconds: 2, flood }.rows(seed).collect::<Vec<_>>();
+    fn a_seed_fixes_the_rows_and_a_burst_adds_to_them() {
+        let burst = Some(Burst { transactions: 5000, at_ms: 1500 });
+        let rows = |seed| Traffic { rate: 100, seconds: 2, burst }.rows(seed).collect::<Vec<_>>();
         assert!(rows(1) == rows(1) && rows(1) != rows(2));
-        let in_flood = |row: &Row| row.at_us == 1_500_000 && row.kind == Kind::Submit;
-        assert_eq!(rows(1).into_iter().filter(in_flood).count(), 5000);
+        let in_burst = |row: &Row| row.at_us == 1_500_000 && row.kind == Kind::Submit;
+        assert_eq!(rows(1).into_iter().filter(in_burst).count(), 5000);
     }
 }
