@@ -5,8 +5,8 @@ use larkspur_harness::{Topology, bench, cluster, faults, layout::Setting};
 use larkspur_proof::MemberId;
 
 use crate::{
-    frame::{Output, Result},
-    trial::{self, ParameterArgs, TraceArgs},
+    frame::{Output, ParameterArgs, Result},
+    trial::{self, TraceArgs},
 };
 
 /// Measure a whole committee on this machine, under load and faults, and check its promises

@@ -4,10 +4,7 @@ use larkspur_harness::layout::{Layout, Plan, Seat, Setting};
 use larkspur_proof::MemberId;
 use serde_json::json;
 
-use crate::{
-    frame::{Output, Result},
-    trial::ParameterArgs,
-};
+use crate::frame::{Output, ParameterArgs, Result};
 
 /// Lay out a whole committee for a test: keys, configuration and first disks
 ///
