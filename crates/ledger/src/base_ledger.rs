@@ -9,10 +9,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use larkspur_api::{
     Channel, ChannelError, Code, Refusal, ledger_client,
-    v1::{self, follow_request, follow_response::Item, ledger_client::LedgerClient},
+    v1::{self, ledger_client::LedgerClient},
 };
 use larkspur_proof::{Batch, Committee, FinalRound, Height, Inbox, Round, codec::Codec};
 use tokio::{task::spawn_blocking, time::sleep};
@@ -22,7 +22,7 @@ use tonic::Streaming;
 pub const MAX_POST_BATCHES: usize = 256;
 
 /// With Linux's default buffers, one connection carries at most 4 MiB in a round trip.
-const UPLOAD_CONNECTIONS: usize = 4;
+const BULK_CONNECTIONS: usize = 4;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 
@@ -46,22 +46,21 @@ pub struct Posted {
     pub repeats: u32,
 }
 
-/// A handle on the base ledger. Every round and batch that it returns has been verified.
+/// A handle on the base ledger. Every round that it returns has been verified.
 #[derive(Clone, Debug)]
 pub struct BaseLedger {
     committee: Arc<Committee>,
     client: LedgerClient<Channel>,
-    /// Apart from `client`, so that no question waits behind an upload.
-    uploads: Arc<[LedgerClient<Channel>]>,
-    posts: Arc<AtomicUsize>,
+    /// Apart from `client`, so that no question waits behind batches.
+    bulk: Arc<[LedgerClient<Channel>]>,
+    bulk_calls: Arc<AtomicUsize>,
 }
 
 impl BaseLedger {
     /// Connects on first use, and again after a break. Call it inside a tokio runtime.
     pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, ChannelError> {
-        let uploads = (0..UPLOAD_CONNECTIONS).map(|_| ledger_client(url));
-        let uploads = uploads.collect::<Result<_, _>>()?;
-        Ok(Self { committee, client: ledger_client(url)?, uploads, posts: Arc::default() })
+        let bulk = (0..BULK_CONNECTIONS).map(|_| ledger_client(url)).collect::<Result<_, _>>()?;
+        Ok(Self { committee, client: ledger_client(url)?, bulk, bulk_calls: Arc::default() })
     }
 
     pub(crate) fn committee(&self) -> &Committee {
@@ -71,10 +70,8 @@ impl BaseLedger {
     /// Posts encoded batches of consecutive heights. Posts may overlap in time: one that arrives
     /// early waits a little for those before it.
     pub async fn post(&self, batches: Vec<Bytes>) -> Result<Posted, Refusal> {
-        let connection = self.posts.fetch_add(1, Ordering::Relaxed) % UPLOAD_CONNECTIONS;
-        let mut client = self.uploads[connection].clone();
         let v1::PostResponse { status, repeats } =
-            answer(client.post(v1::PostRequest { batches })).await?;
+            answer(self.bulk().post(v1::PostRequest { batches })).await?;
         Ok(Posted { status: self.verify_status(status.unwrap_or_default())?, repeats })
     }
 
@@ -98,32 +95,22 @@ impl BaseLedger {
         }))
     }
 
-    /// The settled batches from `from` on, in order, waiting for those not settled yet. After an
-    /// error, ask again from the next height wanted.
-    pub fn batches(
+    /// Up to `count` settled batches from `from` on. Their data is checked against their headers.
+    /// **Their certificates are not checked**: a member's core does that, whoever brings a batch.
+    pub fn unverified_batches(
         &self,
         from: Height,
+        count: u32,
     ) -> impl Stream<Item = Result<Batch, Refusal>> + Send + Unpin + use<> {
-        let (mut client, committee) = (self.client.clone(), self.committee.clone());
-        let from = Some(follow_request::From::Height(from.0));
-        let request = v1::FollowRequest { from, headers_only: false };
-        let call = async move { Ok(answer(client.follow(request)).await?.map_err(Refusal::from)) };
-        let encodings = call.try_flatten_stream().try_filter_map(|response| {
-            future::ok(if let Some(Item::Batch(bytes)) = response.item {
-                Some(bytes)
-            } else {
-                None
-            })
-        });
-        let verify = move |bytes: Bytes| {
-            let committee = committee.clone();
-            off_thread(move || {
-                let batch = Batch::from_bytes(bytes)?;
-                batch.certified.verify(&committee)?;
-                Ok(batch)
-            })
-        };
-        encodings.map_ok(verify).try_buffered(4).boxed()
+        let (mut client, request) = (self.bulk(), v1::ReadRequest { from_height: from.0, count });
+        let call = async move { Ok(answer(client.read(request)).await?.map_err(Refusal::from)) };
+        let decode = |read: v1::ReadResponse| off_thread(|| Ok(Batch::from_bytes(read.batch)?));
+        call.try_flatten_stream().and_then(decode).take(count as usize).boxed()
+    }
+
+    /// The next of the connections for bulk data, in rotation.
+    fn bulk(&self) -> LedgerClient<Channel> {
+        self.bulk[self.bulk_calls.fetch_add(1, Ordering::Relaxed) % BULK_CONNECTIONS].clone()
     }
 
     async fn receive_round(

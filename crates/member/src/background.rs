@@ -122,7 +122,7 @@ impl Background {
         let Ok(turn) = self.ledger_reads.clone().try_acquire_owned() else { return };
         let (ledger, inputs) = (self.ledger.clone(), self.inputs.clone());
         let read = async move {
-            let mut batches = ledger.batches(from).take(count.into());
+            let mut batches = ledger.unverified_batches(from, count.into());
             while let Some(Ok(batch)) = batches.next().await {
                 _ = inputs.send(Event::Settled(batch).into()).await;
             }

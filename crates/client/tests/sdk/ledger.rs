@@ -51,9 +51,14 @@ impl Ledger {
 impl v1::ledger_server::Ledger for Ledger {
     type RoundsStream = BoxStream<'static, Result<v1::RoundsResponse>>;
     type FollowStream = BoxStream<'static, Result<v1::FollowResponse>>;
+    type ReadStream = BoxStream<'static, Result<v1::ReadResponse>>;
 
     async fn post(&self, _: Request<v1::PostRequest>) -> Result<Response<v1::PostResponse>> {
         Err(Status::unimplemented("clients do not post"))
+    }
+
+    async fn read(&self, _: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
+        Err(Status::unimplemented("clients follow"))
     }
 
     async fn force(

@@ -54,7 +54,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let answers = [
         (STATUS, frame(&status(1))),
         (ROUNDS, SAMPLE.inboxes.iter().flat_map(round).collect()),
-        (BATCHES, item(Item::Batch(bytes(&SAMPLE.batches[1])))),
+        (BATCHES, frame(&v1::ReadResponse { batch: bytes(&SAMPLE.batches[1]) })),
         (HEADER, item(Item::CertifiedHeader(bytes(&SAMPLE.vouched())))),
         (POST, frame(&v1::PostResponse { status: Some(status(2)), repeats: 0 })),
     ];
@@ -79,7 +79,9 @@ async fn call(kind: u8, answer: Answer) -> bool {
             true
         }
         BATCHES => {
-            let batch = ledger.batches(Height(2)).next().await.and_then(Result::ok);
+            let batch = ledger.unverified_batches(Height(2), 1).next().await.and_then(Result::ok);
+            // As a member's core does.
+            let batch = batch.filter(|batch| batch.certified.verify(committee()).is_ok());
             batch.inspect(|batch| SAMPLE.assert_certified(batch.header())).is_some()
         }
         HEADER => {

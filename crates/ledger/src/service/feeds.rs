@@ -78,6 +78,25 @@ impl Ledger {
         Ok(pieces.try_flatten())
     }
 
+    /// The encodings of as many of `count` batches as are settled now.
+    pub(super) fn stretch(
+        self: &Arc<Self>,
+        address: IpAddr,
+        from: Height,
+        count: u32,
+    ) -> Result<impl Stream<Item = Result<Bytes, Refusal>> + use<>, Refusal> {
+        let end = from.plus(count.into()).min(self.tip.borrow().settled_height().next());
+        let start = (self.clone(), from.max(Height(1)), self.log_feeds.take(address, 1)?);
+        Ok(stream::try_unfold(start, move |(ledger, height, place)| async move {
+            if height >= end {
+                return Ok(None);
+            }
+            let read = move |ledger: &Self| Ok(ledger.batches.batch_bytes(height)?);
+            let batch = ledger.blocking(&ledger.feeders, read).await?;
+            Ok(Some((batch, (ledger, height.next(), place))))
+        }))
+    }
+
     async fn tip_when(&self, ready: impl FnMut(&Tip) -> bool) -> Result<Tip, Refusal> {
         Ok(self.tip.clone().wait_for(ready).await.map_err(|_| Code::ShuttingDown)?.clone())
     }

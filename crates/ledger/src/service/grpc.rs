@@ -46,6 +46,7 @@ impl Grpc {
 impl ledger_server::Ledger for Grpc {
     type RoundsStream = BoxStream<'static, Result<v1::RoundsResponse>>;
     type FollowStream = BoxStream<'static, Result<v1::FollowResponse>>;
+    type ReadStream = BoxStream<'static, Result<v1::ReadResponse>>;
 
     async fn post(&self, request: Request<v1::PostRequest>) -> Result<Response<v1::PostResponse>> {
         let posted = self.0.post(request.into_inner().batches).await;
@@ -92,6 +93,12 @@ impl ledger_server::Ledger for Grpc {
             }),
         };
         Ok(Response::new(self.0.follow(address, start, headers_only, message)?.err_into().boxed()))
+    }
+
+    async fn read(&self, request: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
+        let v1::ReadRequest { from_height, count } = *request.get_ref();
+        let batches = self.0.stretch(address(&request)?, Height(from_height), count)?;
+        Ok(Response::new(batches.map_ok(|batch| v1::ReadResponse { batch }).err_into().boxed()))
     }
 
     async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {

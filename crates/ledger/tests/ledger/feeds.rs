@@ -46,9 +46,24 @@ async fn the_log_feed_starts_anywhere_and_shows_only_what_is_settled() {
     ledger.close().await;
     assert_eq!([next(&mut newest).await, next(&mut newest).await], ["round 2", "header 4"]);
     assert_eq!([next(&mut beyond).await, next(&mut beyond).await], ["round 2", "header 4"]);
+}
 
-    let served: Vec<_> = ledger.base().batches(Height(1)).take(5).try_collect().await.unwrap();
-    assert_eq!(served, batches);
+#[tokio::test]
+async fn a_read_ends_at_its_count_or_at_the_settled_head() {
+    let ledger = TestLedger::new();
+    let mut log = ledger.fixture.log();
+    let batches = [10, 20, 30, 40].map(|log_time_ms| log.append(log_time_ms, vec![]));
+    ledger.post(&[&batches[0], &batches[1], &batches[2]]).await.unwrap();
+    ledger.close().await;
+    ledger.post(&[&batches[3]]).await.unwrap();
+
+    let stretches = [(1, 2, 0..2), (2, u32::MAX, 1..3), (4, 1, 0..0), (u64::MAX, 9, 0..0)];
+    for (from_height, count, expected) in stretches {
+        let call = ledger.client().read(v1::ReadRequest { from_height, count }).await.unwrap();
+        let decode = |read: v1::ReadResponse| Batch::from_bytes(read.batch).unwrap();
+        let served: Vec<_> = call.into_inner().map_ok(decode).try_collect().await.unwrap();
+        assert_eq!(served, batches[expected]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

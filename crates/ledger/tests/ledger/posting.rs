@@ -176,7 +176,8 @@ async fn the_largest_batch_is_taken_and_served_but_a_larger_post_is_not() {
     let batch = ledger.fixture.log().append(1, large);
     assert_eq!(ledger.post(&[&batch]).await, Ok(0));
     ledger.close().await;
-    let served = futures::StreamExt::next(&mut ledger.base().batches(Height(1))).await;
+    let served =
+        futures::StreamExt::next(&mut ledger.base().unverified_batches(Height(1), 1)).await;
     assert!(served == Some(Ok(batch.clone())));
     assert!(ledger.post(&[&batch, &batch]).await.is_err());
 }

@@ -47,6 +47,20 @@ class RoundsResponse(_message.Message):
     inbox: bytes
     def __init__(self, inbox: _Optional[bytes] = ...) -> None: ...
 
+class ReadRequest(_message.Message):
+    __slots__ = ("from_height", "count")
+    FROM_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    from_height: int
+    count: int
+    def __init__(self, from_height: _Optional[int] = ..., count: _Optional[int] = ...) -> None: ...
+
+class ReadResponse(_message.Message):
+    __slots__ = ("batch",)
+    BATCH_FIELD_NUMBER: _ClassVar[int]
+    batch: bytes
+    def __init__(self, batch: _Optional[bytes] = ...) -> None: ...
+
 class Standing(_message.Message):
     __slots__ = ("settlement_proof", "forced_proof", "receipt", "preconfirmation")
     SETTLEMENT_PROOF_FIELD_NUMBER: _ClassVar[int]
