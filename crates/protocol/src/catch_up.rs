@@ -21,6 +21,14 @@ pub enum Holder {
     Ledger,
 }
 
+/// The peers that can be asked.
+#[derive(Clone, Copy)]
+pub struct Sources {
+    pub heard: MemberSet,
+    /// Those of them that say they have caught up. The others may have come back empty too.
+    pub working: MemberSet,
+}
+
 struct Request {
     /// `None` if nobody was there to ask.
     peer: Option<MemberId>,
@@ -46,14 +54,15 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    /// The requests to send now, to get the heights `first..=last`. When two peers have failed,
-    /// they may have pruned them, so the ledger is asked as well, and from then on at once, until
-    /// a peer brings a batch. The ledger has only what is settled.
+    /// The requests to send now, to get the heights `first..=last`. A `working` peer is asked
+    /// first. If it fails, it may have pruned them, so the ledger is asked as well as any other
+    /// peer, and from then on at once, until a peer brings a batch. The ledger has only what is
+    /// settled.
     pub fn plan(
         &mut self,
         clock: &Clock,
         (first, last): (Height, Height),
-        heard: MemberSet,
+        Sources { heard, working }: Sources,
         mut pick: impl FnMut(MemberSet) -> Option<MemberId>,
     ) -> Vec<(Holder, Height, u8)> {
         let runs = first.0 / RUN_BATCHES..=(last.0 / RUN_BATCHES).min(first.0 / RUN_BATCHES + RUNS);
@@ -80,10 +89,11 @@ impl CatchUp {
             if heard.0 & !self.unhelpful.0 == 0 {
                 self.unhelpful = MemberSet::default();
             }
-            let (peer, count) =
-                (pick(MemberSet(heard.0 & !self.unhelpful.0)), (end.0 - from.0 + 1) as u8);
+            let helpful = MemberSet(heard.0 & !self.unhelpful.0);
+            let likely = pick(helpful.intersection(working)).filter(|_| attempts == 0);
+            let (peer, count) = (likely.or_else(|| pick(helpful)), (end.0 - from.0 + 1) as u8);
             plan.extend(peer.map(|peer| (Holder::Peer(peer), from, count)));
-            if (peer.is_none() || attempts >= 2 || self.is_reading_ledger) && ledger_ms.is_none() {
+            if (peer.is_none() || attempts > 0 || self.is_reading_ledger) && ledger_ms.is_none() {
                 ledger_ms = Some(clock.now_ms);
                 plan.push((Holder::Ledger, from, count));
             }
@@ -143,11 +153,11 @@ impl CatchUp {
 }
 
 /// R4: where a member with an empty disk starts. It needs every batch that is not settled, and
-/// every id that may not be forgotten. It finds the place by probing certified batches, so nobody
-/// can talk it into starting too late, or much too early.
+/// every id that may not be forgotten, which is also what its peers must keep. It finds the place
+/// by probing certified batches, so nobody can talk it into starting too late, or much too early.
 pub struct Search {
     goal: Height,
-    /// Known once the goal's batch has come: the start's log time must be before this.
+    /// Known once the goal's batch has come: all ids before the start must expire before this.
     before_ms: Option<u64>,
     early_enough: Height,
     too_late: Height,
@@ -175,18 +185,16 @@ impl Search {
     /// Learns from the batch that [`Self::next`] asked for.
     pub fn probe(&mut self, committee: &Committee, batch: &Batch) {
         let header = batch.header();
-        match self.before_ms {
-            Some(before_ms) if header.log_time_ms < before_ms => self.early_enough = header.height,
-            Some(_) => self.too_late = header.height,
-            None => {
-                let state = Carry::of(committee, header, &batch.carry).map(|carry| carry.state);
-                let (settled, closed_ms) =
-                    state.map_or((Height(0), 0), |state| (state.settled_height, state.closed_ms));
-                // An id expires at most one lifetime after the log time of its batch.
-                let lifetime_ms = committee.parameters().max_lifetime_ms;
-                self.before_ms = Some(closed_ms.saturating_sub(lifetime_ms.into()));
-                self.too_late = self.goal.min(settled.plus(2));
-            }
+        let carry = Carry::of(committee, header, &batch.carry);
+        let Some(before_ms) = self.before_ms else {
+            let (settled, closed_ms) =
+                carry.map_or((Height(0), 0), |it| (it.state.settled_height, it.state.closed_ms));
+            (self.before_ms, self.too_late) = (Some(closed_ms), self.goal.min(settled.plus(2)));
+            return;
+        };
+        match carry.is_some_and(|carry| carry.earlier_expiry_ms < before_ms) {
+            true => self.early_enough = header.height,
+            false => self.too_late = header.height,
         }
     }
 }
@@ -198,20 +206,35 @@ mod tests {
     use super::*;
     use crate::Now;
 
+    fn all_working(peers: u128) -> Sources {
+        Sources { heard: MemberSet(peers), working: MemberSet(peers) }
+    }
+
+    #[test]
+    fn a_peer_that_is_catching_up_itself_is_asked_only_after_one_that_is_not() {
+        let at = |steady_ms| Clock::new(Now { steady_ms, unix_ms: 0 });
+        let sources = Sources { heard: MemberSet(0b110), working: MemberSet(0b100) };
+        let (mut catch_up, wanted) = (CatchUp::default(), (Height(1), Height(9)));
+        let lowest = |peers: MemberSet| peers.iter().next();
+        assert_eq!(catch_up.plan(&at(0), wanted, sources, lowest)[0].0, Holder::Peer(MemberId(2)));
+        catch_up.decline(MemberId(2), Height(1), 0);
+        assert_eq!(catch_up.plan(&at(99), wanted, sources, lowest)[0].0, Holder::Peer(MemberId(1)));
+    }
+
     #[test]
     fn a_peer_that_trickles_is_not_asked_again() {
         let at = |steady_ms| Clock::new(Now { steady_ms, unix_ms: 0 });
         let (mut catch_up, mut log) = (CatchUp::default(), Fixture::new(4).log());
         let lowest = |peers: MemberSet| peers.iter().next();
-        catch_up.plan(&at(0), (Height(1), Height(15)), MemberSet(0b110), lowest);
+        catch_up.plan(&at(0), (Height(1), Height(15)), all_working(0b110), lowest);
         for step in 1..=15 {
             catch_up.arrive(Holder::Peer(MemberId(1)), log.append(step, Vec::new()), step * 150);
         }
-        let plan = catch_up.plan(&at(2_300), (Height(16), Height(31)), MemberSet(0b110), lowest);
+        let plan = catch_up.plan(&at(2_300), (Height(16), Height(31)), all_working(0b110), lowest);
         assert_eq!(plan, [(Holder::Peer(MemberId(2)), Height(16), 16)]);
     }
 
-    /// Waiting for two peers to decline each run would take most of a newcomer's time.
+    /// Waiting for a peer to decline each run would take most of a newcomer's time.
     #[test]
     fn the_ledger_is_asked_at_once_for_as_long_as_batches_come_from_it() {
         let (clock, peer) = (Clock::new(Now { steady_ms: 0, unix_ms: 0 }), MemberId(1));
@@ -219,7 +242,7 @@ mod tests {
         for (from, next) in [(Holder::Ledger, 16), (Holder::Peer(peer), 32)] {
             catch_up.arrive(from, log.append(next, Vec::new()), 0);
             let plan =
-                catch_up.plan(&clock, (Height(next), Height(next)), MemberSet(2), |_| Some(peer));
+                catch_up.plan(&clock, (Height(next), Height(next)), all_working(2), |_| Some(peer));
             assert_eq!(plan.iter().any(|asked| asked.0 == Holder::Ledger), from == Holder::Ledger);
         }
     }
@@ -231,7 +254,8 @@ mod tests {
         let mut asked = Vec::new();
         for now_ms in 0..ANSWER_MS {
             let clock = Clock::new(Now { steady_ms: now_ms, unix_ms: 0 });
-            let plan = catch_up.plan(&clock, (Height(1), Height(9)), MemberSet(2), |_| Some(peer));
+            let plan =
+                catch_up.plan(&clock, (Height(1), Height(9)), all_working(2), |_| Some(peer));
             asked.extend(plan.into_iter().map(|(holder, ..)| holder));
             catch_up.decline(peer, Height(1), now_ms);
         }

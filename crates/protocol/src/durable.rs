@@ -48,6 +48,14 @@ pub struct Draft {
     pub entries: Arc<Entries>,
 }
 
+impl Draft {
+    /// A batch, less its certificate.
+    pub fn of(batch: &Batch) -> Self {
+        let (carry, entries) = (batch.carry.clone(), batch.entries.clone());
+        Self { header: batch.header().clone(), carry, entries }
+    }
+}
+
 /// Where the bytes of a batch's transactions are.
 #[derive(Clone, Debug)]
 pub enum Source {

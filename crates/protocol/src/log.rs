@@ -28,9 +28,12 @@ pub struct Carry {
     pub markers: Vec<Marker>,
     /// All headers before the batch's own.
     history: History,
+    /// The latest expiry in all batches before this one. R4: it tells a member with an empty disk
+    /// whether it can do without them.
+    pub earlier_expiry_ms: u64,
 }
 
-codec_of_fields!(Carry { state, markers, history });
+codec_of_fields!(Carry { state, markers, history, earlier_expiry_ms });
 
 impl Carry {
     /// Reads a batch's carry, if it agrees with the header.
@@ -59,6 +62,8 @@ pub struct Log {
     last: Header,
     /// All headers, `last` included.
     history: History,
+    /// The latest expiry in all batches, those before this member's first included.
+    latest_expiry_ms: u64,
     /// When the last absorbed round closed. S5: ids that expired before then may be forgotten.
     closed_ms: u64,
     certified: Option<Arc<CertifiedHeader>>,
@@ -74,23 +79,23 @@ impl Log {
         certified: Option<Batch>,
         drafts: Vec<Draft>,
     ) -> Result<(Self, Arc<ChainState>), Halt> {
-        let newest = drafts.last().map(|draft| (draft.header.clone(), draft.carry.clone()));
-        let newest = newest.or(certified.as_ref().map(|b| (b.header().clone(), b.carry.clone())));
+        let newest = drafts.last().cloned().or(certified.as_ref().map(Draft::of));
         let mut log = Self {
             last: Header::genesis(&committee),
             history: History::default(),
+            latest_expiry_ms: 0,
             closed_ms: 0,
             certified: certified.map(|batch| batch.certified),
             drafts: drafts.into(),
             committee,
             ids,
         };
-        let Some((header, carry)) = newest else {
+        let Some(Draft { header, carry, entries }) = newest else {
             let state = Arc::new(ChainState::genesis(&log.committee));
             return Ok((log, state));
         };
         let carry = Carry::of(&log.committee, &header, &carry).ok_or(Halt::Unreadable("carry"))?;
-        log.append(header, &carry);
+        log.append(header, &carry, &entries);
         Ok((log, carry.state))
     }
 
@@ -158,11 +163,11 @@ impl Log {
             at += bundle.bytes().len();
         }
 
-        let carry =
-            Carry { state, markers: node.block.markers.clone(), history: self.history.clone() };
+        let (markers, history) = (node.block.markers.clone(), self.history.clone());
+        let carry = Carry { state, markers, history, earlier_expiry_ms: self.latest_expiry_ms };
         let entries = Entries::new(slots.transactions, voids);
         let draft = self.draft(first, codec::length(forced.len()), entries, &carry);
-        self.append(draft.header.clone(), &carry);
+        self.append(draft.header.clone(), &carry, &draft.entries);
         self.drafts.push_back(draft.clone());
         Ok(Derived { draft, source: Source::Body(body.key, slots.ranges), carry })
     }
@@ -237,6 +242,7 @@ impl Log {
         let starts_midway = self.last.height == Height(0) && header.height > Height(1);
         let follows = header.follows(&self.last)
             && carry.history == self.history
+            && carry.earlier_expiry_ms == self.latest_expiry_ms
             && carry.state.closed_ms >= self.closed_ms;
         if !(starts_midway || follows) {
             return Err(forked());
@@ -251,12 +257,14 @@ impl Log {
                 return Err(forked());
             }
         }
-        self.append(header.clone(), &carry);
+        self.append(header.clone(), &carry, &batch.entries);
         self.certified = Some(batch.certified.clone());
         Ok(carry)
     }
 
-    fn append(&mut self, header: Header, carry: &Carry) {
+    fn append(&mut self, header: Header, carry: &Carry, entries: &Entries) {
+        let expiries = entries.transactions().iter().map(|tx| tx.id().expiry_ms());
+        self.latest_expiry_ms = expiries.fold(carry.earlier_expiry_ms, u64::max);
         self.history = carry.history.clone();
         self.history.push(&header.digest());
         self.last = header;

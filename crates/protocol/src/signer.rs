@@ -27,9 +27,10 @@ struct Promises {
     high_qc: Arc<Qc>,
     tip_height: Height,
     tip: Digest,
+    floor: Height,
 }
 
-codec_of_fields!(Promises { trusted, voted, timed_out, high_qc, tip_height, tip });
+codec_of_fields!(Promises { trusted, voted, timed_out, high_qc, tip_height, tip, floor });
 
 impl Promises {
     fn none(trusted: bool) -> Self {
@@ -40,6 +41,7 @@ impl Promises {
             high_qc: Arc::new(Qc::GENESIS),
             tip_height: Height(0),
             tip: Digest::ZERO,
+            floor: Height(0),
         }
     }
 }
@@ -62,6 +64,9 @@ pub struct Signer {
     high_qc: Verified<Qc>,
     /// The height and digest of the last header of this member's one chain.
     tip: (Height, Digest),
+    /// R4: the batch by whose round the start of the log was chosen. The member may lack ids
+    /// that the batches up to there are derived with, so it must take those from others.
+    floor: Height,
 }
 
 impl Signer {
@@ -72,19 +77,29 @@ impl Signer {
         on_disk: Option<Bytes>,
         judge: &mut Judge,
     ) -> Result<Self, Halt> {
-        let Promises { trusted, voted, timed_out, high_qc, tip_height, tip } = match on_disk {
+        let Promises { trusted, voted, timed_out, high_qc, tip_height, tip, floor } = match on_disk
+        {
             Some(bytes) => Promises::from_bytes(bytes).map_err(|_| Halt::Unreadable("promises"))?,
             None => Promises::none(false),
         };
         let high_qc = judge.qc(high_qc).ok_or(Halt::Unreadable("newest QC"))?;
-        Ok(Self { committee, keys, trusted, voted, timed_out, high_qc, tip: (tip_height, tip) })
+        Ok(Self {
+            committee,
+            keys,
+            trusted,
+            voted,
+            timed_out,
+            high_qc,
+            tip: (tip_height, tip),
+            floor,
+        })
     }
 
     /// What must be on disk before anything signed so far leaves the member.
     pub fn promises(&self) -> Bytes {
-        let Self { trusted, voted, timed_out, tip: (tip_height, tip), .. } = *self;
+        let Self { trusted, voted, timed_out, tip: (tip_height, tip), floor, .. } = *self;
         let high_qc = Arc::clone(&self.high_qc);
-        Promises { trusted, voted, timed_out, high_qc, tip_height, tip }.to_bytes().into()
+        Promises { trusted, voted, timed_out, high_qc, tip_height, tip, floor }.to_bytes().into()
     }
 
     pub fn is_trusted(&self) -> bool {
@@ -105,6 +120,14 @@ impl Signer {
 
     pub fn tip_height(&self) -> Height {
         self.tip.0
+    }
+
+    pub fn floor(&self) -> Height {
+        self.floor
+    }
+
+    pub fn set_floor(&mut self, floor: Height) {
+        self.floor = floor;
     }
 
     /// A bundle promises nothing, as each start opens a new incarnation of the lane.
@@ -200,7 +223,7 @@ impl Signer {
     /// has promised nothing by it, and must not be made to fetch the log from its beginning.
     pub fn note_empty_log(&mut self) {
         if !self.trusted {
-            self.tip = (Height(0), Digest::ZERO);
+            (self.tip, self.floor) = ((Height(0), Digest::ZERO), Height(0));
         }
     }
 

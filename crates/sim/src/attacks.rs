@@ -38,7 +38,14 @@ fn continent(lie: Option<Lie>, seconds: u64) -> Scenario {
     Scenario {
         delays_ms: round_trips_ms.map(one_way).to_vec(),
         round_ms: 5_000,
-        traffic: Traffic { clients: 4, gap_ms: 1, burst: 1, odd_percent: 0, forced_percent: 0 },
+        traffic: Traffic {
+            clients: 4,
+            gap_ms: 1,
+            burst: 1,
+            odd_percent: 0,
+            forced_percent: 0,
+            lifetime_ms: u64::MAX,
+        },
         liars: (0..10).map(|nth| MemberId(3 * nth)).filter(|_| lie.is_some()).collect(),
         lies: lie.into_iter().collect(),
         healed_ms: WARM_UP_MS + seconds * 1_000,

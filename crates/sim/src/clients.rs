@@ -55,7 +55,11 @@ impl Clients {
     }
 
     fn fresh(&mut self, unix_ms: u64) -> Transaction {
-        self.make(false, unix_ms + self.lifetime_ms * 3 / 4)
+        self.living(unix_ms, self.traffic.lifetime_ms)
+    }
+
+    fn living(&mut self, unix_ms: u64, for_ms: u64) -> Transaction {
+        self.make(false, unix_ms + for_ms.min(self.lifetime_ms * 3 / 4))
     }
 
     /// One made before: just now, so that it is still under way, or at any time.
@@ -94,7 +98,7 @@ impl Clients {
     pub fn probe(&mut self, host: usize, unix_ms: u64) -> Option<Transaction> {
         let is_probing = self.waiting[host].keys().any(|id| self.probes.contains(id));
         (!is_probing && !self.is_served_by(host)).then(|| {
-            let probe = self.fresh(unix_ms);
+            let probe = self.living(unix_ms, u64::MAX);
             self.probes.insert(*probe.id());
             probe
         })

@@ -79,10 +79,15 @@ impl Disk {
         self.certified.get(height.0.checked_sub(self.first()?.0)? as usize)
     }
 
+    /// The header of a batch that is here, with or without its certificate.
+    pub fn header(&self, height: Height) -> Option<&Header> {
+        let mut drafts = self.drafts.iter().map(|draft| &draft.header);
+        self.batch(height).map(Batch::header).or(drafts.find(|header| header.height == height))
+    }
+
     /// Whether the batch is here, with or without its certificate.
     pub fn holds(&self, header: &Header) -> bool {
-        self.batch(header.height).is_some_and(|batch| batch.header() == header)
-            || self.drafts.iter().any(|draft| draft.header == *header)
+        self.header(header.height) == Some(header)
     }
 
     /// Drops the batches up to `settled` whose ids all expired before `forget_before_ms`.

@@ -41,6 +41,7 @@ impl Scenario {
                 burst: dice.one_of(&[1, 3, 6]),
                 odd_percent: dice.one_of(&[0, 10, 40]),
                 forced_percent: dice.one_of(&[0, 5, 30]),
+                lifetime_ms: u64::MAX,
             },
             healed_ms: dice.within(if is_long { 8_000..=20_000 } else { 1_500..=6_000 }),
             ..Self::calm(dice.any(), size)
@@ -50,6 +51,7 @@ impl Scenario {
         if dice.percent(2) {
             scenario.draw_standstill(dice);
         }
+        scenario.traffic.lifetime_ms = dice.one_of(&[600, u64::MAX, u64::MAX]);
         scenario
     }
 

@@ -51,6 +51,8 @@ pub struct Traffic {
     pub gap_ms: u64,
     /// The most transactions in one.
     pub burst: u64,
+    /// How long an ordinary transaction lives, unless that is near the network's limit.
+    pub lifetime_ms: u64,
     /// The share of repeated, barely alive and too long-lived transactions.
     pub odd_percent: u64,
     /// The share of submissions that come with a forced transaction.
@@ -152,6 +154,7 @@ impl Scenario {
             round_ms: 1_000,
             prunes: false,
             traffic: Traffic {
+                lifetime_ms: u64::MAX,
                 clients: 1,
                 gap_ms: 40,
                 burst: 3,

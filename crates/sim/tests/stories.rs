@@ -128,6 +128,31 @@ fn a_wiped_member_starts_midway_after_its_peers_have_pruned() {
     assert_eq!(coverage.count(Path::RecoveredFromWipe), 5);
 }
 
+/// The network allows five minutes, but no client has used them.
+#[test]
+fn a_wiped_member_goes_back_only_as_far_as_ids_really_live() {
+    let coverage = play(5, |seed| {
+        let mut scenario = Scenario { healed_ms: 10_000, ..Scenario::calm(seed, 4) };
+        (scenario.parameters.max_lifetime_ms, scenario.traffic.lifetime_ms) = (300_000, 1_000);
+        scenario.traffic.odd_percent = 0;
+        scenario.with(8_000, 100, &[2], Fault::Wipe)
+    });
+    assert_eq!(coverage.count(Path::MidwayStart), 5);
+    assert_eq!(coverage.count(Path::RecoveredFromWipe), 5);
+}
+
+/// Among ids that live a second, a few live for five minutes, and clients send them again.
+#[test]
+fn a_wiped_member_does_not_skip_a_long_lived_id_among_short_lived_ones() {
+    let coverage = play(5, |seed| {
+        let mut scenario = Scenario { healed_ms: 12_000, ..Scenario::calm(seed, 4) };
+        (scenario.parameters.max_lifetime_ms, scenario.traffic.lifetime_ms) = (300_000, 1_000);
+        scenario.traffic.odd_percent = 30;
+        scenario.with(8_000, 100, &[2], Fault::Wipe)
+    });
+    assert_eq!(coverage.count(Path::RecoveredFromWipe), 5);
+}
+
 /// The tear leaves promises that name a batch, and no batch. That is still an empty log.
 #[test]
 fn a_wiped_member_whose_first_write_tears_starts_midway_again() {

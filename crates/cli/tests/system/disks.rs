@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use larkspur_client::{Code, Outcome, Route};
@@ -147,39 +148,37 @@ async fn a_member_that_is_rolled_back_signs_again() {
     see_it_recover(stage, &forgotten).await;
 }
 
+/// The network allows an hour, and only one payment asks for more than six seconds.
 #[tokio::test]
 async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_every_live_id() {
-    const LIFETIME_MS: u32 = 12_000;
-    let mut stage = Stage::start(forgetful(LIFETIME_MS)).await;
-    let (till, load) = (stage.till.clone(), stage.till.keep_paying());
-    let mut needless = till.confirm(1).await.remove(0).certified;
-    while needless.header.height < Height(200) {
-        needless = till.confirm(1).await.remove(0).certified;
-    }
+    let mut stage = Stage::start(forgetful(3_600_000)).await;
+    let (lasting, till) = (stage.till.clone(), stage.till.with_lifetime(Duration::from_secs(6)));
+    stage.till = till.clone();
+    let load = till.keep_paying();
+    while till.confirm(1).await[0].certified.header.height < Height(200) {}
     drop(load);
-    let forgotten_ms = needless.header.log_time_ms + u64::from(LIFETIME_MS);
-    stage.round_once("the first batches are needless", |it| it.closed_ms > forgotten_ms).await;
-
-    // With the ledger stopped here, a newcomer needs these batches, and its peers prune them.
-    let needed = fill_files(&stage).await;
-    // Their ids lived half a lifetime, but a newcomer cannot know that, and goes back a whole one.
+    let pruned = fill_files(&stage).await;
+    let old = lasting.confirm(1).await.remove(0);
+    for _ in 0..40 {
+        till.confirm(1).await;
+    }
     let last = till.confirm(1).await.remove(0);
     stage.round_once("they are settled", |round| round.settled_head > last.position()).await;
     stage.round_once("their ids may go", |round| round.closed_ms > last.id.expiry_ms()).await;
-    stage.hit_all(Action::LedgerStall).await;
+    let round = stage.round().await.round;
     let _load = till.keep_paying();
-    let mut kept_by_peers = Height(u64::MAX);
+    while till.confirm(1).await[0].position().round < round {}
     for peer in [0, 1, 2].map(MemberId) {
-        let status = stage.status_once(peer, "prunes", |it| it.oldest_height > needed).await;
-        kept_by_peers = kept_by_peers.min(status.oldest_height);
+        stage.status_once(peer, "prunes", |status| status.oldest_height > pruned).await;
     }
-    let old = till.confirm(1).await.remove(0);
 
     stage.configure(VICTIM, |config| config.retention_seconds = 3_600);
     stage.hit(Action::Wipe, VICTIM).await;
     stage.cluster.wait_until_ready().await.unwrap();
     let start = stage.status_once(VICTIM, "has a log", |it| it.oldest_height > Height(0)).await;
-    assert!(Height(1) < start.oldest_height && start.oldest_height < kept_by_peers, "{start:?}");
+    // The search stops within a sixteenth of the way back.
+    let allowed = Height(100)..=old.certified.header.height;
+    assert!(allowed.contains(&start.oldest_height), "{start:?}");
     see_it_recover(stage, &old).await;
 }
 

@@ -18,20 +18,28 @@ use crate::stage::{POLL, within};
 pub struct Till {
     pub client: Client,
     pub key: Arc<SecretKey>,
+    lifetime: Duration,
     promised: Arc<Mutex<BTreeMap<Position, TxId>>>,
 }
 
 impl Till {
+    /// Its transactions are valid for half as long as the network allows.
     pub fn new(client: Client) -> Self {
-        Self { client, key: Arc::new(SecretKey::from_seed(&[1; 32])), promised: Arc::default() }
+        let lifetime =
+            Duration::from_millis(client.committee().parameters().max_lifetime_ms.into());
+        let key = Arc::new(SecretKey::from_seed(&[1; 32]));
+        Self { client, key, lifetime: lifetime / 2, promised: Arc::default() }
     }
 
-    /// New transactions, valid for half as long as the network allows.
+    /// The same till, with transactions that are valid for `lifetime`.
+    pub fn with_lifetime(&self, lifetime: Duration) -> Self {
+        Self { lifetime, ..self.clone() }
+    }
+
+    /// New transactions.
     pub fn sign(&self, count: usize, payload_bytes: usize) -> Vec<Transaction> {
-        let lifetime_ms = self.client.committee().parameters().max_lifetime_ms / 2;
-        let (payload, lifetime) =
-            (vec![7; payload_bytes], Duration::from_millis(lifetime_ms.into()));
-        (0..count).map(|_| self.client.draft(&payload, lifetime).sign(&self.key)).collect()
+        let payload = vec![7; payload_bytes];
+        (0..count).map(|_| self.client.draft(&payload, self.lifetime).sign(&self.key)).collect()
     }
 
     /// Notes a promise, which must not contradict an earlier one.

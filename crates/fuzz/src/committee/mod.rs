@@ -125,15 +125,17 @@ struct Disk {
     /// The newest batch's.
     header: larkspur_proof::Header,
     carry: Bytes,
+    transactions: Vec<larkspur_proof::Transaction>,
     body: Bytes,
 }
 
-codec_of_fields!(Disk { promises, header, carry, body });
+codec_of_fields!(Disk { promises, header, carry, transactions, body });
 
 impl Disk {
     fn recovered(self) -> Option<Recovered> {
         let id = Block::read(&mut self.body.clone()).ok()?.id();
-        let mut batch = Batch { carry: self.carry, ..SAMPLE.fork.clone() };
+        let entries = Arc::new(larkspur_proof::Entries::new(self.transactions, Vec::new()));
+        let mut batch = Batch { carry: self.carry, entries, ..SAMPLE.fork.clone() };
         Arc::make_mut(&mut batch.certified).header = self.header;
         Some(Recovered {
             promises: Some(self.promises),
@@ -154,7 +156,8 @@ pub const RESTART: Target = Target {
             let (_, batch) = world.certified.last_key_value().expect("every story certifies");
             let body = world.body.expect("a block came first").parts.concat().into();
             let (header, carry) = (batch.header().clone(), batch.carry.clone());
-            Disk { promises: world.promises, header, carry, body }.to_bytes()
+            let transactions = batch.entries.transactions().to_vec();
+            Disk { promises: world.promises, header, carry, transactions, body }.to_bytes()
         };
         stories().iter().map(disk).collect()
     },

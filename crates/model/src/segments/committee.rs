@@ -55,8 +55,11 @@ impl Segments {
 
     /// R4: a member with an empty disk learns ids only from the batches since it starts.
     pub(super) fn rebuild(&self, state: &mut State) {
-        let margin = if self.keeps(Rule::RebuildFromALifetimeBack) { LIFETIME } else { 0 };
-        let start = state.log.partition_point(|batch| batch.log_time + margin < state.closed);
+        let is_needless = |batch: &&Batch| match self.keeps(Rule::RebuildByExpiry) {
+            true => batch.entries.iter().all(|entry| entry.tx.expiry() < state.closed),
+            false => batch.log_time < state.closed,
+        };
+        let start = state.log.iter().take_while(is_needless).count();
         let live = state::entries(&state.log[start..]).filter(|(_, entry)| !entry.is_void);
         state.ids =
             live.map(|(_, entry)| entry.tx).filter(|tx| tx.expiry() >= state.closed).collect();

@@ -4,7 +4,7 @@ use stateright::Property;
 
 use super::{
     Segments,
-    state::{self, SEGMENT_LENGTH, State, Tx},
+    state::{self, LIFETIME, SEGMENT_LENGTH, State, Tx},
 };
 
 pub(super) fn always() -> Vec<Property<Segments>> {
@@ -28,6 +28,15 @@ pub(super) fn always() -> Vec<Property<Segments>> {
                 batch.entries.iter().all(|e| e.is_forced || e.tx.expiry() >= batch.log_time)
             })
         }),
+        Property::always(
+            "P5: an honest committee's log has no expiry over a lifetime ahead",
+            |model: &Segments, state: &State| {
+                let fits = |batch: &state::Batch| {
+                    batch.entries.iter().all(|e| e.tx.expiry() <= batch.log_time + LIFETIME)
+                };
+                model.liars || state.log.iter().all(fits)
+            },
+        ),
         Property::always("P8: the log has each slot that it has passed", |_, state: &State| {
             let mut passed = state.slots().filter(|(slot, _)| *slot < state::end(&state.log));
             passed.all(|slot| state.entries().any(|(at, e)| (at, e.tx) == slot && e.is_forced))

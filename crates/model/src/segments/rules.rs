@@ -25,8 +25,8 @@ pub enum Rule {
     FirstPositionOnly,
     /// S5: ids are forgotten by the close of the last absorbed round, and not by log time.
     ForgetByClose,
-    /// R4: a member with an empty disk starts a lifetime before that close.
-    RebuildFromALifetimeBack,
+    /// R4: a member with an empty disk starts by the ids' expiries, and not by log time.
+    RebuildByExpiry,
 
     /// G1: the ledger takes no batch that runs past the end of its segment.
     CheckSegmentLength,

@@ -76,9 +76,7 @@ impl Core {
         }
         let carry = self.log.adopt(&batch)?;
         self.signer.extend(batch.header())?;
-        let (header, entries) = (batch.header().clone(), batch.entries.clone());
-        let draft = Draft { header, carry: batch.carry.clone(), entries };
-        self.outbox.write(Record::Batch(draft, Source::Inline));
+        self.outbox.write(Record::Batch(Draft::of(&batch), Source::Inline));
         self.move_on(carry, &batch.entries)?;
         self.publish(batch);
         Ok(())

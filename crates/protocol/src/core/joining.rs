@@ -9,7 +9,7 @@ use super::{Core, pick};
 use crate::{
     Action, Halt, Marker, Message, Rank, Recipient, Report, Statement,
     budget::BLOCK_BYTES,
-    catch_up::{CatchUp, Holder, RUN_BATCHES, Search},
+    catch_up::{CatchUp, Holder, RUN_BATCHES, Search, Sources},
     clock::Repeat,
     limits::UNCERTIFIED_BLOCKS,
 };
@@ -203,10 +203,11 @@ impl Core {
             if answered.len() < self.committee.quorum() {
                 return self.ask(MemberSet(self.peers.linked().0 & !answered.0));
             }
-            let target = self.joining.goal_height();
+            let target = self.joining.goal_height().max(self.signer.floor());
             self.joining.maybe_certified = self.signer.high_qc().ballot.block.height;
             self.joining.phase = Phase::CatchingUp { target, since_ms: now_ms };
             if self.has_no_past() && target > Height(0) && !self.has_joined() {
+                self.signer.set_floor(target);
                 self.joining.search = Some(Search::new(target));
             }
             self.clock.passed(now_ms, 1);
@@ -280,9 +281,11 @@ impl Core {
             return Ok(());
         }
         let pick = |peers| pick(&mut self.rng, peers);
-        for (holder, from, count) in
-            self.joining.catch_up.plan(&self.clock, wanted, self.peers.heard(), pick)
-        {
+        let (heard, now_ms) = (self.peers.heard(), self.clock.now_ms);
+        let working = heard.iter().filter(|&peer| self.peers.is_working(peer, now_ms)).collect();
+        let plan =
+            self.joining.catch_up.plan(&self.clock, wanted, Sources { heard, working }, pick);
+        for (holder, from, count) in plan {
             self.outbox.act(match holder {
                 Holder::Peer(peer) => {
                     self.budgets.credit(peer, usize::from(count) * BLOCK_BYTES);

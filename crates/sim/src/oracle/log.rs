@@ -23,6 +23,8 @@ pub struct CertifiedLog {
     /// Every batch that an honest member has written, with the honest members who signed it.
     written: BTreeMap<Digest, (Draft, MemberSet)>,
     headers: Vec<(Header, Digest)>,
+    /// For each header, the latest expiry up to and including its batch.
+    latest_expiries_ms: Vec<u64>,
     history: History,
     positions: BTreeMap<TxId, Position>,
     receipts: BTreeMap<Position, TxId>,
@@ -41,6 +43,7 @@ impl CertifiedLog {
             dishonest,
             written: BTreeMap::new(),
             headers: Vec::new(),
+            latest_expiries_ms: Vec::new(),
             history: History::default(),
             positions: BTreeMap::new(),
             receipts: BTreeMap::new(),
@@ -56,6 +59,11 @@ impl CertifiedLog {
 
     pub fn headers_after(&self, height: Height) -> impl Iterator<Item = &Header> {
         self.headers.iter().skip(height.0 as usize).map(|(header, _)| header)
+    }
+
+    /// The latest expiry in the batches before `height`.
+    pub fn latest_expiry_before_ms(&self, height: Height) -> Option<u64> {
+        self.latest_expiries_ms.get(height.0.checked_sub(2)? as usize).copied()
     }
 
     pub fn has(&self, id: &TxId) -> bool {
@@ -129,6 +137,9 @@ impl CertifiedLog {
         }
         self.history.push(&header.digest());
         self.headers.push((header.clone(), header.digest()));
+        let expiries_ms = entries.transactions().iter().map(|tx| tx.id().expiry_ms());
+        let earlier_ms = self.latest_expiries_ms.last().copied().unwrap_or(0);
+        self.latest_expiries_ms.push(expiries_ms.fold(earlier_ms, u64::max));
 
         for (entry, transaction) in (0..).zip(entries.transactions()) {
             let (id, position) = (*transaction.id(), header.first.plus(entry));

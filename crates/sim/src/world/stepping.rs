@@ -1,7 +1,7 @@
 //! What a member's process does round its core: hand it events, and carry out its actions.
 
 use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
-use larkspur_protocol::{Action, Check, Event, Halt, Message, Recipient, Record, Write};
+use larkspur_protocol::{Action, Check, Event, Halt, Message, Recipient, Record, Source, Write};
 
 use super::{Happening, World, trace::Brief};
 use crate::{
@@ -172,8 +172,28 @@ impl World<'_> {
                 self.judge(verdict);
             }
         }
-        let verdict = self.hosts[host].disk.commit(write);
+        let derived = write.records.iter().find_map(|record| match record {
+            Record::Batch(draft, Source::Body(..)) if is_honest => Some(draft.header.height),
+            _ => None,
+        });
+        let verdict = self.hosts[host]
+            .disk
+            .commit(write)
+            .and_then(|()| derived.map_or(Ok(()), |height| self.check_ids_known(host, height)));
         self.judge(verdict);
+    }
+
+    /// R4: a member derives a batch only if it has every id that may not be forgotten by then.
+    /// Otherwise its batch is right only as long as no client sends one of them again.
+    fn check_ids_known(&self, host: usize, derived: Height) -> Verdict {
+        let disk = &self.hosts[host].disk;
+        let round = disk.header(Height(derived.0 - 1)).and_then(|it| self.ledger.round(it.round()));
+        let closed_ms = round.map_or(0, |inbox| inbox.round.header.closed_ms);
+        let unknown_ms = disk.first().and_then(|first| self.log.latest_expiry_before_ms(first));
+        // The expiry is 0 if those batches are empty.
+        let is_known = unknown_ms.is_none_or(|expiry_ms| expiry_ms < closed_ms.max(1));
+        ensure!(is_known, Promise::Agreement, "{host} derived {derived} without ids that it needs");
+        Ok(())
     }
 
     fn serve(&mut self, host: usize, to: MemberId, from: Height, count: u8) {

@@ -74,11 +74,11 @@ fn another_committee_is_refused_and_nothing_is_touched() {
 fn another_version_is_refused_and_nothing_is_touched() {
     let disk = Disk::with(&CHAIN[..5]);
     edit(&disk.path().join("manifest"), |bytes| {
-        *bytes = b"LKST\x02 and whatever version 2 keeps here".to_vec();
+        *bytes = b"LKST\x03 and whatever version 3 keeps here".to_vec();
         bytes.extend(crc32fast::hash(bytes).to_be_bytes());
     });
     let before = disk.contents();
-    assert!(matches!(disk.try_open(), Err(OpenError::Version { found: 2, expected: 1 })));
+    assert!(matches!(disk.try_open(), Err(OpenError::Version { found: 3, expected: 2 })));
     assert!(disk.contents() == before);
 }
 
