@@ -1,6 +1,7 @@
 //! Liars. Each runs the production core behind a mask that changes what it hears and says, and
 //! may sign whatever it likes with its own keys. All liars of a run act as one party.
 
+mod hand_overs;
 mod lanes;
 mod leaders;
 mod noise;
@@ -29,6 +30,12 @@ listed! {
         CrookedLeader,
         /// Leads as slowly, and for as long, as it can.
         SlowLeader,
+        /// Passes over leaders that are working.
+        SkippingLeader,
+        /// Has a few members vote for hand-overs to far views, and then withholds its own votes.
+        StrandingLeader,
+        /// Shows the next leader a false last block, for it to build on early.
+        DecoyLeader,
         /// Never proposes the victims' lanes.
         LaneCensor,
         /// Never proposes the ledger's rounds.
@@ -49,6 +56,8 @@ listed! {
         Secretive,
         /// Answers those who catch up with stale, forged or no data.
         FalseHistorian,
+        /// Tells the victims that it is much later than it is, and the rest that it is much earlier.
+        FalseClock,
         /// Sends far too much: requests, bundles, blocks, old messages and garbled ones.
         Flooder,
     }
@@ -218,6 +227,9 @@ fn attacks(lie: Lie) -> Vec<Box<dyn Attack>> {
         Lie::Usurper => vec![Box::<leaders::Usurper>::default(), yes_man],
         Lie::CrookedLeader => vec![Box::<leaders::Crook>::default(), yes_man],
         Lie::SlowLeader => Vec::new(),
+        Lie::SkippingLeader => vec![Box::new(hand_overs::Skipper), yes_man],
+        Lie::StrandingLeader => vec![Box::new(hand_overs::Strander)],
+        Lie::DecoyLeader => vec![Box::<hand_overs::Decoy>::default()],
         Lie::LaneCensor => vec![Box::new(leaders::LaneCensor)],
         Lie::InboxCensor => vec![Box::new(leaders::InboxCensor)],
         Lie::WithholdingLane => vec![Box::<lanes::Withholder>::default()],
@@ -228,6 +240,7 @@ fn attacks(lie: Lie) -> Vec<Box<dyn Attack>> {
         Lie::BadSigner => vec![Box::new(signers::BadSigner)],
         Lie::Secretive => vec![Box::new(signers::Secretive)],
         Lie::FalseHistorian => vec![Box::<noise::FalseHistorian>::default()],
+        Lie::FalseClock => vec![Box::new(noise::FalseClock)],
         Lie::Flooder => vec![Box::<noise::Flooder>::default()],
     }
 }

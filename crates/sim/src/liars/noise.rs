@@ -5,7 +5,7 @@ use std::sync::Arc;
 use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
 use larkspur_protocol::{
     Ballot, Block, BlockId, Bundle, Cursor, Event, Load, Message, Progress, Qc, Rank, Report,
-    Statement, Status, Timeout, View, Vote,
+    Statement, Status, Timeout, View, Vote, leader,
 };
 
 use super::{Attack, Means};
@@ -68,6 +68,21 @@ impl Attack for FalseHistorian {
     }
 }
 
+pub struct FalseClock;
+
+impl Attack for FalseClock {
+    fn say(&mut self, means: &mut Means, to: MemberId, mut message: Message) -> Option<Message> {
+        if let Message::Time(_, unix_ms) = &mut message {
+            let error_ms = means.dice.one_of(&[4_000, 3_600_000, u64::MAX]);
+            *unix_ms = match means.victims.contains(to) {
+                true => unix_ms.saturating_add(error_ms),
+                false => unix_ms.saturating_sub(error_ms),
+            };
+        }
+        Some(message)
+    }
+}
+
 /// It sends only what gets nobody blamed until `PATIENT_TICKS` have passed, as a flood from a
 /// member that is being ignored tests nothing.
 #[derive(Default)]
@@ -94,7 +109,11 @@ impl Flooder {
                 let mut rival = Arc::unwrap_or_clone(block);
                 rival.parent.height.0 += number / 2;
                 rival.log_time_ms += number;
-                means.messages.push((to, Message::Proposal(Arc::new(rival), progress)));
+                let early =
+                    Block { view: own_view(means, rival.view.plus(number)), ..rival.clone() };
+                for block in [rival, early] {
+                    means.messages.push((to, Message::Proposal(Arc::new(block), progress.clone())));
+                }
             }
         }
     }
@@ -115,7 +134,7 @@ impl Flooder {
         let (view, height) = (View(near(status.view.0)), Height(near(status.certified.0)));
         let digest = *keys::forged(means.draft()).id();
         let block = BlockId { height, digest: digest.hash() };
-        Some(match means.dice.within(1..=13) {
+        Some(match means.dice.within(1..=16) {
             1 => Message::ReportRequest(0),
             2 => Message::BatchesRequest(height, u8::MAX),
             3 => Message::BlocksRequest(self.proposal.as_ref()?.0.id(), Height(0)),
@@ -144,10 +163,23 @@ impl Flooder {
                 let orphan = Block { parent: block, ..Arc::unwrap_or_clone(proposed) };
                 Message::Proposal(Arc::new(orphan), progress)
             }
+            13 => {
+                let (proposed, progress) = self.proposal.clone()?;
+                let early = Block { view: own_view(means, view), ..Arc::unwrap_or_clone(proposed) };
+                Message::Proposal(Arc::new(early), progress)
+            }
+            14 => Message::TimeRequest(view.0),
+            15 => Message::Time(view.0, height.0),
             _ if self.said.is_empty() => return None,
             _ => means.dice.one_of(&self.said),
         })
     }
+}
+
+/// The first view from `first` on that the liar leads, or else the last that it does.
+fn own_view(means: &Means, first: View) -> View {
+    let mut views = (first.0..=u64::MAX).chain((0..first.0).rev()).map(View);
+    views.find(|&view| leader(&means.committee, view) == means.me).expect("each member leads")
 }
 
 impl Attack for Flooder {
