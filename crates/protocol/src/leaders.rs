@@ -1,13 +1,16 @@
 //! Who leads. A view's leader depends on its number alone, so members at any heights agree on it.
 //! Members that failed as leaders, or seem to be down, are skipped by skipping their views.
 
-use larkspur_proof::{Committee, Domain, MemberId, codec::Codec, codec_of_fields};
+use larkspur_proof::{Committee, Domain, MemberId, MemberSet, codec::Codec, codec_of_fields};
 
 use crate::View;
 
 const LOT: Domain = Domain::new("larkspur/lot/v1");
 /// For how many turns of the whole committee a failed leader is skipped.
 const BENCHED_ROTATIONS: u64 = 8;
+/// The most members that one hand-over passes over. V1 keeps whoever votes for it out of their
+/// views even if it gets no QC, so a liar can make each of those fail.
+const MOST_PASSED: usize = 3;
 
 /// E1: the leader of a view. Each member leads once in a rotation of n views, in an order drawn
 /// anew by lot. So no choice of seats lets liars lead one after another for long.
@@ -49,34 +52,37 @@ impl Bench {
     }
 
     /// E3: a view hands over to the next one whose leader is not benched. While the bench has room,
-    /// leaders that `passes_over` picks join it, until their rotation ends.
+    /// a few leaders that `passes_over` picks join it, until their rotation ends.
     pub fn hand_over(
         &mut self,
         committee: &Committee,
         view: View,
         passes_over: impl Fn(View, MemberId) -> bool,
     ) -> View {
-        let size = committee.size() as u64;
+        let (size, mut passed) = (committee.size() as u64, MemberSet::default());
         let is_next = |&later: &View| {
             let member = leader(committee, later);
             self.0.retain(|benched| benched.until > later);
             if self.0.iter().any(|benched| benched.member == member) {
                 return false;
             }
-            let is_passed = self.0.len() < committee.max_faulty() && passes_over(later, member);
+            let is_passed = self.0.len() < committee.max_faulty()
+                && (passed.len() < MOST_PASSED || passed.contains(member))
+                && passes_over(later, member);
             if is_passed {
+                passed.insert(member);
                 self.0.push(Benched { member, until: later.plus(size - later.0 % size) });
             }
             !is_passed
         };
-        // At most f are skipped in each of the two rotations that these views can touch.
+        // These views touch two rotations, and fewer than n of them can be skipped.
         (1..=size).map(|steps| view.plus(steps)).find(is_next).unwrap_or(view.next())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use larkspur_proof::{MemberSet, fixtures::Fixture};
+    use larkspur_proof::fixtures::Fixture;
 
     use super::*;
 
