@@ -37,15 +37,16 @@ impl Core {
     }
 
     /// E4: what a leader sent early counts once its view has begun, if it extends the block that
-    /// handed over. The leader may have been shown a false one, and will then propose afresh.
+    /// handed over. If that was a false one, or a TC came instead, the leader proposes afresh.
     pub(super) fn take_early_proposals(&mut self) {
         let (view, high) = (self.turn.view, self.signer.high_qc().ballot);
         let leader = self.turn.leader;
         while let Some(node) = self.early.of(leader).pop_back_if(|node| node.block.view <= view) {
-            let handed_over = (high.next_view == Some(view)).then_some(high.block);
-            if high.view == view
-                || self.newest_proposal().or(handed_over) == Some(node.block.parent)
-            {
+            let parent = node.block.parent;
+            // A member can miss the QC that handed over, and learn of the view from a later one.
+            let may_open =
+                high.view == view || (high.block, high.next_view) == (parent, Some(view));
+            if self.newest_proposal().map_or(may_open, |newest| newest == parent) {
                 self.take_proposal(node);
             }
         }

@@ -1,0 +1,70 @@
+//! Stories of leaders and time: rules E2 to E4, and T5.
+
+use larkspur_proof::{MemberId, MemberSet};
+use larkspur_sim::{Fault, Kind, Lie, Options, Outcome, Path, Scenario, Traffic, run};
+
+/// Enough load that a leader always has something to propose.
+fn busy(seed: u64, size: usize) -> Scenario {
+    let calm = Scenario::calm(seed, size);
+    Scenario { traffic: Traffic { gap_ms: 10, burst: 1, ..calm.traffic }, ..calm }
+}
+
+fn played(scenario: &Scenario) -> Outcome {
+    let outcome = run(scenario, Options::default());
+    assert_eq!(outcome.violation, None, "with seed {}", scenario.seed);
+    outcome
+}
+
+/// How many views failed, other than those that also do when nothing goes wrong.
+fn failed_views(scenario: &Scenario) -> u64 {
+    let count =
+        |it: &Scenario| played(it).coverage.count(Path::Tc).div_ceil(it.honest().len() as u64);
+    count(scenario) - count(&busy(scenario.seed, scenario.size))
+}
+
+/// The votes for a view's last blocks are lost. The next leader has built on them by then, and has
+/// to start afresh after the TC.
+#[test]
+fn early_blocks_on_one_that_got_no_qc_do_not_cost_their_leader_its_view() {
+    let lose_votes = |seed| {
+        busy(seed, 4).with(900 + 20 * seed, 200, &[0, 1, 2, 3], Fault::Mute(Some(Kind::Vote)))
+    };
+    let failed = Vec::from_iter((0..12).map(|seed| failed_views(&lose_votes(seed))));
+    assert_eq!(failed.iter().max(), Some(&1), "{failed:?}");
+}
+
+#[test]
+fn a_false_last_block_costs_no_view_but_the_liars() {
+    let decoy = |seed| {
+        let calm = busy(seed, 7);
+        let liars = MemberSet::from_iter(calm.leaders([3]).into_iter().map(MemberId));
+        Scenario { liars, lies: vec![Lie::DecoyLeader], healed_ms: 5_000, ..calm }
+    };
+    let failed = Vec::from_iter((0..8).map(|seed| failed_views(&decoy(seed))));
+    assert_eq!((failed.iter().min(), failed.iter().max()), (Some(&0), Some(&1)), "{failed:?}");
+}
+
+/// One liar leads view 3. The rest of its party would lead only at the rotation's end.
+#[test]
+fn one_last_block_strands_voters_for_only_a_few_views() {
+    let calm = Scenario::calm(0, 22);
+    let party = calm.leaders([3].into_iter().chain(16..22));
+    let liars = party.into_iter().map(MemberId).collect();
+    let scenario = Scenario { liars, lies: vec![Lie::StrandingLeader], healed_ms: 4_000, ..calm };
+    let outcome = played(&scenario);
+    let waits_ms = outcome.answers.iter().filter_map(|it| Some(it.confirmed_ms? - it.sent_ms));
+    let longest_ms = waits_ms.max().unwrap();
+    assert!((2_000..4_500).contains(&longest_ms), "{longest_ms} ms");
+}
+
+/// With an honest member's clock wrong too, there are f faults in all.
+#[test]
+fn liars_move_no_right_clock_and_do_not_keep_a_wrong_one_from_being_overruled() {
+    for seed in 0..4 {
+        let liars = MemberSet::from_iter([0, 1].map(MemberId));
+        let lying = Scenario { liars, lies: vec![Lie::FalseClock], ..busy(seed, 10) };
+        let scenario = lying.with(500, 11_000, &[5], Fault::WrongClock(3_600_000));
+        assert_eq!(played(&scenario).coverage.count(Path::ClockOverruled), 1);
+        assert_eq!(failed_views(&scenario), 0);
+    }
+}
