@@ -39,7 +39,7 @@ pub struct Block {
     pub parent: BlockId,
     /// Present if it is its view's last: the view to which it hands over.
     pub next_view: Option<View>,
-    /// Unix milliseconds, by the leader's clock.
+    /// Unix milliseconds, by the leader's time (T5).
     pub log_time_ms: u64,
     /// The ledger's round that it absorbs, before its bundles.
     pub round: Option<RoundHeader>,
