@@ -3,11 +3,13 @@
 
 Start it once on every host, with the same plan and the same folder from `larkspur init`.
 The hosts meet at the ledger's host before and after each run, and that one prints the figures.
+A member whose power is cut carries on when its command is given again.
 docs/performance.md has the commands, and plans/ the plans behind its figures.
 """
 
 import argparse
 import base64
+import itertools
 import json
 import os
 import shutil
@@ -32,8 +34,11 @@ DEFAULTS = {
     "down": [],  # members that are never started
     # Each is {"at_s", "action", "members"}. "with_leader" waits until one of those members leads.
     # "only_leader" spares all but the leader, from this fault and the later ones.
+    # "power_cut" freezes the member at that instant, and asks for its host's power to be cut.
     "faults": [],
 }
+# In a member's folder: the name and start of a run in which it may lose power.
+INTERRUPTED = "interrupted.json"
 
 
 class Meeting:
@@ -81,15 +86,16 @@ def usage(process):
 class Host:
     """What all three roles have: a fresh folder, a log, and at most one long-lived process."""
 
-    def __init__(self, args, run, folder):
+    def __init__(self, args, run, folder, is_fresh=True):
         self.args, self.run, self.process = args, run, None
         self.binary, self.dir = str(args.binaries.resolve() / run["binary"]), args.work / folder
-        shutil.rmtree(self.dir, ignore_errors=True)
-        shutil.copytree(args.net / folder, self.dir)
+        if is_fresh:
+            shutil.rmtree(self.dir, ignore_errors=True)
+            shutil.copytree(args.net / folder, self.dir)
         for key in self.dir.glob("*.key"):
             key.chmod(0o600)
         self.committee = json.loads((self.dir / "committee.json").read_text())
-        self.log = open(args.out / f"{run['name']}.{folder}.log", "w")
+        self.log = open(args.out / f"{run['name']}.{folder}.log", "a")
 
     def spawn(self, *words):
         words = [self.binary, *map(str, words)]
@@ -142,8 +148,8 @@ class Ledger(Host):
 
 
 class Member(Host):
-    def __init__(self, args, run):
-        super().__init__(args, run, f"member-{args.index}")
+    def __init__(self, args, run, is_fresh=True):
+        super().__init__(args, run, f"member-{args.index}", is_fresh)
         config = tomllib.loads((self.dir / "member.toml").read_text())
         flat = {key: value for key, value in config.items() if not isinstance(value, dict)}
         for table in config.keys() - flat.keys():
@@ -157,6 +163,9 @@ class Member(Host):
     def play(self, start):
         if self.args.index in self.run["down"]:
             return {}
+        if any(fault["action"] == "power_cut" for fault in self.run["faults"]):
+            (self.dir / INTERRUPTED).write_text(json.dumps([self.run["name"], start]))
+            os.sync()
         self.spawn("member", "--config", "member.toml")
         sleep_until(start)
         self.cpu_s, before = -usage(self.process)[0], self.counters()
@@ -169,6 +178,16 @@ class Member(Host):
                     self.wait_for_leader_among(fault["members"])
                 self.events.append([round(time.time() - start, 3), fault["action"]])
                 self.suffer(fault, start)
+        return self.finish(start, before)
+
+    def play_on(self, start):
+        """After a power cut: the run ends only once the member is back."""
+        self.spawn("member", "--config", "member.toml")
+        self.events.append([round(time.time() - start, 3), "power is back"])
+        self.note_when_ready(start)
+        return self.finish(start, {})
+
+    def finish(self, start, before):
         sleep_until(start + self.run["seconds"])
         self.account()
         counters = {name: value - before.get(name, 0) for name, value in self.counters().items()}
@@ -195,6 +214,10 @@ class Member(Host):
             threading.Thread(target=self.note_when_ready, args=[start], daemon=True).start()
         elif action in ("pause", "resume"):
             self.process.send_signal(signal.SIGSTOP if action == "pause" else signal.SIGCONT)
+        elif action == "power_cut":
+            self.process.send_signal(signal.SIGSTOP)
+            print(f"{self.run['name']}: cut the power of member {self.args.index}", flush=True)
+            signal.pause()
         else:
             verb = {"partition": "add", "heal": "del"}[action]
             others = (m for i, m in enumerate(self.committee["members"]) if i not in fault["members"])
@@ -265,8 +288,16 @@ def main():
     ledger = urllib.parse.urlparse(committee["ledger"]["url"])
     guests = len(committee["members"]) + args.loads if args.role == "ledger" else 0
     meeting = Meeting((ledger.hostname, ledger.port + 2), guests)
-    for run in json.loads(args.plan.read_text()):
-        run = DEFAULTS | run
+    runs = [DEFAULTS | run for run in json.loads(args.plan.read_text())]
+    interrupted = args.work / f"{args.role}-{args.index}" / INTERRUPTED
+    if interrupted.exists():
+        name, start = json.loads(interrupted.read_text())
+        run, *runs = itertools.dropwhile(lambda run: run["name"] != name, runs)
+        host = Member(args, run, is_fresh=False)
+        meeting.meet(host.play_on(start))
+        host.stop()
+        shutil.rmtree(host.dir)
+    for run in runs:
         host = {"ledger": Ledger, "member": Member, "load": Load}[args.role](args, run)
         try:
             _, notes = meeting.meet(host.play(meeting.meet()[0] + run["lead_seconds"]))
