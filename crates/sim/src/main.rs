@@ -1,6 +1,6 @@
 //! The simulator's command line.
 
-mod attacks;
+mod waits;
 
 use std::{num::NonZero, process::ExitCode, thread};
 
@@ -45,6 +45,12 @@ enum Command {
         #[arg(long, default_value_t = 40)]
         seconds: u64,
     },
+    /// Measures the wait with 10 of 31 members down, for each region of one continent.
+    Outages {
+        /// How long to measure each, in simulated time.
+        #[arg(long, default_value_t = 30)]
+        seconds: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -64,7 +70,8 @@ fn main() -> ExitCode {
             println!("{}", violation.as_ref().map_or("passed".into(), ToString::to_string));
             violation.is_none()
         }
-        Command::Attacks { seconds } => attacks::measure(seconds),
+        Command::Attacks { seconds } => waits::of_attacks(seconds),
+        Command::Outages { seconds } => waits::of_outages(seconds),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

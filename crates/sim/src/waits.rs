@@ -1,24 +1,41 @@
-//! What each lie costs honest members' clients, in simulated time. Only the network and the disks
+//! What a lie or an outage costs honest members' clients, in simulated time. Only the network and the disks
 //! take time here: there is no limit on CPU or bandwidth, so a flood looks cheaper than it is.
 
 use std::thread;
 
 use larkspur_proof::MemberId;
-use larkspur_sim::{Answer, Lie, Options, Scenario, Traffic, run};
+use larkspur_sim::{Answer, Fault, Lie, Options, Scenario, Traffic, run};
 
 /// Left out of the figures, as members refuse until they have found each other.
 const WARM_UP_MS: u64 = 2_000;
 
+/// With ten liars, for each lie.
+pub fn of_attacks(seconds: u64) -> bool {
+    let liars = (0..10).map(|nth| MemberId(3 * nth)).collect();
+    let attacked =
+        |&lie| (format!("{lie:?}"), Scenario { liars, lies: vec![lie], ..continent(seconds) });
+    measure(Lie::ALL.iter().map(attacked), seconds)
+}
+
+/// With ten down, for each region: all of it, and the lowest numbers of the others.
+pub fn of_outages(seconds: u64) -> bool {
+    let without = |region| {
+        let mut members = Vec::from_iter(0..31);
+        members.sort_by_key(|member| member % 4 != region);
+        (format!("region {region}"), continent(seconds).with(500, 1, &members[..10], Fault::Death))
+    };
+    measure((0..4).map(without), seconds)
+}
+
 /// Prints a table, and says whether every promise held.
-pub fn measure(seconds: u64) -> bool {
-    let lies = [None].into_iter().chain(Lie::ALL.iter().copied().map(Some));
-    let play = move |lie| (lie, run(&continent(lie, seconds), Options::default()));
-    let runs: Vec<_> = lies.map(|lie| thread::spawn(move || play(lie))).collect();
-    println!("| lie | p50 ms | p99 ms | most ms |\n|---|---|---|---|");
+fn measure(cases: impl Iterator<Item = (String, Scenario)>, seconds: u64) -> bool {
+    let cases = [("none".into(), continent(seconds))].into_iter().chain(cases);
+    let play = |(name, scenario)| thread::spawn(move || (name, run(&scenario, Options::default())));
+    let runs: Vec<_> = cases.map(play).collect();
+    println!("| fault | p50 ms | p99 ms | most ms |\n|---|---|---|---|");
     let mut have_held = true;
     for played in runs {
-        let (lie, outcome) = played.join().expect("a panic has been reported");
-        let name = lie.map_or("none".into(), |lie| format!("{lie:?}"));
+        let (name, outcome) = played.join().expect("a panic has been reported");
         let measured = WARM_UP_MS..WARM_UP_MS + seconds * 1_000;
         let answers = outcome.answers.iter().filter(|answer| measured.contains(&answer.sent_ms));
         let [p50, p99, most] = percentiles(answers, [50, 99, 100]);
@@ -32,7 +49,7 @@ pub fn measure(seconds: u64) -> bool {
 }
 
 /// Default settings, and enough load that every lane is always busy.
-fn continent(lie: Option<Lie>, seconds: u64) -> Scenario {
+fn continent(seconds: u64) -> Scenario {
     let round_trips_ms = [[1, 20, 60, 70], [20, 1, 45, 55], [60, 45, 1, 25], [70, 55, 25, 1]];
     let one_way = |row: [u64; 4]| row.map(|round_trip_ms| round_trip_ms.div_ceil(2)).to_vec();
     Scenario {
@@ -46,8 +63,6 @@ fn continent(lie: Option<Lie>, seconds: u64) -> Scenario {
             forced_percent: 0,
             lifetime_ms: u64::MAX,
         },
-        liars: (0..10).map(|nth| MemberId(3 * nth)).filter(|_| lie.is_some()).collect(),
-        lies: lie.into_iter().collect(),
         healed_ms: WARM_UP_MS + seconds * 1_000,
         ..Scenario::calm(0, 31)
     }
