@@ -1,4 +1,4 @@
-//! Stories of leaders and time: rules E2 to E4, and T5.
+//! Stories of leaders and time: rules E2 to E4, T4 and T5.
 
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_sim::{Fault, Kind, Lie, Options, Outcome, Path, Scenario, Traffic, run};
@@ -55,6 +55,33 @@ fn one_last_block_strands_voters_for_only_a_few_views() {
     let waits_ms = outcome.answers.iter().filter_map(|it| Some(it.confirmed_ms? - it.sent_ms));
     let longest_ms = waits_ms.max().unwrap();
     assert!((2_000..4_500).contains(&longest_ms), "{longest_ms} ms");
+}
+
+/// Two members say that they cannot lead, and do not, and the bench has room for only one. So views
+/// fail without a wait, and it is for the next leader to keep the pace.
+#[test]
+fn the_first_block_after_a_tc_waits_for_its_pace() {
+    let mut scenario = Scenario { delays_ms: vec![vec![1]], work_ms: 0, ..busy(0, 4) };
+    scenario.tuning.term_ms = 0;
+    for fault in [Fault::Retire, Fault::Mute(Some(Kind::Proposal))] {
+        scenario = scenario.with(0, 3_000, &[0, 2], fault);
+    }
+    let outcome = played(&scenario);
+    assert!(outcome.coverage.count(Path::Tc) > 40);
+    let times_ms = Vec::from_iter(outcome.published.values().map(|it| it.header.log_time_ms));
+    let shortest_ms = times_ms.windows(2).map(|pair| pair[1] - pair[0]).min().unwrap();
+    assert!(shortest_ms >= scenario.tuning.block_ms, "{shortest_ms} ms");
+}
+
+/// All say that they cannot lead, and no block gets a QC.
+#[test]
+fn after_a_rotation_of_failed_views_each_takes_a_timeout() {
+    let mut scenario = Scenario { delays_ms: vec![vec![1]], work_ms: 0, ..busy(0, 7) };
+    for fault in [Fault::Retire, Fault::Mute(Some(Kind::Vote))] {
+        scenario = scenario.with(500, 8_000, &[0, 1, 2, 3, 4, 5, 6], fault);
+    }
+    let failed = failed_views(&scenario);
+    assert!((7..=7 + 8_000 / scenario.tuning.timeout_ms).contains(&failed), "{failed}");
 }
 
 /// With an honest member's clock wrong too, there are f faults in all.
