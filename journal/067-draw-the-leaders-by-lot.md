@@ -32,4 +32,9 @@ the committee for f seconds, once: the story `f_liars_who_lead_in_a_row_cost_abo
 A secret order would need a random beacon, which needs threshold keys.
 
 The stride had kept neighbours in number apart, as they tend to fail together. We could give that up only
-because members that are down are now passed over, however many come in a row (journal 065).
+because members that are down are now passed over, up to three in a row (journal 065).
+
+At first there was no such limit. But whoever votes for a last block may not vote in the views that it skips
+(V1), even if it gets no QC. A liar that shows such blocks to a few members, and whose party then withholds its
+votes, makes all those views fail, from any seat. Among 31 simulated members the longest wait was 9,088 ms
+without the limit, and 2,025 ms with it. `one_last_block_strands_voters_for_only_a_few_views` plays that with 22.
