@@ -28,6 +28,7 @@ pub const LEDGER_API: Target = Target {
             grpc("Ledger/Post", &v1::PostRequest { batches }),
             grpc("Ledger/Force", &v1::ForceRequest { transaction: unexpired(8).bytes().clone() }),
             grpc("Ledger/Rounds", &v1::RoundsRequest { from_round: 1 }),
+            grpc("Ledger/Read", &v1::ReadRequest { from_height: 1, count: 2 }),
             post_json("/v1/forced", &unexpired(9)),
             b"GET /v1/rounds/1\n".into(),
         ];
