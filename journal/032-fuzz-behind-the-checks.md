@@ -38,7 +38,25 @@ overloaded machine. Some rows add up several runs.
 | `names` | 121 | 600,161 | | `ledger_api` | 422 | 185,154 |
 | `settings` | 121 | 193,906 | | `client` | 602 | 15,781 |
 
-These are short runs. `liar`, `ledger_files` and `client` are slow, and far from exhausted.
+Later runs gave more to the slow targets, and to those that were new or changed. Several at a time shared
+three or four cores, most of them with `SANITIZER=leak`. These are on top of the runs above.
+
+| target | seconds | executions | | target | seconds | executions |
+|---|---|---|---|---|---|---|
+| `admin_api` | 601 | 158,325 | | `message` | 541 | 11,774,561 |
+| `client` | 1,504 | 47,955 | | `pem` | 61 | 444,568 |
+| `history`, once fixed | 301 | 262,309 | | `restart` | 541 | 1,652,070 |
+| `ledger_api` | 1,142 | 626,945 | | `settled_log` | 362 | 102,535 |
+| `ledger_files` | 3,006 | 25,463 | | `store_files` | 1,142 | 155,992 |
+| `ledger_readers` | 1,604 | 31,128 | | `tally`, once fixed | 306 | 258,025 |
+| `liar` | 1,924 | 161,890 | | `topology` | 61 | 125,977 |
+| `link` | 1,604 | 348,886 | | `watcher_api` | 362 | 195,715 |
+| `member_api` | 601 | 105,403 | | `watcher_files` | 1,127 | 6,534 |
+
+Each of the eleven decoders of the Python SDK took 30,000 changed inputs, and each of the TypeScript
+SDK's 3,000.
+
+These are still short runs. `liar`, `client` and the files' targets were finding new paths at the end.
 
 ## What it found
 
@@ -52,7 +70,8 @@ Two bugs, both in the store, and both only when damage leaves the checksums righ
 Reading for the same mistakes found a third: the ledger sized a buffer by offsets from its file of
 rounds. Each of the three has a unit test. Two sums of running indexes in the store now saturate too.
 
-Nothing that came from the network caused a failure.
+Nothing that came from the network caused a failure in the first runs.
+[Journal 072](072-fuzz-what-comes-round-the-message.md) has what the later ones found.
 
 ## What failed
 
@@ -61,6 +80,4 @@ It leaves them out now, and runs about ten times a second.
 
 ## What is not fuzzed
 
-TLS, HTTP/2 framing and PEM files, which are libraries' work. The greeting and the length prefix on
-a link between members. The watcher's HTTP interface (the formats that it takes are fuzzed). What
-`check` makes of a history once it has decoded.
+At first, the links, the watcher and `check`. Journal 072 has the list as it is now.
