@@ -70,6 +70,14 @@ pub struct Report {
     pub late_max_ms: f64,
     /// Refused `submit` rows, by code.
     pub refusals: BTreeMap<String, u64>,
+    /// The median wait of those, from due to refused; 0 if there were none.
+    pub refusal_p50_ms: f64,
+    /// Its 99th percentile.
+    pub refusal_p99_ms: f64,
+    /// The longest.
+    pub refusal_max_ms: f64,
+    /// How many confirmations came in each second, whenever their rows were due.
+    pub confirmations: Vec<u64>,
     /// The rows of every other kind.
     pub other_rows: BTreeMap<Kind, Counts>,
     /// How many entries of the settled log were checked.
@@ -97,6 +105,8 @@ pub struct Window {
     pub p50_ms: Option<f64>,
     /// Its 99th percentile.
     pub p99_ms: Option<f64>,
+    /// The median wait of those that were confirmed, which under overload is still finite.
+    pub confirmed_p50_ms: f64,
     /// The most that were in flight during it.
     pub peak_in_flight: u64,
     /// Whether more than f members were faulty during it, so that P3 promised nothing.
@@ -179,6 +189,10 @@ impl Report {
             late_p99_ms: tally.lateness.finite_percentile_ms(99),
             late_max_ms: tally.lateness.finite_percentile_ms(100),
             refusals: tally.refusals,
+            refusal_p50_ms: tally.refusal_waits.finite_percentile_ms(50),
+            refusal_p99_ms: tally.refusal_waits.finite_percentile_ms(99),
+            refusal_max_ms: tally.refusal_waits.finite_percentile_ms(100),
+            confirmations: tally.confirmations,
             other_rows: tally.other_rows,
             log_entries: tally.log_entries,
             seed: tally.run.seed,
@@ -214,6 +228,7 @@ fn windows_of(tally: &Tally, seconds: usize, beyond_f_ms: &[Range<u64>]) -> Vec<
             counts: all.counts,
             p50_ms: all.waits.percentile_ms(50, all.counts.offered),
             p99_ms: all.waits.percentile_ms(99, all.counts.offered),
+            confirmed_p50_ms: all.waits.finite_percentile_ms(50),
             peak_in_flight: peaks.iter().skip(start_s).take(seconds).copied().max().unwrap_or(0),
             beyond_f: beyond_f_ms.iter().any(|span| span.start < end_ms && start_ms < span.end),
         }

@@ -17,7 +17,7 @@ use crate::{
     load::{Kind, Share},
 };
 
-const MAGIC: &[u8; 5] = b"LKTA\x01";
+const MAGIC: &[u8; 5] = b"LKTA\x02";
 const MAX_UNPACKED_BYTES: u64 = 1 << 30;
 
 /// Counts come from files, so they may be anything.
@@ -89,6 +89,9 @@ pub struct Tally {
     pub(super) seconds: Vec<Span>,
     pub(super) waits: Waits<3>,
     pub(super) lateness: Waits<2>,
+    pub(super) refusal_waits: Waits<2>,
+    /// By the second in which they came, not that in which their rows were due.
+    pub(super) confirmations: Vec<u64>,
     pub(crate) timeline: Timeline,
     pub(super) other_rows: BTreeMap<Kind, Counts>,
     pub(super) refusals: BTreeMap<String, u64>,
@@ -107,6 +110,8 @@ impl Tally {
             seconds: Vec::new(),
             waits: Waits::default(),
             lateness: Waits::default(),
+            refusal_waits: Waits::default(),
+            confirmations: Vec::new(),
             timeline: Timeline::default(),
             other_rows: BTreeMap::new(),
             refusals: BTreeMap::new(),
@@ -130,8 +135,10 @@ impl Tally {
         if confirmed {
             second.waits.record(row.wait_us, 1);
             self.waits.record(row.wait_us, 1);
+            *slot(&mut self.confirmations, (row.due_us + row.wait_us) / 1_000_000) += 1;
         } else if let Outcome::Refused(code) = &row.outcome {
             *self.refusals.entry(code.clone()).or_default() += 1;
+            self.refusal_waits.record(row.wait_us, 1);
         }
         let after_ms = |us: u64| (row.due_us + us) / 1000;
         self.timeline.record(after_ms(0), after_ms(row.late_us), after_ms(row.wait_us), confirmed);
@@ -149,6 +156,10 @@ impl Tally {
         (0..).zip(&other.seconds).for_each(|(at, span)| slot(&mut self.seconds, at).merge(span));
         self.waits.merge(&other.waits);
         self.lateness.merge(&other.lateness);
+        self.refusal_waits.merge(&other.refusal_waits);
+        for (second, count) in (0..).zip(other.confirmations) {
+            *slot(&mut self.confirmations, second) += count;
+        }
         self.timeline.merge(&other.timeline);
         for (kind, counts) in other.other_rows {
             self.other_rows.entry(kind).or_default().merge(counts);

@@ -22,6 +22,10 @@ impl Display for Report {
         for (code, count) in &self.refusals {
             writeln!(f, "            {count} refused as {code}")?;
         }
+        if self.counts.refused > 0 {
+            let (p50, p99, max) = (self.refusal_p50_ms, self.refusal_p99_ms, self.refusal_max_ms);
+            writeln!(f, "refusals    came after {p50} ms at p50, {p99} at p99 and {max} at most")?;
+        }
         if self.forced > 0 {
             let (accepted, settled, rounds) =
                 (self.forced, self.forced_settled, self.forced_max_rounds);
