@@ -320,19 +320,16 @@ impl Core {
         }
     }
 
-    /// Whether a transaction taken now would probably have to wait long.
+    /// R6: whether the member is out of touch. Within reach of a quorum it waits out several failed
+    /// views: they come with any large backlog, and it cannot be level again until that is gone.
     fn is_stalled(&self) -> bool {
         let Tuning { timeout_ms, idle_ms, .. } = self.tuning;
         let waited_ms = self.clock.now_ms - self.certifying.moved_ms;
-        let has_work = self
-            .lane
-            .stuck_since_ms()
-            .is_some_and(|since| self.clock.now_ms - since >= 2 * timeout_ms);
         // A busy peer may be slow to answer a ping, but fresh certificates show a working quorum.
         let lacks_quorum = |peers: MemberSet| peers.len() + 1 < self.committee.quorum();
         lacks_quorum(self.peers.linked())
             || (lacks_quorum(self.peers.heard()) && waited_ms >= timeout_ms)
-            || waited_ms >= 2 * timeout_ms + if has_work { 0 } else { 2 * idle_ms }
+            || waited_ms >= 2 * (timeout_ms + idle_ms)
     }
 
     /// T5: the time by which log time is proposed and judged.

@@ -55,6 +55,8 @@ pub struct Outcome {
     pub coverage: Coverage,
     /// What became of each transaction that an honest member was given, and answered for.
     pub answers: Vec<Answer>,
+    /// When each host that stopped serving because it saw no progress first did so.
+    pub stalled_ms: BTreeMap<usize, u64>,
     /// Each different header that an honest member published.
     pub published: BTreeMap<(Height, Digest), Arc<CertifiedHeader>>,
     /// For each lane and height, the honest members that said they had checked it.

@@ -1,7 +1,7 @@
 //! What a member's process does round its core: hand it events, and carry out its actions.
 
 use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
-use larkspur_protocol::{Action, Check, Event, Halt, Message, Recipient, Record, Source, Write};
+use larkspur_protocol::{Action, Check, Event, Halt, Message, Reason, Recipient, Record, Source, Write};
 
 use super::{Happening, World, trace::Brief};
 use crate::{
@@ -60,6 +60,9 @@ impl World<'_> {
             self.judge(Promise::Level.broken(format!("{host} is level at {}", status.certified)));
         }
         self.check_unread(host, status.unread);
+        if (before.refusing, status.refusing) == (None, Some(Reason::Stalled)) {
+            self.outcome.stalled_ms.entry(host).or_insert(self.now_ms);
+        }
         if (status.view, status.voting) != (before.view, before.voting) {
             self.trace(format_args!("{host} is at {status:?}"));
         }

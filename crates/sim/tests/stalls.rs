@@ -1,0 +1,56 @@
+//! When a member calls itself stalled (R6), and when it does not.
+
+use std::ops::Range;
+
+use larkspur_sim::{Fault, Kind, Options, Scenario, Traffic, run};
+
+const BEGINS_MS: u64 = 2_000;
+const EVERYONE: [u8; 4] = [0, 1, 2, 3];
+
+/// Asserts that `fault` stalls just these members, each this long after it began.
+fn assert_stalls(
+    (fault, targets, for_ms): (Fault, &[u8], u64),
+    stalled: &[u8],
+    after_ms: Range<u64>,
+) {
+    for seed in 0..10 {
+        let scenario = Scenario::calm(seed, 4).with(BEGINS_MS, for_ms, targets, fault);
+        let outcome = run(&scenario, Options::default());
+        assert_eq!(outcome.violation, None, "with seed {seed}");
+        let stalls = outcome.stalled_ms;
+        let is_timely = |at_ms: &u64| after_ms.contains(&(at_ms - BEGINS_MS));
+        assert!(
+            stalls.keys().copied().eq(stalled.iter().copied().map(usize::from))
+                && stalls.values().all(is_timely),
+            "with seed {seed}: {stalls:?}"
+        );
+    }
+}
+
+#[test]
+fn a_member_without_links_to_a_quorum_stalls_at_once() {
+    assert_stalls((Fault::LinksDown, &[2], 2_000), &[2], 0..100);
+}
+
+#[test]
+fn a_member_that_no_quorum_answers_stalls_within_a_second() {
+    assert_stalls((Fault::Partition, &[2], 2_000), &[2], 400..1_000);
+}
+
+#[test]
+fn members_that_hear_each_other_wait_out_a_few_failed_views() {
+    assert_stalls((Fault::Mute(Some(Kind::Vote)), &EVERYONE, 1_500), &[], 0..0);
+}
+
+#[test]
+fn members_that_hear_each_other_stall_if_views_go_on_failing() {
+    assert_stalls((Fault::Mute(Some(Kind::Vote)), &EVERYONE, 5_000), &EVERYONE, 2_800..3_200);
+}
+
+#[test]
+fn an_idle_committee_is_not_stalled() {
+    let mut scenario = Scenario { healed_ms: 20_000, ..Scenario::calm(0, 4) };
+    scenario.traffic = Traffic { clients: 0, ..scenario.traffic };
+    let outcome = run(&scenario, Options::default());
+    assert_eq!((outcome.violation, outcome.stalled_ms.len()), (None, 0));
+}
