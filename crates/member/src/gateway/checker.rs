@@ -77,7 +77,11 @@ fn all_signed<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> bool
 
 /// Gives the core whatever has no position yet and may get one, and sees to the rest.
 fn hand_over(shared: &Arc<Shared>, core: &Core, slices: &mut [Slice]) {
-    let place = shared.refusing().map_or_else(|| reserve(shared, core), Err);
+    let place = reserve(shared, core);
+    if place.as_ref().is_err_and(|&code| code == Code::Overloaded) {
+        // Turn by turn, the last in line would hear of it minutes from now.
+        shared.queue.shed_all(Code::Overloaded);
+    }
     let refusing = place.as_ref().err().copied();
     let mut fresh = Vec::new();
     for slice in slices {
@@ -95,11 +99,12 @@ fn hand_over(shared: &Arc<Shared>, core: &Core, slices: &mut [Slice]) {
     }
 }
 
-/// A place in the core's queue. It is taken first, so that no waiter is added in vain.
+/// A place in the core's queue, or why there is none. It is taken first, so that no waiter is added in vain.
 fn reserve<'a>(
     shared: &Shared,
     core: &'a Core,
 ) -> Result<mpsc::Permit<'a, Vec<Transaction>>, Code> {
+    shared.refusing().map_or(Ok(()), Err)?;
     let reserved = async { tokio::time::timeout(CORE_PATIENCE, core.reserve()).await };
     shared.runtime.block_on(reserved).map_err(|_| Code::Overloaded)?.map_err(|_| Code::ShuttingDown)
 }

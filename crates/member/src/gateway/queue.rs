@@ -1,5 +1,8 @@
 //! Submissions that wait for a checker: one line for each connection, served by start-time fair
 //! queueing over the time that checking them really took.
+//!
+//! A refusal is of use only if it is prompt. So a line is cut short as submissions arrive, and what
+//! has joined it is not refused for having waited, unless its client forges.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -19,12 +22,11 @@ use super::{
 const TURN: usize = 256;
 /// How much of a turn a forger gets, as each of its signatures may need a check of its own.
 const FORGER_TURN: usize = 64;
-/// How long a submission may wait, if its client has lately been refused.
+/// How long a forger's submission may wait.
 const PATIENCE: Duration = Duration::from_millis(500);
-/// How long it may wait otherwise: enough to check a burst that fills the largest lane.
-const BURST_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a line may be, if its client has lately been told that the member is overloaded.
-const OVERLOADED_LINE: usize = 16 * TURN;
+/// How long a line may be, if its client has lately been told that the member is overloaded, or
+/// the member takes nothing.
+const SHORT_LINE: usize = 16 * TURN;
 const LATELY: Duration = Duration::from_secs(1);
 /// Overload that goes on for this long is no burst. Its client may then have in flight only what
 /// it has had confirmed `LATELY`, and a turn more, so that the lane holds about a second of work.
@@ -80,10 +82,6 @@ impl Record {
             _ => usize::MAX,
         }
     }
-
-    fn patience(&self, now: Instant) -> Duration {
-        if self.is_forger(now) || self.is_overloading(now) { PATIENCE } else { BURST_PATIENCE }
-    }
 }
 
 /// The front of one client's line.
@@ -121,14 +119,14 @@ pub(super) struct Queue {
 impl Queue {
     /// How many more `client` may queue. A long line and a full lane absorb a burst, but under
     /// lasting overload they would only make every answer late, other clients' included.
-    pub(super) fn room(&self, client: &Client, now: Instant) -> usize {
+    pub(super) fn room(&self, client: &Client, is_refusing: bool, now: Instant) -> usize {
         let allowance = match &*client.record.lock() {
-            record if record.is_overloading(now) => record.allowance(now),
+            record if is_refusing || record.is_overloading(now) => record.allowance(now),
             _ => return usize::MAX,
         };
         let lines = self.lines.lock();
         let line = lines.by_connection.get(&client.connection.id);
-        let in_line = OVERLOADED_LINE.saturating_sub(line.map_or(0, |line| line.waiting.len()));
+        let in_line = SHORT_LINE.saturating_sub(line.map_or(0, |line| line.waiting.len()));
         in_line.min(allowance.saturating_sub(client.holds(Resource::Transactions)))
     }
 
@@ -183,6 +181,12 @@ impl Queue {
             || lines.by_connection.values().map(|line| line.waiting.len()).sum::<usize>() >= TURN
     }
 
+    /// Refuses what waits.
+    pub(super) fn shed_all(&self, code: Code) {
+        let mut lines = self.lines.lock();
+        refuse(lines.by_connection.values_mut().flat_map(|line| line.waiting.drain(..)), code);
+    }
+
     /// Refuses what waits, and all that comes later.
     pub(super) fn close(&self) {
         let mut lines = self.lines.lock();
@@ -193,12 +197,11 @@ impl Queue {
 }
 
 impl Lines {
-    /// Refuses what has waited too long, and forgets empty lines.
+    /// Refuses what forgers have had waiting too long, and forgets empty lines.
     fn shed_stale(&mut self, now: Instant) {
         self.by_connection.retain(|_, Line { client, waiting, busy }| {
-            let patience = client.record.lock().patience(now);
-            let stale = waiting.partition_point(|queued| now - queued.ticket.arrived > patience);
-            if stale > 0 {
+            let stale = waiting.partition_point(|queued| now - queued.ticket.arrived > PATIENCE);
+            if stale > 0 && client.record.lock().is_forger(now) {
                 client.record.lock().note_overload(now);
                 refuse(waiting.drain(..stale), Code::Overloaded);
             }
@@ -292,8 +295,9 @@ mod tests {
         let (queue, client, start) = (Queue::default(), client(&shares(), 1, 1), Instant::now());
         queue.push(Submission::dummies(&client, 96, start));
         client.record.lock().note_overload(start);
-        assert_eq!(queue.room(&client, start), OVERLOADED_LINE - 96);
-        assert_eq!(queue.room(&client, start + LATELY), usize::MAX);
+        assert_eq!(queue.room(&client, false, start), SHORT_LINE - 96);
+        assert_eq!(queue.room(&client, false, start + LATELY), usize::MAX);
+        assert_eq!(queue.room(&client, true, start + LATELY), SHORT_LINE - 96);
     }
 
     #[test]
@@ -304,21 +308,22 @@ mod tests {
             let now = start + Duration::from_millis(ms);
             client.record.lock().note_overload(now);
             client.record.lock().note_confirmed(20, now);
-            queue.room(&client, now)
+            queue.room(&client, false, now)
         };
-        assert!((0..5_000).step_by(10).all(|ms| room_at(ms) == OVERLOADED_LINE));
+        assert!((0..5_000).step_by(10).all(|ms| room_at(ms) == SHORT_LINE));
         assert!((room_at(5_000) + 1_000 - TURN).abs_diff(2_000) < 20);
-        assert_eq!(room_at(6_000), OVERLOADED_LINE, "after a pause, it is a new burst");
+        assert_eq!(room_at(6_000), SHORT_LINE, "after a pause, it is a new burst");
     }
 
     #[test]
-    fn a_burst_may_wait_longer_than_a_client_that_is_being_refused() {
+    fn only_a_forger_is_refused_for_having_waited() {
         let (queue, shares, start) = (Queue::default(), shares(), Instant::now());
-        let (bursting, flooding) = (client(&shares, 1, 1), client(&shares, 2, 1));
-        queue.push(Submission::dummies(&bursting, 1, start));
-        queue.push(Submission::dummies(&flooding, 10, start));
+        let (flooding, forging) = (client(&shares, 1, 1), client(&shares, 2, 1));
+        queue.push(Submission::dummies(&flooding, 1, start));
+        queue.push(Submission::dummies(&forging, 10, start));
         flooding.record.lock().note_overload(start);
-        for (after_ms, left) in [(500, 11), (501, 1), (2_000, 1), (2_001, 0)] {
+        forging.record.lock().note_forgery(start);
+        for (after_ms, left) in [(500, 11), (501, 1), (60_000, 1)] {
             queue.lines.lock().shed_stale(start + Duration::from_millis(after_ms));
             assert_eq!(shares.used(Resource::Transactions), left);
         }

@@ -151,13 +151,13 @@ impl Stream {
 
     /// Refuses what can be refused cheaply, and queues the rest for the checkers.
     pub(super) fn submit(&mut self, transactions: &[Bytes]) {
-        let arrived = Instant::now();
-        let room = self.shared.queue.room(&self.outbox.client, arrived);
-        let (mut taken, mut overloaded) = (Vec::new(), Vec::new());
+        let (arrived, refusing) = (Instant::now(), self.shared.refusing());
+        let room = self.shared.queue.room(&self.outbox.client, refusing.is_some(), arrived);
+        let (mut taken, mut left_out) = (Vec::new(), Vec::new());
         for (number, bytes) in (self.received..).zip(transactions) {
             let issue = || Ticket::issue(&self.outbox, number, bytes.len(), arrived);
             let Some(ticket) = (taken.len() < room).then(issue).flatten() else {
-                overloaded.push(number);
+                left_out.push(number);
                 continue;
             };
             match parse(bytes, &self.shared.committee) {
@@ -166,9 +166,11 @@ impl Stream {
             }
         }
         self.received += transactions.len() as u64;
-        if !overloaded.is_empty() {
-            self.outbox.client.record.lock().note_overload(arrived);
-            self.outbox.refuse(overloaded, Code::Overloaded.into());
+        if !left_out.is_empty() {
+            if refusing.is_none() {
+                self.outbox.client.record.lock().note_overload(arrived);
+            }
+            self.outbox.refuse(left_out, refusing.unwrap_or(Code::Overloaded).into());
         }
         self.shared.queue.push(taken);
     }
