@@ -25,6 +25,8 @@ pub struct Options {
     /// Every submission ends within this time.
     pub deadline: Duration,
     /// How long a transaction that no member takes is tried again before it ends as refused.
+    /// It is half of this while members are overloaded. While they are only behind, and
+    /// confirmations keep coming, it is tried until the deadline.
     pub refuse_after: Duration,
     /// No member is doubted, and nothing is sent twice, before an answer is this late. Keep it
     /// above the usual wait.

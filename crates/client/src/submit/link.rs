@@ -105,6 +105,11 @@ impl Link {
         self.attempts.len() >= self.window
     }
 
+    /// Whether it holds all that we would send to any member, however willing.
+    pub fn holds_the_most(&self) -> bool {
+        self.attempts.len() >= MAX_WINDOW
+    }
+
     pub fn has_room(&self, now: Instant) -> bool {
         !self.is_full() && now >= self.resting_until
     }

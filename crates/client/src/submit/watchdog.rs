@@ -144,3 +144,75 @@ impl Watchdog {
         self.clock_read_at = now;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+    use crate::submit::link::Attempt;
+
+    const HEDGE_AFTER: Duration = Duration::from_millis(300);
+    const BATCH_EVERY: Duration = Duration::from_millis(10);
+
+    struct Scene {
+        watchdog: Watchdog,
+        height: Height,
+        now: Instant,
+    }
+
+    impl Scene {
+        /// Every confirmation has taken `wait_ms` for long.
+        fn used_to(wait_ms: u64) -> Self {
+            let start = Instant::now();
+            let (watchdog, now) = (Watchdog::new(2, HEDGE_AFTER, start), start + ms(wait_ms));
+            let mut scene = Self { watchdog, height: Height(0), now };
+            (0..100).for_each(|_| scene.batch(wait_ms));
+            scene
+        }
+
+        fn batch(&mut self, wait_ms: u64) {
+            (self.height, self.now) = (self.height.next(), self.now + BATCH_EVERY);
+            for _ in 0..USUAL_WAIT_OF {
+                self.watchdog.confirmed(MemberId(1), self.height, self.now - ms(wait_ms), self.now);
+            }
+        }
+
+        /// How long the trial of a silent member lasts, while another confirms after `wait_ms`.
+        fn trial(mut self, wait_ms: u64, batch: impl Fn(&mut Self)) -> Duration {
+            let (mut link, began) = (Link::new(MemberId(0), self.now), self.now);
+            let sent_at = began - ms(wait_ms).max(HEDGE_AFTER);
+            link.send(
+                Fixture::new(4).transaction(0, 0),
+                Attempt { ticket: 0, sent_at, spare: false },
+            );
+            while !self.watchdog.convicts(&mut link, self.now) {
+                assert!(self.now - began < ms(60_000), "it is never convicted");
+                batch(&mut self);
+            }
+            self.now - began
+        }
+    }
+
+    fn ms(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn a_trial_lasts_longer_by_as_much_as_the_usual_wait_is_late() {
+        let trial = |wait_ms| Scene::used_to(wait_ms).trial(wait_ms, |scene| scene.batch(wait_ms));
+        assert!((GRACE..2 * GRACE).contains(&trial(100)));
+        assert_eq!(trial(300), trial(100));
+        assert!((trial(2_000) - trial(100)).abs_diff(ms(2_000) - HEDGE_AFTER) < ms(30));
+    }
+
+    #[test]
+    fn a_backlog_that_is_gone_soon_stops_holding_up_trials() {
+        // One confirmation a batch is too few to move the mean.
+        let trickle = |scene: &mut Scene| {
+            (scene.height, scene.now) = (scene.height.next(), scene.now + BATCH_EVERY);
+            scene.watchdog.confirmed(MemberId(1), scene.height, scene.now - ms(100), scene.now);
+        };
+        assert!((ms(1_000)..ms(3_500)).contains(&Scene::used_to(10_000).trial(10_000, trickle)));
+    }
+}

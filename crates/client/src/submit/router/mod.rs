@@ -12,7 +12,7 @@ mod placing;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -43,12 +43,13 @@ pub struct Router<T> {
     /// Bounded by the submitters' `max_in_flight`.
     pending: BTreeMap<Ticket, Pending<T>>,
     next_ticket: Ticket,
-    /// For a member with room. Those that have waited longest are at the front.
-    waiting: VecDeque<Ticket>,
+    /// For a member with room. The oldest goes first, to a member or to its refusal.
+    waiting: BTreeSet<Ticket>,
     /// Until the given time, because every member with room has just refused them.
     parked: VecDeque<(Instant, Ticket)>,
     /// The latest reason that any member gave for taking nothing.
     shortage: Option<Code>,
+    confirmed_at: Option<Instant>,
     watchdog: Watchdog,
     scouted_at: Instant,
     /// Goes round the members, so that equals get equal shares.
@@ -71,9 +72,10 @@ impl<T> Router<T> {
             hedge_after: options.hedge_after,
             pending: BTreeMap::new(),
             next_ticket: 0,
-            waiting: VecDeque::new(),
+            waiting: BTreeSet::new(),
             parked: VecDeque::new(),
             shortage: None,
+            confirmed_at: None,
             watchdog: Watchdog::new(committee.size(), options.hedge_after, now),
             scouted_at: now,
             turn: first_turn,
@@ -94,7 +96,7 @@ impl<T> Router<T> {
             Route::First(member) if self.is_usable(member, now) => {
                 self.send(member.index(), ticket, false, now);
             }
-            Route::First(_) | Route::Nearest => self.waiting.push_back(ticket),
+            Route::First(_) | Route::Nearest => _ = self.waiting.insert(ticket),
         }
     }
 
@@ -127,7 +129,7 @@ impl<T> Router<T> {
             self.give_up(ticket);
         }
         while let Some((_, ticket)) = self.parked.pop_front_if(|(until, _)| now >= *until) {
-            self.waiting.push_front(ticket);
+            self.waiting.insert(ticket);
         }
         self.links[..self.size].iter_mut().for_each(|link| link.reopen(now));
         self.hedge(now);
@@ -135,6 +137,7 @@ impl<T> Router<T> {
 
     fn confirmed(&mut self, link: usize, confirmed: Vec<(u64, Preconfirmation)>, now: Instant) {
         self.links[link].confirmed(confirmed.len(), now);
+        self.confirmed_at = Some(now);
         let mut liars = MemberSet::default();
         for (number, preconfirmation) in confirmed {
             let Some(attempt) = self.links[link].attempts.remove(&number) else { continue };
@@ -154,8 +157,7 @@ impl<T> Router<T> {
 
     fn refused(&mut self, link: usize, numbers: &[u64], refusal: &Refusal, now: Instant) {
         let (member, code) = (self.links[link].member, refusal.code);
-        // In reverse, because each goes to the front of the queue.
-        for number in numbers.iter().rev() {
+        for number in numbers {
             if let Some(attempt) = self.links[link].attempts.remove(number) {
                 self.declined(attempt, member, code, now);
             }
@@ -181,8 +183,9 @@ impl<T> Router<T> {
         if pending.is_pinned() || (verdict.is_some() && pending.holders.is_empty()) {
             self.end(attempt.ticket, |pending| pending.given_up(verdict.unwrap_or(code)));
         } else if !attempt.spare && verdict.is_none() {
-            pending.homeless_since.get_or_insert(now);
-            self.waiting.push_front(attempt.ticket);
+            // The time that its first member took is not counted, or a slow liar could use it up.
+            pending.homeless_since.get_or_insert(pending.submitted_at + (now - attempt.sent_at));
+            self.waiting.insert(attempt.ticket);
         }
     }
 
@@ -196,14 +199,14 @@ impl<T> Router<T> {
         } else {
             tracing::warn!(%member, moved = attempts.len(), "shunning a member: {fault}");
         }
-        for attempt in attempts.into_values().rev() {
+        for attempt in attempts.into_values() {
             let Some(pending) = self.pending.get_mut(&attempt.ticket) else { continue };
             pending.holders.remove(member);
             pending.in_doubt |= sent;
             if pending.is_pinned() {
                 self.end(attempt.ticket, |pending| pending.given_up(Code::Unreachable));
             } else if !attempt.spare {
-                self.waiting.push_front(attempt.ticket);
+                self.waiting.insert(attempt.ticket);
             }
         }
     }
@@ -215,6 +218,9 @@ impl<T> Router<T> {
             pending.placed_at = now;
         }
         self.links[link].send(pending.transaction.clone(), Attempt { ticket, sent_at: now, spare });
+        if self.links[link].holds_the_most() {
+            self.shortage = Some(Code::Overloaded);
+        }
     }
 
     /// Ends a submission that nobody has confirmed. A permanent refusal that too few members

@@ -25,9 +25,9 @@ impl<T> Router<T> {
     /// Sends all that is waiting, as far as members have room.
     pub fn place(&mut self, now: Instant) {
         let (mut link, mut run_left) = (0, 0);
-        while let Some(&ticket) = self.waiting.front() {
+        while let Some(&ticket) = self.waiting.first() {
             let Some(pending) = self.pending.get(&ticket) else {
-                self.waiting.pop_front();
+                self.waiting.pop_first();
                 continue;
             };
             let tried = pending.tried();
@@ -37,11 +37,11 @@ impl<T> Router<T> {
                 (link, run_left) = self.choose(tried, now).map_or((0, 0), |link| (link, RUN));
             }
             if run_left > 0 && !hopeless {
-                self.waiting.pop_front();
+                self.waiting.pop_first();
                 self.send(link, ticket, false, now);
                 run_left -= 1;
             } else if self.is_spent(ticket, now) {
-                self.waiting.pop_front();
+                self.waiting.pop_first();
                 self.give_up(ticket);
             } else if !self.set_aside(ticket, now) {
                 return;
@@ -105,7 +105,15 @@ impl<T> Router<T> {
     fn is_spent(&self, ticket: Ticket, now: Instant) -> bool {
         let pending = &self.pending[&ticket];
         let since = pending.homeless_since.unwrap_or(pending.submitted_at);
-        now - since >= self.refuse_after && !pending.may_be_sequenced() && !self.is_connecting()
+        let is_confirming = self.confirmed_at.is_some_and(|at| now - at < self.refuse_after);
+        let has_waited = match self.shortage {
+            // Waiting only adds to an overload, and the caller is owed this answer promptly.
+            Some(Code::Overloaded) => now - since >= self.refuse_after / 2,
+            // Members that are working off a backlog will take more when they are level again.
+            Some(Code::Stalled | Code::CatchingUp) if is_confirming => false,
+            _ => now - since >= self.refuse_after,
+        };
+        has_waited && !pending.may_be_sequenced() && !self.is_connecting()
     }
 
     /// Whether it is too early to tell if any member can be reached.
@@ -122,7 +130,7 @@ impl<T> Router<T> {
         let in_the_way = room_for_others || pending.may_be_sequenced();
         if in_the_way {
             pending.refusers = MemberSet::default();
-            self.waiting.pop_front();
+            self.waiting.pop_first();
             self.parked.push_back((now + PARK_FOR, ticket));
         }
         in_the_way

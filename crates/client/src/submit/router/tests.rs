@@ -155,7 +155,7 @@ fn ten_times_peak_load_is_refused_promptly_and_without_a_storm() {
         confirmed.len()
     );
     assert!(refused.iter().all(|(.., code)| *code == Some(Code::Overloaded)));
-    assert!(slowest_ms < 1_500);
+    assert!(slowest_ms < 1_000);
     assert!(confirmed.len() > 300_000, "the committee was kept busy");
     assert!(model.copies() < 1.0);
 }
@@ -171,4 +171,30 @@ fn a_committee_that_refuses_everything_is_believed_after_a_second() {
         "{:?}",
         model.ended
     );
+}
+
+#[test]
+fn members_that_say_stalled_while_they_work_off_a_backlog_are_waited_for() {
+    let mut model = Model::new();
+    model.batch_limit = 1_000;
+    model.run(100, 2_000);
+    model.conduct.fill(Conduct::Refusing(Code::Stalled));
+    model.run(3_000, PER_MS);
+    model.conduct.fill(Conduct::Honest);
+    model.finish();
+    report("stalled with a backlog", &model, 0);
+    assert!(model.wait_ms(0, 1.0) < 6_000);
+    assert!(model.copies() < 2.5, "it offers little more than is being confirmed");
+}
+
+#[test]
+fn they_are_believed_a_second_after_their_last_confirmation() {
+    let mut model = Model::new();
+    model.run(1_000, 1);
+    model.conduct.fill(Conduct::Refusing(Code::Stalled));
+    model.run(3_000, 1);
+    model.finish();
+    let refused = Vec::from_iter(model.ended.iter().filter(|(.., code)| code.is_some()));
+    assert_eq!(refused.len(), 3_000);
+    assert!(refused.iter().all(|it| matches!(it, (_, 1_000..1_500, Some(Code::Stalled)))));
 }
