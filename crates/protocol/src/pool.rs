@@ -94,6 +94,12 @@ impl Pool {
         self.queues.get(name.lane.index())?.bundles.get(&name.cursor)
     }
 
+    /// Whether more is waiting than two blocks can name.
+    pub fn is_crowded(&self) -> bool {
+        let load = self.queues.iter().fold(Load::default(), |sum, queue| sum + queue.load);
+        !load.fits(Load::BLOCK_LIMIT + Load::BLOCK_LIMIT)
+    }
+
     pub fn longest_queue(&self) -> usize {
         self.queues.iter().map(|queue| queue.bundles.len()).max().unwrap_or(0)
     }

@@ -35,7 +35,7 @@ impl Core {
     /// Sends what is waiting as a bundle: at once after a pause, and otherwise no more often than
     /// the tuning says, if possible together with another broadcast.
     pub(super) fn seal(&mut self) {
-        while self.lane.can_seal() {
+        while self.lane.can_seal() && !self.should_wait_to_send() {
             let linger_ms = if self.outbox.is_broadcasting() { 0 } else { self.tuning.linger_ms };
             if !self.lane.has_full_bundle()
                 && !self.clock.passed(
@@ -52,6 +52,12 @@ impl Core {
             self.outbox.send(Recipient::All, Message::Bundle(bundle.clone()));
             self.on_bundle(self.me, bundle);
         }
+    }
+
+    /// L6: a backlog waits where it came in. Sent all at once, it would keep every member reading
+    /// bundles for seconds, with nothing confirmed meanwhile.
+    fn should_wait_to_send(&self) -> bool {
+        self.pool.is_crowded() && self.lane.is_ahead(self.clock.now_ms)
     }
 
     pub(super) fn on_bundle(&mut self, from: MemberId, bundle: Arc<Bundle>) {
