@@ -26,7 +26,7 @@ pub struct Options {
     pub deadline: Duration,
     /// How long a transaction that no member takes is tried again before it ends as refused.
     /// It is half of this while members are overloaded. While they are only behind, and
-    /// confirmations keep coming, it is tried until the deadline.
+    /// confirmations keep coming, it is tried for longer, unless 120,000 are waiting so.
     pub refuse_after: Duration,
     /// No member is doubted, and nothing is sent twice, before an answer is this late. Keep it
     /// above the usual wait.

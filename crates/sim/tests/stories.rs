@@ -218,6 +218,21 @@ fn more_than_a_block_can_hold_is_confirmed_although_the_leader_dies() {
     );
 }
 
+/// L6. Each lane takes in some 25 full bundles' load while nothing is sequenced.
+#[test]
+fn a_backlog_waits_where_it_came_in_and_outlives_its_leader() {
+    for seed in 0..3 {
+        let mut scenario = Scenario { healed_ms: 600, ..Scenario::calm(seed, 4) };
+        scenario.traffic = Traffic { gap_ms: 10, burst: 4_000, ..scenario.traffic };
+        let death = Planned { at_ms: 300, for_ms: 1, target: Target::Leader, fault: Fault::Death };
+        scenario.faults.push(death);
+        let stalled = scenario.with(0, 600, &[0, 1, 2, 3], Fault::Mute(Some(Kind::Vote)));
+        let outcome = run(&stalled, Options::default());
+        assert_eq!(outcome.violation, None, "with seed {seed}");
+        assert!(outcome.transactions > 80_000 && outcome.most_bundles < 20, "with seed {seed}");
+    }
+}
+
 #[test]
 fn no_single_lie_stops_a_committee() {
     for &lie in Lie::ALL {

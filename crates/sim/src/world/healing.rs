@@ -31,10 +31,11 @@ pub struct Goal {
 }
 
 impl World<'_> {
-    pub(super) fn check_bounds(&self) -> Verdict {
+    pub(super) fn check_bounds(&mut self) -> Verdict {
         let honest = self.hosts.iter().filter(|host| host.is_honest);
         for (host, process) in honest.filter_map(|h| Some((h.address.host, h.process.as_ref()?))) {
             let held = process.core.footprint();
+            self.outcome.most_bundles = self.outcome.most_bundles.max(held.bundles);
             ensure!(fits(held, MOST), Promise::Bounded, "{host} holds {held:?}");
         }
         Ok(())

@@ -57,6 +57,8 @@ pub struct Outcome {
     pub answers: Vec<Answer>,
     /// When each host that stopped serving because it saw no progress first did so.
     pub stalled_ms: BTreeMap<usize, u64>,
+    /// The most unsequenced bundles of one lane that an honest member ever held.
+    pub most_bundles: usize,
     /// Each different header that an honest member published.
     pub published: BTreeMap<(Height, Digest), Arc<CertifiedHeader>>,
     /// For each lane and height, the honest members that said they had checked it.

@@ -20,6 +20,8 @@ const DISTANCE_PER_TRANSACTION: Duration = Duration::from_micros(20);
 const RUN: usize = 128;
 /// The pause between two passes of one transaction over the committee.
 const PARK_FOR: Duration = Duration::from_millis(250);
+/// Three seconds of peak load. More than this is an overload, whatever members call it.
+const MAX_WAITING_FOR_LEVEL: usize = 120_000;
 
 impl<T> Router<T> {
     /// Sends all that is waiting, as far as members have room.
@@ -106,11 +108,12 @@ impl<T> Router<T> {
         let pending = &self.pending[&ticket];
         let since = pending.homeless_since.unwrap_or(pending.submitted_at);
         let is_confirming = self.confirmed_at.is_some_and(|at| now - at < self.refuse_after);
+        let is_bearable = self.waiting.len() <= MAX_WAITING_FOR_LEVEL;
         let has_waited = match self.shortage {
             // Waiting only adds to an overload, and the caller is owed this answer promptly.
             Some(Code::Overloaded) => now - since >= self.refuse_after / 2,
             // Members that are working off a backlog will take more when they are level again.
-            Some(Code::Stalled | Code::CatchingUp) if is_confirming => false,
+            Some(Code::Stalled | Code::CatchingUp) if is_confirming && is_bearable => false,
             _ => now - since >= self.refuse_after,
         };
         has_waited && !pending.may_be_sequenced() && !self.is_connecting()

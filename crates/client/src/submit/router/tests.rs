@@ -188,7 +188,18 @@ fn members_that_say_stalled_while_they_work_off_a_backlog_are_waited_for() {
 }
 
 #[test]
-fn they_are_believed_a_second_after_their_last_confirmation() {
+fn waiting_for_stalled_members_does_not_hide_an_overload() {
+    let mut model = Model::new();
+    model.batch_limit = 1_000;
+    model.run(100, 2_000);
+    model.conduct.fill(Conduct::Refusing(Code::Stalled));
+    model.run(2_000, 400);
+    let refused = model.ended.iter().filter(|(.., code)| code.is_some()).count();
+    assert!(refused > 300_000, "{refused} were refused");
+}
+
+#[test]
+fn stalled_members_are_believed_a_second_after_their_last_confirmation() {
     let mut model = Model::new();
     model.run(1_000, 1);
     model.conduct.fill(Conduct::Refusing(Code::Stalled));
