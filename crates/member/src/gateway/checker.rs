@@ -82,7 +82,7 @@ fn hand_over(shared: &Arc<Shared>, core: &Core, slices: &mut [Slice]) {
         // Turn by turn, the last in line would hear of it minutes from now.
         shared.queue.shed_all(Code::Overloaded);
     }
-    let refusing = place.as_ref().err().copied();
+    let refusing = place.as_ref().err().copied().or_else(|| shared.refusing());
     let mut fresh = Vec::new();
     for slice in slices {
         let began = Instant::now();
@@ -99,12 +99,13 @@ fn hand_over(shared: &Arc<Shared>, core: &Core, slices: &mut [Slice]) {
     }
 }
 
-/// A place in the core's queue, or why there is none. It is taken first, so that no waiter is added in vain.
+/// A place in the core's queue, which a stalled core still has. It is taken first, so that no
+/// waiter is added in vain.
 fn reserve<'a>(
     shared: &Shared,
     core: &'a Core,
 ) -> Result<mpsc::Permit<'a, Vec<Transaction>>, Code> {
-    shared.refusing().map_or(Ok(()), Err)?;
+    shared.refusing().filter(|&code| code != Code::Stalled).map_or(Ok(()), Err)?;
     let reserved = async { tokio::time::timeout(CORE_PATIENCE, core.reserve()).await };
     shared.runtime.block_on(reserved).map_err(|_| Code::Overloaded)?.map_err(|_| Code::ShuttingDown)
 }

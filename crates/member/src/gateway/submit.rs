@@ -58,6 +58,9 @@ impl Drop for Ticket {
 pub(super) struct Submission {
     pub(super) transaction: Transaction,
     pub(super) ticket: Ticket,
+    /// It came while the member was taking transactions. It may have waited long since, so a stall
+    /// does not turn it away: it joins those that were already in the lane.
+    pub(super) was_welcome: bool,
 }
 
 /// Answers each ticket with the entry of `batch` that is paired with it.
@@ -152,7 +155,8 @@ impl Stream {
     /// Refuses what can be refused cheaply, and queues the rest for the checkers.
     pub(super) fn submit(&mut self, transactions: &[Bytes]) {
         let (arrived, refusing) = (Instant::now(), self.shared.refusing());
-        let room = self.shared.queue.room(&self.outbox.client, refusing.is_some(), arrived);
+        let was_welcome = refusing.is_none();
+        let room = self.shared.queue.room(&self.outbox.client, !was_welcome, arrived);
         let (mut taken, mut left_out) = (Vec::new(), Vec::new());
         for (number, bytes) in (self.received..).zip(transactions) {
             let issue = || Ticket::issue(&self.outbox, number, bytes.len(), arrived);
@@ -161,13 +165,13 @@ impl Stream {
                 continue;
             };
             match parse(bytes, &self.shared.committee) {
-                Ok(transaction) => taken.push(Submission { transaction, ticket }),
+                Ok(transaction) => taken.push(Submission { transaction, ticket, was_welcome }),
                 Err(refusal) => refuse([ticket], refusal),
             }
         }
         self.received += transactions.len() as u64;
         if !left_out.is_empty() {
-            if refusing.is_none() {
+            if was_welcome {
                 self.outbox.client.record.lock().note_overload(arrived);
             }
             self.outbox.refuse(left_out, refusing.unwrap_or(Code::Overloaded).into());
@@ -215,6 +219,8 @@ impl Submission {
         let transaction = larkspur_proof::fixtures::Fixture::new(4).transaction(0, 0);
         let outbox = Outbox::new(client.clone(), Arc::new(Metrics::new(&mut Default::default())));
         let tickets = (0..count).map(|number| Ticket::issue(&outbox, number, 0, arrived).unwrap());
-        tickets.map(|ticket| Self { transaction: transaction.clone(), ticket }).collect()
+        tickets
+            .map(|ticket| Self { transaction: transaction.clone(), ticket, was_welcome: true })
+            .collect()
     }
 }

@@ -84,9 +84,10 @@ impl Waiters {
         let latest_ms = now_ms().max(head.log_time_ms).saturating_add(lifetime_ms.into());
         let mut refused = HashMap::<Code, Vec<Ticket>>::new();
         let mut refuse = |code, ticket| refused.entry(code).or_default().push(ticket);
-        for (Submission { transaction, ticket }, index) in submissions.into_iter().zip(indexes) {
+        for (submission, index) in submissions.into_iter().zip(indexes) {
+            let Submission { transaction, ticket, was_welcome } = submission;
             let (id, expiry_ms) = (*transaction.id(), transaction.id().expiry_ms());
-            match (index, refusing) {
+            match (index, refusing.filter(|&code| !(was_welcome && code == Code::Stalled))) {
                 (Some(index), _) if index < head.end_index => {
                     admitted.certified.push((index, ticket));
                 }

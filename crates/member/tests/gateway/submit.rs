@@ -165,6 +165,16 @@ async fn a_member_that_cannot_sequence_says_why() {
 }
 
 #[tokio::test]
+async fn what_was_waiting_for_its_check_when_a_stall_began_is_not_refused() {
+    let mut rig = Rig::new();
+    let (sent, mut stream) = (rig.transactions(20_000), rig.stream().await);
+    stream.send(&sent).await;
+    until(async || rig.in_flight().await == sent.len() as u64).await;
+    rig.refuse(Some(Code::Stalled));
+    assert_eq!(rig.take(sent.len()).await, sent);
+}
+
+#[tokio::test]
 async fn a_request_that_is_too_long_ends_the_call_after_earlier_ones_are_answered() {
     let mut rig = Rig::new();
     let mut stream = rig.stream().await;

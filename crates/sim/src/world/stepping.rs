@@ -1,7 +1,9 @@
 //! What a member's process does round its core: hand it events, and carry out its actions.
 
 use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
-use larkspur_protocol::{Action, Check, Event, Halt, Message, Reason, Recipient, Record, Source, Write};
+use larkspur_protocol::{
+    Action, Check, Event, Halt, Message, Reason, Recipient, Record, Source, Write,
+};
 
 use super::{Happening, World, trace::Brief};
 use crate::{
