@@ -54,14 +54,14 @@ log cannot show them.
 4. **The second finding was not rare.** The first full run, built before its fix, had 1,256 false
    `pruned`. Those that we read came while the ledger was down, so that no round could close. On one
    machine the ledger had been away for seconds only. There was none after the fix.
-5. **A wiped member is slow to come back, the more so far from the ledger. Still open.** It must read five
+5. **A wiped member is slow to come back, the more so far from the ledger.** It had to read five
    minutes of ids (R4), which its peers had pruned. Late in the run, members 20 ms from the ledger
    voted after 38 and 40 s, and one 70 ms away after 75 s, the last half minute with no load.
    - We blamed the two refusals by peers that came before each request to the ledger, and removed
      them (`7342a24`). In the simulator, recovery went from 6.9 to 3.9 s.
    - **On real machines that did little:** 35, 37 and 71 s for the same members, and `p6_returns` failed
      again. Other seeds gave 53, 85 and 128 s, with further faults meanwhile. We did not lengthen the run.
-   - The cause is not known. One lead: the checker, reading the ledger's feed over one connection from
+   - [070](070-go-back-only-as-far-as-ids-live.md) has the fix. One lead was that the checker, reading the ledger's feed over one connection from
      as far away, got only 24 to 27 MB/s, and five minutes of this log are over 2 GB.
    - The member counts toward f all that time. Three times, the next episode's ten then made more than
      f, and the committee stalled for most of that episode.

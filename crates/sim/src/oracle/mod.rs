@@ -38,7 +38,7 @@ pub enum Promise {
     Progress,
     /// The core keeps to what its disk, its encoding and its caller expect, and never panics.
     Contract,
-    /// An honest member's messages keep the voting rules. Breaking one is not yet harm.
+    /// An honest member keeps the voting rules, and R4. Breaking one is not yet harm.
     Rules,
 }
 

@@ -197,7 +197,7 @@ impl World<'_> {
         let unknown_ms = disk.first().and_then(|first| self.log.latest_expiry_before_ms(first));
         // The expiry is 0 if those batches are empty.
         let is_known = unknown_ms.is_none_or(|expiry_ms| expiry_ms < closed_ms.max(1));
-        ensure!(is_known, Promise::Agreement, "{host} derived {derived} without ids that it needs");
+        ensure!(is_known, Promise::Rules, "{host} derived {derived} without ids that it needs");
         Ok(())
     }
 
