@@ -18,7 +18,7 @@ These were weighed on paper. Only the last was built.
 
 ## The choice
 
-The last: rules S2 to S4 of `docs/spec/storage.md`. Two things followed from it.
+The last: rules W2 to W4 of `docs/spec/storage.md`. Two things followed from it.
 
 - Recovery searches for the second copy, through bytes that clients chose. So each copy starts with
   a random mark that never leaves the disk.

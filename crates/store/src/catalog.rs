@@ -77,7 +77,7 @@ impl Catalog {
         self.chapters.front().filter(|_| self.chapters.len() > 1)
     }
 
-    /// Forgets the oldest chapters while `done` says so, and moves `first_file` up to match (S5).
+    /// Forgets the oldest chapters while `done` says so, and moves `first_file` up to match (W5).
     pub fn prune(&mut self, done: impl Fn(&Chapter) -> bool) {
         while self.prunable().is_some_and(&done) {
             self.chapters.pop_front();

@@ -114,7 +114,7 @@ impl Directory {
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
-    /// Remembers the first damage that passes through, for this process and for the next (S6).
+    /// Remembers the first damage that passes through, for this process and for the next (W6).
     pub fn note(&self, error: Error) -> Error {
         if let Error::Damaged(damage) = &error
             && self.damage.set(damage.clone()).is_ok()

@@ -4,7 +4,7 @@
 //! | stamp | pieces ... | table | zeros to a sector | stamp again | zeros to a block |
 //! ```
 //!
-//! Either stamp alone gives the promises, and the place and checksum of the rest (S2).
+//! Either stamp alone gives the promises, and the place and checksum of the rest (W2).
 
 use bytes::Bytes;
 use larkspur_proof::{
@@ -196,7 +196,7 @@ pub struct Scan {
 }
 
 /// Reads a file's frames. Only the last may be torn: a frame is begun after the one before it is
-/// synced, so a stamp beyond a broken frame proves damage (S3).
+/// synced, so a stamp beyond a broken frame proves damage (W3).
 pub fn scan(file: &LogFile, mark: &Mark) -> Result<Scan, Error> {
     let bytes = file.read_all()?;
     let mut scan = Scan::default();

@@ -1,7 +1,7 @@
 //! The durable log and its indexes. Every call may block on the disk, unless it says otherwise.
 //!
 //! The log is a row of files, and a file is a row of frames. One [`Writer::commit`] is one frame
-//! and one sync. `docs/spec/storage.md` gives the layouts, and numbers the rules (S1 to S9) that
+//! and one sync. `docs/spec/storage.md` gives the layouts, and numbers the rules (W1 to W9) that
 //! the code cites. To audit what survives a crash, read `frame.rs`, `writer.rs` and `open.rs`.
 
 mod catalog;

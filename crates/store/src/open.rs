@@ -116,7 +116,7 @@ fn create(
 }
 
 /// The last file that has a checkpoint. A file is created only after the checkpoint of the one
-/// before is synced, so only the very last may be without (S3).
+/// before is synced, so only the very last may be without (W3).
 fn newest_file(directory: &Directory, manifest: &Manifest) -> Result<(LogFile, Scan), Error> {
     let last = directory.numbers(Kind::Log)?.pop().unwrap_or(0).max(manifest.first_file);
     for number in (manifest.first_file..=last).rev().take(2) {
@@ -161,7 +161,7 @@ fn replay(file: &LogFile, tables: &[Bytes], catalog: &mut Catalog) -> Result<Tai
     Ok(tail)
 }
 
-/// Puts back into memory the ids that are in no run (S8).
+/// Puts back into memory the ids that are in no run (W8).
 fn restore_ids(log: &Log, manifest: &Manifest, tail: &Tail) -> Result<Ids, Error> {
     let end_index = tail.newest.map_or(0, |newest| newest.end_index());
     if manifest.closed.frontier.end_index > end_index {

@@ -1,4 +1,4 @@
-//! Reading certified batches back. Every piece is checked against its checksum on every read (S6).
+//! Reading certified batches back. Every piece is checked against its checksum on every read (W6).
 
 use std::{
     collections::VecDeque,

@@ -65,7 +65,7 @@ impl Tail {
     }
 }
 
-/// The table of a file's first frame. With it, no earlier file needs to be replayed (S4).
+/// The table of a file's first frame. With it, no earlier file needs to be replayed (W4).
 #[derive(Default)]
 pub struct Checkpoint {
     /// The batches whose certificates are in the file before.

@@ -127,7 +127,7 @@ impl Upkeep {
         Ok(())
     }
 
-    /// Moves expired ids to a run, if they take up memory, slow a restart or hold up pruning (S7).
+    /// Moves expired ids to a run, if they take up memory, slow a restart or hold up pruning (W7).
     fn close_ids(&mut self) -> Result<(), Error> {
         let (safe, oldest) = {
             let catalog = self.log.catalog();

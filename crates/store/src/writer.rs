@@ -28,7 +28,7 @@ impl Writer {
         Self { head, upkeep, failure: None }
     }
 
-    /// Appends `write` and syncs it (S1).
+    /// Appends `write` and syncs it (W1).
     ///
     /// After an error nobody knows what the disk holds, so every later call fails in the same
     /// way. Damage that a reader found, or a failed write in the background, is such an error too.
@@ -70,7 +70,7 @@ pub(crate) struct Head {
 
 impl Head {
     /// Begins file `number`. A start never appends to an old file, so it never overwrites a torn
-    /// frame, which may hold the only copy of the newest promises (S4).
+    /// frame, which may hold the only copy of the newest promises (W4).
     pub fn begin(
         log: Arc<Log>,
         number: u64,

@@ -6,7 +6,7 @@ use super::{live::BUCKET_MS, run::Run};
 use crate::record::BatchLine;
 
 /// An id is in a run (or forgotten) exactly if both its expiry and its index are below the
-/// frontier (S7). A forced id that is claimed long after its expiry has a higher index, so it stays
+/// frontier (W7). A forced id that is claimed long after its expiry has a higher index, so it stays
 /// in memory until the next run.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Frontier {

@@ -53,7 +53,7 @@ struct Shared {
 }
 
 /// Leave to forget comes with a batch that is not on disk yet, and a crash would take it back. It
-/// holds once an entry that was claimed after it is safe on disk (S9).
+/// holds once an entry that was claimed after it is safe on disk (W9).
 #[derive(Default)]
 struct Forgetting {
     granted_before_ms: u64,
