@@ -11,8 +11,8 @@ use std::{
 
 use larkspur_ledger::BaseLedger;
 use larkspur_proof::{Committee, MemberId, codec::Codec};
-use larkspur_protocol::{Core, Halt, Now, Setup, Verifier, founding_promises};
-use larkspur_store::{OpenError, Store};
+use larkspur_protocol::{Core, Halt, Now, Recovered, Setup, Verifier, founding_promises};
+use larkspur_store::{Ids, OpenError, Store};
 use prometheus_client::registry::Registry;
 use tokio::{
     net::TcpListener,
@@ -133,6 +133,31 @@ struct Member<'a> {
 }
 
 impl Member<'_> {
+    fn setup(&self, ids: Ids, recovered: Recovered) -> Setup {
+        if recovered.promises.is_none() {
+            tracing::warn!(
+                "the disk is empty: this member will sign nothing until it has recovered"
+            );
+        }
+        let (identity, certifying) = (self.keys.identity(), self.keys.certifying());
+        Setup {
+            committee: self.committee.clone(),
+            me: self.me,
+            tuning: self.config.tuning,
+            keys: Box::new(larkspur_protocol::Keys { identity, certifying }),
+            verify: Box::new(Verifier::new(self.committee.clone(), rand::random())),
+            ids: Box::new(ids),
+            recovered,
+            seed: rand::random(),
+        }
+    }
+
+    fn ledger(&self, runtime: &Runtime) -> Result<BaseLedger, RunError> {
+        let _inside = runtime.enter();
+        let url = self.config.ledger_url.as_ref().unwrap_or(&self.committee.file().ledger.url);
+        Ok(BaseLedger::new(url, self.committee.clone())?)
+    }
+
     /// Returns only once every thread has ended, and the store is unlocked.
     fn run<E: Engine>(
         &self,
@@ -140,28 +165,10 @@ impl Member<'_> {
         stop: &CancellationToken,
         start: impl Fn(Setup, Now) -> Result<E, Halt>,
     ) -> Result<(), RunError> {
-        let (Self { config, committee, keys, me }, Store { writer, reader, ids, recovered }) =
-            (self, store);
+        let Self { config, committee, keys, me } = self;
+        let Store { writer, reader, ids, recovered } = store;
         let (me, clocks) = (*me, Clocks::start());
-        if recovered.promises.is_none() {
-            tracing::warn!(
-                "the disk is empty: this member will sign nothing until it has recovered"
-            );
-        }
-        let setup = Setup {
-            committee: committee.clone(),
-            me,
-            tuning: config.tuning,
-            keys: Box::new(larkspur_protocol::Keys {
-                identity: keys.identity(),
-                certifying: keys.certifying(),
-            }),
-            verify: Box::new(Verifier::new(committee.clone(), rand::random())),
-            ids: Box::new(ids.clone()),
-            recovered,
-            seed: rand::random(),
-        };
-        let core = start(setup, clocks.now())?;
+        let core = start(self.setup(ids.clone(), recovered), clocks.now())?;
 
         let mut registry = Registry::default();
         let metrics = &Arc::new(Metrics::new(&mut registry));
@@ -174,11 +181,7 @@ impl Member<'_> {
 
         let listener = main.block_on(TcpListener::bind(config.peer_listen));
         let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
-        let ledger = {
-            let _inside = side.enter();
-            let url = config.ledger_url.as_ref().unwrap_or(&committee.file().ledger.url);
-            BaseLedger::new(url, committee.clone())?
-        };
+        let ledger = self.ledger(&side)?;
         let gateway = Gateway::start(gateway::Context {
             committee: committee.clone(),
             me,

@@ -13,7 +13,7 @@ pub struct Tuning {
     /// How long a message that is not urgent waits for another to travel with.
     pub linger_ms: u64,
     /// A member that is woken later than this on average is short of CPU. It stretches the three
-    /// times above, up to fivefold.
+    /// times above and `check_grace_ms`, up to fivefold.
     pub prompt_ms: u64,
     /// How long a leader keeps the lead. With 0, it changes at every block.
     pub term_ms: u64,

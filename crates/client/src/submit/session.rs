@@ -12,9 +12,7 @@ use larkspur_api::{
     v1::{self, member_client::MemberClient},
 };
 use larkspur_proof::{
-    CertifiedHeader, Committee, Error, Preconfirmation, Transaction,
-    codec::Codec,
-    merkle::{self, Path},
+    CertifiedHeader, Committee, Error, Preconfirmation, Transaction, codec::Codec, merkle::Path,
 };
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
@@ -170,12 +168,9 @@ impl Session {
         }
         let claimed = Arc::<CertifiedHeader>::from_bytes(batch.certified_header)?;
         let certified = self.network.certificates.adopt(claimed).await?;
-        let (count, root) = (certified.header.count.into(), certified.header.entries_root);
         let verify = |v1::Confirmed { number, entry, path }| {
             let (id, path) = (*self.answered(number)?.id(), Path::from_bytes(path)?);
-            if !path.proves(merkle::entry_leaf(&id), entry.into(), count, &root) {
-                return Err(Error::Mismatch("the transaction's place in its batch").into());
-            }
+            certified.header.check_entry(&id, entry, &path)?;
             let certified = certified.clone();
             Ok((number, Preconfirmation { certified, id, entry, path, transaction: None }))
         };
