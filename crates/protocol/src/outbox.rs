@@ -9,6 +9,11 @@ use crate::{Action, Message, Recipient, Record, Write, clock::Clock};
 const CERTIFICATE_LINGER_MS: u64 = 50;
 /// With this many records waiting for the disk, the member adds no more until it has caught up.
 const BACKED_UP_RECORDS: usize = 64;
+/// With this many bytes of blocks waiting for the next sync, the member votes for no more. An answer
+/// needs three syncs, so a backlog that rode in each of them would be waited for three times.
+const FULL_SYNC_BYTES: usize = 1 << 20;
+/// A sync that took longer counts as this long.
+const MAX_SYNC_MS: u64 = 500;
 
 /// A message for everyone, which must not leave until the promises behind it are on disk.
 #[derive(Debug)]
@@ -49,7 +54,12 @@ pub struct Outbox {
     /// Since when something has been waiting for a sync.
     dirty_since_ms: Option<u64>,
     urgent: bool,
-    syncing: bool,
+    /// The bodies among `records`.
+    body_bytes: usize,
+    /// When the sync that is under way began.
+    syncing_since_ms: Option<u64>,
+    /// The longest that one has lately taken.
+    took_ms: u64,
 }
 
 impl Outbox {
@@ -68,6 +78,9 @@ impl Outbox {
 
     pub fn write(&mut self, record: Record) {
         self.urgent |= matches!(record, Record::Batch(..));
+        if let Record::Body(body) = &record {
+            self.body_bytes += body.parts.iter().map(Bytes::len).sum::<usize>();
+        }
         self.records.push(record);
     }
 
@@ -89,14 +102,26 @@ impl Outbox {
         self.backlog() >= BACKED_UP_RECORDS
     }
 
-    pub fn synced(&mut self, synced: Synced) -> Vec<Message> {
-        self.syncing = false;
+    pub fn is_next_sync_full(&self) -> bool {
+        self.is_backed_up() || self.body_bytes >= FULL_SYNC_BYTES
+    }
+
+    /// How long a sync takes at present, judging by the last few and the one under way.
+    pub fn sync_ms(&self, now_ms: u64) -> u64 {
+        let running_ms = self.syncing_since_ms.map_or(0, |since_ms| now_ms - since_ms);
+        running_ms.max(self.took_ms).min(MAX_SYNC_MS)
+    }
+
+    pub fn synced(&mut self, synced: Synced, now_ms: u64) -> Vec<Message> {
+        self.took_ms -= self.took_ms.div_ceil(4);
+        self.took_ms = self.sync_ms(now_ms);
+        self.syncing_since_ms = None;
         synced.0
     }
 
     /// Ends a step. One sync is under way at a time, and covers all that came before it.
     pub fn finish(&mut self, clock: &Clock, promises: impl FnOnce() -> Bytes) -> Vec<Action> {
-        if !self.syncing && (self.urgent || !self.records.is_empty()) {
+        if self.syncing_since_ms.is_none() && (self.urgent || !self.records.is_empty()) {
             let since_ms = *self.dirty_since_ms.get_or_insert(clock.now_ms);
             if self.urgent || clock.passed(since_ms, CERTIFICATE_LINGER_MS) {
                 let write =
@@ -104,7 +129,8 @@ impl Outbox {
                 let held = std::mem::take(&mut self.held);
                 // First, so that the disk works while the rest is sent.
                 self.actions.insert(0, Action::Sync(PendingSync { write, held }));
-                (self.syncing, self.urgent, self.dirty_since_ms) = (true, false, None);
+                (self.urgent, self.dirty_since_ms, self.body_bytes) = (false, None, 0);
+                self.syncing_since_ms = Some(clock.now_ms);
             }
         }
         std::mem::take(&mut self.actions)

@@ -189,6 +189,7 @@ impl Core {
     /// Whether a block has had a QC, or a batch a header, for `wait_ms` with no new certificate.
     pub(super) fn certificates_are_late(&mut self, wait_ms: u64) -> bool {
         let newest = self.signer.high_qc().ballot.block.height.max(self.log.last().height);
+        let wait_ms = wait_ms + self.disk_delay_ms();
         newest > self.log.certified_height()
             && self
                 .clock

@@ -200,7 +200,7 @@ impl Core {
             Event::Submit(transactions) => self.on_submit(transactions),
             Event::Synced(synced) => {
                 // A member counts its own vote only now, like everyone else.
-                for message in self.outbox.synced(synced) {
+                for message in self.outbox.synced(synced, now.steady_ms) {
                     self.outbox.send(Recipient::All, message.clone());
                     self.on_message(self.me, message);
                 }

@@ -178,7 +178,7 @@ impl Core {
             has_resigned || !self.peers.is_working(leader, self.clock.now_ms)
         };
         let is_skipped = voted.view < view && voted.next_view.is_some_and(|next| next > view);
-        let patience_ms = self.tuning.timeout_ms + self.backoff_ms();
+        let patience_ms = self.tuning.timeout_ms + self.backoff_ms() + self.disk_delay_ms();
         // Behind full blocks a lane waits under any leader. One that fills them to censor it still
         // has only its term.
         let excused_ms = entered_ms.max(self.crowded_ms);
@@ -199,6 +199,12 @@ impl Core {
     /// When the view last had a proposal, or else when it began.
     pub(super) fn quiet_since_ms(&self) -> u64 {
         self.block_seen_ms.max(self.turn.entered_ms)
+    }
+
+    /// What disks as slow as this member's would add to a commit: two syncs, each behind another.
+    /// Taking that for a fault would only have the same bundles read and written again.
+    pub(super) fn disk_delay_ms(&self) -> u64 {
+        4 * self.outbox.sync_ms(self.clock.now_ms)
     }
 
     fn backoff_ms(&self) -> u64 {
