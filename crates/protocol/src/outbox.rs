@@ -9,9 +9,6 @@ use crate::{Action, Message, Recipient, Record, Write, clock::Clock};
 const CERTIFICATE_LINGER_MS: u64 = 50;
 /// With this many records waiting for the disk, the member adds no more until it has caught up.
 const BACKED_UP_RECORDS: usize = 64;
-/// With this many bytes of blocks waiting for the next sync, the member votes for no more. An answer
-/// needs three syncs, so a backlog that rode in each of them would be waited for three times.
-const FULL_SYNC_BYTES: usize = 1 << 20;
 /// A sync that took longer counts as this long.
 const MAX_SYNC_MS: u64 = 500;
 
@@ -54,8 +51,6 @@ pub struct Outbox {
     /// Since when something has been waiting for a sync.
     dirty_since_ms: Option<u64>,
     urgent: bool,
-    /// The bodies among `records`.
-    body_bytes: usize,
     /// When the sync that is under way began.
     syncing_since_ms: Option<u64>,
     /// The longest that one has lately taken.
@@ -78,9 +73,6 @@ impl Outbox {
 
     pub fn write(&mut self, record: Record) {
         self.urgent |= matches!(record, Record::Batch(..));
-        if let Record::Body(body) = &record {
-            self.body_bytes += body.parts.iter().map(Bytes::len).sum::<usize>();
-        }
         self.records.push(record);
     }
 
@@ -100,10 +92,6 @@ impl Outbox {
 
     pub fn is_backed_up(&self) -> bool {
         self.backlog() >= BACKED_UP_RECORDS
-    }
-
-    pub fn is_next_sync_full(&self) -> bool {
-        self.is_backed_up() || self.body_bytes >= FULL_SYNC_BYTES
     }
 
     /// How long a sync takes at present, judging by the last few and the one under way.
@@ -129,7 +117,7 @@ impl Outbox {
                 let held = std::mem::take(&mut self.held);
                 // First, so that the disk works while the rest is sent.
                 self.actions.insert(0, Action::Sync(PendingSync { write, held }));
-                (self.urgent, self.dirty_since_ms, self.body_bytes) = (false, None, 0);
+                (self.urgent, self.dirty_since_ms) = (false, None);
                 self.syncing_since_ms = Some(clock.now_ms);
             }
         }

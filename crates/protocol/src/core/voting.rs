@@ -103,7 +103,7 @@ impl Core {
             || node.forged
             || !is_timely
             || !has_room
-            || self.outbox.is_next_sync_full()
+            || self.outbox.is_backed_up()
         {
             return false;
         }
