@@ -77,7 +77,16 @@ impl Watchdog {
     }
 
     /// `member` has confirmed, from the batch at `height`, a transaction that was sent at `sent_at`.
-    pub fn confirmed(&mut self, member: MemberId, height: Height, sent_at: Instant, now: Instant) {
+    /// Its `wait` includes any time with other members. Otherwise moving all that is late would
+    /// hide a backlog, and so go on for as long as the backlog lasts.
+    pub fn confirmed(
+        &mut self,
+        member: MemberId,
+        height: Height,
+        sent_at: Instant,
+        wait: Duration,
+        now: Instant,
+    ) {
         if self.heights.back().is_none_or(|&(newest, _)| height > newest) {
             self.advance(now);
             if self.heights.len() == HEIGHTS_KEPT {
@@ -92,8 +101,7 @@ impl Watchdog {
         if self.heights[first_sight].1 >= sent_at {
             self.frontier = self.frontier.max(Some(sent_at));
             self.confirmed[member.index()] += 1;
-            self.usual_wait =
-                (self.usual_wait * (USUAL_WAIT_OF - 1) + (now - sent_at)) / USUAL_WAIT_OF;
+            self.usual_wait = (self.usual_wait * (USUAL_WAIT_OF - 1) + wait) / USUAL_WAIT_OF;
             self.budget += EARNED_PER_CONFIRMATION;
         }
     }
@@ -173,9 +181,11 @@ mod tests {
 
         fn batch(&mut self, wait_ms: u64) {
             (self.height, self.now) = (self.height.next(), self.now + BATCH_EVERY);
-            for _ in 0..USUAL_WAIT_OF {
-                self.watchdog.confirmed(MemberId(1), self.height, self.now - ms(wait_ms), self.now);
-            }
+            (0..USUAL_WAIT_OF).for_each(|_| self.confirm(ms(wait_ms)));
+        }
+
+        fn confirm(&mut self, wait: Duration) {
+            self.watchdog.confirmed(MemberId(1), self.height, self.now - wait, wait, self.now);
         }
 
         /// How long the trial of a silent member lasts, while another confirms after `wait_ms`.
@@ -211,7 +221,7 @@ mod tests {
         // One confirmation a batch is too few to move the mean.
         let trickle = |scene: &mut Scene| {
             (scene.height, scene.now) = (scene.height.next(), scene.now + BATCH_EVERY);
-            scene.watchdog.confirmed(MemberId(1), scene.height, scene.now - ms(100), scene.now);
+            scene.confirm(ms(100));
         };
         assert!((ms(1_000)..ms(3_500)).contains(&Scene::used_to(10_000).trial(10_000, trickle)));
     }

@@ -51,6 +51,8 @@ pub struct Model {
     pub conduct: [Conduct; MEMBERS],
     /// The most transactions in one batch. Lanes share it equally. 0 stalls the committee.
     pub batch_limit: usize,
+    /// Whether each batch is instead filled from one lane after another, as a full block is.
+    pub lanes_take_turns: bool,
     /// A member that holds this many refuses more.
     pub lane_limit: usize,
     /// How many transactions each member has been sent.
@@ -64,6 +66,7 @@ pub struct Model {
     fixture: Fixture,
     template: Arc<CertifiedHeader>,
     lanes: [VecDeque<Taken>; MEMBERS],
+    next_lane: usize,
     /// Each link's session, and the next number on it.
     sessions: [(u64, u64); MEMBERS],
     positions: HashMap<TxId, Arc<CertifiedHeader>>,
@@ -78,6 +81,7 @@ impl Model {
         let mut model = Self {
             conduct: [Conduct::Honest; MEMBERS],
             batch_limit: 65_536,
+            lanes_take_turns: false,
             lane_limit: usize::MAX,
             sent: [0; MEMBERS],
             ended: Vec::new(),
@@ -88,6 +92,7 @@ impl Model {
             template: fixture.log().append(1, Vec::new()).certified,
             fixture,
             lanes: Default::default(),
+            next_lane: 0,
             sessions: Default::default(),
             positions: HashMap::new(),
             network: BTreeMap::new(),
@@ -210,6 +215,9 @@ impl Model {
         certified.header.height = Height(self.now_ms);
         let (certified, ripe_ms) = (Arc::new(certified), self.now_ms.saturating_sub(CONSENSUS_MS));
         let (mut room, mut members) = (self.batch_limit, (0..MEMBERS).collect::<VecDeque<_>>());
+        if self.lanes_take_turns {
+            members.rotate_left(self.next_lane);
+        }
         while room > 0
             && let Some(member) = members.pop_front()
         {
@@ -219,7 +227,10 @@ impl Model {
             self.positions.entry(taken.id).or_insert_with(|| certified.clone());
             self.confirm(member, &taken);
             room -= 1;
-            if self.conduct[member] != Conduct::Dripping {
+            if self.lanes_take_turns {
+                members.push_front(member);
+                self.next_lane = (member + 1) % MEMBERS;
+            } else if self.conduct[member] != Conduct::Dripping {
                 members.push_back(member);
             }
         }

@@ -115,6 +115,17 @@ fn a_burst_into_a_slow_committee_is_not_multiplied() {
     assert!(model.copies() < 1.01);
 }
 
+/// Lanes that miss their turn look overtaken, so some is moved in vain.
+#[test]
+fn moving_what_is_late_does_not_hide_a_backlog_that_grows_slowly() {
+    let mut model = Model::new();
+    (model.batch_limit, model.lanes_take_turns) = (190, true);
+    model.run(5_000, PER_MS);
+    model.finish();
+    report("slow growth", &model, 0);
+    assert!(model.copies() < 2.0);
+}
+
 #[test]
 fn a_burst_with_no_load_after_it_still_leaves_members_that_freeze_or_drip() {
     for conduct in [Conduct::Frozen, Conduct::Dripping] {
