@@ -279,3 +279,11 @@ fn f_liars_who_lead_in_a_row_cost_about_a_second_each() {
         assert!((5_000..11_000).contains(&longest_ms), "{longest_ms} ms");
     }
 }
+
+/// No leader could do better, and a new one would only have the same bundles written again.
+#[test]
+fn slow_disks_at_every_member_cost_no_view() {
+    let calm = |seed| Scenario { healed_ms: 8_000, ..Scenario::calm(seed, 4) };
+    let slow = |seed| calm(seed).with(1_000, 7_000, &[0, 1, 2, 3], Fault::SlowDisk(400));
+    assert_eq!(play(10, slow).count(Path::Tc), play(10, calm).count(Path::Tc));
+}
