@@ -11,8 +11,9 @@ use larkspur_proof::{MemberId, Transaction};
 
 use super::{pending::Ticket, watchdog::Trial};
 
-/// The most transactions that any one member is sent ahead of its answers.
-const MAX_WINDOW: usize = 1 << 17;
+/// What a quorum of members takes in, by the API's limits. More than its part of this would only
+/// queue on the way to a member, and be refused late.
+const QUORUM_HOLDS: usize = 480_000;
 /// What a full member is still offered after each rest. It bounds what a client sends to a
 /// committee that refuses everything.
 const MIN_WINDOW: usize = 64;
@@ -60,6 +61,7 @@ pub struct Link {
     next_number: u64,
     /// The most attempts at once. Beyond it, transactions go elsewhere or wait.
     window: usize,
+    max_window: usize,
     /// The member asked to be left alone until then.
     resting_until: Instant,
     /// From then on it is probed, and its next confirmation restores our trust.
@@ -69,7 +71,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(member: MemberId, now: Instant) -> Self {
+    pub fn new(member: MemberId, quorum: usize, now: Instant) -> Self {
         Self {
             member,
             state: State::Closed { until: now },
@@ -79,7 +81,8 @@ impl Link {
             round_trip: Duration::ZERO,
             trial: None,
             next_number: 0,
-            window: MAX_WINDOW,
+            window: QUORUM_HOLDS / quorum,
+            max_window: QUORUM_HOLDS / quorum,
             resting_until: now,
             shunned_until: None,
             strikes: 0,
@@ -105,9 +108,9 @@ impl Link {
         self.attempts.len() >= self.window
     }
 
-    /// Whether it holds all that we would send to any member, however willing.
+    /// Whether it holds all that a member can.
     pub fn holds_the_most(&self) -> bool {
-        self.attempts.len() >= MAX_WINDOW
+        self.attempts.len() >= self.max_window
     }
 
     pub fn has_room(&self, now: Instant) -> bool {
@@ -140,7 +143,7 @@ impl Link {
 
     /// The member confirmed `count` transactions. The window doubles in one wait.
     pub fn confirmed(&mut self, count: usize, now: Instant) {
-        self.window = MAX_WINDOW.min(self.window + count);
+        self.window = self.max_window.min(self.window + count);
         if self.shunned_until.take_if(|until| now >= *until).is_some() {
             tracing::debug!(member = %self.member, "the member confirms again");
         }

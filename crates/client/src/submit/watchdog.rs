@@ -190,7 +190,7 @@ mod tests {
 
         /// How long the trial of a silent member lasts, while another confirms after `wait_ms`.
         fn trial(mut self, wait_ms: u64, batch: impl Fn(&mut Self)) -> Duration {
-            let (mut link, began) = (Link::new(MemberId(0), self.now), self.now);
+            let (mut link, began) = (Link::new(MemberId(0), 3, self.now), self.now);
             let sent_at = began - ms(wait_ms).max(HEDGE_AFTER);
             link.send(
                 Fixture::new(4).transaction(0, 0),

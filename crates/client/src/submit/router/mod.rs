@@ -60,7 +60,8 @@ impl<T> Router<T> {
     /// `first_turn` should be random, or all clients would start with the same member.
     pub fn new(committee: &Committee, options: &Options, first_turn: usize, now: Instant) -> Self {
         let members = committee.ids().chain(committee.ids());
-        let mut links: Vec<_> = members.map(|member| Link::new(member, now)).collect();
+        let mut links: Vec<_> =
+            members.map(|member| Link::new(member, committee.quorum(), now)).collect();
         links[..committee.size()].iter_mut().for_each(|link| link.reopen(now));
         Self {
             links,

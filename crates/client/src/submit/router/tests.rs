@@ -172,6 +172,18 @@ fn ten_times_peak_load_is_refused_promptly_and_without_a_storm() {
 }
 
 #[test]
+fn an_overload_is_refused_promptly_even_if_members_are_too_busy_to_say_so() {
+    let mut model = Model::new();
+    model.batch_limit = 0;
+    model.run(400, 2_000);
+    model.run(600, 0);
+    let refused = model.ended.iter().filter(|(.., code)| *code == Some(Code::Overloaded));
+    let held = model.sent.iter().sum::<usize>();
+    assert_eq!(held, MEMBERS * (480_000 / 21));
+    assert!(refused.count() >= model.submitted - held);
+}
+
+#[test]
 fn a_committee_that_refuses_everything_is_believed_after_a_second() {
     let mut model = Model::new();
     model.set(0..MEMBERS, Conduct::Refusing(Code::Stalled));
