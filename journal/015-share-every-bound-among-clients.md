@@ -31,7 +31,7 @@ costly ids are paid for by their sender. An address's connections divide one sha
 
 ## Bursts and floods
 
-A submission may wait 2 s for the checker, or 500 ms if its connection has lately been refused. That
+(Journal 071 replaced these waits.) A submission may wait 2 s for the checker, or 500 ms if its connection has lately been refused. That
 alone kept a flood's line full, so that every answer took 500 ms, refusals included. Now a connection
 that has lately been told `overloaded` may queue only 4,096, and the rest is refused on arrival,
 before any hashing.

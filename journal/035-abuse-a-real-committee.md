@@ -38,6 +38,7 @@ What is left: the first seconds of an overload are as before. The slowest refusa
 committee with a quarter of a core a member; a burst may wait 2 s for its signature check by design.
 So "refused within a second" holds for a client that is already being refused, and not for the first
 refusals of a burst. If the usual wait is over a second, the allowance shrinks to 256.
+Journal 071 made the first refusals prompt too.
 
 ## Idle connections stopped a member
 

@@ -21,7 +21,7 @@ flight, on the machine of journal 060:
 | as kept, run later | 74,136; 0; 0 | infinite, 6.9, 7.1 | 141, 163, 170 | 5, 4, 6 |
 
 Both runs with refusals were the first on a newly started machine, and the second had only 294,000 in
-flight at the kill. Most refusals were `stalled`. We have not found their cause.
+flight at the kill. Most refusals were `stalled`. Journal 071 found their cause.
 
 ## What failed
 
