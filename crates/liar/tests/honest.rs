@@ -3,6 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use larkspur_harness::{
+    Topology,
     bench::{self, bench},
     cluster::Options,
     faults,
@@ -14,21 +15,23 @@ const ROWS: u64 = 2_500;
 const PAYLOAD_BYTES: u64 = 60_000;
 const SECONDS: u64 = 10;
 
-/// The heavy client's member is 0. Others come back to its backlog, or need it served again.
+/// Member 3 is alone in the heavy client's region. Others come back to its backlog, or need it
+/// served again.
 const FAULTS: &str =
-    "1000,pause,2,\n4000,resume,2,\n4500,partition,3,\n7000,heal,,\n7500,wipe,5,\n";
+    "1000,pause,2,\n4000,resume,2,\n4500,partition,4,\n7000,heal,,\n7500,wipe,5,\n";
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_heavy_client_a_backlog_and_catching_up_overdraw_nobody() {
     let larkspur = Path::new(env!("CARGO_BIN_EXE_larkspur-liar")).with_file_name("larkspur");
     let dir = tempfile::tempdir().unwrap();
     let [trace_file, faults_file] = ["trace", "faults"].map(|name| dir.path().join(name));
-    let row = |row| format!("{},0,{PAYLOAD_BYTES},submit,\n", row * SECONDS * 1_000_000 / ROWS);
+    let row = |row| format!("{},3,{PAYLOAD_BYTES},submit,\n", row * SECONDS * 1_000_000 / ROWS);
     fs::write(&trace_file, (0..ROWS).map(row).collect::<String>()).unwrap();
     fs::write(&faults_file, FAULTS).unwrap();
 
+    let (round, topology) = (Duration::from_millis(500), Topology::named("continent").unwrap());
     let options = bench::Options {
-        cluster: Options { round: Duration::from_millis(500), ..Options::new(larkspur, 7) },
+        cluster: Options { round, topology, ..Options::new(larkspur, 7) },
         trace: Trace::open(&trace_file).unwrap(),
         seed: 1,
         ahead_mib: 16,
