@@ -18,8 +18,6 @@ const MOST_BYTES: i64 = 256 << 20;
 pub const BLOCK_BYTES: usize = Load::BLOCK_LIMIT.bytes + 128 * MESSAGE_BYTES;
 /// An unread peer is read again once it has this much, so that it does not come and go at each step.
 const RESUME_BYTES: i64 = 2 << 20;
-/// For this long after, nobody waits for it: what is read from it first is old.
-const SUSPECT_MS: u64 = 10_000;
 /// A new link starts with the peer's whole lane again, which is credited at most this often.
 const RELINK_MS: u64 = 10_000;
 
@@ -28,7 +26,6 @@ struct Budget {
     balance_bytes: i64,
     /// When a new link is next credited. `None` before the first, which repeats nothing.
     relink_ms: Option<u64>,
-    suspect_until_ms: u64,
 }
 
 pub struct Budgets {
@@ -48,11 +45,7 @@ pub fn bundle_bytes(bundle: &Bundle) -> usize {
 impl Budgets {
     pub fn new(committee: &Committee, now_ms: u64) -> Self {
         let lane_bytes = Load::lane_limit(committee).bytes;
-        let full = Budget {
-            balance_bytes: (lane_bytes + RESERVE_BYTES) as i64,
-            relink_ms: None,
-            suspect_until_ms: 0,
-        };
+        let full = Budget { balance_bytes: (lane_bytes + RESERVE_BYTES) as i64, relink_ms: None };
         Self {
             budgets: vec![full; committee.size()],
             lane_bytes,
@@ -121,20 +114,8 @@ impl Budgets {
         for needed in overdrawn.drain(spared..) {
             self.budgets[needed.index()].balance_bytes = -advance_bytes;
         }
-        for peer in &overdrawn {
-            self.budgets[peer.index()].suspect_until_ms = now_ms + SUSPECT_MS;
-        }
         self.unread = overdrawn.into_iter().collect();
         self.unread
-    }
-
-    /// F3: the peers that are unread, and those that lately were, if a quorum can do without them.
-    pub fn suspects(&self, absent: MemberSet) -> MemberSet {
-        let is_suspect = |(_, budget): &(_, &Budget)| budget.suspect_until_ms > self.reviewed_ms;
-        let peers = (0..).map(MemberId).zip(&self.budgets);
-        let suspects: MemberSet = peers.filter(is_suspect).map(|(peer, _)| peer).collect();
-        let can_spare = MemberSet(suspects.0 | absent.0).len() <= self.spare_members;
-        if can_spare { suspects } else { self.unread }
     }
 
     /// As of the last review.
@@ -197,18 +178,6 @@ mod tests {
         let mut budgets = budgets();
         assert_eq!((0..100).filter(|_| budgets.afford(PEER, MIB)).count(), 13);
         assert_eq!(budgets.review(0, 0, NOBODY), NOBODY);
-    }
-
-    #[test]
-    fn a_flooder_that_is_read_again_is_not_waited_for_unless_it_is_needed() {
-        let mut budgets = budgets();
-        budgets.charge(PEER, 18 * MIB);
-        budgets.review(0, 0, NOBODY);
-        assert_eq!(budgets.review(5_000, 0, NOBODY), NOBODY);
-        assert!(budgets.suspects(NOBODY).contains(PEER));
-        assert_eq!(budgets.suspects((20..30).map(MemberId).collect()), NOBODY);
-        budgets.review(SUSPECT_MS, 0, NOBODY);
-        assert_eq!(budgets.suspects(NOBODY), NOBODY);
     }
 
     #[test]

@@ -56,8 +56,8 @@ impl Core {
     pub(super) fn review_budgets(&mut self) {
         let known = self.signer.high_qc().ballot.block.height.max(self.joining.goal_height());
         let behind_blocks = known.0.saturating_sub(self.chain.height().0);
-        let absent = self.peers.absent(self.clock.now_ms);
-        self.budgets.review(self.clock.now_ms, behind_blocks, absent);
-        self.peers.count_as_silent(self.budgets.suspects(absent));
+        let now_ms = self.clock.now_ms;
+        let unread = self.budgets.review(now_ms, behind_blocks, self.peers.absent(now_ms));
+        self.peers.count_as_silent(unread);
     }
 }
