@@ -66,4 +66,4 @@ These are all the runs of the two floods of bytes that lasted more than 8 s, wit
 In the first of these, an honest member used half a core. These floods send 32 MiB a second on each
 link, and a member of so small a committee would read 80. Nothing in them gets a peer blamed, and even
 a blamed peer's bytes are still read and decoded. Slowing the link of a peer whose bytes prove useless
-would help, and is not built.
+would help, and came with [journal 073](073-read-a-peer-only-as-far-as-it-has-earned.md).
