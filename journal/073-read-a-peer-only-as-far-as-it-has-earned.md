@@ -28,6 +28,23 @@ with 10 members and the liars on 6 cores of their own, on a far busier machine:
 | `junk` | 552 | 1,424 | 0 | 465 | 113 |
 | `lane` | 1,138 | 2,351 | 0 | 373 | 129 |
 
+Those are not comparable with the figures after. This pair is: at a load of 35, `bundles` gave 224 and
+821 ms with 173 µs of CPU before, and at 46 it gave 198 and 519 ms with 113 µs after.
+
+## What it costs the honest
+
+`larkspur bench --rate 40000 --seconds 6 --round-seconds 2`, on a busy machine. CPU a transaction, in µs:
+
+| members | before | after |
+|---|---|---|
+| 10, alternately; p50 was 67 and 55 ms before, 52 and 50 after | 14.7, 15.9 | 17.0, 17.4 |
+| 4, both at once | 19.9, 17.8 | 20.4, 17.7 |
+
+The first row looks a tenth dearer. We think that those runs had less CPU before, and so made fewer
+blocks, but have not shown it. In a profile of 10 members, the functions that hold the new code come
+to under 1% of all samples. One account sent 250,000 a second for 8 s to four members, of which one was
+frozen for 2 s. All were confirmed, at 504 and 1,817 ms, and nobody was overdrawn.
+
 ## What we got wrong
 
 - **Timeouts were not paid for.** A story in which the whole committee retires fails views as fast as
