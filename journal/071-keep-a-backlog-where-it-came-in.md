@@ -70,9 +70,11 @@ ten seconds. *Back* is from their end until a second's p99 is under 1 s. Nothing
 | 31 | before | 35,000 | 4,882; 10,945 | over 8 | 738 |
 | 31 | all but the SDK's smaller window | 87,000 | 537; 1,810 | 7 | 521 |
 | 4 | the same | 270,000 | 533; 811 | 1 | 643 |
-| 31 | the same, on a far busier machine | 1,000 | 11,141; 19,268 | over 8 | 551 |
+| 31 | the same, on a far busier machine | under 2,000 | 11,141; 19,268 | over 8 | 551 |
+| 31 | **as kept**, on a busy machine | 73,000 | 619; 3,080 | over 8 | 510 |
 
 The fourth row showed the SDK's window: 4,034,768 were in flight, which is 31 times 131,072, near enough.
+We could not repeat its conditions, so the fifth does not prove that this was all.
 
 ## What is left
 
