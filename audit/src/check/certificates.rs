@@ -1,6 +1,8 @@
 //! Verifies each distinct certificate once, on all cores.
+//!
+//! Each member makes its own certificate of a header, so those of one header are verified together.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
 
@@ -26,9 +28,23 @@ impl Certificates {
     }
 
     pub(super) fn verify_waiting(&mut self, committee: &Committee, report: &mut Report) {
-        let verify = |bytes: Vec<u8>| decode(&bytes, Certified::read)?.verify(committee);
-        for verdict in self.waiting.par_drain(..).map(verify).collect::<Vec<_>>() {
+        let mut by_digest = HashMap::<_, Vec<_>>::new();
+        for bytes in &self.waiting {
+            let read = decode(bytes, Certified::read);
+            match read.and_then(|it| Ok((it.sealed(committee)?, it.seal))) {
+                Ok((digest, seal)) => by_digest.entry(digest).or_default().push(seal),
+                Err(error) => report.judge(Check::Certificates, false, || error.to_string()),
+            }
+        }
+        let verdicts = by_digest.par_iter().flat_map_iter(|(digest, seals)| {
+            let all_hold = committee.all_signed(digest, seals).is_ok();
+            let verify =
+                move |&seal| if all_hold { Ok(()) } else { committee.all_signed(digest, &[seal]) };
+            seals.iter().map(verify)
+        });
+        for verdict in verdicts.collect::<Vec<_>>() {
             report.accept(Check::Certificates, "a certificate", verdict);
         }
+        self.waiting.clear();
     }
 }

@@ -77,6 +77,11 @@ impl Faults {
         lines.any(|line| line.host == host && line.why.starts_with("exit_"))
     }
 
+    pub(super) fn fills(&self, host: Host, during_ms: &Range<u64>) -> bool {
+        let mut lines = self.lines.iter().filter(|line| during_ms.contains(&line.at_ms));
+        lines.any(|line| line.host == host && line.why == "fill")
+    }
+
     pub(super) fn any_after(&self, at_ms: u64) -> bool {
         let last = self.lines.iter().rfind(|line| line.change == Change::Down);
         last.is_some_and(|line| line.at_ms > at_ms)

@@ -5,7 +5,9 @@ use prost::Message;
 
 use super::{CLOCK_SLACK_MS, Call, Check, Checker, faults::Host, survey::Fate};
 use crate::{
-    format::{ForcedProof, Id, Position, Preconfirmation, Receipt, SettlementProof},
+    format::{
+        FinalRound, ForcedProof, Id, Input, Position, Preconfirmation, Receipt, SettlementProof,
+    },
     wire::{
         UNREACHABLE,
         v1::{self, force_response::Outcome, standing::Proof},
@@ -13,10 +15,32 @@ use crate::{
     workload::Kind,
 };
 
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Told {
+    posted_height: u64,
+    round: u64,
+}
+
 impl Checker<'_> {
-    pub(super) fn ledger_status(&mut self, answer: Result<&[u8], &str>) -> Result<()> {
-        if let Ok(answer) = answer {
-            self.see_round_at_front(&v1::LedgerStatus::decode(answer)?.final_round);
+    /// A recorder asks for one status at a time, so each is newer than the last.
+    pub(super) fn ledger_status(&mut self, call: Call, answer: Result<&[u8], &str>) -> Result<()> {
+        let Ok(answer) = answer else { return Ok(()) };
+        let v1::LedgerStatus { posted_height, final_round, .. } = v1::LedgerStatus::decode(answer)?;
+        self.see_round_at_front(&final_round);
+        let round = FinalRound::read(&mut Input(&final_round)).map_or(0, |it| it.round);
+        let before = self.ledger_told;
+        let example =
+            || format!("posted {posted_height} at round {round} after {before:?}, {call:?}");
+        let is_kept = posted_height >= before.posted_height && round >= before.round;
+        self.report.judge(Check::PostedKept, is_kept, example);
+        self.ledger_told = Told {
+            posted_height: posted_height.max(before.posted_height),
+            round: round.max(before.round),
+        };
+        let closed = self.log.closed_by(call.answered_ms + CLOCK_SLACK_MS).len();
+        if let Some(next) = self.log.rounds.get(closed) {
+            let settles = next.header.settled_height >= posted_height;
+            self.report.judge(Check::PostedSettles, settles, example);
         }
         Ok(())
     }
@@ -43,14 +67,12 @@ impl Checker<'_> {
                 let is_true = is_due && !self.ledger_must_know(&fate, call);
                 self.report.judge(Check::TrueExpired, is_true, example);
             }
-            Err(UNREACHABLE | "overloaded" | "inbox_full" | "disk_full") => {}
+            Err(UNREACHABLE | "overloaded") => {}
             Err("shutting_down") if self.is_ledger_stopping(call) => {}
             Err(code) => {
-                self.report.judge(
-                    Check::P4TrueRefusal,
-                    Some(code) == fate.recipe.kind.flaw(),
-                    example,
-                );
+                let is_true =
+                    Some(code) == fate.recipe.kind.flaw() || self.ledger_may_say(code, call);
+                self.report.judge(Check::P4TrueRefusal, is_true, example);
             }
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! batches, and the record again, in that order.
 
 mod certificates;
+mod excuses;
 pub mod faults;
 mod feeds;
 pub mod fetch;
@@ -25,7 +26,7 @@ pub use report::{Check, Report};
 pub use survey::Survey;
 
 use crate::{
-    format::{Certified, Committee, FinalRound, Input, decode, evidence},
+    format::{Certified, Committee, FinalRound, Header, Input, decode, evidence},
     record::{Event, Question, What},
 };
 use faults::{Change, Faults, Host};
@@ -33,6 +34,9 @@ use report::{Evidence, MAX_EVIDENCE};
 
 /// How far the clocks of hosts that nobody has skewed may be apart.
 const CLOCK_SLACK_MS: u64 = 100;
+/// Voters let log time run this far ahead of their clocks, and this far behind (V7).
+const MAX_LOG_TIME_LEAD_MS: u64 = 2000;
+const MAX_LOG_TIME_LAG_MS: u64 = 5000;
 
 /// The two times of a call.
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +55,8 @@ pub struct Checker<'a> {
     feeds: HashMap<u32, feeds::Feed>,
     /// By each member's last status, whether it votes and takes transactions.
     serving: Vec<bool>,
+    /// The highest that the ledger has said of itself.
+    ledger_told: forcing::Told,
     report: Report,
 }
 
@@ -70,6 +76,7 @@ impl<'a> Checker<'a> {
             streams: HashMap::new(),
             feeds: HashMap::new(),
             serving: vec![false; committee.members.len()],
+            ledger_told: forcing::Told::default(),
             report: Report::default(),
         }
     }
@@ -94,7 +101,7 @@ impl<'a> Checker<'a> {
                     }
                     Question::Force { serial } => self.force(serial, call, answer)?,
                     Question::LedgerLookup { serial } => self.standing(serial, call, answer)?,
-                    Question::LedgerStatus => self.ledger_status(answer)?,
+                    Question::LedgerStatus => self.ledger_status(call, answer)?,
                 }
             }
             What::Began(_) | What::Made { .. } | What::Ended => {}
@@ -141,7 +148,9 @@ impl<'a> Checker<'a> {
     /// Every certificate that anyone shows, for any reason, must be of the settled log.
     fn see_certified(&mut self, shown: &Certified, at_ms: u64) {
         self.certificates.add(shown.bytes, self.committee, &mut self.report);
-        let height = shown.header.height;
+        let Header { height, log_time_ms, .. } = shown.header;
+        let is_due = log_time_ms <= at_ms + MAX_LOG_TIME_LEAD_MS + CLOCK_SLACK_MS;
+        self.report.judge(Check::LogTime, is_due, || format!("{log_time_ms} was shown at {at_ms}"));
         let settled = self.log.batch(height);
         let is_settled = settled.is_some_and(|batch| batch.header.digest == shown.header.digest);
         let example = || format!("height {height}, shown at {at_ms}, is not what settled");
@@ -155,7 +164,7 @@ impl<'a> Checker<'a> {
             && self.report.evidence.len() < MAX_EVIDENCE
             && let Ok(settled) = decode(&settled.certified, Certified::read)
         {
-            let both = settled.signers & shown.signers;
+            let both = settled.seal.signers & shown.seal.signers;
             self.report.evidence.push(Evidence {
                 culprits: (0..u128::BITS).filter(|member| both >> member & 1 == 1).collect(),
                 hex: hex::encode(evidence(&settled, shown)),

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use prost::Message;
 
-use super::{CLOCK_SLACK_MS, Call, Check, Checker, streams::PASSING_CODES, survey::Fate};
+use super::{CLOCK_SLACK_MS, Call, Check, Checker, survey::Fate};
 use crate::{
     format::{Position, Preconfirmation},
     wire::{UNREACHABLE, v1},
@@ -37,9 +37,12 @@ impl Checker<'_> {
 
     /// Whether the ledger had settled its batch.
     pub(super) fn may_prune(&self, fate: &Fate, call: Call) -> bool {
+        fate.settled.is_some_and(|slot| slot.height <= self.settled_height_by(call))
+    }
+
+    fn settled_height_by(&self, call: Call) -> u64 {
         let last = self.log.closed_by(call.answered_ms + CLOCK_SLACK_MS).last();
-        last.zip(fate.settled)
-            .is_some_and(|(round, slot)| round.header.settled_height >= slot.height)
+        last.map_or(0, |round| round.header.settled_height)
     }
 
     pub(super) fn status(
@@ -60,7 +63,18 @@ impl Checker<'_> {
         {
             height = certified.header.height;
         }
-        if status.refusing.is_none() {
+        let oldest = status.oldest_height;
+        let has_unsettled = oldest <= self.settled_height_by(call) + 1;
+        let example = || format!("member {member} has nothing below {oldest}, {call:?}");
+        self.report.judge(Check::TruePruned, has_unsettled, example);
+        if let Some(v1::Refusal { code, .. }) = &status.refusing {
+            let example = || format!("member {member} has the status {code}, {call:?}");
+            self.report.judge(
+                Check::P4TrueRefusal,
+                self.member_may_say(member, code, call),
+                example,
+            );
+        } else {
             let is_fresh = !self.is_overdue(member, height.saturating_add(1), call);
             let example = || format!("member {member} claims to be level at {height}, {call:?}");
             self.report.judge(Check::FreshState, is_fresh, example);
@@ -106,7 +120,8 @@ impl Checker<'_> {
             }
             (Err(UNREACHABLE), _) => {}
             (Err(code), _) => {
-                self.report.judge(Check::P4TrueRefusal, PASSING_CODES.contains(&code), example);
+                let is_true = self.member_may_say(member, code, call);
+                self.report.judge(Check::P4TrueRefusal, is_true, example);
             }
         }
         Ok(())

@@ -31,8 +31,8 @@ checks! {
     P7NoConflict
     P8ReceiptHonoured P8TwoRounds P8WhileSilent
     Certificates Proofs StreamOrder FeedGapFree FeedData
-    TrueExpired TrueNotFound TruePruned FreshState
-    RoundsChain RoundsUnchanged OneSlot Voids
+    TrueExpired TrueNotFound TruePruned FreshState LogTime
+    RoundsChain RoundsUnchanged PostedKept PostedSettles OneSlot Voids
 }
 
 #[derive(Debug, Default, Serialize)]

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use super::{Check, Checker, survey::Slot};
+use super::{CLOCK_SLACK_MS, Check, Checker, MAX_LOG_TIME_LAG_MS, survey::Slot};
 use crate::{
     format::{
         Batch, Digest, FinalRound, Header, Id, Inbox, Position, Transaction, decode, merkle, sha256,
@@ -25,10 +25,13 @@ pub(super) struct SettledBatch {
 pub(super) struct Round {
     pub header: FinalRound,
     pub forced: Vec<(Id, [u8; 64])>,
+    pub inbox_bytes: usize,
 }
 
 pub(super) struct Log {
     pub rounds: Vec<Round>,
+    /// Of any segment.
+    pub greatest_length: u32,
     batches: Vec<SettledBatch>,
     history: merkle::Tree,
     recorders: Vec<[u8; 32]>,
@@ -39,6 +42,7 @@ impl Log {
     pub fn new(share: Share) -> Self {
         Self {
             rounds: Vec::new(),
+            greatest_length: 0,
             batches: Vec::new(),
             history: merkle::Tree::default(),
             recorders: (0..share.recorders).map(workload::sender).collect(),
@@ -83,7 +87,7 @@ impl Checker<'_> {
             self.report.judge(Check::P5Unexpired, is_live, || format!("round {}", round.round));
         }
         let forced = forced.iter().map(|forced| (forced.id, forced.signature)).collect();
-        self.log.rounds.push(Round { header: round, forced });
+        self.log.rounds.push(Round { header: round, forced, inbox_bytes: bytes.len() });
     }
 
     /// Takes the next settled `Batch`.
@@ -106,6 +110,7 @@ impl Checker<'_> {
         }
         self.report.count("settled_batches", 1);
         self.report.count("settled_slots", batch.transactions.len());
+        self.log.greatest_length = self.log.greatest_length.max(header.end().offset);
         self.log.history.push(merkle::header_leaf(&header.digest));
         self.log.batches.push(SettledBatch {
             header: header.clone(),
@@ -150,6 +155,12 @@ impl Checker<'_> {
             });
             self.report.judge(Check::P5Authentic, is_authentic, example);
             let Some(fate) = fate else { return };
+            if !forced {
+                // No vote for its block can have come before the transaction was made.
+                let is_recent = fate.due_ms
+                    <= header.log_time_ms.saturating_add(MAX_LOG_TIME_LAG_MS + CLOCK_SLACK_MS);
+                self.report.judge(Check::LogTime, is_recent, example);
+            }
             let had_position = fate.settled.is_some();
             if !had_position && !is_void {
                 fate.settled = Some(Slot { position, height: header.height, forced });

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use prost::Message;
 
-use super::{Call, Check, Checker};
+use super::{Call, Check, Checker, MAX_LOG_TIME_LEAD_MS};
 use crate::{
     format::{Input, Position, decode},
     record::Sending,
@@ -16,12 +16,6 @@ use crate::{
 
 /// Breaking later does not excuse a stream that confirmed what was sent this long after.
 const OVERTAKEN_MS: u64 = 10_000;
-/// Voters let log time run this far ahead of their clocks.
-const MAX_LOG_TIME_LEAD_MS: u64 = 2000;
-
-/// The codes that speak of the server, and so may answer any transaction.
-pub(super) const PASSING_CODES: [&str; 6] =
-    ["overloaded", "catching_up", "stalled", "disk_full", "segment_full", "shutting_down"];
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -144,7 +138,7 @@ impl Checker<'_> {
             let is_true = self.may_prune(&fate, call) && self.may_forget(&fate, call);
             self.report.judge(Check::TruePruned, is_true, example);
         } else {
-            let is_true = PASSING_CODES.contains(&code)
+            let is_true = self.member_may_say(member, code, call)
                 || Some(code) == fate.recipe.kind.flaw()
                 || (code == "bad_signature" && sending.forged)
                 || (code == "ledger_only" && fate.recipe.kind == Kind::LedgerOnly);

@@ -1,7 +1,7 @@
 //! Section 3: the committee file. It is the audit's own input, so only its keys are checked.
 
 use anyhow::{Context, Result, ensure};
-use blst::{BLST_ERROR, min_sig};
+use blst::{BLST_ERROR, MultiPoint, min_sig};
 use serde::Deserialize;
 
 const SIG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -24,6 +24,7 @@ pub struct Parameters {
     pub max_payload_bytes: u32,
     pub max_lifetime_ms: u64,
     pub max_segment_length: u32,
+    pub max_forced_per_round: u32,
 }
 
 #[derive(Deserialize)]
@@ -42,13 +43,20 @@ pub struct Member {
     pub url: String,
 }
 
+/// Who are said to have signed, and the sum of their signatures.
+#[derive(Clone, Copy)]
+pub struct Seal<'a> {
+    pub signers: u128,
+    pub signature: &'a [u8],
+}
+
 impl Committee {
     pub fn from_json(text: &str) -> Result<Self> {
         let mut committee: Self = serde_json::from_str(text)?;
         ensure!((4..=100).contains(&committee.members.len()), "not 4 to 100 members");
         for Member { certifying_key, possession, .. } in &committee.members {
             let key = min_sig::PublicKey::key_validate(certifying_key).ok().context("bad key")?;
-            bls(&[&key], POP, certifying_key, possession)?;
+            bls(&key, POP, certifying_key, &point(possession)?)?;
             committee.keys.push(key);
         }
         Ok(committee)
@@ -58,19 +66,41 @@ impl Committee {
         (self.members.len() - 1) / 3
     }
 
-    pub(super) fn quorum_signed(&self, signers: u128, message: &[u8], sum: &[u8]) -> Result<()> {
+    /// Whether each seal is a quorum's signature over `message`. All share one pairing, each under
+    /// a random weight of 64 bits, so that the errors of two cannot cancel.
+    pub fn all_signed(&self, message: &[u8], seals: &[Seal]) -> Result<()> {
+        let keys = seals.iter().map(|seal| self.quorum_key(seal.signers));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let points = seals.iter().map(|seal| point(seal.signature)).collect::<Result<Vec<_>>>()?;
+        let weights: Vec<_> = seals.iter().map(|_| fastrand::u64(1..).to_le_bytes()).collect();
+        let key = keys.mult(weights.as_flattened(), 64).to_public_key();
+        bls(&key, SIG, message, &points.mult(weights.as_flattened(), 64).to_signature())
+    }
+
+    fn quorum_key(&self, signers: u128) -> Result<min_sig::PublicKey> {
         let n = self.members.len();
         ensure!(signers.count_ones() as usize > (n + self.f()) / 2, "too few signers");
         ensure!(signers >> n == 0, "a signer beyond the last member");
         let keys: Vec<_> =
             (0..n).filter(|m| signers >> m & 1 == 1).map(|m| &self.keys[m]).collect();
-        bls(&keys, SIG, message, sum)
+        Ok(min_sig::AggregatePublicKey::aggregate(&keys, false)
+            .ok()
+            .context("bad key")?
+            .to_public_key())
     }
 }
 
-fn bls(keys: &[&min_sig::PublicKey], dst: &[u8], message: &[u8], signature: &[u8]) -> Result<()> {
-    let signature = min_sig::Signature::sig_validate(signature, true).ok().context("bad point")?;
-    let verdict = signature.fast_aggregate_verify(false, message, dst, keys);
+fn point(signature: &[u8]) -> Result<min_sig::Signature> {
+    min_sig::Signature::sig_validate(signature, true).ok().context("bad point")
+}
+
+fn bls(
+    key: &min_sig::PublicKey,
+    dst: &[u8],
+    message: &[u8],
+    signature: &min_sig::Signature,
+) -> Result<()> {
+    let verdict = signature.verify(false, message, dst, &[], key, false);
     ensure!(verdict == BLST_ERROR::BLST_SUCCESS, "bad BLS signature");
     Ok(())
 }

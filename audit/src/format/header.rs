@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 
-use super::{Committee, Digest, Id, Input, Position, hash, merkle};
+use super::{Committee, Digest, Id, Input, Position, Seal, hash, merkle};
 
 /// The default is the header that stands before height 1.
 #[derive(Clone, Debug, Default)]
@@ -88,8 +88,7 @@ impl Header {
 pub struct Certified<'a> {
     pub header: Header,
     voucher: Option<(Header, &'a [Digest])>,
-    pub signers: u128,
-    signature: &'a [u8],
+    pub seal: Seal<'a>,
     pub bytes: &'a [u8],
 }
 
@@ -99,13 +98,17 @@ impl<'a> Certified<'a> {
         Ok(Self {
             header: Header::read(input)?,
             voucher: if input.flag()? { Some((Header::read(input)?, input.path()?)) } else { None },
-            signers: u128::from_be_bytes(input.array()?),
-            signature: input.take(48)?,
+            seal: Seal { signers: u128::from_be_bytes(input.array()?), signature: input.take(48)? },
             bytes: input.since(before),
         })
     }
 
     pub fn verify(&self, committee: &Committee) -> Result<()> {
+        committee.all_signed(&self.sealed(committee)?, &[self.seal])
+    }
+
+    /// Checks all but the seal, and gives the digest that it must be over.
+    pub fn sealed(&self, committee: &Committee) -> Result<Digest> {
         self.header.check(committee)?;
         let mut signed = &self.header;
         if let Some((later, path)) = &self.voucher {
@@ -113,6 +116,6 @@ impl<'a> Certified<'a> {
             ensure!(signed.is_under(path, later.height - 1, later.history_root), "bad voucher");
             signed = later;
         }
-        committee.quorum_signed(self.signers, &signed.digest, self.signature)
+        Ok(signed.digest)
     }
 }

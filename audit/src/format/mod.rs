@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-pub use committee::Committee;
+pub use committee::{Committee, Seal};
 pub use header::{Certified, Header};
 pub use log::{Batch, FinalRound, Inbox, Transaction};
 pub use proofs::{ForcedProof, Preconfirmation, Receipt, SettlementProof, evidence};

@@ -1,5 +1,7 @@
 //! The lies, each with the checks that must notice it.
 
+use std::collections::HashMap;
+
 use audit::{
     check::Check::{self, *},
     format::{Header, Input},
@@ -15,6 +17,8 @@ use crate::Run;
 /// Where a header has these fields.
 const LOG_TIME_AT: usize = 25;
 const OFFSET_END: usize = 45;
+/// A certified header ends with its signers and their signature.
+const SEAL_BYTES: usize = 16 + 48;
 
 type Doctoring = (&'static str, &'static [Check], fn(&mut Run));
 
@@ -122,7 +126,7 @@ pub const ALL: &[Doctoring] = &[
         // With these lines gone, the ledger counts as down from first to last.
         let is_up = |line: &&str| line.contains(r#""ledger""#) && line.contains(r#""up""#);
         run.faults = run.faults.lines().filter(|line| !is_up(line)).collect::<Vec<_>>().join("\n");
-        deny(run, "shutting_down", |question| matches!(question, Question::Force { .. }));
+        deny(run, "shutting_down", is_force);
     }),
     ("a member answers from its first state", &[FreshState], |run| {
         let mut first = None;
@@ -135,6 +139,36 @@ pub const ALL: &[Doctoring] = &[
             }
         }
     }),
+    ("members plead a full segment", &[P4TrueRefusal], |run| refuse(run, "segment_full")),
+    ("members plead a full disk", &[P4TrueRefusal], |run| deny(run, "disk_full", is_lookup)),
+    ("members say that they are stopping", &[P4TrueRefusal], |run| refuse(run, "shutting_down")),
+    ("the ledger pleads a full inbox", &[P4TrueRefusal], |run| deny(run, "inbox_full", is_force)),
+    ("the ledger pleads a full disk", &[P4TrueRefusal], |run| deny(run, "disk_full", is_force)),
+    ("members have dropped what is unsettled", &[TruePruned], |run| {
+        answers(
+            run,
+            |it| matches!(it, Question::Status { .. }),
+            |status: &mut v1::MemberStatus| {
+                status.oldest_height =
+                    Header::read(&mut Input(&status.certified_header)).map_or(0, |it| it.height);
+            },
+        );
+    }),
+    ("log time is 3 s ahead", &[LogTime], |run| {
+        let fed = run.events.iter_mut().filter(|event| matches!(event.what, What::Fed { .. }));
+        fed.for_each(|event| event.at_ms -= 3000);
+    }),
+    ("log time is 6 s behind", &[LogTime], |run| {
+        let made = run.events.iter_mut().filter(|event| matches!(event.what, What::Made { .. }));
+        made.for_each(|event| event.at_ms += 6000);
+    }),
+    ("the ledger loses posts that it had shown", &[PostedKept], |run| {
+        answers(run, is_ledger_status, |status: &mut v1::LedgerStatus| status.posted_height %= 64);
+    }),
+    ("rounds leave out what was posted", &[PostedSettles], |run| {
+        answers(run, is_ledger_status, |status: &mut v1::LedgerStatus| status.posted_height *= 2);
+    }),
+    ("two certificates of one header trade signers", &[Certificates], trade_signers),
     ("the ledger signs a round anew", &[RoundsUnchanged], |run| {
         for event in &mut run.events {
             if let What::Round(inbox) = &mut event.what {
@@ -178,6 +212,30 @@ fn is_lookup(question: Question) -> bool {
     matches!(question, Question::Lookup { .. })
 }
 
+fn is_force(question: Question) -> bool {
+    matches!(question, Question::Force { .. })
+}
+
+fn is_ledger_status(question: Question) -> bool {
+    matches!(question, Question::LedgerStatus)
+}
+
+fn answers<T: Message + Default>(
+    run: &mut Run,
+    is_changed: fn(Question) -> bool,
+    change: fn(&mut T),
+) {
+    for event in &mut run.events {
+        if let What::Asked { question, answer: Ok(answer), .. } = &mut event.what
+            && is_changed(*question)
+        {
+            let mut changed = T::decode(&answer[..]).unwrap();
+            change(&mut changed);
+            *answer = changed.encode_to_vec().into();
+        }
+    }
+}
+
 fn deny(run: &mut Run, code: &str, is_denied: fn(Question) -> bool) {
     for event in &mut run.events {
         if let What::Asked { question, answer, .. } = &mut event.what
@@ -191,4 +249,33 @@ fn deny(run: &mut Run, code: &str, is_denied: fn(Question) -> bool) {
 /// Takes away the batches between the openings of segments, where void slots had their positions.
 fn void_only_positions(run: &mut Run) {
     run.batches.retain(|batch| Header::read(&mut Input(batch)).unwrap().forced > 0);
+}
+
+/// Each is then false, though a plain sum of the two would still verify.
+fn trade_signers(run: &mut Run) {
+    let mut firsts = HashMap::new();
+    let mut shown = run
+        .events
+        .iter()
+        .filter_map(|event| match &event.what {
+            What::Answered { response, .. } => v1::SubmitResponse::decode(&response[..]).ok(),
+            _ => None,
+        })
+        .flat_map(|response| response.confirmed)
+        .map(|group| group.certified_header);
+    let pair = shown.find_map(|bytes| {
+        let first = firsts.entry(bytes.slice(..bytes.len() - SEAL_BYTES)).or_insert(bytes.clone());
+        (*first != bytes).then(|| [first.to_vec(), bytes.to_vec()])
+    });
+    let [mut one, mut other] = pair.expect("two members with different signers");
+    let signers = one.len() - SEAL_BYTES..one.len() - SEAL_BYTES + size_of::<u128>();
+    one[signers.clone()].swap_with_slice(&mut other[signers]);
+    let confirmed = [one, other]
+        .map(|it| v1::ConfirmedInBatch { certified_header: it.into(), entries: Vec::new() });
+    let response = v1::SubmitResponse { confirmed: confirmed.into(), refused: Vec::new() };
+    let mut event = run.events[last_answer(run)].clone();
+    if let What::Answered { response: bytes, .. } = &mut event.what {
+        *bytes = response.encode_to_vec().into();
+    }
+    run.events.insert(last_answer(run), event);
 }

@@ -1,0 +1,41 @@
+//! Refusals that speak of the server: where the state that one names can be seen, it must be so.
+
+use super::{CLOCK_SLACK_MS, Call, Checker, faults::Host};
+
+/// An inbox of 6 MiB may have no room for the largest transaction once it has this much.
+const FULL_INBOX_BYTES: usize = 5 << 20;
+
+impl Checker<'_> {
+    pub(super) fn member_may_say(&self, member: u8, code: &str, call: Call) -> bool {
+        match code {
+            "overloaded" | "catching_up" | "stalled" => true,
+            "segment_full" => {
+                self.log.greatest_length >= self.committee.parameters.max_segment_length
+            }
+            // Nobody asks a member to stop, so only a failed write may make it.
+            "disk_full" | "shutting_down" => self.was_filled(Host::Member(member), call),
+            _ => false,
+        }
+    }
+
+    pub(super) fn ledger_may_say(&self, code: &str, call: Call) -> bool {
+        match code {
+            "disk_full" => self.was_filled(Host::Ledger, call),
+            "inbox_full" => {
+                let most = self.committee.parameters.max_forced_per_round as usize;
+                let mut rounds = self.log.rounds.iter();
+                rounds.any(|it| it.forced.len() >= most || it.inbox_bytes >= FULL_INBOX_BYTES)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether the call met a time from the filling of the host's disk until it was ready again.
+    fn was_filled(&self, host: Host, call: Call) -> bool {
+        self.faults.outages(host).iter().any(|outage| {
+            outage.start <= call.answered_ms + CLOCK_SLACK_MS
+                && call.asked_ms <= outage.end.saturating_add(CLOCK_SLACK_MS)
+                && self.faults.fills(host, outage)
+        })
+    }
+}
