@@ -76,6 +76,24 @@ A member or a ledger whose disk fills suddenly exits, and exits again at each st
 room. P6 allows that. All were ready within 5 s of the disk being freed. No other process ended by
 itself, and no member set its disk aside.
 
+## What a second reading added
+
+A second person, who had not read the code either, listed the promises again. Four had no check:
+
+- **The ledger keeps what it has shown as posted**, and settles it in the next round. Members post again
+  whatever it loses, so a ledger that answered before its sync would have passed.
+- **Log time stays within V7's bounds.** Expiries were held against log time, and log time against nothing.
+- **A server's excuse is true.** `disk_full`, `segment_full`, `inbox_full` and a member's `shutting_down`
+  passed at any time.
+- **No member drops an unsettled batch.** That was checked only where a look-up happened to meet one.
+
+Each now has a doctoring. None found a violation on one machine, with 4, 10 or 31 members. Those runs had
+kills, pauses, and lost, old or full disks, but no wrong clock and no loss of power.
+
+Most of the checker's time went on certificates, as each member makes its own. Those of one header now
+share a pairing, under random weights. For a record of 31 members with 8,456 certificates, `audit check`
+took 5 s of CPU instead of 11. One doctoring makes two certificates trade signers, which a plain sum would pass.
+
 ## What the audit got wrong
 
 - It called `pruned` on a `Submit` stream an unknown code. It is documented, and is now checked for truth.
