@@ -25,8 +25,7 @@ Every one of these runs was within P3's median for its first 20 s. So we ran thr
 beside `vmstat`. One kept P3 throughout, at 89/124 ms. The others held 90 ms for 22 and 25 s, and then
 fell behind; one refused 36,743. In that one, waiting for I/O rose from 2% of all CPU time to 25%, and in
 the other to 6%. The 31 members write 540 MB a second to one virtual disk, and it seems to stall after
-about 12 GB. We have not proved that, nor tried another disk. The spare CPU, a fifth, is too little to
-catch up quickly.
+about 12 GB. Journal 074 shows that it does. The spare CPU, a fifth, is too little to catch up quickly.
 
 At 70,000 a second p50 is 374 to 545 ms (journal 061).
 
