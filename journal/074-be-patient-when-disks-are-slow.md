@@ -12,7 +12,8 @@ p50/p99 in ms, of `larkspur bench --round-seconds 2` unless said otherwise.
 
 We sampled `/proc/diskstats` every 2.5 s beside three runs with default rounds. In one, a write took
 0.5 ms for 22 s, and then 20 to 66 ms; it refused 23,502. One stalled briefly after 24 s, and had a
-p99 of 575. The third never stalled.
+p99 of 575. The third, with `--topology continent`, never stalled; it broke P3 all the same, at
+292/532, while the host took up to 5% of the CPU away.
 
 Then we left Larkspur out. 31 processes each wrote a block and two pages every 32 ms, with direct I/O
 and a sync after each write, into files of 32 MiB. One run each:
