@@ -11,8 +11,8 @@ budget, which its messages spend and its sequenced bundles refill
 ([F1 to F5](../docs/spec/protocol.md#floods)). The core keeps it, so the simulator covers it, and
 fails any run in which an honest peer goes unread. The link only obeys.
 
-- An overdrawn peer is not read, but keeps its link. Were we wrong, dropping the link would make an
-  honest peer send its whole lane again, and so owe more.
+- An overdrawn peer is not read, but keeps its link, until its heartbeats have gone unread for 6 s. Were we
+  wrong, dropping the link at once would make an honest peer send its whole lane again, and so owe more.
 - A member never leaves out a peer that its quorum needs. With f down, nobody is unread.
 - Each kind of message has a greatest length. 16 MiB of empty blocks had cost 100 MiB to decode.
 - A request for batches cannot be told from an honest newcomer's. So the 64 MiB a second that each
@@ -53,6 +53,9 @@ frozen for 2 s. All were confirmed, at 504 and 1,817 ms, and nobody was overdraw
   then need the flooders, and so be shorter still. With that rule, a larger advance and a load of 91
   to 192, 31 members left 65% unconfirmed under `bundles` and 47% under `requests`. A peer now has to
   be silent for 2 s. We did not separate that cause from the load.
+- **Peers took turns at the 64 MiB by request.** Ten liars who ask for the largest batches could then make
+  each of a newcomer's requests wait 5 s, by which time it has asked four other members for the same. We found that
+  by reading, and have not run it. Turns are now of 1 MiB, and a request that has waited a second is dropped.
 - **The test of a heavy client could not fail.** The SDK spread it over all members, and it passed
   with the credit for bundles taken out. It now goes through one lane, and fails without that credit.
 - **We blamed the moments in which a flooder is read again** for the waits of 31 members under

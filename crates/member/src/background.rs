@@ -12,31 +12,25 @@ use std::{
 use futures::StreamExt;
 use larkspur_ledger::{BaseLedger, poster};
 use larkspur_proof::{Committee, Height, MemberId, Round};
-use larkspur_protocol::{Event, Message};
+use larkspur_protocol::Event;
 use larkspur_store::Reader;
 use tokio::{
     runtime::Handle,
-    sync::{Mutex, Semaphore, mpsc, watch},
-    task::spawn_blocking,
-    time::{sleep, timeout},
+    sync::{Semaphore, mpsc, watch},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
     Config, Status,
     driver::Input,
-    links::{Frame, Links, Queue},
+    links::Links,
     metrics::Metrics,
+    serving::{Pace, Request, serve},
 };
 
 /// Requests for batches beyond this many, from one peer or to the ledger, are dropped.
 const MAX_REQUESTS: usize = 16;
 const LEDGER_READ_TIME: Duration = Duration::from_secs(3);
-/// All peers together are served at most this fast, and each only while its link has little else
-/// waiting. A member that catches up asks many peers at once, and a liar may only pretend to.
-const SERVED_BYTES_PER_S: u32 = 64 << 20;
-/// A smaller batch counts as this large, as finding it costs more than sending it.
-const LEAST_SERVED_BYTES: usize = 64 << 10;
-const SERVE_BELOW_BYTES: usize = 1 << 20;
 const DISK_WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Background {
@@ -45,7 +39,7 @@ pub struct Background {
     ledger_reads: Arc<Semaphore>,
     inputs: mpsc::Sender<Input>,
     /// By member number.
-    servers: Vec<mpsc::Sender<(Height, u8)>>,
+    servers: Vec<mpsc::Sender<Request>>,
     absorbed: watch::Sender<Round>,
     is_disk_full: Arc<AtomicBool>,
 }
@@ -97,7 +91,7 @@ impl Background {
             Arc::clone(&is_disk_full),
             metrics.clone(),
         ));
-        let pace = Arc::new(Mutex::new(()));
+        let pace = Arc::new(Pace::default());
         let server = |peer| {
             let (server, requests) = mpsc::channel(MAX_REQUESTS);
             runtime.spawn(serve(reader.clone(), links.queue(peer).clone(), pace.clone(), requests));
@@ -115,7 +109,7 @@ impl Background {
     }
 
     pub fn serve(&self, to: MemberId, from: Height, count: u8) {
-        _ = self.servers[to.index()].try_send((from, count));
+        _ = self.servers[to.index()].try_send(Request { from, count, arrived: Instant::now() });
     }
 
     pub fn read_ledger(&self, from: Height, count: u8) {
@@ -185,32 +179,5 @@ async fn watch_disk(
         is_full.store(free_bytes < least_bytes, Relaxed);
         metrics.free_disk_bytes.set(free_bytes.try_into().unwrap_or(i64::MAX));
         sleep(DISK_WATCH_INTERVAL).await;
-    }
-}
-
-/// Serves one peer's requests, one at a time. Damage that a read finds stops the next commit.
-async fn serve(
-    reader: Reader,
-    queue: Arc<Queue>,
-    pace: Arc<Mutex<()>>,
-    mut requests: mpsc::Receiver<(Height, u8)>,
-) {
-    while let Some((from, count)) = requests.recv().await {
-        let mut sent_bytes = 0;
-        for height in (0..count).map(|step| from.plus(step.into())) {
-            while queue.waiting_bytes() > SERVE_BELOW_BYTES {
-                sleep(Duration::from_millis(2)).await;
-            }
-            let reader = reader.clone();
-            let Ok(Ok(Some(batch))) = spawn_blocking(move || reader.batch_bytes(height)).await
-            else {
-                queue.push(Frame::of(&Message::Lacking(height)));
-                break;
-            };
-            sent_bytes += batch.len().max(LEAST_SERVED_BYTES) as u64;
-            queue.push(Frame::of_batch(&batch));
-        }
-        let _turn = pace.lock().await;
-        sleep(Duration::from_secs(sent_bytes) / SERVED_BYTES_PER_S).await;
     }
 }

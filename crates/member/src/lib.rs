@@ -9,6 +9,7 @@ mod keys;
 mod links;
 mod metrics;
 mod run;
+mod serving;
 mod status;
 
 pub use config::{Config, ConfigError, Limits, TlsFiles};

@@ -19,7 +19,7 @@ struct State {
 pub struct Gate(watch::Sender<State>);
 
 impl Gate {
-    /// An unread peer keeps its link, and loses nothing: TCP makes it wait.
+    /// An unread peer loses nothing: TCP makes it wait. Its link lasts until heartbeats are missed.
     pub fn set_unread(&self, is_unread: bool) {
         self.0.send_modify(|state| state.is_unread = is_unread);
     }
