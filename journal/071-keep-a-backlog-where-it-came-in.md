@@ -35,6 +35,16 @@ A lane's pace has to grow before it may send more, which could cost a sudden hea
 At `--members 4 --topology continent --rate 120000` we saw none: the first second's p50 was 186 ms,
 against 196 and 175 before. We have not measured it on separate machines.
 
+## What three seconds cost
+
+A review asked how old an answer of `not_found` could then be. The API promised 3 s. In the stories of
+`crates/sim/tests/stalls.rs`, a member that got no certificates still called itself level 2,966 ms behind,
+and a pause could have added a second. One that heard everything 5 s late was level 5,046 ms behind.
+Its log kept growing, so no shorter wait would have caught it. Log time would, but only with right clocks.
+
+So members now say how high they have signed, with the time that they tell each other every second
+anyway. That bounds the lag at 2.5 s (R7), and the simulator checks it at every step of every run.
+
 ## Why refusals were late
 
 | cause | now |

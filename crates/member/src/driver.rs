@@ -48,6 +48,10 @@ impl Clocks {
         Self { start: Instant::now() }
     }
 
+    fn at(self, steady_ms: u64) -> Instant {
+        self.start + Duration::from_millis(steady_ms)
+    }
+
     pub fn now(self) -> Now {
         let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Now { steady_ms: self.start.elapsed().as_millis() as u64, unix_ms: unix.as_millis() as u64 }
@@ -124,7 +128,7 @@ impl<E: Engine> Driver<E> {
             inputs.extend(submissions.drain(..).map(|submitted| Event::Submit(submitted).into()));
             let status = self.turn(inputs.drain(..), retire_by.is_some())?;
 
-            let mut wake_at = self.clocks.start + Duration::from_millis(self.core.wake_ms());
+            let mut wake_at = self.clocks.at(self.core.wake_ms());
             if let Some(deadline) = &mut retire_by {
                 if status.leader != self.me && status.lane == Load::default() {
                     *deadline = (*deadline).min(Instant::now() + LAST_WORDS);
@@ -215,6 +219,7 @@ impl<E: Engine> Driver<E> {
             (status.view, status.leader) = (core.view.0, core.leader);
             (status.connected, status.lane) = (core.connected, core.lane);
             status.stale_at = Some(stale_at.into_std());
+            status.fresh_until = Some(self.clocks.at(core.fresh_until_ms).into_std());
             let changed = before != (refusing, core.voting);
             if changed {
                 let (height, view) = (core.certified.0, core.view.0);

@@ -26,6 +26,8 @@ pub struct Status {
     pub lane: Load,
     /// If the core has said nothing newer by then, it was paused, and all of this may be stale.
     pub stale_at: Option<Instant>,
+    /// From then on its log may be too far behind the committee's for an absence to mean anything.
+    pub fresh_until: Option<Instant>,
 }
 
 /// Every start begins by catching up.
@@ -40,6 +42,7 @@ impl Default for Status {
             final_round: None,
             lane: Load::default(),
             stale_at: None,
+            fresh_until: None,
         }
     }
 }

@@ -161,6 +161,8 @@ pub enum Halt {
 pub struct Status {
     /// Why it takes no transactions, if it does not.
     pub refusing: Option<Reason>,
+    /// R7: from this steady time on, its log may be too old for an absence to mean anything.
+    pub fresh_until_ms: u64,
     /// Whether it has caught up and may sign.
     pub voting: bool,
     /// Its view.

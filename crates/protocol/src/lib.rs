@@ -19,6 +19,7 @@ mod core;
 mod crypto;
 mod durable;
 mod event;
+mod freshness;
 mod lane;
 mod leaders;
 mod limits;

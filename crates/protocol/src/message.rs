@@ -99,8 +99,8 @@ messages! {
     21 => Lacking(height: Height),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
-    /// That number, and the sender's own wall clock.
-    31 => Time(asked_ms: u64, unix_ms: u64),
+    /// That number, the sender's own wall clock, and the highest header that it may have signed.
+    31 => Time(asked_ms: u64, unix_ms: u64, signed: Height),
 }
 
 impl Message {

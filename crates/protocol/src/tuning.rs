@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::wall_clocks::ASK_MS;
+
 /// Timing, in milliseconds. The defaults suit round trips of up to about 100 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -51,5 +53,10 @@ impl Tuning {
     /// unless it is paused.
     pub fn status_lifetime_ms(&self) -> u64 {
         2 * self.timeout_ms
+    }
+
+    /// R7: a member that says that something is absent has all that was certified this long ago.
+    pub fn max_lag_ms(&self) -> u64 {
+        ASK_MS + 3 * self.timeout_ms
     }
 }

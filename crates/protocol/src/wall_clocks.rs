@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// How often the others are asked for the time, and how long an answer is believed.
-const ASK_MS: u64 = 1_000;
+pub const ASK_MS: u64 = 1_000;
 const BELIEVED_MS: u64 = 10_000;
 /// A slower answer is ignored, so none is out by more than half of this.
 const MAX_ROUND_TRIP_MS: u64 = 500;

@@ -154,6 +154,7 @@ impl Network {
                 }
                 Fault::Reordering(most_ms) if sends => detour_ms += self.dice.within(0..=most_ms),
                 Fault::Delay(by_ms) if sends => leaves_ms = leaves_ms.max(now_ms + by_ms),
+                Fault::LateHearing(by_ms) if receives => leaves_ms = leaves_ms.max(now_ms + by_ms),
                 Fault::Sieve => {
                     match self.sieve(from, to, kind, view_of(message).unwrap_or(view)) {
                         Some(held_ms) => detour_ms += held_ms,

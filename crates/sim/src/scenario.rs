@@ -131,6 +131,8 @@ pub enum Fault {
     Reordering(u64),
     /// What the targets send is delayed by this much, and stays in order.
     Delay(u64),
+    /// The same for what the targets are sent.
+    LateHearing(u64),
     /// In each view, some kinds of message reach only some members, or reach them late.
     Sieve,
     /// The ledger closes no round.

@@ -54,3 +54,24 @@ fn an_idle_committee_is_not_stalled() {
     let outcome = run(&scenario, Options::default());
     assert_eq!((outcome.violation, outcome.stalled_ms.len()), (None, 0));
 }
+
+/// It hears its peers, so it takes transactions for 3 s. It must stop denying things sooner (R7).
+#[test]
+fn a_member_that_gets_no_certificates_stops_vouching_for_its_log_in_time() {
+    for seed in 0..10 {
+        let scenario = Scenario::calm(seed, 4)
+            .with(BEGINS_MS, 5_000, &[2], Fault::Deaf(Some(Kind::Share)))
+            .with(BEGINS_MS, 5_000, &[2], Fault::Deaf(Some(Kind::Report)));
+        assert_eq!(run(&scenario, Options::default()).violation, None, "with seed {seed}");
+    }
+}
+
+/// Its log goes on growing and its peers answer, so by R6 alone it would be level, 5 s behind.
+#[test]
+fn a_member_that_hears_everything_late_does_not_vouch_for_its_log() {
+    for seed in 0..5 {
+        let late = Fault::LateHearing(5_000);
+        let scenario = Scenario::calm(seed, 4).with(BEGINS_MS, 20_000, &[2], late);
+        assert_eq!(run(&scenario, Options::default()).violation, None, "with seed {seed}");
+    }
+}

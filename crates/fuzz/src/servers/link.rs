@@ -29,7 +29,7 @@ use crate::{Target, committee::messages};
 
 /// A member pauses after each link to a peer, so many peers take turns.
 const PEERS: u8 = 30;
-const WIRE_VERSION: u8 = 2;
+const WIRE_VERSION: u8 = 3;
 const PATIENCE: Duration = Duration::from_secs(15);
 
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| Fixture::new(usize::from(PEERS) + 1));

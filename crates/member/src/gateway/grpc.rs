@@ -96,7 +96,7 @@ impl Member for Service {
         Ok(Response::new(v1::MemberStatus {
             member: shared.me.0.into(),
             fingerprint: shared.committee.fingerprint().to_bytes().into(),
-            refusing: shared.refusing().map(|code| Refusal::from(code).into()),
+            refusing: shared.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
             view: status.view,
             leader: status.leader.0.into(),

@@ -69,7 +69,7 @@ pub(super) struct MemberStatus {
     member: u32,
     /// The fingerprint of that file, in hexadecimal.
     fingerprint: String,
-    /// Why it takes no transactions. Null while it does.
+    /// Why it takes no transactions, or is not level. Null while all is well.
     refusing: Option<ErrorBody>,
     /// False while it catches up, or recovers from a lost disk.
     voting: bool,
@@ -97,7 +97,7 @@ impl From<&Shared> for MemberStatus {
         Self {
             member: shared.me.0.into(),
             fingerprint: shared.committee.fingerprint().to_string(),
-            refusing: shared.refusing().map(|code| Refusal::from(code).into()),
+            refusing: shared.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
             view: status.view,
             leader: status.leader.0.into(),

@@ -130,7 +130,14 @@ impl Shared {
 
     /// Why this member's log may be short of the committee's, so that absence proves nothing.
     fn behind(&self) -> Option<Code> {
-        self.refusing().filter(|&code| code != Code::SegmentFull)
+        let is_old = self.status.borrow().fresh_until.is_some_and(|until| until <= Instant::now());
+        let refusing = self.refusing().filter(|&code| code != Code::SegmentFull);
+        refusing.or(is_old.then_some(Code::Stalled))
+    }
+
+    /// What a status says. Clients take a member that names no trouble to be level.
+    fn trouble(&self) -> Option<Code> {
+        self.refusing().or_else(|| self.behind())
     }
 }
 

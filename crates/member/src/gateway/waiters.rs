@@ -69,6 +69,7 @@ impl Waiters {
         committee: &Committee,
         submissions: Vec<Submission>,
         refusing: Option<Code>,
+        behind: Option<Code>,
     ) -> Admitted {
         let mut admitted = Admitted::default();
         let (mut table, indexes) = match self.look_up_and_lock(&submissions, |id| log.index_of(id))
@@ -94,7 +95,10 @@ impl Waiters {
                 (_, Some(code)) => refuse(code, ticket),
                 // Sequenced, and only its certificate is missing.
                 (Some(_), None) => table.add(id, ticket, u64::MAX),
-                _ if expiry_ms < head.log_time_ms => refuse(Code::Expired, ticket),
+                // It may have been forced, into a batch that has not come yet.
+                _ if expiry_ms < head.log_time_ms => {
+                    refuse(behind.unwrap_or(Code::Expired), ticket)
+                }
                 _ if expiry_ms > latest_ms => refuse(Code::LifetimeTooLong, ticket),
                 _ => {
                     table.add(id, ticket, expiry_ms);

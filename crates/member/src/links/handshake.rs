@@ -14,7 +14,7 @@ use super::tls;
 use crate::Keys;
 
 /// Changes whenever the encoding or the meaning of a message does.
-const WIRE_VERSION: u8 = 2;
+const WIRE_VERSION: u8 = 3;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// rustls alone would read 4 KiB at a time.
 const READ_BUFFER_BYTES: usize = 64 << 10;

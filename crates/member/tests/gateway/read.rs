@@ -87,6 +87,20 @@ async fn a_member_that_cannot_know_does_not_say_not_found() {
 }
 
 #[tokio::test]
+async fn a_member_that_lags_takes_transactions_but_denies_none() {
+    let mut rig = Rig::new();
+    let old = rig.transactions(1);
+    rig.pass_ms(100_000).await;
+    rig.fall_behind();
+    let (new, mut stream) = (rig.transactions(1), rig.stream().await);
+    assert_eq!(lookup(&rig, id(new[0].id())).await, Err(Code::Stalled));
+    stream.send(&old).await;
+    assert_eq!(stream.outcomes().await, [Err(Code::Stalled)]);
+    stream.send(&new).await;
+    assert_eq!(rig.take(1).await, new);
+}
+
+#[tokio::test]
 async fn what_came_before_a_members_first_batch_is_pruned() {
     let mut rig = Rig::new();
     let sent = rig.transactions(2);

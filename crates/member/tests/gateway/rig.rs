@@ -114,6 +114,11 @@ impl Rig {
         self.status.send_modify(|status| status.refusing = code);
     }
 
+    /// From now on, the core cannot tell that its log is level.
+    pub fn fall_behind(&self) {
+        self.status.send_modify(|status| status.fresh_until = Some(std::time::Instant::now()));
+    }
+
     /// Waits until the core has been handed at least `count` transactions.
     pub async fn take(&mut self, count: usize) -> Vec<Transaction> {
         let mut taken = Vec::new();

@@ -32,6 +32,7 @@ use crate::{
     chain::Chain,
     clock::Clock,
     crypto::{Judge, Verified},
+    freshness::Freshness,
     lane::Lane,
     limits::{EARLY_BLOCKS, PIPELINE_BLOCKS},
     log::Log,
@@ -73,6 +74,7 @@ pub struct Core {
     rng: ChaCha20Rng,
     clock: Clock,
     wall_clocks: WallClocks,
+    freshness: Freshness,
     pace: Pace,
     judge: Judge,
     signer: Signer,
@@ -144,6 +146,7 @@ impl Core {
         Ok(Self {
             clock: Clock::new(now),
             wall_clocks: WallClocks::new(&committee),
+            freshness: Freshness::new(&committee),
             pace: Pace::new(tuning.prompt_ms),
             outbox: Outbox::default(),
             peers: Peers::new(me, size),
@@ -227,9 +230,11 @@ impl Core {
             Message::Ping => self.answer(from, 0, Message::Pong),
             Message::Pong => {}
             Message::TimeRequest(asked_ms) => {
-                self.answer(from, 0, Message::Time(asked_ms, self.clock.unix_ms));
+                let signed = self.highest_signed();
+                self.answer(from, 0, Message::Time(asked_ms, self.clock.unix_ms, signed));
             }
-            Message::Time(asked_ms, unix_ms) => {
+            Message::Time(asked_ms, unix_ms, signed) => {
+                self.freshness.note(from, asked_ms, signed, self.clock.now_ms);
                 self.wall_clocks.note(from, asked_ms, unix_ms, self.clock.now_ms);
             }
             Message::Able(able) => self.peers.set_able(from, able, self.clock.now_ms),
@@ -295,8 +300,10 @@ impl Core {
         } else {
             self.log.is_segment_full().then_some(Reason::SegmentFull)
         };
+        let complete_at_ms = self.freshness.complete_at_ms(self.log.certified_height());
         Status {
             refusing,
+            fresh_until_ms: complete_at_ms.map_or(0, |at_ms| at_ms + self.tuning.max_lag_ms()),
             voting,
             view: self.turn.view,
             leader: self.turn.leader,
@@ -330,6 +337,11 @@ impl Core {
         lacks_quorum(self.peers.linked())
             || (lacks_quorum(self.peers.heard()) && waited_ms >= timeout_ms)
             || waited_ms >= 2 * (timeout_ms + idle_ms)
+    }
+
+    /// R7: the highest header that this member may have signed. One that lost its disk cannot say.
+    fn highest_signed(&self) -> Height {
+        if self.signer.is_trusted() { self.log.last().height } else { Height(u64::MAX) }
     }
 
     /// T5: the time by which log time is proposed and judged.

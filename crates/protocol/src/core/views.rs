@@ -226,6 +226,7 @@ impl Core {
         }
         if self.wall_clocks.should_ask(&self.clock) {
             self.outbox.send(Recipient::All, Message::TimeRequest(now_ms));
+            self.freshness.note(self.me, now_ms, self.highest_signed(), now_ms);
         }
         let peers = &self.peers;
         self.pool.judge_owed(now_ms, |lane, since_ms| {

@@ -72,7 +72,7 @@ pub struct FalseClock;
 
 impl Attack for FalseClock {
     fn say(&mut self, means: &mut Means, to: MemberId, mut message: Message) -> Option<Message> {
-        if let Message::Time(_, unix_ms) = &mut message {
+        if let Message::Time(_, unix_ms, _) = &mut message {
             let error_ms = means.dice.one_of(&[4_000, 3_600_000, u64::MAX]);
             *unix_ms = match means.victims.contains(to) {
                 true => unix_ms.saturating_add(error_ms),
@@ -169,7 +169,7 @@ impl Flooder {
                 Message::Proposal(Arc::new(early), progress)
             }
             14 => Message::TimeRequest(view.0),
-            15 => Message::Time(view.0, height.0),
+            15 => Message::Time(view.0, height.0, height),
             _ if self.said.is_empty() => return None,
             _ => means.dice.one_of(&self.said),
         })

@@ -30,7 +30,8 @@ pub enum Promise {
     Agreement,
     /// What one member is given in one stream keeps its order.
     StreamOrder,
-    /// R5: a member that says it is level has every batch that was published before it started.
+    /// R5 and R7: a member that says it is level has every batch that was published before it
+    /// started, or longer ago than its greatest lag.
     Level,
     /// What a member holds in memory is bounded.
     Bounded,

@@ -117,6 +117,8 @@ struct World<'a> {
     ledger: Ledger,
     clients: Clients,
     log: CertifiedLog,
+    /// When an honest member first published each height.
+    published_ms: BTreeMap<Height, u64>,
     /// Set when the faults heal.
     goal: Option<Goal>,
     is_over: bool,
@@ -142,6 +144,7 @@ impl<'a> World<'a> {
             ledger: Ledger::new(keyring.fixture.clone()),
             clients: Clients::new(committee, scenario.traffic, hosts.len(), dice.fork()),
             log: CertifiedLog::new(committee.clone(), scenario.dishonest()),
+            published_ms: BTreeMap::new(),
             verify: keyring.verify(dice.secret()),
             goal: None,
             is_over: false,

@@ -58,8 +58,10 @@ impl World<'_> {
         self.outcome.coverage.note_if(has_failed, Path::Tc);
         let is_overruled = status.clock_ahead_ms != 0 && before.clock_ahead_ms == 0;
         self.outcome.coverage.note_if(target.is_honest && is_overruled, Path::ClockOverruled);
-        if target.is_honest && status.refusing.is_none() && status.certified < target.owed {
-            self.judge(Promise::Level.broken(format!("{host} is level at {}", status.certified)));
+        if target.is_honest && status.refusing.is_none() {
+            let fresh_for_ms = status.fresh_until_ms.saturating_sub(now.steady_ms);
+            let verdict = self.check_level(host, status.certified, fresh_for_ms);
+            self.judge(verdict);
         }
         self.check_unread(host, status.unread);
         if (before.refusing, status.refusing) == (None, Some(Reason::Stalled)) {
@@ -72,6 +74,17 @@ impl World<'_> {
         self.wake(host, wait_ms.max(1));
         actions.into_iter().for_each(|action| self.perform(host, action));
         self.let_liar_act(host);
+    }
+
+    /// A member may be paused just after this step, so its claim must hold for as long as it lasts.
+    fn check_level(&self, host: usize, certified: Height, fresh_for_ms: u64) -> Verdict {
+        let has_all = certified >= self.hosts[host].owed;
+        ensure!(has_all, Promise::Level, "{host} is level at {certified}");
+        let missed_ms = self.published_ms.get(&certified.next()).filter(|_| fresh_for_ms > 0);
+        let lag_ms = missed_ms.map_or(0, |missed_ms| self.now_ms + fresh_for_ms - missed_ms);
+        let is_fresh = lag_ms <= self.scenario.tuning.max_lag_ms();
+        ensure!(is_fresh, Promise::Level, "{host} may deny what is {lag_ms} ms old");
+        Ok(())
     }
 
     fn check_unread(&mut self, host: usize, unread: MemberSet) {
@@ -222,6 +235,7 @@ impl World<'_> {
         coverage.note_if(!batch.entries.voids().is_empty(), Path::Void);
         self.trace(format_args!("{host} publishes {height}: {}+{}", header.first, header.count));
         self.clients.on_published(host, batch, self.now_ms);
+        self.published_ms.entry(height).or_insert(self.now_ms);
         let key = (height, header.digest());
         self.outcome.published.entry(key).or_insert_with(|| batch.certified.clone());
 
