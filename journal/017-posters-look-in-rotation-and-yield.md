@@ -42,3 +42,15 @@ runs uploaded 1.01 to 1.10 copies.
 We thought that one repeat was a clear enough sign of a rival. We also let a member's patience grow to
 half a cycle, 3.9 s. At 250,000 a second the ledger then fell 4.5 to 4.9 s behind before the first
 turn. With patience capped at 1 s it fell 2.3 s behind.
+
+## A slow ledger is sent more
+
+The test of 31 posters once failed on a busy machine. It did so again, with 2.1 copies against a limit
+of 2, in one of four runs held to two cores beside twelve busy loops. The ledger took 750 ms over the
+first post, and five more members looked meanwhile. Each sent the same second of backlog, a fifth of
+that test's log. This is within G15's 32 MB/s, so the rules stay, and the test was measuring speed.
+
+Its log now waits for a slow ledger, it leaves out the posts that G14 calls for, and its limit is 1.5.
+Beside twelve to forty loops it saw at most 1.15. Of eleven ways of breaking the poster, the old test
+caught five. The new one catches those, and two more: no patience, and posting to a ledger that is
+up to date.

@@ -4,7 +4,7 @@
 use std::{
     io,
     sync::{Arc, RwLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -72,18 +72,31 @@ fn start<S: Source>(
     members.map(run).collect()
 }
 
+/// G14 has one member after another step in while the ledger is over a second behind, each with all
+/// that it lacks. A busy machine can cause that, so the log waits for a slow ledger, which keeps
+/// such posts small, and they are not counted. All else that is uploaded twice is.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn thirty_one_members_upload_the_log_about_once() {
-    let ledger = TestLedger::with(Fixture::new(31), Duration::from_secs(4));
+    const BATCHES: u32 = 200;
+    const MOST_UNPOSTED: u64 = 10;
+    let (round, patience) = (Duration::from_secs(4), Duration::from_secs(1));
+    let step = round / 33;
+    let ledger = TestLedger::with(Fixture::new(31), round);
     let (certified, mut log) = (Certified::default(), ledger.fixture.log());
     let _posters = start(&ledger, 0..31, || certified.clone());
-    for _ in 0..200 {
+    let mut rightful_posts = 0.0;
+    for _ in 0..BATCHES {
         certified.grow(&ledger, &mut log, 4);
+        let (grown, newest) = (Instant::now(), certified.newest().0);
         sleep(Duration::from_millis(20)).await;
+        let has_room = async || ledger.status().await.posted_height + MOST_UNPOSTED > newest;
+        eventually("the ledger keeps up", has_room).await;
+        rightful_posts += grown.elapsed().saturating_sub(patience).div_duration_f64(step).ceil();
     }
     certified.settled(&ledger).await;
     let copies = certified.copies(&ledger).await;
-    assert!((1.0..2.0).contains(&copies), "{copies} copies");
+    let excused = rightful_posts * MOST_UNPOSTED as f64 / f64::from(BATCHES);
+    assert!((1.0..1.5 + excused).contains(&copies), "{copies} copies, {excused} excused");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
