@@ -100,4 +100,10 @@ Nothing broke without them any more. It now checks what they still give, which i
 
 The simulator finds the fork that comes of starting by log time (`plant-bugs start-by-log-time`).
 It also checks that nobody derives a batch while lacking ids. None of 40,000 seeds reaches the restart that
-the kept height is for, so that rule rests on the argument alone.
+the kept height is for. A story in `crates/sim/tests/catching_up.rs` does: without the kept height, 12
+of its 20 runs derive such a batch.
+
+A later reading found an older fault. A peer that had left a request unanswered was asked again only
+when nobody else was left. A liar that promptly says "I have none" is always left. In a story of that
+file, a member waited 14 s for the ledger's next round while two honest peers had all that it needed.
+Peers are now asked again as soon as no more than f are left.

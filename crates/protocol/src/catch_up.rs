@@ -27,6 +27,8 @@ pub struct Sources {
     pub heard: MemberSet,
     /// Those of them that say they have caught up. The others may have come back empty too.
     pub working: MemberSet,
+    /// How many of them may be liars.
+    pub max_faulty: usize,
 }
 
 struct Request {
@@ -47,7 +49,8 @@ pub struct CatchUp {
     requests: BTreeMap<u64, Request>,
     /// Verified, and waiting for their turn.
     arrived: BTreeMap<Height, Batch>,
-    /// Peers that left a request unanswered, or were slow. They are asked again only when nobody else is left.
+    /// Peers that left a request unanswered, or were slow. They are asked again once those left
+    /// could all be liars, who would stay off this list by promptly declining every request.
     unhelpful: MemberSet,
     /// The last batch came from the ledger, so peers have probably pruned the next ones too.
     is_reading_ledger: bool,
@@ -62,7 +65,7 @@ impl CatchUp {
         &mut self,
         clock: &Clock,
         (first, last): (Height, Height),
-        Sources { heard, working }: Sources,
+        Sources { heard, working, max_faulty }: Sources,
         mut pick: impl FnMut(MemberSet) -> Option<MemberId>,
     ) -> Vec<(Holder, Height, u8)> {
         let runs = first.0 / RUN_BATCHES..=(last.0 / RUN_BATCHES).min(first.0 / RUN_BATCHES + RUNS);
@@ -86,7 +89,7 @@ impl CatchUp {
                 attempts = request.attempts.saturating_add(1);
                 ledger_ms = request.ledger_ms.filter(|&at_ms| clock.now_ms < at_ms + ANSWER_MS);
             }
-            if heard.0 & !self.unhelpful.0 == 0 {
+            if MemberSet(heard.0 & !self.unhelpful.0).len() <= max_faulty {
                 self.unhelpful = MemberSet::default();
             }
             let helpful = MemberSet(heard.0 & !self.unhelpful.0);
@@ -201,24 +204,60 @@ impl Search {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_proof::fixtures::Fixture;
+    use std::sync::Arc;
+
+    use larkspur_proof::{codec::Codec, fixtures::Fixture, merkle::History};
 
     use super::*;
-    use crate::Now;
+    use crate::{Marker, Now, state::ChainState};
 
     fn all_working(peers: u128) -> Sources {
-        Sources { heard: MemberSet(peers), working: MemberSet(peers) }
+        Sources { heard: MemberSet(peers), working: MemberSet(peers), max_faulty: 0 }
     }
 
     #[test]
     fn a_peer_that_is_catching_up_itself_is_asked_only_after_one_that_is_not() {
         let at = |steady_ms| Clock::new(Now { steady_ms, unix_ms: 0 });
-        let sources = Sources { heard: MemberSet(0b110), working: MemberSet(0b100) };
+        let sources = Sources { working: MemberSet(0b100), ..all_working(0b110) };
         let (mut catch_up, wanted) = (CatchUp::default(), (Height(1), Height(9)));
         let lowest = |peers: MemberSet| peers.iter().next();
         assert_eq!(catch_up.plan(&at(0), wanted, sources, lowest)[0].0, Holder::Peer(MemberId(2)));
         catch_up.decline(MemberId(2), Height(1), 0);
         assert_eq!(catch_up.plan(&at(99), wanted, sources, lowest)[0].0, Holder::Peer(MemberId(1)));
+    }
+
+    /// The start in a log of 20 batches, in which batch h holds an id that expires at h.
+    fn start(closed_ms: u64, settled_height: Height) -> Height {
+        let (fixture, mut search) = (Fixture::new(4), Search::new(Height(20)));
+        let mut batch = fixture.log().append(100, Vec::new());
+        let genesis = ChainState::genesis(&fixture.committee);
+        let mut state = ChainState { log_time_ms: 100, closed_ms, settled_height, ..genesis };
+        loop {
+            let height = match search.next() {
+                ControlFlow::Continue(height) => height,
+                ControlFlow::Break(start) => return start,
+            };
+            (Arc::make_mut(&mut batch.certified).header.height, state.ballot.block.height) =
+                (height, height);
+            let (markers, history) = (Vec::<Marker>::new(), History::default());
+            let carry = [
+                state.to_bytes(),
+                markers.to_bytes(),
+                history.to_bytes(),
+                (height.0 - 1).to_bytes(),
+            ];
+            batch.carry = carry.concat().into();
+            search.probe(&fixture.committee, &batch);
+        }
+    }
+
+    /// The ledger may still force an id that expires just as the round closed (S5).
+    #[test]
+    fn a_start_skips_no_id_that_expires_at_the_close_and_no_unsettled_batch() {
+        for height in 10..=15 {
+            assert_eq!(start(height, Height(19)), Height(height));
+            assert_eq!(start(100, Height(height - 1)), Height(height));
+        }
     }
 
     #[test]

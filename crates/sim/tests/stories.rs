@@ -124,6 +124,7 @@ fn a_wiped_member_starts_midway_after_its_peers_have_pruned() {
         scenario.traffic.odd_percent = 30;
         Scenario { healed_ms: 10_000, ..scenario }.with(8_000, 100, &[2], Fault::Wipe)
     });
+    assert!(coverage.count(Path::PrunedBatch) > 0 && coverage.count(Path::LedgerBatch) > 0);
     assert_eq!(coverage.count(Path::MidwayStart), 5);
     assert_eq!(coverage.count(Path::RecoveredFromWipe), 5);
 }

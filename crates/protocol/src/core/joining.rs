@@ -283,9 +283,9 @@ impl Core {
         let pick = |peers| pick(&mut self.rng, peers);
         let (heard, now_ms) = (self.peers.heard(), self.clock.now_ms);
         let working = heard.iter().filter(|&peer| self.peers.is_working(peer, now_ms)).collect();
-        let plan =
-            self.joining.catch_up.plan(&self.clock, wanted, Sources { heard, working }, pick);
-        for (holder, from, count) in plan {
+        let sources = Sources { heard, working, max_faulty: self.committee.max_faulty() };
+        for (holder, from, count) in self.joining.catch_up.plan(&self.clock, wanted, sources, pick)
+        {
             self.outbox.act(match holder {
                 Holder::Peer(peer) => {
                     self.budgets.credit(peer, usize::from(count) * BLOCK_BYTES);

@@ -56,6 +56,8 @@ listed! {
         Secretive,
         /// Answers those who catch up with stale, forged or no data.
         FalseHistorian,
+        /// Tells the victims at once that it has none of the batches that they ask for.
+        Miser,
         /// Tells the victims that it is much later than it is, and the rest that it is much earlier.
         FalseClock,
         /// Sends far too much: requests, bundles, blocks, old messages and garbled ones.
@@ -240,6 +242,7 @@ fn attacks(lie: Lie) -> Vec<Box<dyn Attack>> {
         Lie::BadSigner => vec![Box::new(signers::BadSigner)],
         Lie::Secretive => vec![Box::new(signers::Secretive)],
         Lie::FalseHistorian => vec![Box::<noise::FalseHistorian>::default()],
+        Lie::Miser => vec![Box::new(noise::Miser)],
         Lie::FalseClock => vec![Box::new(noise::FalseClock)],
         Lie::Flooder => vec![Box::<noise::Flooder>::default()],
     }

@@ -68,6 +68,19 @@ impl Attack for FalseHistorian {
     }
 }
 
+pub struct Miser;
+
+impl Attack for Miser {
+    fn say(&mut self, means: &mut Means, to: MemberId, message: Message) -> Option<Message> {
+        match message {
+            Message::Batch(batch) if means.victims.contains(to) => {
+                Some(Message::Lacking(batch.header().height))
+            }
+            _ => Some(message),
+        }
+    }
+}
+
 pub struct FalseClock;
 
 impl Attack for FalseClock {

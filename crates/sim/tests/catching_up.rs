@@ -1,0 +1,63 @@
+//! Members that fetch batches, from sources that are unwilling or know less than they did.
+
+use larkspur_proof::{MemberId, MemberSet};
+use larkspur_sim::{Fault, Kind, LastWrite, Lie, Options, Outcome, Path, Scenario, run};
+
+fn play(scenario: &Scenario) -> Outcome {
+    let outcome = run(scenario, Options::default());
+    assert_eq!(outcome.violation, None, "with seed {}", scenario.seed);
+    outcome
+}
+
+/// When the first batch after `after_ms` was made whose certificate has `member`'s share.
+fn signs_again_ms(outcome: &Outcome, member: u8, after_ms: u64) -> Option<u64> {
+    let began_ms = outcome.published.values().next()?.header.log_time_ms;
+    let signed =
+        outcome.published.values().filter(|it| it.certificate.signers.contains(MemberId(member)));
+    signed.map(|it| it.header.log_time_ms - began_ms).find(|&at_ms| at_ms > after_ms)
+}
+
+/// Member 0's honest peers each leave a request unanswered. The liar answers every one, with "I
+/// have none", and the ledger has nothing to give before its next round.
+#[test]
+fn a_peer_that_only_declines_does_not_keep_a_member_from_asking_the_others_again() {
+    for seed in 0..10 {
+        let (liars, lies) = (MemberSet::from_iter([MemberId(1)]), vec![Lie::Miser]);
+        let scenario = Scenario { liars, lies, ..Scenario::calm(seed, 4) }
+            .with(500, 3_500, &[0], Fault::LinksDown)
+            .with(4_000, 4_000, &[2, 3], Fault::Mute(Some(Kind::Fetched)))
+            .with(0, 20_000, &[], Fault::LedgerStall);
+        let back_ms = signs_again_ms(&play(&scenario), 0, 4_000);
+        assert!(back_ms.is_some_and(|at_ms| at_ms < 11_000), "{back_ms:?} with seed {seed}");
+    }
+}
+
+/// R4. Members 1 and 2 see no certificate from just before a round is absorbed. Member 0 shows a
+/// later one to wiped member 3, which chooses its start by that round, writes a few batches, and
+/// restarts. Now it is shown only the older one, and could fetch the committed blocks after it.
+#[test]
+fn a_restart_does_not_let_a_midway_start_derive_what_it_has_too_few_ids_for() {
+    let mut torn_midway = 0;
+    for last_write in [LastWrite::Kept, LastWrite::Torn] {
+        for seed in 0..10 {
+            let mut scenario = Scenario::calm(seed, 4);
+            (scenario.parameters.max_lifetime_ms, scenario.traffic.gap_ms) = (3_000, 10);
+            let restart_ms = 8_500 + 20 * seed;
+            let scenario = scenario
+                .with(7_800, 4_000, &[1, 2], Fault::Deaf(Some(Kind::Share)))
+                .with(7_800, 4_000, &[1, 2], Fault::Deaf(Some(Kind::Report)))
+                .with(7_800, 500, &[3], Fault::Wipe)
+                .with(8_300, 100, &[2], Fault::Mute(Some(Kind::Report)))
+                .with(8_300, restart_ms - 8_300, &[3], Fault::SlowDisk(400))
+                .with(restart_ms, 10, &[3], Fault::Crash(last_write))
+                .with(restart_ms, 3_000, &[0], Fault::Mute(Some(Kind::Report)));
+            let coverage = play(&scenario).coverage;
+            assert_eq!(coverage.count(Path::RecoveredFromWipe), 1);
+            // A second midway start would mean that the tear left an empty log.
+            if coverage.count(Path::MidwayStart) == 1 {
+                torn_midway += coverage.count(Path::TornWrite);
+            }
+        }
+    }
+    assert!(torn_midway > 0);
+}
