@@ -106,4 +106,6 @@ of its 20 runs derive such a batch.
 A later reading found an older fault. A peer that had left a request unanswered was asked again only
 when nobody else was left. A liar that promptly says "I have none" is always left. In a story of that
 file, a member waited 14 s for the ledger's next round while two honest peers had all that it needed.
-Peers are now asked again as soon as no more than f are left.
+Peers are now asked again as soon as no more than f are left. That alone left a tail of up to 3.1 s over
+100 seeds, as the liar could be drawn again and again for one run. Now whoever has declined a run is
+asked for it again only after all the others, and the longest is 1.0 s.

@@ -40,7 +40,8 @@ struct Request {
     attempts: u32,
     asked_ms: u64,
     retry_ms: u64,
-    declined: bool,
+    /// Who has said "I have none". They are asked for this run again only after all the others.
+    declined: MemberSet,
 }
 
 #[derive(Default)]
@@ -65,7 +66,7 @@ impl CatchUp {
         &mut self,
         clock: &Clock,
         (first, last): (Height, Height),
-        Sources { heard, working, max_faulty }: Sources,
+        sources: Sources,
         mut pick: impl FnMut(MemberSet) -> Option<MemberId>,
     ) -> Vec<(Holder, Height, u8)> {
         let runs = first.0 / RUN_BATCHES..=(last.0 / RUN_BATCHES).min(first.0 / RUN_BATCHES + RUNS);
@@ -78,22 +79,20 @@ impl CatchUp {
             let Some(from) = heights.find(|height| !self.arrived.contains_key(height)) else {
                 continue;
             };
-            let (mut attempts, mut ledger_ms) = (0, None);
+            let (mut attempts, mut ledger_ms, mut declined) = (0, None, MemberSet::default());
             if let Some(request) = self.requests.get(&run).filter(|request| from <= request.last) {
                 if !clock.passed(request.retry_ms, 0) {
                     continue;
                 }
-                if let (Some(peer), false) = (request.peer, request.declined) {
+                declined = request.declined;
+                if let Some(peer) = request.peer.filter(|&peer| !declined.contains(peer)) {
                     self.unhelpful.insert(peer);
                 }
                 attempts = request.attempts.saturating_add(1);
                 ledger_ms = request.ledger_ms.filter(|&at_ms| clock.now_ms < at_ms + ANSWER_MS);
             }
-            if MemberSet(heard.0 & !self.unhelpful.0).len() <= max_faulty {
-                self.unhelpful = MemberSet::default();
-            }
-            let helpful = MemberSet(heard.0 & !self.unhelpful.0);
-            let likely = pick(helpful.intersection(working)).filter(|_| attempts == 0);
+            let helpful = self.helpful(sources, &mut declined);
+            let likely = pick(helpful.intersection(sources.working)).filter(|_| attempts == 0);
             let (peer, count) = (likely.or_else(|| pick(helpful)), (end.0 - from.0 + 1) as u8);
             plan.extend(peer.map(|peer| (Holder::Peer(peer), from, count)));
             if (peer.is_none() || attempts > 0 || self.is_reading_ledger) && ledger_ms.is_none() {
@@ -102,18 +101,23 @@ impl CatchUp {
             }
             let (asked_ms, retry_ms) = (clock.now_ms, clock.now_ms + ANSWER_MS);
             clock.passed(retry_ms, 0);
-            let request = Request {
-                peer,
-                ledger_ms,
-                last: end,
-                attempts,
-                asked_ms,
-                retry_ms,
-                declined: false,
-            };
+            let request =
+                Request { peer, ledger_ms, last: end, attempts, asked_ms, retry_ms, declined };
             self.requests.insert(run, request);
         }
         plan
+    }
+
+    /// Who is worth asking for a run, given who has `declined` it.
+    fn helpful(&mut self, sources: Sources, declined: &mut MemberSet) -> MemberSet {
+        if MemberSet(sources.heard.0 & !self.unhelpful.0).len() <= sources.max_faulty {
+            self.unhelpful = MemberSet::default();
+        }
+        let helpful = sources.heard.0 & !self.unhelpful.0;
+        if helpful & !declined.0 == 0 {
+            *declined = MemberSet::default();
+        }
+        MemberSet(helpful & !declined.0)
     }
 
     /// Whether a batch of this height is worth verifying.
@@ -138,9 +142,12 @@ impl CatchUp {
 
     pub fn decline(&mut self, peer: MemberId, height: Height, now_ms: u64) {
         let request = self.requests.get_mut(&(height.0 / RUN_BATCHES));
-        if let Some(request) = request.filter(|r| r.peer == Some(peer) && !r.declined) {
+        if let Some(request) =
+            request.filter(|r| r.peer == Some(peer) && !r.declined.contains(peer))
+        {
             let wait_ms = ANSWER_MS.min(RETRY_MS * (1 + u64::from(request.attempts)));
-            (request.declined, request.retry_ms) = (true, now_ms + wait_ms);
+            request.declined.insert(peer);
+            request.retry_ms = now_ms + wait_ms;
         }
     }
 
