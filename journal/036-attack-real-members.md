@@ -67,3 +67,14 @@ In the first of these, an honest member used half a core. These floods send 32 M
 link, and a member of so small a committee would read 80. Nothing in them gets a peer blamed, and even
 a blamed peer's bytes are still read and decoded. Slowing the link of a peer whose bytes prove useless
 would help, and came with [journal 073](073-read-a-peer-only-as-far-as-it-has-earned.md).
+
+## A test that depended on the liar's speed
+
+`a_lane_full_of_copies_does_not_starve_the_others` failed once on a very busy machine, and its output was lost.
+We ran its cluster and load under `nice -n 15`, with busy loops on its cores from the start of the load.
+With the liar or everybody starved, all 800 were confirmed and settled, but the mean member had checked only
+682 and 762 signatures. The test wants 3,200, to show that there was a flood: the four seconds had ended
+before it began. With only the honest members starved, the test's conditions held, at a p99 of 14 s.
+
+The load now waits until the flood has reached the log (`--head-start`). What the test asserts is the same.
+In three such runs, members then checked 41,000 to 59,000.

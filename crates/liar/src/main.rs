@@ -36,6 +36,9 @@ struct Args {
     /// For how much of the time it floods. A little may stay within its budget
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..=100))]
     percent: u64,
+    /// With `--flood lane`: floods at once, and is ready only when the flood has reached the log
+    #[arg(long, requires = "flood")]
+    head_start: bool,
     /// What to do with clients' transactions, instead of taking them
     #[arg(long, value_enum)]
     snub: Option<Snub>,
@@ -82,7 +85,7 @@ fn start(args: &Args, keys: &Keys, setup: Setup, now: Now) -> Result<Masked, Hal
     });
     let peers = setup.committee.ids().filter(|&member| member != me).collect();
     let core = Core::new(Setup { tuning: liar.tuning(setup.tuning), ..setup }, now)?;
-    Ok(Masked::new(core, peers, liar, flooder, args.snub, args.mute_leader))
+    Ok(Masked::new(core, peers, liar, flooder, args.snub, args.mute_leader, args.head_start))
 }
 
 fn main() -> anyhow::Result<()> {

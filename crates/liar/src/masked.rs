@@ -31,6 +31,8 @@ pub struct Masked {
     flooder: Option<Flooder>,
     snub: Option<Snub>,
     is_mute_leader: bool,
+    /// It attacks unprompted, and says that it is not ready until the log has a transaction.
+    is_taking_head_start: bool,
     /// `None` until the first transaction. So the committee starts, and then meets the attack
     /// under load, with nobody shunned yet.
     tick_ms: Option<u64>,
@@ -47,9 +49,21 @@ impl Masked {
         flooder: Option<Flooder>,
         snub: Option<Snub>,
         is_mute_leader: bool,
+        is_taking_head_start: bool,
     ) -> Self {
         let (tick_ms, batches, actions) = Default::default();
-        Self { core, peers, liar, flooder, snub, is_mute_leader, tick_ms, batches, actions }
+        Self {
+            core,
+            peers,
+            liar,
+            flooder,
+            snub,
+            is_mute_leader,
+            is_taking_head_start,
+            tick_ms,
+            batches,
+            actions,
+        }
     }
 
     fn refuse(&mut self, transactions: &[Transaction]) {
@@ -71,6 +85,7 @@ impl Masked {
             }
             Action::Serve { to, from, count } => self.serve(to, from, count),
             Action::Publish(batch) => {
+                self.is_taking_head_start &= batch.header().count == 0;
                 self.batches.insert(batch.header().height, batch.clone());
                 if self.batches.len() > KEPT_BATCHES {
                     self.batches.pop_first();
@@ -129,6 +144,9 @@ impl Engine for Masked {
     }
 
     fn step(&mut self, now: Now) -> Result<Vec<Action>, Halt> {
+        if self.is_taking_head_start && self.core.status().connected == self.peers {
+            self.tick_ms.get_or_insert(now.steady_ms);
+        }
         let Some(tick_ms) = self.tick_ms else { return self.core.step(now) };
         if tick_ms <= now.steady_ms {
             self.tick(now);
@@ -144,6 +162,8 @@ impl Engine for Masked {
     }
 
     fn status(&self) -> Status {
-        self.core.status()
+        let status = self.core.status();
+        let refusing = status.refusing.or(self.is_taking_head_start.then_some(Reason::CatchingUp));
+        Status { refusing, ..status }
     }
 }

@@ -93,9 +93,10 @@ async fn a_flood_from_a_member_stops_nobody_and_fills_no_memory() {
     withstand_each(floods.map(|flood| format!("--flood {flood}")), FLOOD_SECONDS).await;
 }
 
+/// The load waits for the flood. On a busy machine it could otherwise end before the flood began.
 #[tokio::test]
 async fn a_lane_full_of_copies_does_not_starve_the_others() {
-    let report = withstand("--flood lane", 4, SECONDS, "").await;
+    let report = withstand("--flood lane --head-start", 4, SECONDS, "").await;
     let checked = counted(&report, "signatures_checked");
     assert!(checked > 4.0 * report.counts.offered as f64, "the flood did not reach the blocks");
 }
