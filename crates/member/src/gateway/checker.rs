@@ -83,12 +83,12 @@ fn hand_over(shared: &Arc<Shared>, core: &Core, slices: &mut [Slice]) {
         shared.queue.shed_all(Code::Overloaded);
     }
     let refusing = place.as_ref().err().copied().or_else(|| shared.refusing());
-    let (behind, mut fresh) = (shared.behind(), Vec::new());
+    let (expired, mut fresh) = (shared.expired(), Vec::new());
     for slice in slices {
         let began = Instant::now();
         let submissions = mem::take(&mut slice.submissions);
         let admitted =
-            shared.waiters.admit(&shared.log, &shared.committee, submissions, refusing, behind);
+            shared.waiters.admit(&shared.log, &shared.committee, submissions, refusing, expired);
         fresh.extend(admitted.fresh);
         lookup::answer_resubmissions(shared, &slice.client, admitted.certified);
         slice.cost += began.elapsed();

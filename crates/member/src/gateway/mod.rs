@@ -135,6 +135,12 @@ impl Shared {
         refusing.or(is_old.then_some(Code::Stalled))
     }
 
+    /// R7: what to say of a transaction that has expired without a position in this log. It may have
+    /// been forced, into a batch that has not come yet.
+    fn expired(&self) -> Code {
+        self.behind().unwrap_or(Code::Expired)
+    }
+
     /// What a status says. Clients take a member that names no trouble to be level.
     fn trouble(&self) -> Option<Code> {
         self.refusing().or_else(|| self.behind())
@@ -200,6 +206,7 @@ impl Gateway {
     /// Says that these submissions will get no position through this member. It does not wait.
     pub fn dropped(&self, ids: Vec<TxId>, code: Code) {
         let shared = self.shared.clone();
+        let code = if code == Code::Expired { shared.expired() } else { code };
         self.shared.runtime.spawn_blocking(move || shared.waiters.dropped(&shared.log, &ids, code));
     }
 }

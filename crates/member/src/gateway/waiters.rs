@@ -69,7 +69,7 @@ impl Waiters {
         committee: &Committee,
         submissions: Vec<Submission>,
         refusing: Option<Code>,
-        behind: Option<Code>,
+        expired: Code,
     ) -> Admitted {
         let mut admitted = Admitted::default();
         let (mut table, indexes) = match self.look_up_and_lock(&submissions, |id| log.index_of(id))
@@ -95,10 +95,7 @@ impl Waiters {
                 (_, Some(code)) => refuse(code, ticket),
                 // Sequenced, and only its certificate is missing.
                 (Some(_), None) => table.add(id, ticket, u64::MAX),
-                // It may have been forced, into a batch that has not come yet.
-                _ if expiry_ms < head.log_time_ms => {
-                    refuse(behind.unwrap_or(Code::Expired), ticket)
-                }
+                _ if expiry_ms < head.log_time_ms => refuse(expired, ticket),
                 _ if expiry_ms > latest_ms => refuse(Code::LifetimeTooLong, ticket),
                 _ => {
                     table.add(id, ticket, expiry_ms);
@@ -136,7 +133,7 @@ impl Waiters {
     }
 
     /// Answers those whom `batch` confirms, and those whose expiry its log time has passed.
-    fn match_batch(&self, batch: &Batch) {
+    fn match_batch(&self, batch: &Batch, expired: Code) {
         let mut table = self.0.lock();
         let mut confirmed = Vec::new();
         for (entry, transaction) in batch.entries.live() {
@@ -148,10 +145,10 @@ impl Waiters {
             }
         }
         table.head = Head::of(batch.header());
-        let expired = table.take_expired();
+        let too_late = table.take_expired();
         drop(table);
         submit::confirm(batch, confirmed);
-        submit::refuse(expired, Code::Expired);
+        submit::refuse(too_late, expired);
     }
 
     /// Refuses those who wait for these ids, unless another member has had them sequenced.
@@ -203,7 +200,7 @@ pub(super) async fn answer(shared: Arc<Shared>) {
     loop {
         let stopping = shared.stopping.is_cancelled();
         for batch in shared.log.published_after(matched) {
-            shared.waiters.match_batch(&batch);
+            shared.waiters.match_batch(&batch, shared.expired());
             matched = batch.header().height;
         }
         shared.log.trim(matched);
@@ -235,7 +232,7 @@ mod tests {
         let mut claimed = None;
         let overtaken = |_: &TxId| {
             let seen = claimed.replace(0);
-            waiters.match_batch(&batch);
+            waiters.match_batch(&batch, Code::Expired);
             Ok(seen)
         };
         assert_eq!(waiters.look_up_and_lock(&submissions, overtaken).unwrap().1, [Some(0)]);

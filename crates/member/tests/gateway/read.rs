@@ -100,6 +100,20 @@ async fn a_member_that_lags_takes_transactions_but_denies_none() {
     assert_eq!(rig.take(1).await, new);
 }
 
+/// A batch that has not reached it yet may hold either of them, forced.
+#[tokio::test]
+async fn a_member_that_lags_does_not_say_that_what_it_took_has_expired() {
+    let mut rig = Rig::new();
+    let (sent, mut stream) = (rig.transactions(2), rig.stream().await);
+    stream.send(&sent).await;
+    rig.take(2).await;
+    rig.fall_behind();
+    rig.gateway.dropped(vec![*sent[0].id()], Code::Expired);
+    stream.read(1).await;
+    rig.pass_ms(100_000).await;
+    assert_eq!(stream.outcomes().await, [Err(Code::Stalled); 2]);
+}
+
 #[tokio::test]
 async fn what_came_before_a_members_first_batch_is_pruned() {
     let mut rig = Rig::new();
