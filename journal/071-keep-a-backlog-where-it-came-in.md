@@ -45,6 +45,12 @@ Its log kept growing, so no shorter wait would have caught it. Log time would, b
 So members now say how high they have signed, with the time that they tell each other every second
 anyway. That bounds the lag at 2.5 s (R7), and the simulator checks it at every step of every run.
 
+A second reading found that a lagging member still said `expired` of what it had already taken. It now
+says `stalled` there too. We also asked whether the rule refuses too much. With seven simulated members,
+round trips of 220 ms and two dead, no proof of being level grew older than 1,221 ms. Of the twenty lies,
+one took it past 2.5 s, to 3,792 ms. Two members had shunned two liars who then led in a row, so they saw
+no QC and really were 3 s behind. They caught up under the next honest leader.
+
 ## Why refusals were late
 
 | cause | now |

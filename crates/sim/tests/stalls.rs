@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use larkspur_sim::{Fault, Kind, Options, Scenario, Traffic, run};
+use larkspur_proof::MemberId;
+use larkspur_sim::{Fault, Kind, Lie, Options, Scenario, Traffic, run};
 
 const BEGINS_MS: u64 = 2_000;
 const EVERYONE: [u8; 4] = [0, 1, 2, 3];
@@ -73,5 +74,35 @@ fn a_member_that_hears_everything_late_does_not_vouch_for_its_log() {
         let late = Fault::LateHearing(5_000);
         let scenario = Scenario::calm(seed, 4).with(BEGINS_MS, 20_000, &[2], late);
         assert_eq!(run(&scenario, Options::default()).violation, None, "with seed {seed}");
+    }
+}
+
+/// Seven members with round trips of 220 ms, for twenty seconds.
+fn far_apart(seed: u64, clients: usize) -> Scenario {
+    let calm = Scenario::calm(seed, 7);
+    let traffic = Traffic { clients, ..calm.traffic };
+    Scenario { delays_ms: vec![vec![110]], traffic, healed_ms: 20_000, ..calm }
+}
+
+fn assert_all_keep_vouching(scenario: &Scenario) {
+    let (outcome, seed) = (run(scenario, Options::default()), scenario.seed);
+    assert_eq!(outcome.violation, None, "with seed {seed}");
+    let oldest_ms = outcome.oldest_proof_ms;
+    assert!((1..scenario.tuning.max_lag_ms()).contains(&oldest_ms), "{oldest_ms} with seed {seed}");
+}
+
+/// R7 then needs the answer of every member that is left.
+#[test]
+fn distant_members_keep_vouching_for_their_logs_with_f_dead() {
+    for (seed, clients) in (0..6).zip([0, 1].into_iter().cycle()) {
+        assert_all_keep_vouching(&far_apart(seed, clients).with(0, 1, &[1, 4], Fault::Death));
+    }
+}
+
+#[test]
+fn distant_members_keep_vouching_for_their_logs_whatever_f_say_they_have_signed() {
+    for (seed, clients) in (0..6).zip([0, 1].into_iter().cycle()) {
+        let (liars, lies) = ([1, 4].map(MemberId).into_iter().collect(), vec![Lie::FalseClock]);
+        assert_all_keep_vouching(&Scenario { liars, lies, ..far_apart(seed, clients) });
     }
 }

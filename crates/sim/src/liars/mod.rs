@@ -59,6 +59,7 @@ listed! {
         /// Tells the victims at once that it has none of the batches that they ask for.
         Miser,
         /// Tells the victims that it is much later than it is, and the rest that it is much earlier.
+        /// It says the same of how high it has signed.
         FalseClock,
         /// Sends far too much: requests, bundles, blocks, old messages and garbled ones.
         Flooder,

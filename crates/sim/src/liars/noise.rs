@@ -85,7 +85,8 @@ pub struct FalseClock;
 
 impl Attack for FalseClock {
     fn say(&mut self, means: &mut Means, to: MemberId, mut message: Message) -> Option<Message> {
-        if let Message::Time(_, unix_ms, _) = &mut message {
+        if let Message::Time(_, unix_ms, signed) = &mut message {
+            *signed = Height(if means.victims.contains(to) { u64::MAX } else { 0 });
             let error_ms = means.dice.one_of(&[4_000, 3_600_000, u64::MAX]);
             *unix_ms = match means.victims.contains(to) {
                 true => unix_ms.saturating_add(error_ms),

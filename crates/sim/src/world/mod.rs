@@ -57,6 +57,9 @@ pub struct Outcome {
     pub answers: Vec<Answer>,
     /// When each host that stopped serving because it saw no progress first did so.
     pub stalled_ms: BTreeMap<usize, u64>,
+    /// R7: the oldest that an honest member's proof of being level grew while it took transactions.
+    /// Having none counts as having one from the start of the run.
+    pub oldest_proof_ms: u64,
     /// The most unsequenced bundles of one lane that an honest member ever held.
     pub most_bundles: usize,
     /// Each different header that an honest member published.

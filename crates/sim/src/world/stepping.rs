@@ -2,7 +2,7 @@
 
 use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
 use larkspur_protocol::{
-    Action, Check, Event, Halt, Message, Reason, Recipient, Record, Source, Write,
+    Action, Check, Event, Halt, Message, Reason, Recipient, Record, Source, Status, Write,
 };
 
 use super::{Happening, World, trace::Brief};
@@ -63,6 +63,7 @@ impl World<'_> {
             let verdict = self.check_level(host, status.certified, fresh_for_ms);
             self.judge(verdict);
         }
+        self.note_proof_age(host, &before, now.steady_ms);
         self.check_unread(host, status.unread);
         if (before.refusing, status.refusing) == (None, Some(Reason::Stalled)) {
             self.outcome.stalled_ms.entry(host).or_insert(self.now_ms);
@@ -85,6 +86,15 @@ impl World<'_> {
         let is_fresh = lag_ms <= self.scenario.tuning.max_lag_ms();
         ensure!(is_fresh, Promise::Level, "{host} may deny what is {lag_ms} ms old");
         Ok(())
+    }
+
+    /// `before` is what the member has been telling clients until `steady_ms`.
+    fn note_proof_age(&mut self, host: usize, before: &Status, steady_ms: u64) {
+        if self.hosts[host].is_honest && before.refusing.is_none() {
+            let age_ms = steady_ms + self.scenario.tuning.max_lag_ms() - before.fresh_until_ms;
+            let oldest_ms = &mut self.outcome.oldest_proof_ms;
+            *oldest_ms = age_ms.min(self.now_ms).max(*oldest_ms);
+        }
     }
 
     fn check_unread(&mut self, host: usize, unread: MemberSet) {
