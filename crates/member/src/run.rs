@@ -180,7 +180,6 @@ impl Member<'_> {
         let side = threads("background", 1, 2)?;
 
         let listener = main.block_on(TcpListener::bind(config.peer_listen));
-        let listener = listener.and_then(|it| larkspur_api::socket::widen(&it).map(|()| it));
         let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
         let ledger = self.ledger(&side)?;
         let gateway = Gateway::start(gateway::Context {

@@ -224,7 +224,6 @@ impl Drop for Gateway {
 
 fn listen(address: SocketAddr) -> Result<std::net::TcpListener, StartError> {
     std::net::TcpListener::bind(address)
-        .and_then(|listener| larkspur_api::socket::widen(&listener).map(|()| listener))
         .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
         .map_err(|error| StartError::Listen(address, error))
 }

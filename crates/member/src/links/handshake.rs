@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use larkspur_proof::{Committee, Digest, MemberId};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
-    net::{TcpSocket, TcpStream},
+    net::TcpStream,
     time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -63,7 +63,7 @@ impl Handshaker {
 
     pub async fn dial(&self, peer: MemberId, address: &str) -> Result<Stream, HandshakeError> {
         let dialled = async {
-            let socket = tune(connect(address).await?)?;
+            let socket = tune(TcpStream::connect(address).await?)?;
             let name = "member".try_into().expect("it is a valid name");
             self.greet(self.connector.connect(name, socket).await?.into()).await
         };
@@ -92,20 +92,6 @@ impl Handshaker {
         stream.read_exact(&mut theirs.0).await?;
         if theirs == ours { Ok((peer, stream)) } else { Err(HandshakeError::Committee(theirs)) }
     }
-}
-
-/// Tries each address that the name has.
-async fn connect(name: &str) -> io::Result<TcpStream> {
-    let mut connected = Err(io::ErrorKind::NotFound.into());
-    for address in tokio::net::lookup_host(name).await? {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        larkspur_api::socket::widen(&socket)?;
-        connected = socket.connect(address).await;
-        if connected.is_ok() {
-            break;
-        }
-    }
-    connected
 }
 
 fn tune(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
