@@ -42,4 +42,4 @@ We expected the stable leader to be a plain win. At equal CPU it is not: with a 
 has rotation's wait with all up. What it buys is the choice, and the case with members down.
 
 We thought of letting the next leader propose on seeing the last block, before its QC. By arithmetic
-it would take 25 to 35 ms off the hand-over. We did not build it.
+it would take 25 to 35 ms off the hand-over. We built it later, and it took 24 off the p99 (journal 065).

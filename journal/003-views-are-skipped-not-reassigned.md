@@ -34,6 +34,8 @@ benched, so at least f+1 honest members stay in the rotation.
 The lead goes round in strides of 13, because operators number neighbours alike, and neighbours fail
 together. In order, ten consecutive dead leaders would be ten rounds of timeouts in one gap.
 
+Both have changed since: the order is drawn by lot (journal 067), and the dead are passed over (journal 065).
+
 ## What it costs
 
 Each dead member still costs one round of timeouts, about 35 ms on the continent, the first time that

@@ -15,6 +15,8 @@ the system's BBR.
 **CUBIC shows nothing here.** Our proxy makes the delays, so every TCP connection has a round trip of
 almost zero, and this kernel cannot delay packets itself. We keep it for the runs on separate machines,
 where the baseline's wait stepped up by 45 ms after ten seconds, and no later build's did.
+On four separate machines with one down, at 6,000 a second for 20 s, it showed nothing either: 198/251, 200/267 and
+197/331 without, alternately with 199/247, 197/271 and 198/244. So its gain has been seen only with 31 members.
 
 **The second thread shows nothing here either**, and at 40,000 a second it costs 0.6 to 1.2 µs a
 transaction. Seven members have a fifth of the links, and 31 cannot reach such rates on one machine. We keep it for
