@@ -27,6 +27,8 @@ added, and had never met a fault. Real processes play a few schedules a minute, 
 | `5cfd7d6` | 0 | 71,479, 6,017, 19,963, 2,065, 476 | 170 h | 6,192,252 | 15,303,754 | 15.9 s | 0 |
 | `d059bed` | 100,000 | 71,635, 5,969, 19,947, 1,960, 489 | 170 h | 6,210,306 | 15,209,930 | 19.9 s | 1 |
 | `9217601` | 100,000 | the same | 170 h | 6,223,616 | 15,209,831 | 13.8 s | 0 |
+| `3af52e6` | 200,000 | 71,572, 6,085, 19,870, 1,981, 492 | 171 h | 6,194,362 | 15,218,318 | 14.9 s | 0 |
+| `89d0630` | 300,000 | 71,293, 5,925, 20,222, 2,046, 514 | 170 h | 6,173,085 | 15,129,582 | 30.9 s | 0 |
 
 The one failure was the simulator's own: see "What we got wrong". The first campaign took 41 CPU
 minutes. It took every rare path:
@@ -118,7 +120,8 @@ served the last one. Asked at random, a third of the holders are liars, and bloc
 - **A wiped member that trusts its empty disk** did no harm in 7,000 seeds, most likely because R2
   stops it at the first signature of its own that it is shown. So the planted bug removed R2 as well,
   as in the table. That gave up too soon: with R2 left in, seeds 9770, 16772 and 24996 of the first
-  40,000 made a member vote for two blocks. The bug is planted alone again.
+  40,000 made a member vote for two blocks. The bug is planted alone again, and one seed in fifty now
+  draws the situation that it needs, so seed 176 found it.
 - **A clock fault that never healed.** We first left each start's clock error in place after the
   faults ended. With an error of up to 1 s and a lifetime of 1.5 s, members rightly refused every
   new transaction as too long-lived, and the run never ended. We then ended the error with the

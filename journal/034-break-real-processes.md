@@ -53,6 +53,9 @@ broken, no process ended by itself, and no member was called a liar. The last 26
 stuck member, and none did. P3 was missed in some window of 17 runs. Some of those windows had no fault
 in them, so the machine is one cause; these runs cannot show that it is the only one.
 
+We played 18 more `--random-faults` schedules at "Leave receive buffers to the system", with 4, 7 and 10 members on
+both topologies. 2,090,497 were confirmed, 69,503 refused and none unknown, and the checker reported no violation.
+
 With member 1 of 4 set an hour ahead, an hour behind, 3 s ahead and 8 s behind, all 30,000 transactions
 of each run were confirmed and no promise was broken. `docs/testing.md` has the script.
 
