@@ -40,6 +40,8 @@ A hostile reading found that both made the worst case worse. `crates/sim/tests/l
 
 - We let a leader pass over any number, as the bench bounds them. But by V1 a vote for a last block gives
   up every view that it skips, so one liar could make ten views fail, for 9 s. It is now three members at most.
+  That is still a price. Three real liars of ten caused a gap of 2 s that way. In seed 363598, at `89d0630`, they chained
+  their turns until patience had grown to 5.5 s a view, and nothing was confirmed for 30 s.
 - When a last block got no QC, the next leader started afresh, and then took up its own early blocks again.
   That cost a second timeout, with no liar at all.
 
