@@ -18,7 +18,7 @@ system first ran. All of it was on 32 cores with a load average of 45 to 160 fro
 |---|---|---|
 | A member started with *another member's key* on its own data. It was then a twin of that member, voting under the wrong promises. | The test of wrong set-ups expected an error. The member ran, and the two fought over their links. | The manifest names the first member that opened it. |
 | A limit on file size killed the member with SIGXFSZ, and no word. | The test of failing writes. | The signal is handled, so the write fails and the member says why. |
-| A member with a wrong clock never voted, and said nothing. The committee had a fault fewer to spare, unknown to anyone. | Its log under libfaketime was clean. | It logs an error after ten seconds. It still reports itself ready: a member that is merely slow sees the same old batches. |
+| A member with a wrong clock never voted, and said nothing. The committee had a fault fewer to spare, unknown to anyone. | Its log under libfaketime was clean. | It logs an error after ten seconds. It still reports itself ready: a member that is merely slow sees the same old batches. It now votes by the others' clocks (journal 066). |
 | `larkspur_view` was declared twice in `/metrics`. | Found by reading. | A test of the whole page. |
 | Idle connections could stop a member, and lasting overload made everyone wait. | [Journal 035](035-abuse-a-real-committee.md). | |
 

@@ -90,7 +90,8 @@ ten seconds. *Back* is from their end until a second's p99 is under 1 s. Nothing
 | 31 | **as kept**, on a busy machine | 73,000 | 619; 3,080 | over 8 | 510 |
 
 The fourth row showed the SDK's window: 4,034,768 were in flight, which is 31 times 131,072, near enough.
-We could not repeat its conditions, so the fifth does not prove that this was all.
+We could not repeat its conditions, so the fifth does not prove that this was all. A later run, with the
+machine almost to itself, confirmed 2,157,704 of the 4,400,000. Its refusals took 522 ms at p50, and 1,581 at p99.
 
 ## What is left
 

@@ -64,7 +64,7 @@ frozen for 2 s. All were confirmed, at 504 and 1,817 ms, and nobody was overdraw
   and 31 still had 26 failed views in 30 s, against 27.
 
 The likelier cause is our proxy, whose few threads carry all 210 flooded links and the honest ones too.
-Every run of 31 members under `bundles`, at 1,000 a second:
+Every run of 31 members under `bundles` until then, at 1,000 a second (the threat model has a later one):
 
 | network | seconds | p50 ms | p99 ms | unconfirmed | load |
 |---|---|---|---|---|---|
