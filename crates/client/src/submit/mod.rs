@@ -47,7 +47,8 @@ pub enum Route {
     /// This member first, unless it is known to be failing, and then as [`Route::Nearest`].
     First(MemberId),
     /// This member only, and only once, so that what is confirmed is in the order in which it was
-    /// submitted. The price: nothing is tried again, and a refusal is that one member's word.
+    /// submitted. The price: nothing is tried again, and the order and any refusal are that one
+    /// member's word.
     Pinned(MemberId),
 }
 
@@ -77,7 +78,7 @@ pub struct Answer {
 
 impl Client {
     /// Submits one transaction, and waits for its outcome. The pre-confirmation includes the
-    /// transaction, so it can be handed on as it is.
+    /// transaction, so it can be handed on as it is, unless this copy's signature is bad.
     pub async fn submit(&self, transaction: Transaction) -> Outcome {
         self.submit_by(transaction, Route::Nearest).await
     }
@@ -90,7 +91,10 @@ impl Client {
         drop(submitter);
         match answers.next().await.and_then(|mut answers| answers.pop()) {
             Some(Answer { outcome: Outcome::Confirmed(confirmed), .. }) => {
-                Outcome::Confirmed(Preconfirmation { transaction: Some(transaction), ..confirmed })
+                // The id leaves the signature out, so what was sequenced may be a better copy.
+                let transaction =
+                    Some(transaction).filter(|it| it.verify(self.committee()).is_ok());
+                Outcome::Confirmed(Preconfirmation { transaction, ..confirmed })
             }
             Some(answer) => answer.outcome,
             None => Outcome::Unknown { last_refusal: None },

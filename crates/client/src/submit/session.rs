@@ -23,6 +23,8 @@ use crate::client::Network;
 const FRAMING_BYTES: usize = 4;
 /// The largest transaction that fits in a request.
 pub const MAX_TRANSACTION_BYTES: usize = MAX_SUBMIT_BYTES - FRAMING_BYTES;
+/// Honest responses stay far below it. One made of empty items takes 40 times its size to decode.
+const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const YIELD_AFTER_PATHS: usize = 32;
 const PING_EVERY: Duration = Duration::from_secs(2);
 /// The round trip is the least of this many pings, since queues only ever add to it.
@@ -148,8 +150,8 @@ impl Session {
     }
 
     async fn read(&self, requests: mpsc::Receiver<v1::SubmitRequest>) -> Result<Infallible, Fault> {
-        let call = self.member.clone().submit(ReceiverStream::new(requests)).await;
-        let mut responses = call?.into_inner();
+        let mut member = self.member.clone().max_decoding_message_size(MAX_RESPONSE_BYTES);
+        let mut responses = member.submit(ReceiverStream::new(requests)).await?.into_inner();
         while let Some(response) = responses.message().await? {
             for batch in response.confirmed {
                 self.confirmed(batch).await?;
@@ -185,6 +187,10 @@ impl Session {
     }
 
     async fn refused(&self, v1::Refused { numbers, refusal }: v1::Refused) -> Result<(), Fault> {
+        // Otherwise a member could keep the driver busy without end.
+        if numbers.is_empty() {
+            return Err(Fault::Lied("sent a refusal of nothing"));
+        }
         let refusal = refusal.map_or(Code::Internal.into(), Refusal::from);
         if !CHECKABLE.contains(&refusal.code) {
             numbers.iter().try_for_each(|&number| self.answered(number).map(drop))?;

@@ -26,6 +26,11 @@ impl Ledger {
         Self { chain: Chain::new(fixture), fixture: Arc::new(fixture.clone()) }
     }
 
+    /// A feed's message for round 1.
+    pub fn round_item(&self) -> v1::FollowResponse {
+        v1::FollowResponse { item: Some(Item::FinalRound(self.settle(1).0.to_bytes().into())) }
+    }
+
     /// A round that settles the whole log, and the tree of its headers.
     fn settle(&self, round: u64) -> (FinalRound, Tree) {
         let batches = self.chain.batches.borrow();
@@ -87,8 +92,7 @@ impl v1::ledger_server::Ledger for Ledger {
         request: Request<v1::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>> {
         let (request, (round, _)) = (request.into_inner(), self.settle(1));
-        let mut items =
-            vec![v1::FollowResponse { item: Some(Item::FinalRound(round.to_bytes().into())) }];
+        let mut items = vec![self.round_item()];
         for height in self.chain.start(&request)..=round.header.settled_height.0 {
             items.push(self.chain.item(height, request.headers_only).await);
         }

@@ -1,19 +1,23 @@
 //! A member that does as its script says.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
 };
 
 use futures::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use larkspur_api::{Code, Refusal, v1};
 use larkspur_proof::{Digest, Position, Transaction, codec::Codec, fixtures::Fixture};
+use tokio::time::sleep;
 use tonic::{Request, Response, Result, Status, Streaming};
 
-use crate::stage::Chain;
+use crate::{ledger::Ledger, stage::Chain};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
@@ -34,6 +38,16 @@ pub enum Conduct {
     Crasher,
     /// Honest, but it keeps nothing below height 4.
     Pruner,
+    /// Confirms without checking signatures.
+    Lax,
+    /// Its feed starts at height 1, whatever was asked, and goes at the pace of log time.
+    Dawdler,
+    /// Its feed is one true round, over and over.
+    Repeater,
+    /// Answers with a refusal of no transaction.
+    Babbler,
+    /// Refuses with a message of 4 MiB.
+    Bloater,
 }
 
 #[derive(Clone)]
@@ -64,6 +78,11 @@ impl Member {
                 (Conduct::Mute, _) => {}
                 (Conduct::Picky, _) if number % 2 == 0 => {}
                 (Conduct::Refuser(code), _) => response.refused.push(refuse(code.into())),
+                (Conduct::Babbler, _) => response.refused.push(v1::Refused::default()),
+                (Conduct::Bloater, _) => {
+                    response.refused.push(refuse(Refusal::new(Code::Stalled, "a".repeat(4 << 20))));
+                }
+                (Conduct::Lax, _) => taken.push((number, transaction)),
                 (_, Err(flaw)) => response.refused.push(refuse(flaw.into())),
                 (Conduct::Swapper, _) => taken.push((number, self.fixture.transaction(number, 1))),
                 (Conduct::Inventor, _) => taken.push((number + 1_000_000, transaction)),
@@ -147,6 +166,14 @@ impl v1::member_server::Member for Member {
             Conduct::Mute => stream::iter(start..start + 2).chain(stream::pending()).boxed(),
             Conduct::Picky => stream::iter((start..).step_by(2)).boxed(),
             Conduct::Swapper => stream::iter(start + 2..).boxed(),
+            Conduct::Dawdler => {
+                let wait = |height| sleep(Duration::from_secs(1)).map(move |()| height);
+                stream::iter(1..).then(wait).boxed()
+            }
+            Conduct::Repeater => {
+                let round = Ledger::new(&self.fixture).round_item();
+                return Ok(Response::new(stream::repeat(round).map(Ok).boxed()));
+            }
             _ => stream::iter(start..).boxed(),
         };
         let items = heights.then(move |height| {

@@ -141,6 +141,28 @@ async fn one_member_is_enough_to_refuse_a_signature_that_is_in_fact_bad() {
 }
 
 #[tokio::test]
+async fn a_bad_signature_is_left_out_of_the_preconfirmation_of_its_id() {
+    let stage = Stage::new(&[Lax, Honest, Honest, Honest]).await;
+    let (draft, sender) = (draft(&stage, b""), &stage.fixture.sender);
+    let position = stage.chain.certify(&[draft.sign(sender)])[0].position();
+    let forged = draft.sign_with(sender.public(), |_| Signature([1; 64]));
+    let outcome = stage.client().await.submit_by(forged, Route::Pinned(LIAR)).await;
+    let Outcome::Confirmed(preconfirmation) = &outcome else { panic!("{outcome:?}") };
+    assert_eq!(preconfirmation.verify(&stage.fixture.committee), Ok(position));
+}
+
+#[tokio::test]
+async fn an_empty_or_bloated_answer_ends_the_stream() {
+    for liar in [Babbler, Bloater] {
+        let mut stage = Stage::new(&[liar, Honest, Honest, Honest]).await;
+        stage.options.deadline = Duration::from_secs(3_600);
+        let client = stage.client().await;
+        let outcome = eventually(client.submit_by(stage.transaction(0), Route::Pinned(LIAR))).await;
+        assert_eq!(outcome, Outcome::Unknown { last_refusal: None }, "{liar:?}");
+    }
+}
+
+#[tokio::test]
 async fn other_permanent_refusals_take_one_more_than_may_lie() {
     let mut stage = Stage::new(&[Refuser(Code::Expired); 7]).await;
     (stage.options.hedge_after, stage.options.refuse_after) =
@@ -158,7 +180,7 @@ async fn a_lone_permanent_refusal_is_not_passed_on() {
 
 #[tokio::test]
 async fn it_is_unknown_and_not_refused_if_any_member_may_have_taken_it() {
-    for taker in [Mute, Crasher] {
+    for taker in [Mute, Crasher, Refuser(Code::Pending)] {
         let stalled = Refuser(Code::Stalled);
         let mut stage = Stage::new(&[taker, stalled, stalled, stalled]).await;
         stage.options.deadline = Duration::from_secs(3);

@@ -177,7 +177,8 @@ impl<T> Router<T> {
         pending.refusers.insert(member);
         pending.last_refusal = Some(code);
         // A member that is stopping or failing may have passed the transaction on before.
-        pending.in_doubt |= matches!(code, Code::ShuttingDown | Code::Internal | Code::Unreachable);
+        pending.in_doubt |=
+            matches!(code, Code::ShuttingDown | Code::Internal | Code::Unreachable | Code::Pending);
         if code.retry() == Retry::Never {
             pending.condemn(member, code);
         }
