@@ -12,7 +12,7 @@ use crate::{Contradiction, Error};
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
     Give,
-    /// It comes before the start.
+    /// It is the last batch before the starting position.
     Skip,
     /// It lies beyond the starting position, and only the batch before it can show that the
     /// source has left nothing out. Ask again from this height.
@@ -22,11 +22,13 @@ pub enum Step {
 pub struct Cursor {
     start: Start,
     last: Option<Arc<CertifiedHeader>>,
+    /// The height of the last [`Step::Back`].
+    went_back_to: Option<Height>,
 }
 
 impl Cursor {
     pub fn new(start: Start) -> Self {
-        Self { start, last: None }
+        Self { start, last: None, went_back_to: None }
     }
 
     /// The log time of the last batch, if there has been one.
@@ -54,11 +56,15 @@ impl Cursor {
             return Err(Contradiction::Fork { earlier, later }.into());
         }
         let mut step = Step::Give;
-        if let Start::Position(position) = self.start {
-            if self.last.is_none() && header.first > position && header.height > Height(1) {
-                return Ok(Step::Back(Height(header.height.0 - 1)));
+        if let (Start::Position(position), None) = (self.start, &self.last) {
+            if header.first > position && header.height > Height(1) {
+                return Ok(Step::Back(*self.went_back_to.insert(Height(header.height.0 - 1))));
             }
             if header.end() <= position {
+                // Otherwise a source could have us wait while it plays the whole log from its start.
+                if self.went_back_to != Some(header.height) {
+                    return Err(Error::BESIDE_THE_POINT);
+                }
                 step = Step::Skip;
             }
         }

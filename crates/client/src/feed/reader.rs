@@ -162,7 +162,7 @@ impl<T: Item> Reader<T> {
     /// Reads until the source fails, or until the cursor asks to go back to a height.
     async fn read(&mut self, source: Source, from: Option<From>) -> Result<Height, Error> {
         let mut call = self.call(source, from).await?;
-        let mut patience = self.patience;
+        let (mut patience, mut round_sent) = (self.patience, Round(0));
         loop {
             // The settled log stands still for a whole round.
             let limit = if self.reach == Reach::Settled { Duration::MAX } else { patience };
@@ -173,7 +173,8 @@ impl<T: Item> Reader<T> {
             let before = self.cursor.log_time_ms();
             match response.and_then(|response| response.item).ok_or_else(Error::hung_up)? {
                 follow_response::Item::FinalRound(bytes) => {
-                    self.take_round(FinalRound::from_bytes(bytes)?).await?;
+                    round_sent =
+                        self.take_round(FinalRound::from_bytes(bytes)?, round_sent).await?;
                 }
                 follow_response::Item::Batch(bytes)
                 | follow_response::Item::CertifiedHeader(bytes) => {
@@ -209,13 +210,19 @@ impl<T: Item> Reader<T> {
         }
     }
 
-    async fn take_round(&mut self, round: FinalRound) -> Result<(), Error> {
+    /// Returns the round's number. It must be above the one that this source sent before: only
+    /// waiting uses up our patience, so a source could hold us by sending one round without pause.
+    async fn take_round(&mut self, round: FinalRound, before: Round) -> Result<Round, Error> {
+        let number = round.header.round;
+        if number <= before {
+            return Err(Error::BESIDE_THE_POINT);
+        }
         round.verify(self.client.committee())?;
-        if round.header.round > self.settled.0 {
-            self.settled = (round.header.round, round.header.settled_height);
+        if number > self.settled.0 {
+            self.settled = (number, round.header.settled_height);
             self.give(Update::Settled(Box::new(round))).await;
         }
-        Ok(())
+        Ok(number)
     }
 
     async fn take_batch(&mut self, mut item: T) -> Result<Step, Error> {

@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use larkspur_client::{Contradiction, Error, Feed, Start, Update};
-use larkspur_proof::{Batch, Height, Position};
+use larkspur_proof::{Batch, Entries, Height, Position, Round};
 
 use crate::{
     member::Conduct::*,
@@ -41,6 +41,35 @@ async fn a_member_cannot_start_the_feed_after_the_position() {
     grow(&stage, &stage.chain, 0..10);
     let start = Start::Position(Position::default().plus(5));
     assert_eq!(heights(&mut stage.client().await.follow(start), 2).await, Ok(vec![3, 4]));
+}
+
+#[tokio::test]
+async fn a_member_cannot_hold_the_feed_by_starting_long_before_the_position() {
+    let stage = Stage::new(&[Dawdler, Honest, Honest, Honest]).await;
+    grow(&stage, &stage.chain, 0..70);
+    let start = Start::Position(Position::default().plus(139));
+    assert_eq!(heights(&mut stage.client().await.follow(start), 1).await, Ok(vec![70]));
+}
+
+#[tokio::test]
+async fn a_position_past_the_end_of_its_segment_starts_the_feed_at_the_next() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let mut log = stage.fixture.log();
+    let first = log.append(1, vec![stage.transaction(0)]);
+    let entries = Entries::new(vec![stage.transaction(1)], Vec::new());
+    let opening = Position { round: Round(1), offset: 0 };
+    let second = log.append_with(2, entries, |header| header.first = opening);
+    stage.chain.batches.send_replace(vec![first, second]);
+    let start = Start::Position(Position::default().plus(7));
+    assert_eq!(heights(&mut stage.client().await.follow(start), 1).await, Ok(vec![2]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_member_cannot_hold_the_feed_by_repeating_a_round() {
+    let stage = Stage::new(&[Repeater, Honest, Honest, Honest]).await;
+    grow(&stage, &stage.chain, 0..1);
+    let mut feed = stage.client().await.follow(Start::Height(Height(1)));
+    assert_eq!(heights(&mut feed, 1).await, Ok(vec![1]));
 }
 
 #[tokio::test]
