@@ -57,8 +57,16 @@ struct Shared {
 #[derive(Default)]
 struct Forgetting {
     granted_before_ms: u64,
-    pending_before_ms: u64,
-    pending_until_index: u64,
+    newest: Leave,
+    /// Kept until it is granted. If every commit brings new leave, the newest never is.
+    awaited: Leave,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Leave {
+    before_ms: u64,
+    /// Above every index that a claim had offered by then.
+    end_index: u64,
 }
 
 impl Ids {
@@ -159,8 +167,13 @@ impl Ids {
     /// The expiry below which ids may go, if the entries below `safe_end_index` are safe on disk.
     pub(crate) fn forgettable_before_ms(&self, safe_end_index: u64) -> u64 {
         let mut forgetting = self.0.forgetting.lock().expect(NO_PANIC);
-        if safe_end_index > forgetting.pending_until_index {
-            forgetting.granted_before_ms = forgetting.pending_before_ms;
+        for leave in [forgetting.awaited, forgetting.newest] {
+            if safe_end_index > leave.end_index {
+                forgetting.granted_before_ms = leave.before_ms;
+            }
+        }
+        if forgetting.granted_before_ms >= forgetting.awaited.before_ms {
+            forgetting.awaited = forgetting.newest;
         }
         forgetting.granted_before_ms
     }
@@ -179,9 +192,9 @@ impl IdIndex for Ids {
 
     fn may_forget_before(&mut self, expiry_ms: u64) {
         let mut forgetting = self.0.forgetting.lock().expect(NO_PANIC);
-        if expiry_ms > forgetting.pending_before_ms {
-            forgetting.pending_before_ms = expiry_ms;
-            forgetting.pending_until_index = self.0.end_index.load(Relaxed);
+        if expiry_ms > forgetting.newest.before_ms {
+            let end_index = self.0.end_index.load(Relaxed);
+            forgetting.newest = Leave { before_ms: expiry_ms, end_index };
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Ids, as they move from memory to runs, through restarts, and out.
 
 use larkspur_proof::{Batch, Entries, Height, Position, Round, Transaction, fixtures::Log};
-use larkspur_protocol::IdIndex;
+use larkspur_protocol::{IdIndex, Record, Source};
 use larkspur_store::{Error, Store};
 
 use crate::support::*;
@@ -120,6 +120,23 @@ fn ids_go_only_when_leave_to_forget_is_durable_and_their_batches_are_pruned() {
     drop(store);
     assert!(disk.files(".ids").is_empty());
     assert_eq!(disk.open().ids.get(transaction(1999, 2999).id()).unwrap(), None);
+}
+
+/// As a watcher does it. The newest leave is then never the durable one.
+#[test]
+fn ids_go_though_every_commit_is_followed_by_new_leave_to_forget() {
+    let (disk, mut log, _) = closed();
+    let mut store = disk.open();
+    store.reader.prune(Height(11), u64::MAX, u64::MAX);
+    wait_until(|| {
+        let log_time_ms = log.last.log_time_ms + 1;
+        let batch = log.append(log_time_ms, vec![transaction(log_time_ms, u64::MAX)]);
+        claim(&mut store, &batch);
+        let records = vec![Record::Batch(draft(&batch), Source::Inline), certificate(&batch)];
+        store.writer.commit(&write(records)).unwrap();
+        store.ids.may_forget_before(log_time_ms);
+        store.ids.get(transaction(1999, 2999).id()).unwrap().is_none()
+    });
 }
 
 #[test]
