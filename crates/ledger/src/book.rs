@@ -94,7 +94,7 @@ impl Book {
     }
 
     /// The round that takes forced transactions now.
-    pub fn open_round(&self) -> Round {
+    fn open_round(&self) -> Round {
         self.last_round.as_ref().map_or(Round(1), |last| last.round.next())
     }
 

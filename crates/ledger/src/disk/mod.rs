@@ -15,7 +15,7 @@ mod recovery;
 mod rounds;
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -67,8 +67,7 @@ pub(crate) struct Disk {
 impl Disk {
     /// Opens or creates the directory, and rebuilds the book as it stood at the last sync.
     pub(crate) fn open(dir: &Path, committee: &Arc<Committee>) -> Result<(Self, Book), DiskError> {
-        fs::create_dir_all(dir).at(dir)?;
-        // First, because the store's lock keeps a second process away from the other files too.
+        // First: the store creates `dir` durably, and its lock guards the other files too.
         let batches = BatchWriter::open(dir, committee)?;
         let disk = Self { batches, rounds: RoundWriter::open(dir)?, unsynced_forced: Vec::new() };
         for dir in [dir, &dir.join("..")] {
