@@ -110,7 +110,8 @@ impl Waiters {
 
     /// Each submission's index, correct as of the head of the table that is returned locked.
     /// Look-ups may read the disk, so they are made unlocked, and made again if the head moves.
-    /// An id that had expired by then can no longer be sequenced, and is not looked up twice.
+    /// An id that had expired by then is not looked up twice. It can only be forced, and R7 does not
+    /// ask a member to know of what was certified after the client asked.
     fn look_up_and_lock(
         &self,
         submissions: &[Submission],
@@ -132,8 +133,8 @@ impl Waiters {
         }
     }
 
-    /// Answers those whom `batch` confirms, and those whose expiry its log time has passed.
-    fn match_batch(&self, batch: &Batch, expired: Code) {
+    /// Answers those whom `batch` confirms.
+    fn match_batch(&self, batch: &Batch) {
         let mut table = self.0.lock();
         let mut confirmed = Vec::new();
         for (entry, transaction) in batch.entries.live() {
@@ -145,10 +146,14 @@ impl Waiters {
             }
         }
         table.head = Head::of(batch.header());
-        let too_late = table.take_expired();
         drop(table);
         submit::confirm(batch, confirmed);
-        submit::refuse(too_late, expired);
+    }
+
+    /// Refuses those whose expiry is before the log time of the last batch matched.
+    fn expire(&self, code: Code) {
+        let too_late = self.0.lock().take_expired();
+        submit::refuse(too_late, code);
     }
 
     /// Refuses those who wait for these ids, unless another member has had them sequenced.
@@ -199,10 +204,14 @@ pub(super) async fn answer(shared: Arc<Shared>) {
     let mut matched = shared.waiters.0.lock().head.height;
     loop {
         let stopping = shared.stopping.is_cancelled();
+        // R7 speaks of all that was published when it is consulted, so all of that is matched
+        // first: a later batch may hold, forced, what has expired by an earlier one.
+        let expired = shared.expired();
         for batch in shared.log.published_after(matched) {
-            shared.waiters.match_batch(&batch, shared.expired());
+            shared.waiters.match_batch(&batch);
             matched = batch.header().height;
         }
+        shared.waiters.expire(expired);
         shared.log.trim(matched);
         if stopping {
             return;
@@ -232,7 +241,7 @@ mod tests {
         let mut claimed = None;
         let overtaken = |_: &TxId| {
             let seen = claimed.replace(0);
-            waiters.match_batch(&batch, Code::Expired);
+            waiters.match_batch(&batch);
             Ok(seen)
         };
         assert_eq!(waiters.look_up_and_lock(&submissions, overtaken).unwrap().1, [Some(0)]);

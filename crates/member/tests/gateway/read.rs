@@ -114,6 +114,25 @@ async fn a_member_that_lags_does_not_say_that_what_it_took_has_expired() {
     assert_eq!(stream.outcomes().await, [Err(Code::Stalled); 2]);
 }
 
+/// It is level with the last of these batches, and not with the one that passes the expiry.
+#[tokio::test]
+async fn a_member_that_catches_up_at_a_stroke_does_not_say_that_what_was_forced_has_expired() {
+    let mut rig = Rig::new();
+    let (sent, mut stream) = (rig.transactions(1), rig.stream().await);
+    stream.send(&sent).await;
+    rig.take(1).await;
+    rig.fall_behind();
+    let crowd = rig.transactions(5_000);
+    let mut missed = vec![rig.sequence(&crowd)];
+    rig.log_time_ms += 100_000;
+    missed.push(rig.sequence(&[]));
+    missed.push(rig.sequence_round(&sent, Vec::new()).1);
+    missed.into_iter().for_each(|batch| rig.gateway.publish(batch));
+    rig.status.send_modify(|status| status.fresh_until = None);
+    let outcomes = stream.outcomes().await;
+    assert!(outcomes == [Ok(at(1, 0))] || outcomes == [Err(Code::Stalled)], "{outcomes:?}");
+}
+
 #[tokio::test]
 async fn what_came_before_a_members_first_batch_is_pruned() {
     let mut rig = Rig::new();

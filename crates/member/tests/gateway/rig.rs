@@ -58,8 +58,8 @@ pub struct Rig {
     pub submissions: mpsc::Receiver<Vec<Transaction>>,
     pub log_time_ms: u64,
     pub log: Log,
+    pub store: Store,
     salt: u64,
-    store: Store,
     unsynced: Vec<Record>,
     _dir: tempfile::TempDir,
 }
@@ -143,6 +143,13 @@ impl Rig {
 
     /// Certifies the batch that opens round 1 with these forced transactions.
     pub fn absorb(&mut self, forced: &[Transaction], voids: Vec<u32>) -> Inbox {
+        let (inbox, batch) = self.sequence_round(forced, voids);
+        self.gateway.publish(batch);
+        inbox
+    }
+
+    /// The same, but the batch is not published.
+    pub fn sequence_round(&mut self, forced: &[Transaction], voids: Vec<u32>) -> (Inbox, Batch) {
         self.log_time_ms += 1;
         let entries = Arc::new(Entries::new(forced.to_vec(), Vec::new()));
         let header = RoundHeader {
@@ -160,9 +167,7 @@ impl Rig {
         let inbox = Inbox { round: header.sign(&self.fixture.ledger), entries };
         self.status.send_modify(|status| status.final_round = Some(inbox.round.clone()));
         let batch = self.log.absorb(self.log_time_ms, &inbox, voids);
-        let batch = self.claim(batch);
-        self.gateway.publish(batch);
-        inbox
+        (inbox, self.claim(batch))
     }
 
     fn claim(&mut self, batch: Batch) -> Batch {
