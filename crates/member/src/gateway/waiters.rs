@@ -156,13 +156,14 @@ impl Waiters {
         submit::refuse(too_late, code);
     }
 
-    /// Refuses those who wait for these ids, unless another member has had them sequenced.
+    /// Refuses one submission for each of these ids, unless it has been sequenced after all. The core
+    /// got a copy for every submission, and the others may still be in its lane.
     pub(super) fn dropped(&self, log: &Log, ids: &[TxId], code: Code) {
         let unknown: Vec<_> = ids.iter().filter(|id| log.index_of(id) == Ok(None)).collect();
         let mut table = self.0.lock();
-        let waiters: Vec<_> = unknown.into_iter().filter_map(|id| table.by_id.remove(id)).collect();
+        let tickets: Vec<_> = unknown.into_iter().filter_map(|id| table.take_newest(id)).collect();
         drop(table);
-        submit::refuse(waiters.into_iter().flat_map(Waiter::tickets), code);
+        submit::refuse(tickets, code);
     }
 
     pub(super) fn refuse_all(&self, code: Code) {
@@ -183,6 +184,11 @@ impl Table {
                 slot.insert(Waiter { first: ticket, others: Vec::new(), give_up_ms });
             }
         }
+    }
+
+    fn take_newest(&mut self, id: &TxId) -> Option<Ticket> {
+        let other = self.by_id.get_mut(id)?.others.pop();
+        other.or_else(|| self.by_id.remove(id).map(|waiter| waiter.first))
     }
 
     fn take_expired(&mut self) -> Vec<Ticket> {

@@ -124,6 +124,20 @@ async fn what_another_member_had_sequenced_waits_for_its_certificate() {
 }
 
 #[tokio::test]
+async fn a_copy_that_the_core_refuses_does_not_take_back_the_one_in_its_lane() {
+    let mut rig = Rig::new();
+    let (sent, mut stream) = (rig.transactions(1), rig.stream().await);
+    for _ in ["in the lane", "refused"] {
+        stream.send(&sent).await;
+        rig.take(1).await;
+    }
+    rig.gateway.dropped(vec![*sent[0].id()], Code::Overloaded);
+    stream.read(1).await;
+    rig.certify(&sent);
+    assert_eq!(stream.outcomes().await, [Ok(at(0, 0)), Err(Code::Overloaded)]);
+}
+
+#[tokio::test]
 async fn submissions_that_race_with_their_own_batches_are_all_confirmed() {
     let mut rig = Rig::new();
     let sent = rig.transactions(2_000);
