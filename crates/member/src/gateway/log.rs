@@ -190,7 +190,24 @@ impl Log {
             return Ok(Some(height));
         }
         // It is too new for the store, or pruned, or past the end of its segment.
-        let (mut low, mut high) = (self.oldest_height().0, newest.header.height.0);
+        loop {
+            let oldest = self.oldest_height();
+            match self.bisect(position, oldest, newest.header.height) {
+                // Pruning overtook the search, which says nothing of this position.
+                Err(refusal) if refusal.code == Code::Pruned && self.oldest_height() > oldest => {}
+                found => return found.map(Some),
+            }
+        }
+    }
+
+    /// The first batch that ends after `position`, as `newest` does.
+    fn bisect(
+        &self,
+        position: Position,
+        oldest: Height,
+        newest: Height,
+    ) -> Result<Height, Refusal> {
+        let (mut low, mut high) = (oldest.0, newest.0);
         if low > 1 && position < self.certified(Height(low))?.header.first {
             return Err(Code::Pruned.into());
         }
@@ -202,7 +219,7 @@ impl Log {
                 low = middle + 1;
             }
         }
-        Ok(Some(Height(low)))
+        Ok(Height(low))
     }
 }
 

@@ -4,7 +4,7 @@ use larkspur_api::{
     Code, Refusal,
     v1::{self, follow_request::From, follow_response::Item, lookup_request::By},
 };
-use larkspur_proof::{Batch, Position, Preconfirmation, Transaction, TxId, codec::Codec};
+use larkspur_proof::{Batch, Height, Position, Preconfirmation, Transaction, TxId, codec::Codec};
 use tonic::Streaming;
 
 use crate::rig::{Rig, at, soon, until};
@@ -131,6 +131,33 @@ async fn a_member_that_catches_up_at_a_stroke_does_not_say_that_what_was_forced_
     rig.status.send_modify(|status| status.fresh_until = None);
     let outcomes = stream.outcomes().await;
     assert!(outcomes == [Ok(at(1, 0))] || outcomes == [Err(Code::Stalled)], "{outcomes:?}");
+}
+
+/// The store does not have it yet, so the search for it passes through batches that are going.
+#[tokio::test]
+async fn a_new_position_is_found_while_old_batches_are_pruned() {
+    let mut rig = Rig::new();
+    for _ in 0..30 {
+        (0..6).for_each(|_| rig.fill_a_file());
+        let new = rig.transactions(1);
+        let newest = rig.certify(&new).header().first;
+        let (reader, client) = (rig.store.reader.clone(), rig.client());
+        let kept = reader.heights().unwrap();
+        reader.prune(*kept.end(), u64::MAX, u64::MAX);
+        let ask = async || {
+            let by = Some(By::Position(newest.into()));
+            if let Err(status) = client.clone().lookup(v1::LookupRequest { by }).await {
+                assert_eq!(Refusal::from(status).code, Code::Overloaded);
+            }
+        };
+        soon(async {
+            while reader.heights().unwrap().start() == kept.start() {
+                futures::future::join_all((0..16).map(|_| ask())).await;
+            }
+        })
+        .await;
+        reader.prune(Height(0), 0, 0);
+    }
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ use larkspur_member::{
 };
 use larkspur_proof::{
     Batch, Digest, Entries, Inbox, MemberId, Position, Preconfirmation, Round, RoundHeader,
-    Transaction, Verifier,
+    Transaction, TransactionDraft, Verifier,
     codec::Codec,
     fixtures::{Fixture, Log},
 };
@@ -25,6 +25,8 @@ use larkspur_protocol::{Draft, IdIndex, Record, Source, Write};
 use larkspur_store::{Options, Store};
 use tokio::sync::{mpsc, watch};
 use tonic::Streaming;
+
+const FILE_BYTES: usize = 256 << 10;
 
 /// Fails a test that would otherwise hang.
 pub async fn soon<T>(future: impl Future<Output = T>) -> T {
@@ -71,7 +73,7 @@ impl Rig {
 
     pub fn with(members: usize, edit: impl FnOnce(&mut Config)) -> Self {
         let (fixture, dir) = (Fixture::new(members), tempfile::tempdir().unwrap());
-        let options = Options { file_bytes: 1 << 20, ..Options::default() };
+        let options = Options { file_bytes: FILE_BYTES as u64, ..Options::default() };
         let store = Store::open(dir.path(), fixture.committee.clone(), options).unwrap();
         let any_port = "127.0.0.1:0".parse().unwrap();
         let mut config = Config::new(any_port, any_port, any_port);
@@ -185,6 +187,20 @@ impl Rig {
     pub fn sync(&mut self) {
         let write = Write { records: std::mem::take(&mut self.unsynced), promises: Bytes::new() };
         self.store.writer.commit(&write).unwrap();
+    }
+
+    /// Stores a file's worth of batches, and lets their ids expire so that it can be pruned.
+    pub fn fill_a_file(&mut self) {
+        let (network, expiry_ms) = (self.fixture.committee.network(), self.log_time_ms + 1);
+        let payload = &[0; FILE_BYTES / 8];
+        let draft =
+            |salt| TransactionDraft { network, ledger_only: false, expiry_ms, salt, payload };
+        self.certify(&Vec::from_iter((0..8).map(|salt| draft(salt).sign(&self.fixture.sender))));
+        for _ in 0..4 {
+            self.log_time_ms += 10_000;
+            self.certify(&[]);
+            self.sync();
+        }
     }
 
     /// Moves log time on, and returns once the gateway has matched and trimmed all before that.
