@@ -100,7 +100,7 @@ impl CatchUp {
                 plan.push((Holder::Ledger, from, count));
             }
             let (asked_ms, retry_ms) = (clock.now_ms, clock.now_ms + ANSWER_MS);
-            clock.passed(retry_ms, 0);
+            clock.wake_in(ANSWER_MS);
             let request =
                 Request { peer, ledger_ms, last: end, attempts, asked_ms, retry_ms, declined };
             self.requests.insert(run, request);

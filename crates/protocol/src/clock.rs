@@ -7,7 +7,7 @@ use std::cell::Cell;
 pub struct Now {
     /// Never steps back. Every timer uses it.
     pub steady_ms: u64,
-    /// The wall clock, used only to propose and judge log time.
+    /// The wall clock, used only to propose and judge log time, and to number incarnations.
     pub unix_ms: u64,
 }
 
@@ -37,6 +37,11 @@ impl Clock {
         at_ms <= self.now_ms
     }
 
+    /// Asks to be woken `wait_ms` from now, for a timer that has only just been started.
+    pub fn wake_in(&self, wait_ms: u64) {
+        self.passed(self.now_ms, wait_ms);
+    }
+
     pub fn wake_ms(&self) -> u64 {
         self.wake_ms.get()
     }
@@ -54,7 +59,7 @@ impl Repeat {
         let due = self.last_ms.is_none_or(|last_ms| clock.passed(last_ms, every_ms));
         if due {
             self.last_ms = Some(clock.now_ms);
-            clock.passed(clock.now_ms, every_ms);
+            clock.wake_in(every_ms);
         }
         due
     }

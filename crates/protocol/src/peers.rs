@@ -88,7 +88,7 @@ impl Peers {
             let linked = peer.linked_since_ms.is_some();
             if busy && linked && clock.passed(last_ms, ping_ms) {
                 peer.pinged_ms = Some((first_ms, clock.now_ms));
-                clock.passed(clock.now_ms, ping_ms);
+                clock.wake_in(ping_ms);
                 to_ping.push(member);
             }
             let unanswered = peer.pinged_ms.is_some() && clock.passed(first_ms, 2 * ping_ms);

@@ -26,7 +26,7 @@ impl Attempts {
     fn due(&mut self, clock: &Clock) -> Option<u32> {
         let wait_ms = if self.count == 0 { FIRST_REQUEST_MS } else { NEXT_REQUEST_MS };
         clock.passed(self.since_ms, wait_ms).then(|| {
-            clock.passed(clock.now_ms, NEXT_REQUEST_MS);
+            clock.wake_in(NEXT_REQUEST_MS);
             let next = Self { count: self.count.saturating_add(1), since_ms: clock.now_ms };
             std::mem::replace(self, next).count
         })

@@ -210,7 +210,7 @@ impl Core {
                 self.signer.set_floor(target);
                 self.joining.search = Some(Search::new(target));
             }
-            self.clock.passed(now_ms, 1);
+            self.clock.wake_in(1);
         }
         if let Phase::CatchingUp { target, since_ms } = self.joining.phase
             && self.log.certified_height() >= target
