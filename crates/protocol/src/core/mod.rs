@@ -1,6 +1,7 @@
 //! One member. Events only update what it knows; [`Core::step`] then does all that has become
 //! possible. So the order in which things arrive matters little, and a burst costs one step.
 
+mod asking_time;
 mod certifying;
 mod charging;
 mod checking;
@@ -229,13 +230,9 @@ impl Core {
             Message::Marker(nonce) => drop(self.markers.insert(from, nonce)),
             Message::Ping => self.answer(from, 0, Message::Pong),
             Message::Pong => {}
-            Message::TimeRequest(asked_ms) => {
-                let signed = self.highest_signed();
-                self.answer(from, 0, Message::Time(asked_ms, self.clock.unix_ms, signed));
-            }
+            Message::TimeRequest(asked_ms) => self.on_time_request(from, asked_ms),
             Message::Time(asked_ms, unix_ms, signed) => {
-                self.freshness.note(from, asked_ms, signed, self.clock.now_ms);
-                self.wall_clocks.note(from, asked_ms, unix_ms, self.clock.now_ms);
+                self.on_time(from, asked_ms, unix_ms, signed)
             }
             Message::Able(able) => self.peers.set_able(from, able, self.clock.now_ms),
             Message::ReportRequest(nonce) => self.on_report_request(from, nonce),
@@ -259,6 +256,7 @@ impl Core {
         self.clock = Clock::new(now);
         self.pace.note_step(now.steady_ms);
         self.survey_peers();
+        self.ask_the_time();
         self.review_budgets();
         let slept_ms = now.steady_ms - std::mem::replace(&mut self.stepped_ms, now.steady_ms);
         self.note_absence(slept_ms > self.tuning.status_lifetime_ms());
@@ -275,7 +273,7 @@ impl Core {
             self.fetch_blocks();
         }
         if self.has_joined() {
-            self.keep_time();
+            self.time_out_if_due();
         }
         self.resend();
         let linger_ms = self.pace.stretch(self.tuning.linger_ms);
@@ -300,10 +298,9 @@ impl Core {
         } else {
             self.log.is_segment_full().then_some(Reason::SegmentFull)
         };
-        let complete_at_ms = self.freshness.complete_at_ms(self.log.certified_height());
         Status {
             refusing,
-            fresh_until_ms: complete_at_ms.map_or(0, |at_ms| at_ms + self.tuning.max_lag_ms()),
+            fresh_until_ms: self.fresh_until_ms(),
             voting,
             view: self.turn.view,
             leader: self.turn.leader,
@@ -337,16 +334,6 @@ impl Core {
         lacks_quorum(self.peers.linked())
             || (lacks_quorum(self.peers.heard()) && waited_ms >= timeout_ms)
             || waited_ms >= 2 * (timeout_ms + idle_ms)
-    }
-
-    /// R7: the highest header that this member may have signed. One that lost its disk cannot say.
-    fn highest_signed(&self) -> Height {
-        if self.signer.is_trusted() { self.log.last().height } else { Height(u64::MAX) }
-    }
-
-    /// T5: the time by which log time is proposed and judged.
-    fn agreed_ms(&self) -> u64 {
-        self.wall_clocks.agreed_ms(self.clock.now())
     }
 
     /// F5: ignores a peer that has sent what no honest member sends.

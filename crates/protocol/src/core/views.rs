@@ -151,7 +151,7 @@ impl Core {
 
     /// T3 and T4: times out when f+1 others have, or the leader is no use, and repeats that until
     /// the view ends.
-    pub(super) fn keep_time(&mut self) {
+    pub(super) fn time_out_if_due(&mut self) {
         let joined = self.given_up_by(self.committee.max_faulty() + 1);
         let view = joined.unwrap_or(self.turn.view);
         if view > self.signer.timed_out() {
@@ -215,6 +215,7 @@ impl Core {
         (self.turn.entered_ms.saturating_sub(since_ms) / 2).min(most_ms)
     }
 
+    /// Decides who is silent, and which lanes have withheld a bundle (L5).
     pub(super) fn survey_peers(&mut self) {
         let now_ms = self.clock.now_ms;
         let busy = self.bundle_seen_ms.is_some_and(|seen_ms| now_ms < seen_ms + BUSY_MS)
@@ -223,10 +224,6 @@ impl Core {
         let silence_ms = self.tuning.silence_ms + self.backoff_ms() / 2;
         for peer in self.peers.survey(&self.clock, busy, silence_ms) {
             self.outbox.send(Recipient::One(peer), Message::Ping);
-        }
-        if self.wall_clocks.should_ask(&self.clock) {
-            self.outbox.send(Recipient::All, Message::TimeRequest(now_ms));
-            self.freshness.note(self.me, now_ms, self.highest_signed(), now_ms);
         }
         let peers = &self.peers;
         self.pool.judge_owed(now_ms, |lane, since_ms| {
