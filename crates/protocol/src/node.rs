@@ -39,8 +39,8 @@ pub struct Node {
 /// This member's own checks of clients' signatures in one block, by lane.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Checks {
-    /// When its usual share of the lanes was started.
-    pub shared_ms: Option<u64>,
+    /// When it began on the lanes that fall to it (K1).
+    pub begun_ms: Option<u64>,
     pub started: MemberSet,
     pub good: MemberSet,
     pub bad: MemberSet,

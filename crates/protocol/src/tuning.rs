@@ -27,7 +27,7 @@ pub struct Tuning {
     pub silence_ms: u64,
     /// How many members beyond the f+1 needed check each transaction's signature.
     pub spare_checkers: usize,
-    /// The least that others have for their shares of a block's checks, before this member does them.
+    /// The least that others have for their checks of a block, before this member steps in.
     pub check_grace_ms: u64,
 }
 

@@ -1,4 +1,4 @@
-//! Sharing the work of checking clients' signatures.
+//! Dividing the work of checking clients' signatures.
 //!
 //! Whether a signature is good is a fact, the same for everyone, so consensus need not wait for
 //! it. A member learns the fact while the block commits: by its own check, or from f+1 others, of
@@ -71,14 +71,14 @@ impl Checking {
 }
 
 impl Core {
-    /// K1: starts on this member's share of a complete block. A lane is checked by its own member,
-    /// when it takes transactions in, and by the next few working members after it.
-    pub(super) fn check_share(&mut self, id: BlockId) {
+    /// K1: starts on the lanes of a complete block that fall to this member. A lane is checked by
+    /// its own member, when it takes transactions in, and by the next few working members after it.
+    pub(super) fn begin_checks(&mut self, id: BlockId) {
         let node = self.chain.get_mut(&id).expect("it is complete");
-        if node.checks.shared_ms.is_some() || self.checking.running.len() >= MAX_RUNNING {
+        if node.checks.begun_ms.is_some() || self.checking.running.len() >= MAX_RUNNING {
             return;
         }
-        node.checks.shared_ms = Some(self.clock.now_ms);
+        node.checks.begun_ms = Some(self.clock.now_ms);
         if node.lanes().contains(self.me) && !node.forged {
             node.checks.started.insert(self.me);
             node.checks.good.insert(self.me);
@@ -89,8 +89,8 @@ impl Core {
     /// K3: steps in for whatever a committed block still lacks. If the others are late because
     /// all are short of CPU, more checks only make it worse. So a member steps in only when it has
     /// nothing else to check, after longer than its own checks take, and nearest members first.
-    /// The wait counts from its own share, so across a continent committing hides it.
-    pub(super) fn check(&mut self) {
+    /// The wait counts from its first check, so across a continent committing hides it.
+    pub(super) fn step_in(&mut self) {
         let mut complete = self.committed.clone();
         complete.retain(|&id| self.gather(id));
         if !self.checking.running.is_empty() {
@@ -98,8 +98,8 @@ impl Core {
         }
         let patience_ms = self.pace.stretch(self.tuning.check_grace_ms) + 2 * self.checking.took_ms;
         for id in complete {
-            let shared_ms = self.chain.get(&id).and_then(|node| node.checks.shared_ms);
-            let since_ms = shared_ms.expect("with no check running, its share has been started");
+            let begun_ms = self.chain.get(&id).and_then(|node| node.checks.begun_ms);
+            let since_ms = begun_ms.expect("with no check running, gathering has begun its checks");
             let open = self.open_lanes(id);
             if open.is_empty() || self.checking.running.len() >= MAX_RUNNING {
                 continue;

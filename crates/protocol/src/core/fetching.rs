@@ -84,7 +84,7 @@ impl Core {
     }
 
     /// Completes a linked block from what is at hand, and asks for the rest. Says whether it is
-    /// complete.
+    /// complete, and if so begins its checks.
     pub(super) fn gather(&mut self, id: BlockId) -> bool {
         let node = self.chain.get_mut(&id).expect("it is linked");
         if !node.is_complete() {
@@ -112,7 +112,7 @@ impl Core {
                 }
             }
         }
-        self.check_share(id);
+        self.begin_checks(id);
         true
     }
 

@@ -265,7 +265,7 @@ impl Core {
         self.join();
         if self.is_caught_up() {
             self.commit()?;
-            self.check();
+            self.step_in();
             self.sequence()?;
             self.seal();
             self.propose();
