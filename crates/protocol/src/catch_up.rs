@@ -8,10 +8,11 @@ use crate::{clock::Clock, log::Carry};
 
 /// Batches are asked for in aligned runs of this many, each run from one source.
 pub const RUN_BATCHES: u64 = 16;
-/// How many runs are asked for at a time.
-const RUNS: u64 = 8;
-/// How long a source has for each batch, and how much longer each "I have none" delays the next.
+/// How many runs are asked for beyond the one that is needed next.
+const RUNS_AHEAD: u64 = 8;
+/// How long a source has for a run. Each batch that it brings adds a tenth.
 const ANSWER_MS: u64 = 1_000;
+/// After "I have none", the next request waits this long for each attempt so far.
 const RETRY_MS: u64 = 30;
 
 /// Whom to ask.
@@ -69,7 +70,8 @@ impl CatchUp {
         sources: Sources,
         mut pick: impl FnMut(MemberSet) -> Option<MemberId>,
     ) -> Vec<(Holder, Height, u8)> {
-        let runs = first.0 / RUN_BATCHES..=(last.0 / RUN_BATCHES).min(first.0 / RUN_BATCHES + RUNS);
+        let first_run = first.0 / RUN_BATCHES;
+        let runs = first_run..=(last.0 / RUN_BATCHES).min(first_run + RUNS_AHEAD);
         self.requests.retain(|run, _| runs.contains(run));
         self.arrived.retain(|height, _| runs.contains(&(height.0 / RUN_BATCHES)));
         let mut plan = Vec::new();
@@ -140,6 +142,7 @@ impl CatchUp {
         self.arrived.insert(height, batch);
     }
 
+    /// Takes note of "I have none", if it comes from the peer that was last asked.
     pub fn decline(&mut self, peer: MemberId, height: Height, now_ms: u64) {
         let request = self.requests.get_mut(&(height.0 / RUN_BATCHES));
         if let Some(request) =

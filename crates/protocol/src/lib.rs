@@ -4,9 +4,19 @@
 //! simulator runs the same code as production. The rules that comments cite (V1, S2, ...) are
 //! those of `docs/spec/protocol.md`.
 //!
-//! Whether a certificate can be wrong is decided in four files: `signer.rs` (what a member may
-//! sign), `outbox.rs` (sync, then send), `core/voting.rs` (when a block is committed) and `log.rs`
-//! (what a committed block becomes). The rest decides only how soon.
+//! To judge whether a certificate can be wrong, read these, in this order:
+//!
+//! | file | decides | rules |
+//! |---|---|---|
+//! | `signer.rs` | what a member may sign | V1 to V6, C1, C2, R1 to R3 |
+//! | `outbox.rs` | sync, then send | D1 |
+//! | `crypto.rs` | what counts as a QC, a TC or a certificate | |
+//! | `state.rs`, `node.rs` | which blocks are valid | B1 to B5 |
+//! | `core/voting.rs` | when a member votes, and when a block is committed | V7, V8 |
+//! | `core/views.rs` | which views a member may give up | T2, T3 |
+//! | `core/checking.rs` | which clients' signatures are good | K2 |
+//! | `log.rs`, `core/certifying.rs` | what a committed block becomes | S1 to S5, C3 to C5 |
+//! | `core/joining.rs`, `catch_up.rs` | how a member comes back | R2 to R6 |
 
 pub mod batch_check;
 mod block;

@@ -1,4 +1,4 @@
-//! The bounds that every member must agree on, because votes depend on them.
+//! The bounds on blocks and lanes. They are not settings, because votes depend on them.
 
 use std::ops::{Add, AddAssign, SubAssign};
 
@@ -6,6 +6,8 @@ use larkspur_proof::{Committee, Transaction};
 
 /// The most bundles that one block names.
 pub const BLOCK_BUNDLES: usize = 1024;
+/// The most markers in one block: one for each member of the largest committee.
+pub const BLOCK_MARKERS: usize = 128;
 /// The most unsequenced bundles in one lane. Further transactions wait for a bundle.
 pub const LANE_BUNDLES: usize = 512;
 /// How far a leader proposes past its newest QC. Voters allow twice as much.

@@ -147,7 +147,6 @@ impl Log {
         }
 
         // S2: a lane with one bad signature in the block loses all that it has there.
-
         for bundle in node.bundles() {
             let (lane, mut inside) = (bundle.name().lane, at + Bundle::HEAD_BYTES);
             for transaction in bundle.transactions().iter().filter(|_| good.contains(lane)) {

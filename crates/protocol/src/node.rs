@@ -5,7 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_proof::{Error, Inbox, MemberSet, codec::Codec};
 
-use crate::{Block, BlockId, Body, Bundle, Load, limits::BLOCK_BUNDLES, state::ChainState};
+use crate::{
+    Block, BlockId, Body, Bundle, Load,
+    limits::{BLOCK_BUNDLES, BLOCK_MARKERS},
+    state::ChainState,
+};
 
 /// How often something has been asked for, and when last.
 #[derive(Clone, Copy, Debug)]
@@ -47,10 +51,10 @@ pub struct Checks {
 }
 
 impl Node {
-    /// `None` if the block names more than a block may.
+    /// B5: `None` if the block has too many bundles or markers.
     pub fn new(block: Arc<Block>) -> Option<Self> {
         let count = block.bundles.len();
-        (count <= BLOCK_BUNDLES && block.markers.len() <= u128::BITS as usize).then(|| Self {
+        (count <= BLOCK_BUNDLES && block.markers.len() <= BLOCK_MARKERS).then(|| Self {
             block,
             state: None,
             bundles: vec![None; count],

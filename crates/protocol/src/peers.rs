@@ -11,9 +11,9 @@ pub const SHUNNED_MS: u64 = 60_000;
 const ABSENT_MS: u64 = 2_000;
 /// How long a peer that says it cannot lead is believed. It repeats itself well before.
 pub const UNABLE_MS: u64 = 1_500;
-/// A peer's requests are served at this many bytes a millisecond, in bursts of up to the second.
-const ALLOWANCE_PER_MS: u64 = 32 << 10;
-const ALLOWANCE_BURST: u64 = 16 << 20;
+/// F6: how fast a peer's requests are served, and how much of that it can save up.
+const ALLOWANCE_BYTES_PER_MS: u64 = 32 << 10;
+const ALLOWANCE_BURST_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -64,11 +64,11 @@ impl Peers {
         self.peers[member.index()].shunned_until_ms = now_ms + SHUNNED_MS;
     }
 
-    /// Takes `bytes` from a peer's allowance, and says whether it had them.
+    /// F6: takes `bytes` from a peer's allowance, and says whether it had them.
     pub fn spend(&mut self, member: MemberId, bytes: usize, now_ms: u64) -> bool {
-        let (peer, now) = (&mut self.peers[member.index()], now_ms * ALLOWANCE_PER_MS);
+        let (peer, now) = (&mut self.peers[member.index()], now_ms * ALLOWANCE_BYTES_PER_MS);
         let full_at = peer.allowance_full_at.max(now) + bytes as u64;
-        let allowed = full_at <= now + ALLOWANCE_BURST;
+        let allowed = full_at <= now + ALLOWANCE_BURST_BYTES;
         if allowed {
             peer.allowance_full_at = full_at;
         }

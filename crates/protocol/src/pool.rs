@@ -1,6 +1,9 @@
 //! Every lane's unsequenced bundles, and how a leader chooses among them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use larkspur_proof::{Committee, MemberId};
 
@@ -154,7 +157,7 @@ impl Pool {
         };
         let first_lane = self.cut_off.take().map_or(first_lane, MemberId::index);
         let lanes = (0..cursors.len()).map(|turn| (first_lane + turn) % cursors.len());
-        let mut ready: std::collections::VecDeque<_> = lanes
+        let mut ready: VecDeque<_> = lanes
             .filter(|&lane| is_open(&self.queues[lane]))
             .filter_map(|lane| self.queues[lane].next(cursors[lane]))
             .collect();

@@ -342,7 +342,7 @@ impl Core {
         self.outbox.act(Action::Blame(peer, what));
     }
 
-    /// Answers a request, unless the peer has used up its allowance. `bytes` is the answer's bulk.
+    /// F6: answers a request, unless the peer has used up its allowance. `bytes` is its bulk.
     fn answer(&mut self, to: MemberId, bytes: usize, message: Message) {
         const LEAST_BYTES: usize = 8 << 10;
         if self.peers.spend(to, bytes.max(LEAST_BYTES), self.clock.now_ms) {

@@ -97,6 +97,7 @@ impl Core {
         let latest_ms = agreed_ms.saturating_add(FUTURE_MS).max(parent_time_ms.saturating_add(1));
         let is_timely =
             (agreed_ms.saturating_sub(PAST_MS)..=latest_ms).contains(&block.log_time_ms);
+        // Ordering may not run away from certification. An empty block may always bring a commit.
         let has_room = block.bundles.is_empty() && block.round.is_none()
             || id.height <= self.log.certified_height().plus(2 * UNCERTIFIED_BLOCKS);
         if block.view != self.turn.view
