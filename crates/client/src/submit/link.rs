@@ -176,3 +176,39 @@ impl Link {
         mem::take(&mut self.attempts)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_api::Code;
+
+    use super::*;
+
+    fn ms(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn a_member_rests_for_as_long_as_it_asks_within_limits() {
+        for (retry_after_ms, rest_ms) in [(0, 100), (400, 400), (u32::MAX, 1_000)] {
+            let now = Instant::now();
+            let mut link = Link::new(MemberId(0), 3, now);
+            link.rest(&Refusal { retry_after_ms, ..Code::Overloaded.into() }, now);
+            assert!(!link.has_room(now + ms(rest_ms - 1)) && link.has_room(now + ms(rest_ms)));
+        }
+    }
+
+    #[test]
+    fn a_member_that_keeps_failing_is_shunned_twice_as_long_each_time_up_to_a_limit() {
+        let mut now = Instant::now();
+        let mut link = Link::new(MemberId(0), 3, now);
+        for shunned_ms in [500, 1_000, 2_000, 4_000, 8_000, 16_000, 16_000] {
+            link.state = State::Open;
+            link.close(now);
+            link.state = State::Open;
+            now += ms(shunned_ms);
+            assert!(!link.wants_probe(now - ms(1)) && link.wants_probe(now));
+        }
+        link.confirmed(1, now);
+        assert!(!link.is_shunned());
+    }
+}

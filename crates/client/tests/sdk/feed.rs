@@ -36,6 +36,15 @@ async fn the_feed_outlasts_members_that_stall_or_skip() {
 }
 
 #[tokio::test]
+async fn the_feed_gives_no_forged_batch_or_round() {
+    let stage = Stage::new(&[Forger, RoundForger, Honest, Honest]).await;
+    grow(&stage, &stage.chain, 0..1);
+    let first = stage.chain.batches.borrow()[0].clone();
+    let mut feed = stage.client().await.follow(Start::Height(Height(1)));
+    assert_eq!(eventually(feed.next()).await, Ok(Update::Batch(first)));
+}
+
+#[tokio::test]
 async fn a_member_cannot_start_the_feed_after_the_position() {
     let stage = Stage::new(&[Swapper, Swapper, Swapper, Honest]).await;
     grow(&stage, &stage.chain, 0..10);

@@ -26,9 +26,9 @@ impl Ledger {
         Self { chain: Chain::new(fixture), fixture: Arc::new(fixture.clone()) }
     }
 
-    /// A feed's message for round 1.
-    pub fn round_item(&self) -> v1::FollowResponse {
-        v1::FollowResponse { item: Some(Item::FinalRound(self.settle(1).0.to_bytes().into())) }
+    /// Round 1, which settles the whole log.
+    pub fn round(&self) -> FinalRound {
+        self.settle(1).0
     }
 
     /// A round that settles the whole log, and the tree of its headers.
@@ -91,8 +91,9 @@ impl v1::ledger_server::Ledger for Ledger {
         &self,
         request: Request<v1::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>> {
-        let (request, (round, _)) = (request.into_inner(), self.settle(1));
-        let mut items = vec![self.round_item()];
+        let (request, round) = (request.into_inner(), self.round());
+        let mut items =
+            vec![v1::FollowResponse { item: Some(Item::FinalRound(round.to_bytes().into())) }];
         for height in self.chain.start(&request)..=round.header.settled_height.0 {
             items.push(self.chain.item(height, request.headers_only).await);
         }
@@ -112,7 +113,7 @@ impl v1::ledger_server::Ledger for Ledger {
         &self,
         _: Request<v1::LedgerStatusRequest>,
     ) -> Result<Response<v1::LedgerStatus>> {
-        let final_round = self.settle(1).0.to_bytes().into();
+        let final_round = self.round().to_bytes().into();
         Ok(Response::new(v1::LedgerStatus { final_round, ..Default::default() }))
     }
 }

@@ -12,8 +12,13 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use larkspur_api::{Code, Refusal, v1};
-use larkspur_proof::{Digest, Position, Transaction, codec::Codec, fixtures::Fixture};
+use larkspur_api::{
+    Code, Refusal,
+    v1::{self, follow_response::Item},
+};
+use larkspur_proof::{
+    Batch, Digest, FinalRound, Position, Transaction, codec::Codec, fixtures::Fixture,
+};
 use tokio::time::sleep;
 use tonic::{Request, Response, Result, Status, Streaming};
 
@@ -28,8 +33,14 @@ pub enum Conduct {
     Mute,
     /// Confirms every second transaction. Its feed leaves out every second batch.
     Picky,
-    /// Confirms with a header that no quorum signed.
+    /// Every header that it gives is one that no quorum signed.
     Forger,
+    /// Its feed and its status have a round that the ledger did not sign.
+    RoundForger,
+    /// Honest, but it runs with another committee file.
+    Stranger,
+    /// Refuses every second transaction as overloaded.
+    Halver,
     /// Gives true proofs of other transactions. Its feed starts late.
     Swapper,
     /// Answers transactions that it was never sent.
@@ -77,6 +88,9 @@ impl Member {
                 (Conduct::Crasher, _) => return Err(Status::unavailable("crashed")),
                 (Conduct::Mute, _) => {}
                 (Conduct::Picky, _) if number % 2 == 0 => {}
+                (Conduct::Halver, _) if number % 2 == 0 => {
+                    response.refused.push(refuse(Code::Overloaded.into()));
+                }
                 (Conduct::Refuser(code), _) => response.refused.push(refuse(code.into())),
                 (Conduct::Babbler, _) => response.refused.push(v1::Refused::default()),
                 (Conduct::Bloater, _) => {
@@ -117,6 +131,18 @@ impl Member {
             }
         }
         confirmed
+    }
+
+    /// The first batch of another log, under the true one's certificate.
+    fn forged_batch(&self) -> Batch {
+        let mut batch = self.fixture.log().append(1, vec![self.fixture.transaction(666, 0)]);
+        let certificate = self.chain.batches.borrow()[0].certified.certificate;
+        Arc::make_mut(&mut batch.certified).certificate = certificate;
+        batch
+    }
+
+    fn forged_round(&self) -> FinalRound {
+        Ledger::new(&self.fixture).round().header.sign(&self.fixture.sender)
     }
 }
 
@@ -171,8 +197,14 @@ impl v1::member_server::Member for Member {
                 stream::iter(1..).then(wait).boxed()
             }
             Conduct::Repeater => {
-                let round = Ledger::new(&self.fixture).round_item();
-                return Ok(Response::new(stream::repeat(round).map(Ok).boxed()));
+                let round = Ledger::new(&self.fixture).round();
+                return Ok(repeat(Item::FinalRound(round.to_bytes().into())));
+            }
+            Conduct::RoundForger => {
+                return Ok(repeat(Item::FinalRound(self.forged_round().to_bytes().into())));
+            }
+            Conduct::Forger => {
+                return Ok(repeat(Item::Batch(self.forged_batch().to_bytes().into())));
             }
             _ => stream::iter(start..).boxed(),
         };
@@ -188,6 +220,19 @@ impl v1::member_server::Member for Member {
         // A feed prefers members that are well, so it meets every liar before an honest member.
         let busy = v1::Refusal { code: Code::Expired.name().into(), ..Default::default() };
         let refusing = (self.conduct == Conduct::Honest).then_some(busy);
-        Ok(Response::new(v1::MemberStatus { fingerprint, refusing, ..Default::default() }))
+        let mut status = v1::MemberStatus { fingerprint, refusing, ..Default::default() };
+        match self.conduct {
+            Conduct::Forger if !self.chain.batches.borrow().is_empty() => {
+                status.certified_header = self.forged_batch().certified.to_bytes().into();
+            }
+            Conduct::RoundForger => status.final_round = self.forged_round().to_bytes().into(),
+            Conduct::Stranger => status.fingerprint = Digest::ZERO.to_bytes().into(),
+            _ => {}
+        }
+        Ok(Response::new(status))
     }
+}
+
+fn repeat(item: Item) -> Response<BoxStream<'static, Result<v1::FollowResponse>>> {
+    Response::new(stream::repeat(v1::FollowResponse { item: Some(item) }).map(Ok).boxed())
 }

@@ -1,6 +1,6 @@
 use futures::StreamExt;
 use larkspur_client::{Code, Contradiction, Error, Forced, Key, Standing};
-use larkspur_proof::{Position, Round};
+use larkspur_proof::{MemberId, Position, Round};
 
 use crate::{
     ledger::Ledger,
@@ -28,6 +28,18 @@ async fn not_found_is_believed_only_from_more_than_may_lie() {
     let stage = Stage::new(&[Refuser(Code::NotFound), down, down, down]).await;
     let error = stage.client().await.lookup(key).await.unwrap_err();
     assert_eq!(error.code(), Some(Code::Unreachable));
+}
+
+#[tokio::test]
+async fn a_status_is_returned_only_if_its_proofs_and_its_committee_are_right() {
+    let stage = Stage::new(&[Forger, RoundForger, Stranger, Honest]).await;
+    stage.chain.certify(&[stage.transaction(0)]);
+    let client = stage.client().await;
+    let status = |member| client.member_status(MemberId(member));
+    assert!(matches!(status(0).await, Err(Error::FalseProof(_))));
+    assert!(matches!(status(1).await, Err(Error::FalseProof(_))));
+    assert_eq!(status(2).await.unwrap_err().code(), Some(Code::WrongNetwork));
+    assert!(status(3).await.is_ok());
 }
 
 #[tokio::test]

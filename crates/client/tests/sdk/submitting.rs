@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use futures::FutureExt;
 use larkspur_client::{Answer, Client, Code, Outcome, Route, Submission};
 use larkspur_proof::{MemberId, NetworkId, Signature, Transaction, TransactionDraft};
 
@@ -63,6 +64,23 @@ async fn more_than_may_be_in_flight_all_get_one_answer_each() {
     let transactions: Vec<_> = (0..3_000).map(|salt| stage.transaction(salt % 2_900)).collect();
     let answers = submit_all(&stage.client().await, &transactions, Route::Nearest).await;
     assert_confirmed(&stage, &transactions, &answers);
+}
+
+#[tokio::test]
+async fn submitting_waits_until_answers_are_read() {
+    let mut stage = Stage::new(&[Honest; 4]).await;
+    stage.options.max_in_flight = 1;
+    let (submitter, mut answers) = stage.client().await.bulk();
+    let submit = |token| {
+        let transaction = stage.transaction(token);
+        submitter.submit(vec![Submission { transaction, token, route: Route::Nearest }])
+    };
+    submit(0).await;
+    eventually(stage.chain.batches.subscribe().wait_for(|all| !all.is_empty())).await.unwrap();
+    assert_eq!(submit(1).now_or_never(), None);
+    assert_eq!(eventually(answers.next()).await.unwrap()[0].token, 0);
+    eventually(submit(2)).await;
+    assert_eq!(eventually(answers.next()).await.unwrap()[0].token, 2);
 }
 
 #[tokio::test]
@@ -209,4 +227,27 @@ async fn a_pinned_stream_keeps_its_order_and_its_member() {
     let outcome = client.submit_by(stage.transaction(500), Route::Pinned(LIAR)).await;
     assert_eq!(outcome, Outcome::Unknown { last_refusal: None });
     assert_eq!(stage.received(), [1, 0, 500, 0]);
+}
+
+#[tokio::test]
+async fn a_refusal_leaves_a_hole_in_a_pinned_stream() {
+    let stage = Stage::new(&[Halver, Honest, Honest, Honest]).await;
+    let transactions: Vec<_> = (0..20).map(|salt| stage.transaction(salt)).collect();
+    for answer in submit_all(&stage.client().await, &transactions, Route::Pinned(LIAR)).await {
+        match answer.outcome {
+            Outcome::Confirmed(it) => {
+                assert_eq!(u64::from(it.position().offset) * 2 + 1, answer.token)
+            }
+            outcome => assert_eq!((refusal(outcome), answer.token % 2), (Code::Overloaded, 0)),
+        }
+    }
+    assert_eq!(stage.received(), [20, 0, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_member_of_another_committee_is_sent_nothing() {
+    let stage = Stage::new(&[Stranger, Honest, Honest, Honest]).await;
+    let outcome = stage.client().await.submit_by(stage.transaction(0), Route::Pinned(LIAR)).await;
+    assert_eq!(refusal(outcome), Code::Unreachable);
+    assert_eq!(stage.received(), [0; 4]);
 }

@@ -1,8 +1,9 @@
 //! Decides where each transaction goes, and when its submission has ended.
 //!
 //! Every pending transaction is in exactly one place: with one member (and perhaps, as a spare,
-//! with others), in `waiting`, or in `parked`. This file takes in what members say; `placing`
-//! chooses members; `hedging` deals with those that say nothing.
+//! with others), in `waiting`, or in `parked`. Only one that f+1 have refused for good is in none:
+//! it waits for its spares' answers, or its deadline. This file takes in what members say;
+//! `placing` chooses members; `hedging` deals with those that say nothing.
 
 mod hedging;
 #[cfg(test)]
