@@ -54,3 +54,13 @@ Its log now waits for a slow ledger, it leaves out the posts that G14 calls for,
 Beside twelve to forty loops it saw at most 1.15. Of eleven ways of breaking the poster, the old test
 caught five. The new one catches those, and two more: no patience, and posting to a ledger that is
 up to date.
+
+The test of a backlog had the same fault. It allowed three copies, which G15's 32 MB/s reach in ten
+seconds. With nothing broken it saw 1.1 copies, and held to one core beside 4, 10, 20 and 30 busy loops
+1.6, 2.3, 3.2 and 3.0. It now holds the rivals' reads back, so that each looks exactly once for each
+half of the backlog, and allows 2.5 copies. A second test has the poster overtaken in its turn. The
+first passed beside up to 30 loops, and the second beside up to 20, the most that was tried.
+
+We broke the poster in ten ways, one run each. The old test caught none. The new ones catch nine: a
+first post of 12 MiB, or from height 1; a turn despite repeats; no end to a turn; both of those; no
+turn at all; no patience; no rotation; every post sent twice. They miss a window without a bound.

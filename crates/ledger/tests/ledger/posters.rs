@@ -3,14 +3,17 @@
 
 use std::{
     io,
-    sync::{Arc, RwLock},
+    sync::{
+        Arc, RwLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use larkspur_ledger::poster::{self, Seat, Source};
 use larkspur_proof::{codec::Codec, fixtures::*, *};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{runtime::Handle, sync::watch, task::JoinSet, time::sleep};
 
 use crate::support::*;
 
@@ -26,6 +29,14 @@ impl Certified {
         self.0.write().unwrap().push(batch.to_bytes().into());
     }
 
+    fn copy_from(&self, other: &Self, batches: u64) {
+        *self.0.write().unwrap() = other.0.read().unwrap()[..batches as usize].to_vec();
+    }
+
+    fn bytes(&self) -> u64 {
+        self.0.read().unwrap().iter().map(|batch| batch.len() as u64).sum()
+    }
+
     async fn settled(&self, ledger: &TestLedger) {
         let settled = async || ledger.metric("settled_height").await == self.newest().0;
         eventually("all that is certified settles", settled).await;
@@ -33,8 +44,7 @@ impl Certified {
 
     /// How many times over the log has been uploaded.
     async fn copies(&self, ledger: &TestLedger) -> f64 {
-        let bytes: usize = self.0.read().unwrap().iter().map(Bytes::len).sum();
-        ledger.metric("post_bytes_total").await as f64 / bytes as f64
+        ledger.metric("post_bytes_total").await as f64 / self.bytes() as f64
     }
 }
 
@@ -60,6 +70,42 @@ impl Source for Liar {
         let mut bytes = self.0.batch_bytes(height)?.unwrap_or_default().to_vec();
         *bytes.last_mut().unwrap() ^= 1;
         Ok(Some(bytes.into()))
+    }
+}
+
+/// Members who see the whole log, but whose reads wait until the test has released that height.
+#[derive(Clone)]
+struct Held {
+    log: Certified,
+    released: watch::Receiver<Height>,
+    held_reads: Arc<AtomicU64>,
+}
+
+impl Held {
+    fn new(log: &Certified) -> (watch::Sender<Height>, Self) {
+        let (release, released) = watch::channel(Height(0));
+        (release, Self { log: log.clone(), released, held_reads: Arc::default() })
+    }
+
+    /// Waits until this many reads have had to wait, since the start.
+    async fn until_held(&self, reads: u64) {
+        eventually("the posters read on", async || self.held_reads.load(SeqCst) >= reads).await;
+    }
+}
+
+impl Source for Held {
+    fn newest(&self) -> Height {
+        self.log.newest()
+    }
+
+    fn batch_bytes(&self, height: Height) -> io::Result<Option<Bytes>> {
+        let mut released = self.released.clone();
+        if height > *released.borrow() {
+            self.held_reads.fetch_add(1, SeqCst);
+            let wait = released.wait_for(|released| height <= *released);
+            Handle::current().block_on(wait).map_err(io::Error::other)?;
+        }
+        self.log.batch_bytes(height)
     }
 }
 
@@ -99,15 +145,56 @@ async fn thirty_one_members_upload_the_log_about_once() {
     assert!((1.0..1.5 + excused).contains(&copies), "{copies} copies, {excused} excused");
 }
 
+/// G15 lets each look waste one post while the ledger is behind, so a slow ledger is sent more. Here
+/// every rival looks exactly once for each half of the backlog, however long that takes to clear.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backlog_is_cleared_by_one_member_while_all_see_it() {
-    let ledger = TestLedger::with(Fixture::new(31), Duration::from_secs(4));
-    let (certified, mut log) = (Certified::default(), ledger.fixture.log());
-    (0..200).for_each(|_| certified.grow(&ledger, &mut log, 48));
-    let _posters = start(&ledger, 0..31, || certified.clone());
-    certified.settled(&ledger).await;
-    let copies = certified.copies(&ledger).await;
-    assert!((1.0..3.0).contains(&copies), "{copies} copies");
+    const RIVALS: u64 = 30;
+    let (round, patience) = (Duration::from_secs(4), Duration::from_secs(1));
+    let step = round / 33;
+    let ledger = TestLedger::with(Fixture::new(31), round);
+    let (backlog, mut log) = (Certified::default(), ledger.fixture.log());
+    (0..201).for_each(|_| backlog.grow(&ledger, &mut log, 48));
+    let (first, (release, late)) = (Certified::default(), Held::new(&backlog));
+    let _first = start(&ledger, 0..1, || first.clone());
+    let _rivals = start(&ledger, 1..31, || late.clone());
+    late.until_held(RIVALS).await;
+    for half in [1, 2] {
+        first.copy_from(&backlog, 100 * half);
+        first.settled(&ledger).await;
+        let released = Instant::now();
+        release.send_replace(first.newest());
+        late.until_held(RIVALS * (half + 1)).await;
+        // G14. A slow machine only makes this longer.
+        assert!(
+            released.elapsed() >= step * (RIVALS as u32 - 1) + patience,
+            "they look in rotation"
+        );
+    }
+    assert!(ledger.metric("repeated_batches_total").await >= 2 * RIVALS, "every rival posts");
+    let wasted_bytes = ledger.metric("post_bytes_total").await - first.bytes();
+    assert!(wasted_bytes <= 2 * RIVALS * 32 * step.as_micros() as u64, "{wasted_bytes} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_turn_ends_when_somebody_else_has_posted_it_all() {
+    let ledger = TestLedger::with(Fixture::new(4), Duration::from_secs(1));
+    let (backlog, mut log) = (Certified::default(), ledger.fixture.log());
+    (0..201).for_each(|_| backlog.grow(&ledger, &mut log, 48));
+    let (release, held) = Held::new(&backlog);
+    release.send_replace(Height(20));
+    let _poster = start(&ledger, 0..1, || held.clone());
+    held.until_held(1).await;
+    let all_but_one = backlog.0.read().unwrap()[..200].to_vec();
+    for post in all_but_one.chunks(10) {
+        ledger.post_bytes(post.to_vec()).await.unwrap();
+    }
+    let before_bytes = ledger.metric("post_bytes_total").await;
+    release.send_replace(Height(200));
+    held.until_held(2).await;
+    // What may be unanswered, the post that crosses that line, and those that ended the turn.
+    let wasted_bytes = ledger.metric("post_bytes_total").await - before_bytes;
+    assert!(wasted_bytes <= (32 + 4 + 3 * 4) << 20, "{wasted_bytes} bytes");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
