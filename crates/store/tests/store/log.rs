@@ -28,7 +28,7 @@ fn assert_serves_the_chain(reader: &Reader) {
 }
 
 #[test]
-fn batches_are_found_by_height_index_position_and_time() {
+fn batches_are_found_by_height_index_and_position() {
     let disk = Disk::new();
     let mut store = disk.open();
     append(&mut store, &CHAIN);
