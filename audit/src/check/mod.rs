@@ -87,7 +87,7 @@ impl<'a> Checker<'a> {
             What::Opened { stream, member } => self.opened(stream, member),
             What::Sent { stream, sendings } => self.sent(stream, at_ms, sendings)?,
             What::Answered { stream, response } => self.answered(stream, at_ms, response)?,
-            What::Broke { stream, .. } => self.broke(stream)?,
+            What::Broke { stream, .. } => self.broke(stream, at_ms)?,
             What::Followed { feed, from, .. } => self.followed(feed, from),
             What::Fed { feed, item } => self.fed(feed, at_ms, item)?,
             What::Round(inbox) => self.see_round_at_front(&inbox),

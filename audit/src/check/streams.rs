@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use prost::Message;
 
-use super::{Call, Check, Checker, MAX_LOG_TIME_LEAD_MS};
+use super::{CLOCK_SLACK_MS, Call, Check, Checker, MAX_LOG_TIME_LEAD_MS, faults::Host};
 use crate::{
     format::{Input, Position, decode},
     record::Sending,
@@ -16,6 +16,8 @@ use crate::{
 
 /// Breaking later does not excuse a stream that confirmed what was sent this long after.
 const OVERTAKEN_MS: u64 = 10_000;
+/// A recorder may learn this late that a stream has broken: two of its pings.
+const NOTICED_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -25,7 +27,8 @@ pub(super) struct Stream {
     unanswered: HashMap<u64, (Sending, u64)>,
     newest_confirmed_sent_ms: u64,
     last_position: Option<Position>,
-    broke: bool,
+    /// A member with no fault has no excuse for breaking a stream.
+    broke_in_fault: bool,
 }
 
 impl Checker<'_> {
@@ -33,9 +36,15 @@ impl Checker<'_> {
         self.streams.insert(stream, Stream { member, ..Stream::default() });
     }
 
-    pub(super) fn broke(&mut self, stream: u32) -> Result<()> {
-        self.streams.get_mut(&stream).context("no such stream")?.broke = true;
+    pub(super) fn broke(&mut self, stream: u32, at_ms: u64) -> Result<()> {
+        let stream = self.streams.get_mut(&stream).context("no such stream")?;
+        let hosts = [Host::Member(stream.member), Host::All];
+        stream.broke_in_fault =
+            hosts.iter().flat_map(|&host| self.faults.outages(host)).any(|it| {
+                it.start <= at_ms + CLOCK_SLACK_MS && at_ms <= it.end.saturating_add(NOTICED_MS)
+            });
         self.report.count("broken_streams", 1);
+        self.report.count("broken_with_no_fault", (!stream.broke_in_fault).into());
         Ok(())
     }
 
@@ -153,8 +162,8 @@ impl Checker<'_> {
     pub(super) fn check_unanswered(&mut self) {
         for stream in self.streams.values() {
             for &(sending, sent_ms) in stream.unanswered.values() {
-                let is_excused =
-                    stream.broke && stream.newest_confirmed_sent_ms < sent_ms + OVERTAKEN_MS;
+                let is_excused = stream.broke_in_fault
+                    && stream.newest_confirmed_sent_ms < sent_ms + OVERTAKEN_MS;
                 let fate = &self.survey.fates[sending.serial as usize];
                 let example = || format!("member {}, sent at {sent_ms}: {fate:?}", stream.member);
                 self.report.judge(Check::P4Answered, is_excused, example);

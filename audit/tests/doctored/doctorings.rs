@@ -46,6 +46,12 @@ pub const ALL: &[Doctoring] = &[
         made.for_each(|event| event.at_ms -= 1000);
     }),
     ("one answer never comes", &[P4Answered], |run| drop(run.events.remove(last_answer(run)))),
+    ("a member with no fault breaks a stream instead of answering", &[P4Answered], |run| {
+        let Event { at_ms, what } = run.events.remove(last_answer(run));
+        let What::Answered { stream, .. } = what else { unreachable!() };
+        let what = What::Broke { stream, code: "unreachable".to_owned() };
+        run.events.insert(run.events.len() - 1, Event { at_ms: at_ms + 60_000, what });
+    }),
     ("one answer comes twice", &[P4AnsweredOnce], |run| {
         run.events.insert(last_answer(run), run.events[last_answer(run)].clone());
     }),
