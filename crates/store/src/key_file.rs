@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
-    path::{Path, PathBuf},
+    path::{self, Path, PathBuf},
 };
 
 /// Why a key file cannot be used.
@@ -24,12 +24,13 @@ pub enum KeysError {
     Exposed(PathBuf),
 }
 
-/// Writes a new file that only its owner can read. It never replaces one.
+/// Writes a new file that only its owner can read, and syncs it and its name. It never replaces one.
 pub fn create(path: &Path, text: &str) -> Result<(), KeysError> {
     let write = || {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        File::open(path::absolute(path)?.with_file_name("."))?.sync_all()
     };
     write().map_err(|error| KeysError::Create(path.to_owned(), error))
 }
