@@ -59,7 +59,11 @@ pub const PRECONFIRMATION: Target = Target {
         let verdict = proof.verify(committee()).ok();
         let remembering = Verifier::new(committee().clone()).verify(&proof).ok();
         assert_eq!(verdict, remembering, "the two verifiers differ");
-        verdict.inspect(|&position| SAMPLE.assert_placed(&proof.id, position)).is_some()
+        let Some(position) = verdict else { return false };
+        SAMPLE.assert_placed(&proof.id, position);
+        let is_true = |tx: &Transaction| *tx.id() == proof.id && SAMPLE.transactions.contains(tx);
+        assert!(proof.transaction.iter().all(is_true), "forged: {:?}", proof.transaction);
+        true
     },
 };
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use larkspur_ledger::{Book, MemoryArchive};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, ForcedProof, ForcedReceipt, Header, Inbox, Position,
+    Batch, CertifiedHeader, Committee, FinalRound, ForcedProof, ForcedReceipt, Header, Inbox, Position,
     Preconfirmation, SettlementProof, Transaction, TxId, Voucher,
     fixtures::Fixture,
     merkle::{self, Tree},
@@ -108,6 +108,11 @@ impl Sample {
 
     pub fn assert_certified(&self, header: &Header) {
         assert!(self.certified().any(|batch| batch.header() == header), "forged: {header:?}");
+    }
+
+    pub fn assert_final(&self, round: &FinalRound) {
+        let is_known = self.inboxes.iter().any(|inbox| inbox.round.header == round.header);
+        assert!(is_known, "forged: {round:?}");
     }
 
     pub fn assert_placed(&self, id: &TxId, position: Position) {

@@ -82,13 +82,17 @@ fn read_back(store: &Store, deceived: bool) -> bool {
     assert!(deceived || store.recovered.promises.iter().all(|promises| *promises == PROMISES));
     for batch in LOG.iter() {
         let (header, id) = (batch.header(), batch.entries.transactions()[0].id());
+        let index = store.ids.get(id).ok();
         let answers = [
             reader.batch(header.height).ok().flatten().map(|read| read == *batch),
             reader.height_of_index(header.first_index).ok().flatten().map(|at| at == header.height),
             reader.height_of_position(header.first).ok().flatten().map(|at| at == header.height),
-            store.ids.get(id).ok().flatten().map(|index| index == header.first_index),
+            index.flatten().map(|index| index == header.first_index),
         ];
         assert!(deceived || !answers.contains(&Some(false)), "{}: {answers:?}", header.height);
+        // Calling an id new would give it a second position.
+        let is_denied = answers[0].is_some() && index == Some(None);
+        assert!(deceived || !is_denied, "the id in batch {} is unknown", header.height);
         is_whole &= answers == [Some(true); 4];
     }
     _ = reader.heights().map(|heights| reader.batch(*heights.end()));

@@ -102,9 +102,18 @@ async fn call(client: &Client, kind: u8) -> bool {
         STANDING => {
             client.ledger_standing(key).await.ok().flatten().as_ref().map(Standing::position)
         }
-        MEMBER_STATUS => return client.member_status(MemberId(0)).await.is_ok(),
+        MEMBER_STATUS => {
+            let Ok(status) = client.member_status(MemberId(0)).await else { return false };
+            status.certified.inspect(|certified| SAMPLE.assert_certified(&certified.header));
+            status.final_round.inspect(|round| SAMPLE.assert_final(round));
+            return true;
+        }
         FOLLOW => return follows(client).await,
-        _ => return client.ledger_status().await.is_ok(),
+        _ => {
+            let Ok(status) = client.ledger_status().await else { return false };
+            status.final_round.inspect(|round| SAMPLE.assert_final(round));
+            return true;
+        }
     };
     position.inspect(|&position| SAMPLE.assert_placed(id, position)).is_some()
 }

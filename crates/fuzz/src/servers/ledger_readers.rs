@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::StreamExt;
 use larkspur_api::v1::{self, follow_response::Item};
-use larkspur_ledger::{BaseLedger, Status, poster};
+use larkspur_ledger::{BaseLedger, poster};
 use larkspur_proof::{Height, Round};
 use larkspur_watcher::Source;
 use tokio::sync::Semaphore;
@@ -70,7 +70,11 @@ async fn call(kind: u8, answer: Answer) -> bool {
     .await;
     let ledger = BaseLedger::new(&url, committee().clone()).expect("the URL is good");
     match kind {
-        STATUS => ledger.status().await.inspect(assert_true).is_ok(),
+        STATUS => {
+            let Ok(status) = ledger.status().await else { return false };
+            status.final_round.inspect(|round| SAMPLE.assert_final(round));
+            true
+        }
         ROUNDS => {
             let read: Vec<_> = ledger.rounds(Round(1)).take(2).collect().await;
             assert!(
@@ -91,11 +95,6 @@ async fn call(kind: u8, answer: Answer) -> bool {
         }
         _ => posts_on(ledger).await,
     }
-}
-
-fn assert_true(status: &Status) {
-    let is_true = |round| SAMPLE.inboxes.iter().any(|inbox| inbox.round.header == round);
-    assert!(status.final_round.iter().all(|round| is_true(round.header.clone())), "{status:?}");
 }
 
 /// The sample's batches, which count how often they are read.

@@ -71,10 +71,11 @@ pub fn ask(server: SocketAddr, request: &[u8]) -> Option<u16> {
     head.first()?.split(' ').nth(1)?.parse().ok()
 }
 
-/// As [`ask`], of a server with a sound disk, which has no excuse for an internal error.
+/// As [`ask`], of a server with a sound disk, which has no excuse to fail or to stop.
 fn is_served(server: SocketAddr, request: &[u8]) -> bool {
     let status = ask(server, request);
     assert_ne!(status, Some(500));
+    assert!(status.is_some() || ask(server, b"GET /\n").is_some(), "the server has stopped");
     status == Some(200)
 }
 

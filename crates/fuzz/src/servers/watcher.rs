@@ -117,7 +117,7 @@ pub const WATCHER_FILES: Target = Target {
         _ = RUNTIME.block_on(task);
         if !is_alarm && dir.path().join("alarms/001.json").exists() {
             let claim = Claim::from_bytes(input.to_vec()).expect("it was read");
-            assert_eq!(claim.certified.header, *SAMPLE.fork.header());
+            assert_eq!(*claim.certified, *SAMPLE.fork.certified);
         }
         statuses == [Some(200); 3]
     },
