@@ -1,13 +1,6 @@
 //! Many seeds, on many threads.
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    ops::Range,
-    panic::{self, AssertUnwindSafe},
-    sync::atomic::{AtomicU64, Ordering},
-    thread,
-};
+use std::{collections::BTreeMap, fmt, ops::Range, thread};
 
 use parking_lot::Mutex;
 
@@ -43,15 +36,13 @@ pub struct Summary {
 }
 
 impl Campaign {
-    /// Plays each seed's [`Scenario::draw`].
+    /// Plays the [`Scenario::draw`] of each seed, and then of [`Scenario::STAGED_SEEDS`].
     pub fn run(&self) -> Summary {
-        let (next, summary) = (AtomicU64::new(self.seeds.start), Mutex::new(Summary::default()));
+        let seeds = Mutex::new(self.seeds.clone().chain(Scenario::STAGED_SEEDS));
+        let summary = Mutex::new(Summary::default());
         let work = || {
             while summary.lock().failures.len() < self.max_failures {
-                let seed = next.fetch_add(1, Ordering::Relaxed);
-                if seed >= self.seeds.end {
-                    break;
-                }
+                let Some(seed) = seeds.lock().next() else { break };
                 let scenario = Scenario::draw(seed);
                 let outcome = self.play(seed, &scenario);
                 summary.lock().add(seed, &scenario, outcome);
@@ -66,11 +57,10 @@ impl Campaign {
     fn play(&self, seed: u64, scenario: &Scenario) -> Outcome {
         let played = thread::scope(|scope| {
             let named = thread::Builder::new().name(replay_command(seed));
-            let play =
-                || panic::catch_unwind(AssertUnwindSafe(|| run(scenario, self.options.clone())));
+            let play = || run(scenario, self.options.clone());
             named.spawn_scoped(scope, play).expect("a thread can be started").join()
         });
-        played.flatten().unwrap_or_else(|_| Outcome {
+        played.unwrap_or_else(|_| Outcome {
             violation: Some(Violation { promise: Promise::Contract, what: "a panic".into() }),
             ..Outcome::default()
         })

@@ -1,6 +1,8 @@
 //! From a seed to a scenario. Each seed uses only a few kinds of fault, but uses them hard: one
 //! that used them all would mostly stall, and never get to where a single kind leads.
 
+use std::ops::Range;
+
 use larkspur_proof::{MemberSet, Parameters};
 use larkspur_protocol::Tuning;
 
@@ -10,8 +12,15 @@ use crate::{Fault, Kind, LastWrite, Lie, Planned, Scenario, Target, Traffic, dic
 const KINDS: u64 = 22;
 
 impl Scenario {
+    /// These seeds stage what chance brings about in only one run in thousands: a lane that is
+    /// overtaken by a bundle from before a restart. Every campaign plays them.
+    pub const STAGED_SEEDS: Range<u64> = u64::MAX - 8..u64::MAX;
+
     /// The scenario of a seed, with at most f members faulty at a time.
     pub fn draw(seed: u64) -> Self {
+        if Self::STAGED_SEEDS.contains(&seed) {
+            return Self::overtaken_lane(seed);
+        }
         let dice = &mut Dice::new(seed);
         // A run costs about the cube of the size, and most bugs need only four members.
         let size = match dice.within(1..=200) {
@@ -53,6 +62,21 @@ impl Scenario {
         }
         scenario.traffic.lifetime_ms = dice.one_of(&[600, u64::MAX, u64::MAX]);
         scenario
+    }
+
+    /// L1. A member whose clock is an hour ahead opens its lane, and only the leader of view 3
+    /// hears. It restarts with a right clock and so a lower incarnation, which all but that leader
+    /// hear. Then view 3 begins.
+    fn overtaken_lane(seed: u64) -> Self {
+        let mut scenario = Self::calm(seed, 4);
+        scenario.traffic.gap_ms = 10;
+        let (sender, unaware) = (scenario.leaders([0]), scenario.leaders([1, 2]));
+        let (holder, deaf) = (scenario.leaders([3]), Fault::Deaf(Some(Kind::Bundle)));
+        scenario
+            .with(0, 300, &sender, Fault::WrongClock(3_600_000))
+            .with(0, 300, &unaware, deaf)
+            .with(300, 10, &sender, Fault::Crash(LastWrite::Lost))
+            .with(300, 2_000, &holder, deaf)
     }
 
     /// The first leader loses its disk, and is back in the same view before anyone has heard a vote

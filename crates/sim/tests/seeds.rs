@@ -1,6 +1,6 @@
 //! A first few seeds. The `campaign` command plays thousands, and insists on the rare paths.
 
-use larkspur_sim::{Campaign, Options, Scenario, run};
+use larkspur_sim::{Campaign, Options, Path, Scenario, run};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -18,5 +18,15 @@ fn a_seed_always_plays_the_same_way_and_no_two_play_alike() {
     for (seed, outcome) in (0..).zip(&outcomes) {
         assert!(play(seed) == *outcome, "seed {seed} played differently");
         assert_eq!(outcomes.iter().filter(|o| o.fingerprint == outcome.fingerprint).count(), 1);
+    }
+}
+
+/// A campaign's check that every path is taken relies on these for the rarest.
+#[test]
+fn every_staged_seed_reopens_a_lane() {
+    for seed in Scenario::STAGED_SEEDS {
+        let outcome = run(&Scenario::draw(seed), Options::default());
+        let reopened = outcome.coverage.count(Path::LaneReopened);
+        assert_eq!((outcome.violation, reopened), (None, 1), "with seed {seed}");
     }
 }
