@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use larkspur_ledger::{Book, MemoryArchive};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, FinalRound, ForcedProof, ForcedReceipt, Header, Inbox, Position,
-    Preconfirmation, SettlementProof, Transaction, TxId, Voucher,
+    Batch, CertifiedHeader, Committee, FinalRound, ForcedProof, ForcedReceipt, Header, Inbox,
+    Position, Preconfirmation, SettlementProof, Transaction, TxId, Voucher,
     fixtures::Fixture,
     merkle::{self, Tree},
 };

@@ -57,7 +57,8 @@ fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Campaign { from, seeds, threads, max_failures, only } => {
             let threads = threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
-            let (seeds, options) = (from..from.saturating_add(seeds), Options { only, trace: false });
+            let (seeds, options) =
+                (from..from.saturating_add(seeds), Options { only, trace: false });
             let summary = Campaign { seeds, threads, max_failures, options }.run();
             let missed = summary.coverage.missed();
             println!("{summary}; paths never taken: {missed:?}");

@@ -48,7 +48,7 @@ impl Step {
     fn play(&self, world: &mut World) {
         let members = MemberSet((self.members % 16).into());
         let lie = match self.kind % 7 {
-            RUN => return world.run(self.amount % 32).expect("one liar halts nobody"),
+            RUN => return world.run(self.amount % 32).expect("one liar halts nobody else"),
             SUBMIT => return members.iter().for_each(|member| world.submit(member)),
             ROUNDS => return members.iter().for_each(|member| world.announce_rounds(member)),
             SHUN => return world.shunned = members,
@@ -75,14 +75,14 @@ impl Step {
 fn stories() -> [Vec<Step>; 4] {
     let (all, step) = (0b1111, Step::new);
     let story = |middle: Vec<Step>| {
-        let opening = [step(RUN, 0, 4), step(ROUNDS, 0b0010, 0), step(SUBMIT, all, 0)];
+        let opening = [step(RUN, 0, 4), step(ROUNDS, 1 << world::LIAR.0, 0), step(SUBMIT, all, 0)];
         opening.into_iter().chain(middle).chain([step(RUN, 0, 30)]).collect()
     };
     let repeat = |back| Step { bytes: vec![0; 8].into(), ..step(REPEAT, all, back) };
     let silence = [step(SHUN, all, 0), step(RUN, 0, 1)];
     [
         story(Vec::new()),
-        story(vec![step(SHUN, 0b0100, 0), step(SUBMIT, all, 0), step(RUN, 0, 20)]),
+        story(vec![step(SHUN, 0b0010, 0), step(SUBMIT, all, 0), step(RUN, 0, 20)]),
         story(silence.into_iter().chain((0..8).map(repeat)).collect()),
         story(vec![step(RUN, 0, 20), step(WIPE, 0, 0), step(RUN, 0, 30)]),
     ]
@@ -105,8 +105,8 @@ pub fn messages() -> Vec<Vec<u8>> {
 pub const MESSAGE: Target =
     Target { name: "message", seeds: messages, run: |input| canonical::<Message>(input).is_some() };
 
-/// One member says anything, under its own good signature. Nobody may panic or halt, no honest
-/// member may be blamed, and certificates must agree.
+/// One member says anything, under its own good signature. Nobody may panic, no honest member
+/// may halt or be blamed, and certificates must agree.
 pub const LIAR: Target = Target {
     name: "liar",
     seeds: || {
@@ -166,3 +166,22 @@ pub const RESTART: Target = Target {
         World::new(committee().ids().collect(), &disk).and_then(|mut world| world.run(20)).is_ok()
     },
 };
+
+#[cfg(test)]
+mod tests {
+    use larkspur_protocol::leader;
+
+    use super::*;
+
+    /// Leaders are drawn by lot. A liar that led no early view would have no block to falsify.
+    #[test]
+    fn the_liar_proposes_before_any_other_member_in_every_story() {
+        for story in stories() {
+            let proposer = played(&story).overheard.iter().find_map(|message| match message {
+                Message::Proposal(block, _) => Some(leader(committee(), block.view)),
+                _ => None,
+            });
+            assert_eq!(proposer, Some(world::LIAR));
+        }
+    }
+}

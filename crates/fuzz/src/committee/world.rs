@@ -17,8 +17,8 @@ use larkspur_protocol::{
 use super::keys::Notary;
 use crate::sample::{SAMPLE, START_MS, committee};
 
-/// It leads the first view.
-pub const LIAR: MemberId = MemberId(1);
+/// It leads the second view. The first is given up while the members join.
+pub const LIAR: MemberId = MemberId(2);
 const TICK_MS: u64 = 20;
 
 #[derive(Default)]
@@ -41,6 +41,7 @@ pub struct World {
     now: Now,
     /// Makes each transaction and each start different.
     counter: u64,
+    has_lied: bool,
     /// Those who do not hear what the liar's own core says.
     pub shunned: MemberSet,
     /// All that anyone has sent, oldest first.
@@ -60,6 +61,7 @@ impl World {
             events: VecDeque::new(),
             now: Now { steady_ms: 0, unix_ms: START_MS },
             counter: 0,
+            has_lied: false,
             shunned: MemberSet::default(),
             overheard: Vec::new(),
             certified: BTreeMap::new(),
@@ -121,6 +123,7 @@ impl World {
     }
 
     pub fn lie(&mut self, to: MemberSet, message: &Message) {
+        self.has_lied = true;
         let hearers = committee().ids().filter(|&member| member != LIAR && to.contains(member));
         self.events.extend(hearers.map(|member| (member, Event::Message(LIAR, message.clone()))));
     }
@@ -141,7 +144,13 @@ impl World {
     fn step(&mut self, me: MemberId) -> Result<(), Halt> {
         loop {
             let core = self.cores.get_mut(&me).expect("every member runs");
-            let actions = core.step(self.now)?;
+            let actions = match core.step(self.now) {
+                // A core believes what its own key has signed, so a forger's log parts from the rest.
+                Err(Halt::Forked { .. }) if me == LIAR && self.has_lied => {
+                    return self.start(me, Recovered::default());
+                }
+                stepped => stepped?,
+            };
             let done: Vec<_> =
                 actions.into_iter().filter_map(|action| self.act(me, action)).collect();
             if done.is_empty() {
@@ -187,6 +196,8 @@ impl World {
                 let first = self.certified.entry(batch.header().height).or_insert(batch.clone());
                 assert_eq!(first.header(), batch.header(), "two certificates conflict");
             }
+            // Its own core takes a bad signature that it is reminded of for a forgery.
+            Action::Blame(..) if me == LIAR && self.has_lied => {}
             Action::Blame(peer, what) => assert_eq!(peer, LIAR, "{me} blames it for {what}"),
             Action::ReadLedger { .. } | Action::Refuse(..) => {}
         }
