@@ -6,6 +6,7 @@ mod host;
 mod outside;
 mod stepping;
 mod trace;
+mod watching;
 
 use std::{
     collections::{BTreeMap, VecDeque},

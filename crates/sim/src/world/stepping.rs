@@ -1,15 +1,10 @@
 //! What a member's process does round its core: hand it events, and carry out its actions.
 
-use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
-use larkspur_protocol::{
-    Action, Check, Event, Halt, Message, Reason, Recipient, Record, Source, Status, Write,
-};
+use larkspur_proof::{Height, MemberId, codec::Codec};
+use larkspur_protocol::{Action, Check, Event, Halt, Message, Recipient, Record, Source, Write};
 
 use super::{Happening, World, trace::Brief};
-use crate::{
-    Fault, Path, Promise, keys,
-    oracle::{Verdict, ensure},
-};
+use crate::{Fault, Path, Promise, keys};
 
 /// The share of messages that go through their encoding. The rest are passed as they are.
 const ENCODED_PERCENT: u64 = 5;
@@ -54,56 +49,11 @@ impl World<'_> {
         };
         let before = std::mem::replace(&mut process.status, process.core.status());
         let (status, wait_ms) = (process.status, process.core.wake_ms() - now.steady_ms);
-        let has_failed = target.is_honest && status.failed_views > before.failed_views;
-        self.outcome.coverage.note_if(has_failed, Path::Tc);
-        let is_overruled = status.clock_ahead_ms != 0 && before.clock_ahead_ms == 0;
-        self.outcome.coverage.note_if(target.is_honest && is_overruled, Path::ClockOverruled);
-        if target.is_honest && status.refusing.is_none() {
-            let fresh_for_ms = status.fresh_until_ms.saturating_sub(now.steady_ms);
-            let verdict = self.check_level(host, status.certified, fresh_for_ms);
-            self.judge(verdict);
-        }
-        self.note_proof_age(host, &before, now.steady_ms);
-        self.check_unread(host, status.unread);
-        if (before.refusing, status.refusing) == (None, Some(Reason::Stalled)) {
-            self.outcome.stalled_ms.entry(host).or_insert(self.now_ms);
-        }
-        if (status.view, status.voting) != (before.view, before.voting) {
-            self.trace(format_args!("{host} is at {status:?}"));
-        }
+        self.watch_step(host, (&before, &status), now.steady_ms);
         self.fingerprint(host, actions.len() as u64 ^ wait_ms << 16);
         self.wake(host, wait_ms.max(1));
         actions.into_iter().for_each(|action| self.perform(host, action));
         self.let_liar_act(host);
-    }
-
-    /// A member may be paused just after this step, so its claim must hold for as long as it lasts.
-    fn check_level(&self, host: usize, certified: Height, fresh_for_ms: u64) -> Verdict {
-        let has_all = certified >= self.hosts[host].owed;
-        ensure!(has_all, Promise::Level, "{host} is level at {certified}");
-        let missed_ms = self.published_ms.get(&certified.next()).filter(|_| fresh_for_ms > 0);
-        let lag_ms = missed_ms.map_or(0, |missed_ms| self.now_ms + fresh_for_ms - missed_ms);
-        let is_fresh = lag_ms <= self.scenario.tuning.max_lag_ms();
-        ensure!(is_fresh, Promise::Level, "{host} may deny what is {lag_ms} ms old");
-        Ok(())
-    }
-
-    /// `before` is what the member has been telling clients until `steady_ms`.
-    fn note_proof_age(&mut self, host: usize, before: &Status, steady_ms: u64) {
-        if self.hosts[host].is_honest && before.refusing.is_none() {
-            let age_ms = steady_ms + self.scenario.tuning.max_lag_ms() - before.fresh_until_ms;
-            let oldest_ms = &mut self.outcome.oldest_proof_ms;
-            *oldest_ms = age_ms.min(self.now_ms).max(*oldest_ms);
-        }
-    }
-
-    fn check_unread(&mut self, host: usize, unread: MemberSet) {
-        if self.hosts[host].is_honest && !unread.is_empty() {
-            self.outcome.coverage.note(Path::Overdraft);
-            if let Some(peer) = unread.intersection(self.scenario.honest()).iter().next() {
-                self.judge(Promise::Blameless.broken(format!("{host} does not read {peer}")));
-            }
-        }
     }
 
     pub(super) fn on_halt(&mut self, host: usize, halt: &Halt) {
@@ -211,19 +161,6 @@ impl World<'_> {
         self.judge(verdict);
     }
 
-    /// R4: a member derives a batch only if it has every id that may not be forgotten by then.
-    /// Otherwise its batch is right only as long as no client sends one of them again.
-    fn check_ids_known(&self, host: usize, derived: Height) -> Verdict {
-        let disk = &self.hosts[host].disk;
-        let round = disk.header(Height(derived.0 - 1)).and_then(|it| self.ledger.round(it.round()));
-        let closed_ms = round.map_or(0, |inbox| inbox.round.header.closed_ms);
-        let unknown_ms = disk.first().and_then(|first| self.log.latest_expiry_before_ms(first));
-        // The expiry is 0 if those batches are empty.
-        let is_known = unknown_ms.is_none_or(|expiry_ms| expiry_ms < closed_ms.max(1));
-        ensure!(is_known, Promise::Rules, "{host} derived {derived} without ids that it needs");
-        Ok(())
-    }
-
     fn serve(&mut self, host: usize, to: MemberId, from: Height, count: u8) {
         for height in (0..count.into()).map(|steps| from.plus(steps)) {
             let disk = &self.hosts[host].disk;
@@ -234,31 +171,6 @@ impl World<'_> {
             };
             self.send(host, Recipient::One(to), Message::Batch(batch));
         }
-    }
-
-    fn publish(&mut self, host: usize, batch: &Batch) -> Verdict {
-        let (header, coverage) = (batch.header(), &mut self.outcome.coverage);
-        let process = self.hosts[host].process.as_mut().expect("it has just stepped");
-        let (height, before) = (header.height, process.published.replace(header.height));
-        coverage.note_if(before.is_none() && height > Height(1), Path::MidwayStart);
-        coverage.note_if(batch.certified.voucher.is_some(), Path::Voucher);
-        coverage.note_if(!batch.entries.voids().is_empty(), Path::Void);
-        self.trace(format_args!("{host} publishes {height}: {}+{}", header.first, header.count));
-        self.clients.on_published(host, batch, self.now_ms);
-        self.published_ms.entry(height).or_insert(self.now_ms);
-        let key = (height, header.digest());
-        self.outcome.published.entry(key).or_insert_with(|| batch.certified.clone());
-
-        let is_next = before.is_none_or(|before| before.next() == height);
-        ensure!(is_next, Promise::Contract, "{host} published {height} after {before:?}");
-        let (committee, certificate) =
-            (&self.keyring.fixture.committee, batch.certified.certificate);
-        let is_certified = certificate.signers.len() >= committee.quorum()
-            && batch.certified.signed_header(committee).is_ok_and(|signed| {
-                self.verify.signed(certificate.signers, &signed.digest(), &certificate.signature)
-            });
-        ensure!(is_certified, Promise::Contract, "{host} published {height} with a bad proof");
-        self.log.includes(batch, Promise::Unique)
     }
 
     /// Sends what a core has asked to be sent, or what its liar makes of that.
@@ -278,25 +190,6 @@ impl World<'_> {
                 let message = self.perhaps_encoded(message);
                 recipients.for_each(|member| self.transmit(host, member, &message));
             }
-        }
-    }
-
-    fn observe(&mut self, host: usize, message: &Message) {
-        let target = &mut self.hosts[host];
-        let member = target.address.member;
-        target.observe(message, self.now_ms, &mut self.outcome.coverage);
-        let verdict = target.conduct.observe(member, message);
-        self.judge(verdict);
-        if let Message::Checked(block, lanes) = message {
-            for lane in lanes.iter() {
-                self.outcome.checkers.entry((lane, block.height)).or_default().insert(member);
-            }
-        }
-        if let Message::Share(_, header, _) = *message {
-            let before = self.log.height();
-            let verdict =
-                self.log.on_share(member, header).and_then(|()| self.check_durable(before));
-            self.judge(verdict);
         }
     }
 

@@ -1,0 +1,127 @@
+//! What the oracle makes of each step, message, write and published batch of an honest member.
+
+use larkspur_proof::{Batch, Height, MemberSet};
+use larkspur_protocol::{Message, Reason, Status};
+
+use super::World;
+use crate::{
+    Path, Promise,
+    oracle::{Verdict, ensure},
+};
+
+impl World<'_> {
+    /// Takes in the host's status before and after a step.
+    pub(super) fn watch_step(
+        &mut self,
+        host: usize,
+        (before, status): (&Status, &Status),
+        steady_ms: u64,
+    ) {
+        if (before.refusing, status.refusing) == (None, Some(Reason::Stalled)) {
+            self.outcome.stalled_ms.entry(host).or_insert(self.now_ms);
+        }
+        if (status.view, status.voting) != (before.view, before.voting) {
+            self.trace(format_args!("{host} is at {status:?}"));
+        }
+        if !self.hosts[host].is_honest {
+            return;
+        }
+        let coverage = &mut self.outcome.coverage;
+        coverage.note_if(status.failed_views > before.failed_views, Path::Tc);
+        coverage.note_if(
+            status.clock_ahead_ms != 0 && before.clock_ahead_ms == 0,
+            Path::ClockOverruled,
+        );
+        coverage.note_if(!status.unread.is_empty(), Path::Overdraft);
+        if before.refusing.is_none() {
+            self.note_proof_age(before, steady_ms);
+        }
+        if status.refusing.is_none() {
+            let fresh_for_ms = status.fresh_until_ms.saturating_sub(steady_ms);
+            self.judge(self.check_level(host, status.certified, fresh_for_ms));
+        }
+        self.judge(self.check_unread(host, status.unread));
+    }
+
+    /// A member may be paused just after this step, so its claim must hold for as long as it lasts.
+    fn check_level(&self, host: usize, certified: Height, fresh_for_ms: u64) -> Verdict {
+        let has_all = certified >= self.hosts[host].owed;
+        ensure!(has_all, Promise::Level, "{host} is level at {certified}");
+        let missed_ms = self.published_ms.get(&certified.next()).filter(|_| fresh_for_ms > 0);
+        let lag_ms = missed_ms.map_or(0, |missed_ms| self.now_ms + fresh_for_ms - missed_ms);
+        let is_fresh = lag_ms <= self.scenario.tuning.max_lag_ms();
+        ensure!(is_fresh, Promise::Level, "{host} may deny what is {lag_ms} ms old");
+        Ok(())
+    }
+
+    /// `before` is what the member has been telling clients until `steady_ms`.
+    fn note_proof_age(&mut self, before: &Status, steady_ms: u64) {
+        let age_ms = steady_ms + self.scenario.tuning.max_lag_ms() - before.fresh_until_ms;
+        let oldest_ms = &mut self.outcome.oldest_proof_ms;
+        *oldest_ms = age_ms.min(self.now_ms).max(*oldest_ms);
+    }
+
+    fn check_unread(&self, host: usize, unread: MemberSet) -> Verdict {
+        let wronged = unread.intersection(self.scenario.honest()).iter().next();
+        wronged.map_or(Ok(()), |peer| {
+            Promise::Blameless.broken(format!("{host} does not read {peer}"))
+        })
+    }
+
+    pub(super) fn observe(&mut self, host: usize, message: &Message) {
+        let target = &mut self.hosts[host];
+        let member = target.address.member;
+        target.observe(message, self.now_ms, &mut self.outcome.coverage);
+        let verdict = target.conduct.observe(member, message);
+        self.judge(verdict);
+        if let Message::Checked(block, lanes) = message {
+            for lane in lanes.iter() {
+                self.outcome.checkers.entry((lane, block.height)).or_default().insert(member);
+            }
+        }
+        if let Message::Share(_, header, _) = *message {
+            let before = self.log.height();
+            let verdict =
+                self.log.on_share(member, header).and_then(|()| self.check_durable(before));
+            self.judge(verdict);
+        }
+    }
+
+    /// R4: a member derives a batch only if it has every id that may not be forgotten by then.
+    /// Otherwise its batch is right only as long as no client sends one of them again.
+    pub(super) fn check_ids_known(&self, host: usize, derived: Height) -> Verdict {
+        let disk = &self.hosts[host].disk;
+        let round = disk.header(Height(derived.0 - 1)).and_then(|it| self.ledger.round(it.round()));
+        let closed_ms = round.map_or(0, |inbox| inbox.round.header.closed_ms);
+        let unknown_ms = disk.first().and_then(|first| self.log.latest_expiry_before_ms(first));
+        // The expiry is 0 if those batches are empty.
+        let is_known = unknown_ms.is_none_or(|expiry_ms| expiry_ms < closed_ms.max(1));
+        ensure!(is_known, Promise::Rules, "{host} derived {derived} without ids that it needs");
+        Ok(())
+    }
+
+    pub(super) fn publish(&mut self, host: usize, batch: &Batch) -> Verdict {
+        let (header, coverage) = (batch.header(), &mut self.outcome.coverage);
+        let process = self.hosts[host].process.as_mut().expect("it has just stepped");
+        let (height, before) = (header.height, process.published.replace(header.height));
+        coverage.note_if(before.is_none() && height > Height(1), Path::MidwayStart);
+        coverage.note_if(batch.certified.voucher.is_some(), Path::Voucher);
+        coverage.note_if(!batch.entries.voids().is_empty(), Path::Void);
+        self.trace(format_args!("{host} publishes {height}: {}+{}", header.first, header.count));
+        self.clients.on_published(host, batch, self.now_ms);
+        self.published_ms.entry(height).or_insert(self.now_ms);
+        let key = (height, header.digest());
+        self.outcome.published.entry(key).or_insert_with(|| batch.certified.clone());
+
+        let is_next = before.is_none_or(|before| before.next() == height);
+        ensure!(is_next, Promise::Contract, "{host} published {height} after {before:?}");
+        let (committee, certificate) =
+            (&self.keyring.fixture.committee, batch.certified.certificate);
+        let is_certified = certificate.signers.len() >= committee.quorum()
+            && batch.certified.signed_header(committee).is_ok_and(|signed| {
+                self.verify.signed(certificate.signers, &signed.digest(), &certificate.signature)
+            });
+        ensure!(is_certified, Promise::Contract, "{host} published {height} with a bad proof");
+        self.log.includes(batch, Promise::Unique)
+    }
+}
