@@ -6,6 +6,8 @@ use larkspur_proof::MemberId;
 use larkspur_sim::{Fault, Kind, Lie, Options, Scenario, Traffic, run};
 
 const BEGINS_MS: u64 = 2_000;
+/// What R7 promises with the default tuning.
+const MAX_LAG_MS: u64 = 2_500;
 const EVERYONE: [u8; 4] = [0, 1, 2, 3];
 
 /// Asserts that `fault` stalls just these members, each this long after it began.
@@ -56,11 +58,31 @@ fn an_idle_committee_is_not_stalled() {
     assert_eq!((outcome.violation, outcome.stalled_ms.len()), (None, 0));
 }
 
+/// The oracle asks the tuning for the limit, so it would follow a mistake there.
+#[test]
+fn the_oracle_holds_members_to_the_promised_lag() {
+    assert_eq!(Scenario::calm(0, 4).tuning.max_lag_ms(), MAX_LAG_MS);
+}
+
 /// It hears its peers, so it takes transactions for 3 s. It must stop denying things sooner (R7).
 #[test]
 fn a_member_that_gets_no_certificates_stops_vouching_for_its_log_in_time() {
     for seed in 0..10 {
         let scenario = Scenario::calm(seed, 4)
+            .with(BEGINS_MS, 5_000, &[2], Fault::Deaf(Some(Kind::Share)))
+            .with(BEGINS_MS, 5_000, &[2], Fault::Deaf(Some(Kind::Report)));
+        assert_eq!(run(&scenario, Options::default()).violation, None, "with seed {seed}");
+    }
+}
+
+/// Member 2 commits nothing either, so its own answer stays within its log. With that of a liar
+/// who says that it has signed nothing, it is one short of a quorum.
+#[test]
+fn a_liar_cannot_make_a_lagging_member_vouch_for_its_log() {
+    for seed in 0..10 {
+        let (liars, lies) = ([MemberId(1)].into_iter().collect(), vec![Lie::FalseClock]);
+        let scenario = Scenario { liars, lies, ..Scenario::calm(seed, 4) }
+            .with(BEGINS_MS, 5_000, &[2], Fault::Deaf(Some(Kind::OrderVote)))
             .with(BEGINS_MS, 5_000, &[2], Fault::Deaf(Some(Kind::Share)))
             .with(BEGINS_MS, 5_000, &[2], Fault::Deaf(Some(Kind::Report)));
         assert_eq!(run(&scenario, Options::default()).violation, None, "with seed {seed}");
@@ -87,8 +109,10 @@ fn far_apart(seed: u64, clients: usize) -> Scenario {
 fn assert_all_keep_vouching(scenario: &Scenario) {
     let (outcome, seed) = (run(scenario, Options::default()), scenario.seed);
     assert_eq!(outcome.violation, None, "with seed {seed}");
+    // The age is not measured while a member is stalled.
+    assert!(outcome.stalled_ms.is_empty(), "{:?} with seed {seed}", outcome.stalled_ms);
     let oldest_ms = outcome.oldest_proof_ms;
-    assert!((1..scenario.tuning.max_lag_ms()).contains(&oldest_ms), "{oldest_ms} with seed {seed}");
+    assert!((1..MAX_LAG_MS).contains(&oldest_ms), "{oldest_ms} with seed {seed}");
 }
 
 /// R7 then needs the answer of every member that is left.
