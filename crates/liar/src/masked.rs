@@ -167,3 +167,74 @@ impl Engine for Masked {
         Status { refusing, ..status }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{TxId, fixtures::Fixture};
+    use larkspur_protocol::{
+        IdIndex, IndexFailure, Keys, Recovered, Setup, Tuning, Verifier, founding_promises,
+    };
+    use larkspur_sim::{Lie, Plot};
+
+    use super::*;
+
+    const NOW: Now = Now { steady_ms: 0, unix_ms: 1_800_000_000_000 };
+    const VICTIM: MemberId = MemberId(0);
+
+    struct NoIds;
+
+    impl IdIndex for NoIds {
+        fn claim(&mut self, _: &TxId, _: u64) -> Result<bool, IndexFailure> {
+            Ok(true)
+        }
+
+        fn may_forget_before(&mut self, _: u64) {}
+    }
+
+    fn telling(lie: Lie) -> Masked {
+        let (fixture, me) = (Fixture::new(4), MemberId(1));
+        let (identity, certifying) = (&fixture.identities[1], &fixture.certifiers[1]);
+        let keys = || Box::new(Keys { identity: identity.clone(), certifying: certifying.clone() });
+        let committee = || fixture.committee.clone();
+        let honest = committee().ids().filter(|&member| member != me).collect();
+        let liar = Liar::new(Plot {
+            committee: committee(),
+            me,
+            keys: keys(),
+            well_signed: crate::well_signed,
+            lies: &[lie],
+            honest,
+            victims: [VICTIM].into_iter().collect(),
+            seed: 0,
+        });
+        let setup = Setup {
+            committee: committee(),
+            me,
+            tuning: Tuning::default(),
+            keys: keys(),
+            verify: Box::new(Verifier::new(committee(), [0; 32])),
+            ids: Box::new(NoIds),
+            recovered: Recovered { promises: Some(founding_promises()), ..Recovered::default() },
+            seed: [0; 32],
+        };
+        Masked::new(Core::new(setup, NOW).unwrap(), honest, liar, None, None, false, false)
+    }
+
+    fn time_told_ms(masked: &mut Masked) -> Option<u64> {
+        masked.handle(Event::Message(VICTIM, Message::TimeRequest(0)), NOW);
+        masked.step(NOW).unwrap().into_iter().find_map(|action| match action {
+            Action::Send(Recipient::One(VICTIM), Message::Time(_, unix_ms, _)) => Some(unix_ms),
+            _ => None,
+        })
+    }
+
+    /// Real members withstand an honest one too, so their tests cannot show that it lies.
+    #[test]
+    fn it_lies_from_the_first_transaction_on() {
+        let mut masked = telling(Lie::FalseClock);
+        masked.handle(Event::LinkUp(VICTIM), NOW);
+        assert_eq!(time_told_ms(&mut masked), Some(NOW.unix_ms));
+        masked.handle(Event::Submit(Vec::new()), NOW);
+        assert!(time_told_ms(&mut masked) > Some(NOW.unix_ms));
+    }
+}
