@@ -192,7 +192,7 @@ fn a_committee_that_returns_from_silence_settles_its_tail_before_what_was_forced
 }
 
 #[test]
-fn a_member_that_is_a_thousand_batches_behind_catches_up_under_load() {
+fn a_member_that_is_hundreds_of_batches_behind_catches_up_under_load() {
     play(2, |seed| {
         let mut scenario = Scenario::calm(seed, 4);
         scenario.traffic = Traffic { gap_ms: 5, burst: 1, ..scenario.traffic };

@@ -119,6 +119,13 @@ impl CertifiedLog {
         let header = batch.header();
         let known = self.headers.get(header.height.0 as usize - 1).map(|(known, _)| known);
         ensure!(known == Some(header), promise, "batch {} is not the certified one", header.height);
+        let written = self.written.get(&header.digest()).map(|(draft, _)| &draft.entries);
+        ensure!(
+            written == Some(&batch.entries),
+            promise,
+            "batch {} has other entries",
+            header.height
+        );
         Ok(())
     }
 

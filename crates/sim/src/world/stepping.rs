@@ -105,7 +105,7 @@ impl World<'_> {
             is_forged |= !is_good;
             is_good
         });
-        self.outcome.coverage.note_if(is_forged, Path::ForgeryFound);
+        self.outcome.coverage.note_if(is_forged && self.hosts[host].is_honest, Path::ForgeryFound);
         let wait_ms = self.work_ms(host, false);
         self.send_event(wait_ms, host, Event::Checked(checked));
     }
