@@ -1,6 +1,6 @@
 // Following the certified log: each batch once, in order, verified, from whichever member serves it.
 
-import { binary, open, parseJson, readLines } from "./http.js";
+import { binary, type Json, open, parseJson, readLines } from "./http.js";
 import type { Members } from "./members.js";
 import { type Batch, type Entry, readBatch } from "./proof/batch.js";
 import { decode } from "./proof/codec.js";
@@ -22,7 +22,10 @@ export interface FollowOptions {
   fromHeight?: bigint;
   /** Leaves `entries` empty, and the batches' data unsent. */
   headersOnly?: boolean;
-  /** How long a member may send no batch before another is tried. By default 5 s. */
+  /**
+   * How long a member may send no batch, or how far it may fall behind log time while we wait for
+   * it, before another is tried. By default 5 s.
+   */
   silenceMs?: number;
   /**
    * The least time between checks of a certificate, which block the thread. Batches that come in
@@ -47,6 +50,13 @@ export class ForkError extends Error {
   constructor(readonly evidence: Uint8Array) {
     super("The committee has certified a fork.");
   }
+}
+
+/** A line of a feed, and the round that it holds, if it holds one, verified. */
+interface Line {
+  readonly body: Json;
+  readonly round: FinalRound | undefined;
+  readonly chars: number;
 }
 
 export class Feed {
@@ -89,19 +99,19 @@ export class Feed {
     try {
       const opening = open(url, `/v1/feed?headers_only=${headersOnly}${from}`, scope.signal);
       const response = await within(silenceMs, opening);
-      const source = response && new Source(readLines(response), checkEveryMs);
-      // Only time spent waiting counts as silence, and only a batch ends it.
-      for (let silentMs = 0; source && silentMs < silenceMs;) {
+      const source = response && new Source(this.#parse(response), checkEveryMs);
+      // Time spent getting lines puts a member behind, and only log time makes up for it.
+      for (let behindMs = 0; source && behindMs < silenceMs;) {
         const [start, before] = [performance.now(), this.#last];
-        const lines = await source.take(silenceMs - silentMs);
-        silentMs += performance.now() - start;
+        const lines = await source.take(silenceMs - behindMs);
+        behindMs += performance.now() - start;
         for (const event of this.#verify(lines)) {
           scope.signal.throwIfAborted();
           yield event;
         }
-        if (this.#last !== before) silentMs = 0;
+        behindMs = Math.max(behindMs - this.#logMsSince(before), 0);
       }
-      return new Refusal("stalled", "The feed is silent.");
+      return new Refusal("stalled", "The feed is silent, or falls behind.");
     } catch (error) {
       if (error instanceof ForkError) throw error;
       return asRefusal(error);
@@ -110,31 +120,52 @@ export class Feed {
     }
   }
 
+  /** The work that needs no batch is done here, so that the time it takes is the member's. */
+  async *#parse(response: Response): AsyncGenerator<Line, void> {
+    for await (const text of readLines(response)) {
+      const body = parseJson(text);
+      if (body.type === "error") throw refusalIn(body);
+      const round =
+        body.type === "round"
+          ? verifyFinalRound(this.committee, binary(body, "final_round"))
+          : undefined;
+      yield { body, round, chars: text.length };
+    }
+  }
+
+  /** The very first batch makes up for any wait. */
+  #logMsSince(before: Batch | undefined): number {
+    if (!this.#last) return 0;
+    if (!before) return Infinity;
+    return Number(this.#last.certified.header.logTimeMs - before.certified.header.logTimeMs);
+  }
+
   /**
    * A certificate takes longer to check than the next batch takes to come. But each header names
    * its parent, so in a run of headers that follow each other only the last needs checking.
    */
-  *#verify(lines: readonly string[]): Generator<FeedEvent, void> {
+  *#verify(lines: readonly Line[]): Generator<FeedEvent, void> {
     const run: Batch[] = [];
-    for (const line of lines) {
-      const body = parseJson(line);
-      if (body.type === "batch") {
-        const batch = this.options.headersOnly
-          ? {
-              certified: decode(binary(body, "certified_header"), readCertifiedHeader),
-              entries: [],
-            }
-          : decode(binary(body, "batch"), readBatch);
-        if (!this.#comesNext(batch, run.at(-1) ?? this.#last)) {
-          yield* this.#accept(run);
-          throw this.#breakBefore(batch);
-        }
-        run.push(batch);
-        continue;
+    for (const { body, round } of lines) {
+      if (round && round.round > this.#round) {
+        yield* this.#accept(run.splice(0));
+        this.#round = round.round;
+        yield { type: "round", round };
       }
-      yield* this.#accept(run.splice(0));
-      if (body.type === "error") throw refusalIn(body);
-      if (body.type === "round") yield* this.#acceptRound(binary(body, "final_round"));
+      if (body.type !== "batch") continue;
+      const batch = this.options.headersOnly
+        ? { certified: decode(binary(body, "certified_header"), readCertifiedHeader), entries: [] }
+        : decode(binary(body, "batch"), readBatch);
+      if (!this.#comesNext(batch, run.at(-1) ?? this.#last)) {
+        yield* this.#accept(run);
+        throw this.#breakBefore(batch);
+      }
+      // Whoever has a batch of a segment knows the round that opened it, or soon will.
+      if (batch.certified.header.first.round > this.#round + 1n) {
+        yield* this.#accept(run);
+        throw new Refusal("stalled", "The feed keeps the ledger's rounds back.");
+      }
+      run.push(batch);
     }
     yield* this.#accept(run);
   }
@@ -153,13 +184,6 @@ export class Feed {
       yield { type: "batch", header: certified.header, entries };
   }
 
-  *#acceptRound(bytes: Uint8Array): Generator<FeedEvent, void> {
-    const round = verifyFinalRound(this.committee, bytes);
-    if (round.round <= this.#round) return;
-    this.#round = round.round;
-    yield { type: "round", round };
-  }
-
   /** Why `batch` does not come next: the committee's fault, or only this member's. */
   #breakBefore(batch: Batch): Error {
     checkCertifiedHeader(this.committee, batch.certified);
@@ -173,17 +197,17 @@ export class Feed {
 /** Hands lines over in groups: all that have arrived, and no sooner than `everyMs` after the last. */
 class Source {
   /** The read that was under way when the last group was handed over. It never rejects. */
-  #next: Promise<string | Refusal> | undefined;
+  #next: Promise<Line | Refusal> | undefined;
 
   #dueAt = 0;
 
   constructor(
-    readonly lines: AsyncGenerator<string, void>,
+    readonly lines: AsyncGenerator<Line, void>,
     readonly everyMs: number,
   ) {}
 
   /** Gives no lines if none comes within `patienceMs`. Throws once the feed has ended. */
-  async take(patienceMs: number): Promise<string[]> {
+  async take(patienceMs: number): Promise<Line[]> {
     const group = [];
     for (let chars = 0; group.length < MAX_RUN_LINES && chars < MAX_RUN_CHARS;) {
       this.#next ??= this.lines
@@ -191,12 +215,12 @@ class Source {
         .then(({ value }) => value ?? new Refusal("unreachable", "The feed ended."), asRefusal);
       const waitMs: number =
         group.length === 0 ? patienceMs : Math.max(this.#dueAt - performance.now(), 0);
-      const line: string | Refusal | undefined = await within(waitMs, this.#next);
+      const line: Line | Refusal | undefined = await within(waitMs, this.#next);
       if (line instanceof Refusal && group.length === 0) throw line;
-      if (typeof line !== "string") break;
+      if (!line || line instanceof Refusal) break;
       this.#next = undefined;
       group.push(line);
-      chars += line.length;
+      chars += line.chars;
     }
     this.#dueAt = performance.now() + this.everyMs;
     return group;

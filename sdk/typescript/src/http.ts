@@ -73,10 +73,11 @@ async function* chunks(response: Response): AsyncGenerator<string, void> {
 
 export function parseJson(text: string): Json {
   try {
-    return { ...JSON.parse(text) };
+    if (text.trimStart().startsWith("{")) return JSON.parse(text);
   } catch {
-    throw new Refusal("internal", "The answer is not JSON.");
+    // It is refused below.
   }
+  throw new Refusal("internal", "The answer is not a JSON object.");
 }
 
 function toBase64(bytes: Uint8Array): string {

@@ -25,11 +25,13 @@ export const refuses = (code) => (response) => answers({ code })(response.writeH
 export const hangsUp = (response) => response.destroy();
 export const freezes = () => {};
 
-export function floods(response) {
-  const more = () => response.write(Buffer.alloc(1 << 20, " "));
+/** Sends `text` over and over, as fast as it is read. */
+export const repeats = (text) => (response) => {
+  const more = () => response.write(text.repeat(Math.ceil((1 << 20) / text.length)));
   response.on("drain", more);
   more();
-}
+};
+export const floods = repeats(" ");
 
 /** One behaviour for each call, and the last from then on. */
 export function inTurn(...behaviours) {

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
-import { Client, ForkError, verifyEvidence } from "@larkspur/sdk";
+import { Client, ForkError, verifyEvidence, verifyPreconfirmation } from "@larkspur/sdk";
 
-import { base64, floods, freezes, refuses, serve } from "./fakes.js";
+import { base64, floods, freezes, refuses, repeats, serve } from "./fakes.js";
 import { committees, vector } from "./vectors.js";
 
 const committee = committees.of_4;
@@ -11,6 +12,7 @@ const NAMES = ["five entries", "empty", "vouched for", "forced entries and a voi
 const log = NAMES.map((name) => vector("batches", name));
 
 const batchLine = (bytes) => ({ type: "batch", batch: base64(bytes) });
+const round = { type: "round", final_round: base64(vector("final_rounds", "the first")) };
 const sends =
   (...lines) =>
   (response) =>
@@ -53,6 +55,7 @@ const FAULTS = {
   "falls behind": [sends(batchLine(log[0]), { type: "error", code: "catching_up" }), "catching_up"],
   "ends in the middle of a line": [(response) => response.end('{"type":'), "unreachable"],
   "sends a line without end": [floods, "internal"],
+  "sends a line that is no object": [(response) => response.end('"text"\n'), "internal"],
   "has pruned it": [refuses("pruned"), "pruned"],
 };
 
@@ -64,7 +67,6 @@ for (const [fault, [behaviour, why]] of Object.entries(FAULTS)) {
 }
 
 test("silence is left, and old rounds do not break it", async (t) => {
-  const round = { type: "round", final_round: base64(vector("final_rounds", "the first")) };
   const chatters = (response) => {
     const timer = setInterval(sends(round), 50, response);
     response.on("close", () => clearInterval(timer));
@@ -72,6 +74,51 @@ test("silence is left, and old rounds do not break it", async (t) => {
   const roundFirst = (response, url) => (sends(round)(response), honest(response, url));
   const { heights, rounds } = await follow(t, [freezes, chatters, roundFirst], { silenceMs: 500 });
   assert.deepEqual({ heights, rounds }, { heights: [1, 2, 3, 4], rounds: [1n] });
+});
+
+test("a member cannot hold the feed by repeating a true round without pause", async (t) => {
+  const liar = repeats(`${JSON.stringify(round)}\n`);
+  const options = { silenceMs: 2_000, signal: AbortSignal.timeout(20_000) };
+  assert.deepEqual((await follow(t, [liar, honest], options)).heights, [1, 2, 3, 4]);
+});
+
+test("a member cannot hold the feed by sending each batch just before its silence is up", async (t) => {
+  // The batches are 20 ms of log time apart.
+  const drips = (response) => {
+    const left = [...log];
+    const timer = setInterval(() => sendsBatches(...left.splice(0, 1))(response), 600);
+    response.on("close", () => clearInterval(timer));
+  };
+  const { heights, failovers } = await follow(t, [drips, honest], { silenceMs: 1_000 });
+  assert.deepEqual([heights, failovers[0]], [[1, 2, 3, 4], "stalled"]);
+});
+
+test("a reader's own pauses are not held against the member", async (t) => {
+  let response;
+  const { urls } = await serve(t, (opened) => sendsBatches(log[0])((response = opened)));
+  const failovers = [];
+  const options = { fromHeight: 1n, silenceMs: 2_000, onFailover: (url) => failovers.push(url) };
+  const feed = new Client(committee, { memberUrls: urls }).follow(options);
+  await feed.next();
+  await setTimeout(2_500);
+  sendsBatches(log[1])(response);
+  assert.deepEqual([(await feed.next()).value.header.height, failovers], [2n, []]);
+  await feed.return();
+});
+
+test("a member cannot keep the rounds back", async (t) => {
+  const file = vector("preconfirmations", "the largest round");
+  const { certified } = verifyPreconfirmation(committee, file);
+  const liar = sends({ type: "batch", certified_header: base64(certified.bytes) });
+  const controller = new AbortController();
+  const options = {
+    headersOnly: true,
+    fromHeight: undefined,
+    silenceMs: 2_000,
+    signal: controller.signal,
+  };
+  const { heights, failovers } = await follow(t, [liar, () => controller.abort()], options);
+  assert.deepEqual([heights, failovers[0]], [[], "stalled"]);
 });
 
 test("the feed fails once f+1 members have pruned it and none has more", async (t) => {

@@ -25,7 +25,7 @@ export interface Inclusion {
 export interface Preconfirmation {
   readonly id: Hex;
   readonly position: Position;
-  /** The transaction, if the file has it. Those that members serve over HTTP do. */
+  /** The transaction, if the file has it. Those that honest members serve over HTTP do. */
   readonly transaction: Transaction | undefined;
   readonly certified: CertifiedHeader;
   readonly inclusion: Inclusion;
