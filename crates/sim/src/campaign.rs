@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, ops::Range, thread};
 
 use parking_lot::Mutex;
 
-use crate::{Coverage, Options, Outcome, Promise, Scenario, Violation, run};
+use crate::{Coverage, Options, Outcome, Path, Promise, Scenario, Violation, run};
 
 /// A range of seeds to play.
 #[derive(Clone, Debug)]
@@ -72,7 +72,11 @@ fn replay_command(seed: u64) -> String {
 }
 
 impl Summary {
-    fn add(&mut self, seed: u64, scenario: &Scenario, outcome: Outcome) {
+    fn add(&mut self, seed: u64, scenario: &Scenario, mut outcome: Outcome) {
+        // The drawn seeds must take every other path, or a fault that is no longer drawn goes unseen.
+        if Scenario::STAGED_SEEDS.contains(&seed) {
+            outcome.coverage.keep_only(Path::LaneReopened);
+        }
         *self.sizes.entry(scenario.size).or_default() += 1;
         self.coverage += &outcome.coverage;
         self.simulated_ms += outcome.ended_ms;

@@ -88,6 +88,13 @@ impl Coverage {
         self.0[path as usize]
     }
 
+    /// Forgets every path but this one.
+    pub(crate) fn keep_only(&mut self, path: Path) {
+        let count = self.count(path);
+        *self = Self::default();
+        self.0[path as usize] = count;
+    }
+
     /// The paths that were never taken.
     pub fn missed(&self) -> Vec<Path> {
         Path::ALL.iter().copied().filter(|&path| self.count(path) == 0).collect()

@@ -30,3 +30,11 @@ fn every_staged_seed_reopens_a_lane() {
         assert_eq!((outcome.violation, reopened), (None, 1), "with seed {seed}");
     }
 }
+
+#[test]
+fn staged_seeds_count_for_no_other_path() {
+    let options = Options::default();
+    let summary = Campaign { seeds: 0..0, threads: 2, max_failures: 1, options }.run();
+    let others = Path::ALL.iter().copied().filter(|&path| path != Path::LaneReopened);
+    assert_eq!(summary.coverage.missed(), Vec::from_iter(others));
+}
