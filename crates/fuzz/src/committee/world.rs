@@ -41,7 +41,8 @@ pub struct World {
     now: Now,
     /// Makes each transaction and each start different.
     counter: u64,
-    has_lied: bool,
+    /// The liar has sent a bundle that did not come from its own core.
+    has_forged_bundle: bool,
     /// Those who do not hear what the liar's own core says.
     pub shunned: MemberSet,
     /// All that anyone has sent, oldest first.
@@ -61,7 +62,7 @@ impl World {
             events: VecDeque::new(),
             now: Now { steady_ms: 0, unix_ms: START_MS },
             counter: 0,
-            has_lied: false,
+            has_forged_bundle: false,
             shunned: MemberSet::default(),
             overheard: Vec::new(),
             certified: BTreeMap::new(),
@@ -123,7 +124,8 @@ impl World {
     }
 
     pub fn lie(&mut self, to: MemberSet, message: &Message) {
-        self.has_lied = true;
+        self.has_forged_bundle |=
+            matches!(message, Message::Bundle(_) | Message::FetchedBundle(..));
         let hearers = committee().ids().filter(|&member| member != LIAR && to.contains(member));
         self.events.extend(hearers.map(|member| (member, Event::Message(LIAR, message.clone()))));
     }
@@ -146,7 +148,7 @@ impl World {
             let core = self.cores.get_mut(&me).expect("every member runs");
             let actions = match core.step(self.now) {
                 // A core believes what its own key has signed, so a forger's log parts from the rest.
-                Err(Halt::Forked { .. }) if me == LIAR && self.has_lied => {
+                Err(Halt::Forked { .. }) if me == LIAR && self.has_forged_bundle => {
                     return self.start(me, Recovered::default());
                 }
                 stepped => stepped?,
@@ -197,7 +199,7 @@ impl World {
                 assert_eq!(first.header(), batch.header(), "two certificates conflict");
             }
             // Its own core takes a bad signature that it is reminded of for a forgery.
-            Action::Blame(..) if me == LIAR && self.has_lied => {}
+            Action::Blame(_, "a forgery of this member's signature") if me == LIAR => {}
             Action::Blame(peer, what) => assert_eq!(peer, LIAR, "{me} blames it for {what}"),
             Action::ReadLedger { .. } | Action::Refuse(..) => {}
         }
