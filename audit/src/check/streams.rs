@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use prost::Message;
 
-use super::{CLOCK_SLACK_MS, Call, Check, Checker, MAX_LOG_TIME_LEAD_MS, faults::Host};
+use super::{Call, Check, Checker, MAX_LOG_TIME_LEAD_MS, faults::Host};
 use crate::{
     format::{Input, Position, decode},
     record::Sending,
@@ -16,7 +16,9 @@ use crate::{
 
 /// Breaking later does not excuse a stream that confirmed what was sent this long after.
 const OVERTAKEN_MS: u64 = 10_000;
-/// A recorder may learn this late that a stream has broken: two of its pings.
+/// A kill breaks a stream in the instant in which another host's clock logs it.
+const EARLY_MS: u64 = 1000;
+/// A recorder may learn this late that a stream was reset: two of its pings.
 const NOTICED_MS: u64 = 10_000;
 
 #[derive(Default)]
@@ -39,10 +41,10 @@ impl Checker<'_> {
     pub(super) fn broke(&mut self, stream: u32, at_ms: u64) -> Result<()> {
         let stream = self.streams.get_mut(&stream).context("no such stream")?;
         let hosts = [Host::Member(stream.member), Host::All];
-        stream.broke_in_fault =
-            hosts.iter().flat_map(|&host| self.faults.outages(host)).any(|it| {
-                it.start <= at_ms + CLOCK_SLACK_MS && at_ms <= it.end.saturating_add(NOTICED_MS)
-            });
+        stream.broke_in_fault = hosts
+            .iter()
+            .flat_map(|&host| self.faults.outages(host))
+            .any(|it| it.start <= at_ms + EARLY_MS && at_ms <= it.end.saturating_add(NOTICED_MS));
         self.report.count("broken_streams", 1);
         self.report.count("broken_with_no_fault", (!stream.broke_in_fault).into());
         Ok(())
