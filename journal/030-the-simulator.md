@@ -130,6 +130,8 @@ served the last one. Asked at random, a third of the holders are liars, and bloc
 - **Cheap signatures were too cheap.** In seed 116744 the flooder garbled one byte of its own
   signature, which made it member 0's. Shown a vote of "its own" for view 2^64 - 1, member 0 rightly
   stopped signing, and with the liar that made two. A signature now names its signer twice.
+- **One rare path was left to luck.** A lane was reopened only 3 times in 5,000 seeds, so any change
+  could have failed the campaign's check of paths. Eight more seeds now stage it, and each takes it.
 - **A clean campaign is not a proof.** The first missed the bug fixed in "Let a wiped member whose
   first write tore start midway again", which needs a wipe, then a torn write at one exact moment.
 - **"Votes again" was first taken from the member's own status.** It must now send a vote.

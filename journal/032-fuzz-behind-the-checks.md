@@ -81,3 +81,11 @@ It leaves them out now, and runs about ten times a second.
 ## What is not fuzzed
 
 At first, the links, the watcher and `check`. Journal 072 has the list as it is now.
+
+## The liar had stopped leading
+
+The `liar` target was written when member 1 led the first view. Once leaders were drawn by lot it first
+led view 6, and nothing said so. It now proposes the first block, and a test insists on that. Changed
+inputs then at once made its own core halt, and later blame an honest member. Both are right: a core
+believes what its own key has signed. So only honest cores are judged once it has lied. In 51,193 inputs
+(`SANITIZER=leak crates/fuzz/run 180 liar`) none of those failed.
