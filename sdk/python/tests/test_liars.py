@@ -1,6 +1,7 @@
 """The client against scripted servers, which replay the vectors and lie."""
 
 import asyncio
+import time
 from contextlib import AsyncExitStack, aclosing
 
 import grpc
@@ -17,6 +18,7 @@ from larkspur import (
     Refusal,
     Refused,
     Retry,
+    Transaction,
     Unknown,
     Verifier,
 )
@@ -63,6 +65,26 @@ def silent():
     return submits(lambda _: None)
 
 
+def babbles(response, hung_up):
+    """Answers the first request with `response`, over and over, until the client hangs up."""
+
+    async def submit(requests, context):
+        context.add_done_callback(lambda _: hung_up.set())
+        await anext(aiter(requests))
+        while True:
+            yield response.SerializeToString()
+
+    return {"Submit": grpc.stream_stream_rpc_method_handler(submit)}
+
+
+def ends_without_a_message(method):
+    async def call(request, context):
+        return
+        yield
+
+    return {method: grpc.unary_stream_rpc_method_handler(call)}
+
+
 def looks_up(answer):
     async def lookup(request, context):
         if isinstance(answer, str):
@@ -76,7 +98,7 @@ def finds(proof):
     return looks_up(member_pb2.LookupResponse(preconfirmation=proof.encoded))
 
 
-def feeds(by_height):
+def feeds(by_height, every_s=0):
     async def follow(request, context):
         request = common_pb2.FollowRequest.FromString(request)
         start, field = request.height, "certified_header" if request.headers_only else "batch"
@@ -84,6 +106,7 @@ def feeds(by_height):
             await context.abort(grpc.StatusCode.OUT_OF_RANGE, "", (("larkspur-code", "pruned"),))
         for height, data in by_height.items():
             if height >= start:
+                await asyncio.sleep(every_s)
                 yield common_pb2.FollowResponse(**{field: data}).SerializeToString()
         await asyncio.Future()
 
@@ -136,6 +159,90 @@ async def test_one_liar_changes_nothing(connect, liar):
     assert await client.submit(TRANSACTION) == Confirmed(TRANSACTION, PROMISE)
 
 
+async def test_a_bad_signature_is_left_out_of_the_preconfirmation_of_its_id(connect):
+    client = await connect(confirms(), DOWN, DOWN, DOWN)
+    outcome = await client.submit(Transaction.decode(TRANSACTION.encoded[:-64] + bytes(64)))
+    assert VERIFIER.preconfirmation(outcome.preconfirmation.encoded).position == PROMISE.position
+
+
+STALLED = {"code": "stalled"}
+BABBLE = {
+    "nothing": {},
+    "a refusal of nothing": {"refused": [{"refusal": STALLED}]},
+    "a confirmation of nothing": {"confirmed": [{"certified_header": PROMISE.certified.encoded}]},
+    "one refusal again": {"refused": [{"numbers": [0], "refusal": STALLED}]},
+    "a number never sent": {"refused": [{"numbers": [7], "refusal": STALLED}]},
+}
+
+
+@pytest.mark.parametrize("babble", BABBLE)
+async def test_a_stream_of_answers_to_nothing_is_ended(connect, babble):
+    hung_up = asyncio.Event()
+    liar = babbles(member_pb2.SubmitResponse(**BABBLE[babble]), hung_up)
+    client = await connect(liar, *[confirms()] * 3)
+    assert isinstance(await client.submit(TRANSACTION), Confirmed)
+    await asyncio.wait_for(hung_up.wait(), 20)
+
+
+async def test_a_bloated_answer_ends_the_stream(connect):
+    refusal = STALLED | {"message": "a" * (4 << 20)}
+    bloats = submits(
+        lambda n: member_pb2.SubmitResponse(refused=[{"numbers": [n], "refusal": refusal}])
+    )
+    client = await connect(bloats, *[refuses("stalled")] * 3, deadline_s=3)
+    assert isinstance(await client.submit(TRANSACTION), Unknown)
+
+
+async def test_an_answer_with_many_certificates_does_not_hold_the_event_loop(connect):
+    slot = {"entry": PROMISE.slot.entry, "path": encode_path(PROMISE.slot.path)}
+    groups = [
+        {"certified_header": PROMISE.certified.encoded, "entries": [{"number": n, **slot}]}
+        for n in range(100)
+    ]
+    at_once = submits(lambda n: member_pb2.SubmitResponse(confirmed=groups) if n == 99 else None)
+    client = await connect(at_once, DOWN, DOWN, DOWN, hedge_after_s=60)
+    outcomes = [await client.send(TRANSACTION) for _ in groups]
+    assert isinstance(await outcomes[0], Confirmed)
+    assert not outcomes[-1].done()
+
+
+async def test_a_late_answer_to_a_withdrawn_transaction_leaves_the_stream_open(connect):
+    taken = asyncio.Event()
+
+    def answer(number):
+        taken.set()
+        refused = [{"numbers": [0, 1], "refusal": {"code": "oversized"}}]
+        return member_pb2.SubmitResponse(refused=refused) if number == 1 else None
+
+    client = await connect(submits(answer), refuses("oversized"), DOWN, DOWN, hedge_after_s=60)
+    first = await client.send(TRANSACTION)
+    await taken.wait()
+    first.cancel()
+    assert isinstance(await client.submit(TRANSACTION), Refused)
+
+
+async def test_nothing_is_sent_once_it_is_refused(connect):
+    client = await connect(*[silent()] * 4, hedge_after_s=0.01)
+    outcome, streams = await client.send(TRANSACTION), client._members.streams
+    while not all(stream._sent for stream in streams):
+        await asyncio.sleep(0.01)
+
+    def refuse(member, code):
+        streams[member]._refused(member_pb2.Refused(numbers=[0], refusal={"code": code}))
+
+    # Member 0 is due to be asked again when the last refusals come, in one turn of the loop.
+    refuse(0, "overloaded")
+    time.sleep(0.2)
+    for member in (1, 2, 3):
+        refuse(member, "expired")
+    assert isinstance(outcome.result(), Refused)
+
+    await client.send(TRANSACTION)
+    while not streams[0]._sent:
+        await asyncio.sleep(0.01)
+    assert list(streams[0]._sent) == [1], "member 0 was sent something in between"
+
+
 async def test_a_fault_of_the_bytes_is_believed_from_f_plus_one(connect):
     client = await connect(silent(), refuses("oversized"), refuses("oversized"), silent())
     outcome = await client.submit(TRANSACTION)
@@ -152,7 +259,7 @@ async def test_overload_everywhere_is_a_refusal_worth_retrying(connect, first):
 
 
 @pytest.mark.parametrize("code", ["overloaded", "expired"])
-@pytest.mark.parametrize("taker", [silent(), refuses("shutting_down")])
+@pytest.mark.parametrize("taker", [silent(), refuses("shutting_down"), refuses("pending")])
 async def test_it_is_unknown_while_one_member_may_have_it(connect, taker, code):
     client = await connect(taker, *[refuses(code)] * 3, deadline_s=2)
     assert isinstance(await client.submit(TRANSACTION), Unknown)
@@ -172,6 +279,19 @@ async def test_members_that_do_not_answer_a_survey_are_passed_over(connect):
     assert isinstance(await client.submit(TRANSACTION), Confirmed)
 
 
+async def test_a_status_without_a_message_does_not_end_the_surveys(connect):
+    surveys = asyncio.Semaphore(0)
+
+    async def fail(request, context):
+        surveys.release()
+        await context.abort(grpc.StatusCode.UNAVAILABLE)
+
+    failing = {"Status": grpc.unary_unary_rpc_method_handler(fail)}
+    await connect(ends_without_a_message("Status"), failing, DOWN, DOWN)
+    for _ in range(2):
+        await asyncio.wait_for(surveys.acquire(), 20)
+
+
 async def test_sending_waits_for_room_and_cancelling_makes_some(connect):
     client = await connect(*[silent()] * 4, max_in_flight=1)
     first = await client.send(TRANSACTION)
@@ -181,7 +301,9 @@ async def test_sending_waits_for_room_and_cancelling_makes_some(connect):
     await second
 
 
-@pytest.mark.parametrize("liar", [looks_up("not_found"), finds(OTHER)])
+@pytest.mark.parametrize(
+    "liar", [looks_up("not_found"), finds(OTHER), ends_without_a_message("Lookup")]
+)
 async def test_a_look_up_gets_past_a_liar(connect, liar):
     client = await connect(liar, DOWN, DOWN, finds(PROMISE))
     assert await client.lookup(PROMISE.id) == PROMISE
@@ -192,6 +314,19 @@ async def test_one_not_found_is_no_answer(connect):
     client = await connect(looks_up("not_found"), DOWN, DOWN, DOWN)
     with pytest.raises(Refusal, match="unreachable"):
         await client.lookup(PROMISE.id)
+
+
+async def test_one_member_cannot_make_a_look_up_fail_for_good(connect):
+    client = await connect(looks_up("malformed"), looks_up("stalled"), looks_up("not_found"), DOWN)
+    with pytest.raises(Refusal) as caught:
+        await client.lookup(PROMISE.id)
+    assert caught.value.retry != Retry.NEVER
+
+
+async def test_f_plus_one_members_can_make_a_look_up_fail_for_good(connect):
+    client = await connect(DOWN, *[looks_up("malformed")] * 3)
+    with pytest.raises(Refusal, match="malformed"):
+        await client.lookup(b"short")
 
 
 LOG = {
@@ -215,6 +350,32 @@ async def test_the_feed_moves_on_to_a_member_that_serves_it_whole(connect, serve
     client = await connect(feeds(served), feeds(LOG), DOWN, DOWN, silence_s=1)
     async with aclosing(client.follow(1)) as feed:
         assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
+
+
+async def test_a_member_cannot_hold_the_feed_by_repeating_a_round(connect):
+    async def repeat(request, context):
+        message = common_pb2.FollowResponse(final_round=vector("final_rounds", "the first"))
+        while True:
+            yield message.SerializeToString()
+
+    liar = {"Follow": grpc.unary_stream_rpc_method_handler(repeat)}
+    client = await connect(liar, feeds(LOG), DOWN, DOWN, silence_s=1)
+    async with aclosing(client.follow(1)) as feed:
+        assert await anext(feed) == VERIFIER.batch(LOG[1])
+
+
+async def test_a_member_cannot_hold_the_feed_by_dripping_batches(connect):
+    asked = asyncio.Event()
+
+    async def note(request, context):
+        asked.set()
+
+    # The batches are 20 ms of log time apart.
+    next_member = {"Follow": grpc.unary_stream_rpc_method_handler(note)}
+    client = await connect(feeds(LOG, every_s=1.2), next_member, feeds(LOG), DOWN, silence_s=2)
+    async with aclosing(client.follow(1)) as feed:
+        assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
+    assert asked.is_set()
 
 
 async def test_a_feed_that_all_have_pruned_says_so(connect):

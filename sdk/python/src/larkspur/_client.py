@@ -90,9 +90,7 @@ class Client:
                     self._members.failed(member)
             if sum(map(_is_absent, refusals)) > self.committee.max_faulty:
                 return None
-        reasons = [refusal for refusal in refusals if not _is_absent(refusal)]
-        codes = Counter(refusal.code for refusal in reasons)
-        raise max(reasons, key=lambda refusal: codes[refusal.code])
+        raise _commonest_reason(refusals, self.committee.max_faulty)
 
     def follow(self, start: int | CertifiedHeader | None = None) -> AsyncGenerator[Batch, None]:
         """Every batch, once and in order, from whichever member serves it.
@@ -198,3 +196,16 @@ def _require_about(proof: Standing, key: bytes | Position) -> None:
 
 def _is_absent(refusal: Refusal) -> bool:
     return refusal.code in ("not_found", "void")
+
+
+def _commonest_reason(refusals: list[Refusal], max_faulty: int) -> Refusal:
+    """Why a look-up got no answer. A "never" takes more than f members, or it may be a lie."""
+    codes = Counter(refusal.code for refusal in refusals)
+    reasons = [
+        refusal
+        for refusal in refusals
+        if not _is_absent(refusal)
+        and (refusal.retry != Retry.NEVER or codes[refusal.code] > max_faulty)
+    ]
+    no_reason = Refusal("internal", "the members do not agree on why they refuse")
+    return max(reasons, key=lambda refusal: codes[refusal.code], default=no_reason)

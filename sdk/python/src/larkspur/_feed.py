@@ -1,6 +1,7 @@
 """The certified log, read from whichever member serves it."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
@@ -64,14 +65,20 @@ class Feed(Generic[Item]):
         request = FollowRequest(height=self._height, headers_only=self._headers_only)
         follow: Any = server.channel.unary_stream(server.path("Follow"))
         call = follow(request.SerializeToString())
+        # Waiting puts a member behind, and only log time makes up for it. So neither rounds nor a
+        # drip of batches can fill a silence.
+        behind_s = 0.0
         try:
             while True:
                 with as_refusal():
-                    # One limit for all that comes before a batch, so rounds cannot fill a silence.
-                    async with asyncio.timeout(self._members.options.silence_s):
+                    asked_at = time.monotonic()
+                    async with asyncio.timeout(self._members.options.silence_s - behind_s):
                         data = await self._next_batch(call)
+                    behind_s += time.monotonic() - asked_at
                     item = self._verify(data)
-                self._advance(item if isinstance(item, CertifiedHeader) else item.certified)
+                certified = item if isinstance(item, CertifiedHeader) else item.certified
+                behind_s = max(behind_s - self._log_s_until(certified), 0)
+                self._advance(certified)
                 yield item
         finally:
             call.cancel()
@@ -82,6 +89,12 @@ class Feed(Generic[Item]):
             if data := response.certified_header if self._headers_only else response.batch:
                 return data
         raise Refusal("unreachable", "the feed ended")
+
+    def _log_s_until(self, certified: CertifiedHeader) -> float:
+        """The very first batch makes up for any wait."""
+        if self._last is None:
+            return math.inf
+        return (certified.header.log_time_ms - self._last.header.log_time_ms) / 1000
 
     def _advance(self, certified: CertifiedHeader) -> None:
         height = certified.header.height

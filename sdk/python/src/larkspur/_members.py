@@ -31,7 +31,7 @@ class Options:
     refuse_after_s: float = 1.0
     """How long to keep trying while every member refuses for a passing reason."""
     silence_s: float = 5.0
-    """How long a look-up, a feed or the ledger may be silent."""
+    """How long a look-up, a feed or the ledger may be silent, and how far a feed may lose time."""
     max_in_flight: int = 10_000
     """Submissions at once. Further ones wait their turn, before their deadline starts."""
     prefer: Sequence[int] = ()

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import grpc
 from google.protobuf.message import DecodeError, Message
 
-from ._errors import Invalid, Refusal
+from ._errors import Invalid, Refusal, require
 
 Response = TypeVar("Response", bound=Message)
 
@@ -45,7 +45,9 @@ class Server:
     ) -> Response:
         with as_refusal():
             unary: Any = self.channel.unary_unary(self.path(method))
-            return response.FromString(await unary(request.SerializeToString(), timeout=timeout_s))
+            answer = await unary(request.SerializeToString(), timeout=timeout_s)
+            require(answer is not None, "malformed", "the call ended without a message")
+            return response.FromString(answer)
 
 
 @contextmanager

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any
 
 import grpc
@@ -10,14 +11,16 @@ import grpc
 from ._chain import Preconfirmation
 from ._crypto import EntryProof
 from ._encoding import Reader, decode
-from ._errors import Refusal
+from ._errors import Invalid, Refusal, require
 from ._rpc import Server, as_refusal
 from ._transaction import Transaction
 from ._verifier import Verifier
-from .v1.member_pb2 import SubmitRequest, SubmitResponse
+from .v1.member_pb2 import ConfirmedInBatch, Refused, SubmitRequest, SubmitResponse
 
 # Half of what a member allows, which leaves room for the last transaction and the framing.
 _REQUEST_BYTES = 512 << 10
+# Honest responses stay below it. One made of empty items takes many times its size to decode.
+_MAX_RESPONSE_BYTES = 4 << 20
 
 
 @dataclass(eq=False, slots=True)
@@ -42,6 +45,8 @@ class Stream:
         self._verifier = verifier
         self._queued: dict[Attempt, None] = {}
         self._sent: dict[int, Attempt] = {}
+        # How many answers the member still owes on this call, with those of withdrawn attempts.
+        self._owed = 0
         self._wake = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
 
@@ -68,7 +73,8 @@ class Stream:
         try:
             with as_refusal():
                 while (response := await call.read()) is not grpc.aio.EOF:
-                    self._read(SubmitResponse.FromString(response))
+                    require(len(response) <= _MAX_RESPONSE_BYTES, "malformed", "it is too long")
+                    await self._read(SubmitResponse.FromString(response))
         except Refusal as refusal:
             # It says nothing of any one transaction: the member may have taken some.
             why = Refusal("unreachable", f"the stream broke: {refusal}")
@@ -76,7 +82,7 @@ class Stream:
             writer.cancel()
             call.cancel()
             unanswered = [*self._sent.values(), *self._queued]
-            self._sent, self._queued, self._task = {}, {}, None
+            self._sent, self._queued, self._owed, self._task = {}, {}, 0, None
             for attempt in unanswered:
                 attempt.answer(attempt, why)
 
@@ -108,23 +114,50 @@ class Stream:
             del self._queued[attempt]
             attempt.number = number
             self._sent[number] = attempt
+        self._owed += len(taken)
         if not self._queued:
             self._wake.clear()
         return [attempt.transaction.encoded for attempt in taken]
 
-    def _read(self, response: SubmitResponse) -> None:
+    async def _read(self, response: SubmitResponse) -> None:
+        self._count_answers(response)
         for group in response.confirmed:
-            certified = self._verifier.certified_header(group.certified_header)
-            for entry in group.entries:
-                if attempt := self._sent.get(entry.number):
-                    transaction = attempt.transaction
-                    slot = EntryProof(transaction.id, entry.entry, decode(entry.path, Reader.path))
-                    slot.check(certified.header.count, certified.header.entries_root)
-                    del self._sent[entry.number]
-                    attempt.answer(attempt, Preconfirmation(certified, slot, transaction))
+            self._confirmed(group)
+            # A member could give each entry a certificate of its own, and each is slow to check.
+            await asyncio.sleep(0)
         for refused in response.refused:
-            why = refused.refusal
-            refusal = Refusal(why.code, why.message, why.retry_after_ms)
-            for number in refused.numbers:
-                if attempt := self._sent.pop(number, None):
-                    attempt.answer(attempt, refusal)
+            self._refused(refused)
+
+    def _confirmed(self, group: ConfirmedInBatch) -> None:
+        certified = self._verifier.certified_header(group.certified_header)
+        for entry in group.entries:
+            if attempt := self._sent.get(entry.number):
+                path = decode(entry.path, Reader.path)
+                slot = EntryProof(attempt.transaction.id, entry.entry, path)
+                slot.check(certified.header.count, certified.header.entries_root)
+                del self._sent[entry.number]
+                transaction = self._if_well_signed(attempt.transaction)
+                attempt.answer(attempt, Preconfirmation(certified, slot, transaction))
+
+    def _refused(self, refused: Refused) -> None:
+        why = refused.refusal
+        refusal = Refusal(why.code, why.message, why.retry_after_ms)
+        for number in refused.numbers:
+            if attempt := self._sent.pop(number, None):
+                attempt.answer(attempt, refusal)
+
+    def _count_answers(self, response: SubmitResponse) -> None:
+        """Every part must use up an answer, or a member could keep us busy without end."""
+        require(bool(response.confirmed or response.refused), "malformed", "it answers nothing")
+        entries = (group.entries for group in response.confirmed)
+        for answers in chain(entries, (refused.numbers for refused in response.refused)):
+            require(0 < len(answers) <= self._owed, "malformed", "it answers what was not asked")
+            self._owed -= len(answers)
+
+    def _if_well_signed(self, transaction: Transaction) -> Transaction | None:
+        """The id leaves the signature out, so what was sequenced may be a better copy."""
+        try:
+            transaction.verify(self._verifier.committee)
+        except Invalid:
+            return None
+        return transaction

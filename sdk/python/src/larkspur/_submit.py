@@ -21,7 +21,10 @@ _MAX_PAUSE_S = 5.0
 
 @dataclass(frozen=True, slots=True)
 class Confirmed:
-    """The transaction has a position. The pre-confirmation is verified."""
+    """The transaction has a position. The pre-confirmation is verified.
+
+    It includes the transaction, unless this copy's signature is bad and another was sequenced.
+    """
 
     transaction: Transaction
     preconfirmation: Preconfirmation
@@ -65,7 +68,7 @@ class Submission:
         self._in_doubt = False
         self._timer: asyncio.TimerHandle | None = None
         self.outcome: asyncio.Future[Outcome] = self._loop.create_future()
-        self.outcome.add_done_callback(self._clean_up)
+        self.outcome.add_done_callback(lambda _: self._clean_up())
         self._step()
 
     def _answer(self, attempt: Attempt, answer: Preconfirmation | Refusal) -> None:
@@ -74,7 +77,7 @@ class Submission:
         if self.outcome.done():
             return
         if isinstance(answer, Preconfirmation):
-            self.outcome.set_result(Confirmed(self._transaction, answer))
+            self._end(Confirmed(self._transaction, answer))
             return
         self._last_refusal = answer
         pause_s = min(max(answer.retry_after_ms / 1000, _MIN_PAUSE_S), _MAX_PAUSE_S)
@@ -100,9 +103,9 @@ class Submission:
         options, now = self._members.options, self._loop.time()
         left_s = self._start + options.deadline_s - now
         if refusal := self._believed_refusal(now):
-            self.outcome.set_result(Refused(self._transaction, refusal))
+            self._end(Refused(self._transaction, refusal))
         elif left_s <= 0:
-            self.outcome.set_result(Unknown(self._transaction, self._last_refusal))
+            self._end(Unknown(self._transaction, self._last_refusal))
         else:
             wait_s = options.hedge_after_s if self._ask_one_more(now) else _MIN_PAUSE_S
             if self._timer:
@@ -141,7 +144,12 @@ class Submission:
             return next(iter(agreed or passing), None)
         return None
 
-    def _clean_up(self, _: object) -> None:
+    def _end(self, outcome: Outcome) -> None:
+        # Not left to the future's callback: by then a stream could have sent what we call refused.
+        self._clean_up()
+        self.outcome.set_result(outcome)
+
+    def _clean_up(self) -> None:
         if self._timer:
             self._timer.cancel()
         for member, attempt in self._open.items():
