@@ -17,6 +17,8 @@ pub const EARLY_BLOCKS: usize = 4;
 /// How far past the certified log a leader proposes bundles. Voters allow twice as much, and wait
 /// beyond that, so that ordering cannot run away from certification.
 pub const UNCERTIFIED_BLOCKS: u64 = 24;
+/// How far past its log a member keeps proposed blocks. They may all become drafts at once.
+pub const UNSEQUENCED_BLOCKS: u64 = 200;
 /// How far a block's log time may be ahead of a voter's time.
 pub const FUTURE_MS: u64 = 2_000;
 /// How far it may be behind.

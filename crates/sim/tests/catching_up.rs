@@ -61,3 +61,24 @@ fn a_restart_does_not_let_a_midway_start_derive_what_it_has_too_few_ids_for() {
     }
     assert!(torn_midway > 0);
 }
+
+/// All that was proposed meanwhile waits in its sockets, ahead of any report.
+#[test]
+fn a_member_that_wakes_does_not_keep_every_block_that_it_slept_through() {
+    let mut long_pause = Scenario::calm(0, 4).with(1_000, 60_000, &[2], Fault::Pause);
+    long_pause.traffic.gap_ms = 10;
+    play(&long_pause);
+    play(&Scenario::draw(477_254));
+}
+
+/// With no order votes, blocks get QCs and no commit, until every log is far behind them.
+#[test]
+fn a_committee_whose_qcs_have_outrun_all_its_logs_goes_on() {
+    for (seed, for_ms) in (0..).zip([10_000, 18_000, 20_000, 30_000, 60_000]) {
+        let mute = Fault::Mute(Some(Kind::OrderVote));
+        let mut scenario = Scenario::calm(seed, 4).with(1_000, for_ms, &[0, 1, 2, 3], mute);
+        scenario.tuning.idle_ms = 40;
+        scenario.traffic.gap_ms = 1_000;
+        play(&scenario);
+    }
+}

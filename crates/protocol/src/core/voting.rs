@@ -9,7 +9,7 @@ use crate::{
     Block, BlockId, Halt, Progress, Qc, Rank, Record, Statement, View, Vote,
     chain::Gap,
     leaders,
-    limits::{FUTURE_MS, PAST_MS, PIPELINE_BLOCKS, UNCERTIFIED_BLOCKS},
+    limits::{FUTURE_MS, PAST_MS, PIPELINE_BLOCKS, UNCERTIFIED_BLOCKS, UNSEQUENCED_BLOCKS},
     node::Node,
     tally::nth_highest,
 };
@@ -23,7 +23,7 @@ impl Core {
         let justifies = block.view >= self.turn.view
             && block.parent.height >= self.chain.height()
             && progress.qc.ballot.block == block.parent;
-        if !self.learn(from, progress, justifies) || self.is_far_behind() {
+        if !self.learn(from, progress, justifies) || !self.has_room_for(&block) {
             return;
         }
         match Node::new(block) {
@@ -34,6 +34,15 @@ impl Core {
             Some(node) => self.take_proposal(node),
             None => {}
         }
+    }
+
+    /// R8: a member that wakes reads old proposals before any report says that it is behind. Yet
+    /// if every log is that far behind, only a new block can bring a commit.
+    fn has_room_for(&self, block: &Block) -> bool {
+        let is_near = block.parent.height < self.chain.height().plus(UNSEQUENCED_BLOCKS);
+        let follows_tc = self.turn.proposals.is_empty()
+            && self.tc.as_ref().is_some_and(|tc| tc.view().next() == block.view);
+        (is_near || follows_tc) && !self.is_far_behind()
     }
 
     /// E4: what a leader sent early counts once its view has begun, if it extends the block that
