@@ -72,13 +72,43 @@ fn a_member_that_wakes_does_not_keep_every_block_that_it_slept_through() {
 }
 
 /// With no order votes, blocks get QCs and no commit, until every log is far behind them.
+fn without_order_votes(seed: u64, for_ms: u64) -> Scenario {
+    let mute = Fault::Mute(Some(Kind::OrderVote));
+    let mut scenario = Scenario::calm(seed, 4).with(1_000, for_ms, &[0, 1, 2, 3], mute);
+    scenario.tuning.idle_ms = 40;
+    scenario.traffic.gap_ms = 1_000;
+    scenario
+}
+
 #[test]
 fn a_committee_whose_qcs_have_outrun_all_its_logs_goes_on() {
     for (seed, for_ms) in (0..).zip([10_000, 18_000, 20_000, 30_000, 60_000]) {
-        let mute = Fault::Mute(Some(Kind::OrderVote));
-        let mut scenario = Scenario::calm(seed, 4).with(1_000, for_ms, &[0, 1, 2, 3], mute);
-        scenario.tuning.idle_ms = 40;
-        scenario.traffic.gap_ms = 1_000;
+        play(&without_order_votes(seed, for_ms));
+    }
+}
+
+/// R8 lets only a TC open the way, and a restart forgets it. Every member that is left is needed.
+#[test]
+fn an_outrun_committee_goes_on_after_a_death_and_a_restart_of_all() {
+    for (seed, last_write) in (0..).zip([LastWrite::Lost, LastWrite::Torn, LastWrite::Kept]) {
+        let scenario = without_order_votes(seed, 20_000).with(12_000, 10, &[0], Fault::Death).with(
+            13_500,
+            300,
+            &[1, 2, 3],
+            Fault::Crash(last_write),
+        );
         play(&scenario);
     }
+}
+
+/// A liar can waste the one block that R8 lets it propose, and a wiped member cannot vote for it.
+#[test]
+fn an_outrun_committee_goes_on_with_a_lying_leader_or_a_wiped_member() {
+    let lies = [Lie::EquivocatingLeader, Lie::Usurper, Lie::SkippingLeader, Lie::StrandingLeader];
+    for (seed, lie) in (0..).zip(lies) {
+        let (liars, lies) = (MemberSet::from_iter([MemberId(0)]), vec![lie]);
+        play(&Scenario { liars, lies, ..without_order_votes(seed, 25_000) });
+    }
+    let wiped = without_order_votes(0, 20_000).with(13_000, 100, &[0], Fault::Wipe);
+    assert_eq!(play(&wiped).coverage.count(Path::RecoveredFromWipe), 1);
 }
