@@ -31,3 +31,35 @@ It also narrows the known case. Past 200, a failed view now adds one block at a 
 worth. That is still no fixed bound.
 
 With R8 the same 100,000 seeds pass.
+
+## What it costs
+
+**A member comes back no later.** We ran real processes before and with R8, three times each, in turn,
+on a shared machine of 32 cores:
+
+```sh
+larkspur bench --members 10 --rate 40000 --seconds 92 --round-seconds 3 --topology loopback --seed 1 --faults FILE
+```
+
+The seeds were 1 to 3. `FILE` pauses member 1 from 3 s to 11 s, member 2 from 17 s to 32 s and member 3
+from 39 s to 69 s, and wipes member 4 at 78 s. We read `/metrics` every 50 ms. A member was back once it
+voted, was ready, and was within 8 batches of member 0.
+
+| | before | with R8 |
+|---|---|---|
+| Seconds until back, after a pause of 8 s | 1.3, 1.3, 1.5 | 1.5, 1.3, 1.3 |
+| of 15 s | 1.9, 1.7, 1.6 | 1.5, 1.5, 1.4 |
+| of 30 s | 2.8, 2.9, 3.1 | 2.7, 2.8, 3.3 |
+| after a wipe | 5.0, 6.6, 6.3 | 5.8, 6.5, 5.8 |
+| The run's p99, ms | 121, 135, 123 | 136, 118, 157 |
+| The largest member, MiB | 452, 422, 470 | 516, 440, 420 |
+
+No run broke a promise, or left a transaction unconfirmed. These runs show no saving of memory either.
+
+**A committee whose logs are all 200 behind must wait for a TC.** In the simulator, with a block every
+40 ms and no order votes for 13 s, the next confirmation came 1.6 to 4.7 s after they were let through
+again. Before, it took under 50 ms. With f members dead, wiped or lying, it took at most 5.5 s.
+
+By our reading, a lying leader can bring that about: it gets QCs for 200 empty blocks, withholds
+the commit, and hands over. The honest leader after it then loses its view, and is benched. The next honest
+one commits, as it follows a TC. No lie in the simulator does this.
