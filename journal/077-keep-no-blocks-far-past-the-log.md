@@ -32,6 +32,18 @@ worth. That is still no fixed bound.
 
 With R8 the same 100,000 seeds pass.
 
+## What the first version broke
+
+"What it drops it can fetch" was not quite true. At each new view, a member forgets the blocks that its
+newest QC does not lead back to. R8 dropped that QC's block, so the member forgot all that it had
+fetched, and began again. That matters when blocks commit but no header gets a quorum without this
+member, as there are then no batches to fetch instead.
+
+We found it by putting a pause of 11 to 14 s, among blocks every 40 ms, before drawn scenarios. In one,
+the others piled up 198 drafts before R8, and with it 488, at which the run failed. Now a member forgets
+nothing while its newest QC is over 200 past its log, and they pile up 200. The figures above and below
+are from before this fix.
+
 ## What it costs
 
 **A member comes back no later.** We ran real processes before and with R8, three times each, in turn,

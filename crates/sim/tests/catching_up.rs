@@ -112,3 +112,26 @@ fn an_outrun_committee_goes_on_with_a_lying_leader_or_a_wiped_member() {
     let wiped = without_order_votes(0, 20_000).with(13_000, 100, &[0], Fault::Wipe);
     assert_eq!(play(&wiped).coverage.count(Path::RecoveredFromWipe), 1);
 }
+
+/// Member 0 votes but deals in no shares, so blocks commit and none is certified until member 3
+/// signs. That has no batches to fetch, and needs more than one view to fetch the blocks.
+#[test]
+fn a_member_that_every_certificate_needs_keeps_the_blocks_that_it_has_fetched() {
+    let mut scenario = Scenario::calm(0, 4)
+        .with(1_000, 53_000, &[0], Fault::Mute(Some(Kind::Share)))
+        .with(1_000, 53_000, &[0], Fault::Deaf(Some(Kind::Share)))
+        .with(1_000, 23_000, &[3], Fault::LinksDown);
+    (scenario.tuning.idle_ms, scenario.tuning.term_ms) = (100, 500);
+    (scenario.delays_ms, scenario.traffic.gap_ms) = (vec![vec![30]], 1_000);
+    let confirmed = play(&scenario).answers.into_iter().filter_map(|answer| answer.confirmed_ms);
+    let back_ms = confirmed.filter(|&at_ms| at_ms > 24_000).min();
+    assert!(back_ms.is_some_and(|at_ms| at_ms < 25_400), "{back_ms:?}");
+
+    // Here a liar's shares are useless, and views are so short that fetching afresh hardly ever ends.
+    let mut scenario = Scenario::draw(2_143);
+    scenario.tuning.idle_ms = 40;
+    scenario.traffic.gap_ms = scenario.traffic.gap_ms.max(200);
+    scenario.faults.iter_mut().for_each(|fault| fault.at_ms += 11_000);
+    scenario.healed_ms += 11_000;
+    play(&scenario.with(500, 11_500, &[3], Fault::Pause));
+}

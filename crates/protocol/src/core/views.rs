@@ -7,7 +7,7 @@ use larkspur_proof::{Committee, Digest, Height, MemberId};
 use super::Core;
 use crate::{
     Message, Progress, Qc, Recipient, Statement, Tc, Timeout, View, clock::Repeat,
-    crypto::Verified, leaders, state::ChainState, tally::nth_highest,
+    crypto::Verified, leaders, limits::UNSEQUENCED_BLOCKS, state::ChainState, tally::nth_highest,
 };
 
 /// Patience grows by half the time that views have been failing, up to this much.
@@ -107,9 +107,14 @@ impl Core {
 
     fn enter(&mut self, view: View) {
         if view > self.turn.view {
-            let mut keep = vec![self.signer.high_qc().ballot.block];
-            keep.extend(self.committed.back());
-            self.chain.forget_abandoned(self.turn.view, &keep);
+            let high = self.signer.high_qc().ballot.block;
+            // R8: further out the newest blocks were dropped, so all that has been fetched of
+            // their ancestors would look abandoned, and be fetched again in every view.
+            if high.height <= self.chain.height().plus(UNSEQUENCED_BLOCKS) {
+                let mut keep = vec![high];
+                keep.extend(self.committed.back());
+                self.chain.forget_abandoned(self.turn.view, &keep);
+            }
             self.turn = Turn::new(&self.committee, view, self.clock.now_ms);
         }
     }
