@@ -44,6 +44,11 @@ the others piled up 198 drafts before R8, and with it 488, at which the run fail
 nothing while its newest QC is over 200 past its log, and they pile up 200. The figures above and below
 are from before this fix.
 
+It has a price. A member that is that far behind, and hears blocks' QCs but no report, keeps every block
+that it fetches. Paused for 30 s and then deaf to reports for 10 s, it goes over the simulator's 512
+blocks, as it did before R8. The first version stayed within them. We prefer that to a member that
+cannot catch up, as it asks for a report five times a second, and one answer ends the fetching.
+
 ## What it costs
 
 **A member comes back no later.** We ran real processes before and with R8, three times each, in turn,
