@@ -87,5 +87,6 @@ At first, the links, the watcher and `check`. Journal 072 has the list as it is 
 The `liar` target was written when member 1 led the first view. Once leaders were drawn by lot it first
 led view 6, and nothing said so. It now proposes the first block, and a test insists on that. Changed
 inputs then at once made its own core halt, and later blame an honest member. Both are right: a core
-believes what its own key has signed. So only honest cores are judged once it has lied. In 51,193 inputs
-(`SANITIZER=leak crates/fuzz/run 180 liar`) none of those failed.
+believes what its own key has signed. We first excused that core for any fork or blame once it had lied.
+No other failed in 51,193 inputs (`SANITIZER=leak crates/fuzz/run 180 liar`). It is now excused only for
+a fork after it has forged a bundle, and for blaming whoever returns its bad signature.
