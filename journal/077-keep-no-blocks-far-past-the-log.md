@@ -42,7 +42,7 @@ member, as there are then no batches to fetch instead.
 We found it by putting a pause of 11 to 14 s, among blocks every 40 ms, before drawn scenarios. In one,
 the others piled up 198 drafts before R8, and with it 488, at which the run failed. Now a member forgets
 nothing while its newest QC is over 200 past its log, and they pile up 200. The figures above and below
-are from before this fix.
+are from before this fix. With it, seeds 400,000 to 799,999 all pass.
 
 It has a price. A member that is that far behind, and hears blocks' QCs but no report, keeps every block
 that it fetches. Paused for 30 s and then deaf to reports for 10 s, it goes over the simulator's 512
