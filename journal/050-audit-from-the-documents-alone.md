@@ -35,8 +35,7 @@ First on one machine, with four or seven members.
    telling clients anything is not found". With that, the same schedules showed neither.
 2. **A resubmission can get `pruned` while its id is still kept.** With `retention_seconds = 2`, the
    same bytes sent 1.5 s after their expiry got `pruned`, before any round had closed after that expiry.
-   The API promised the same position until then. It was seen once.
-
+   The API promised the same position until then. It was seen once. `ffc76e8` is the fix.
 3. **After the whole committee was killed, a member denied a transaction confirmed 8 ms before.**
    Certificates reach the disk with the next sync, so no report showed the last one, and the member
    took itself to be level one batch short. R5 now waits for the quorum's newest QC to be certified.
@@ -48,8 +47,8 @@ log cannot show them.
 
 ## What it found on 31 machines
 
-[The promises](../docs/promises.md#results) has the runs and their counts. The last three settled about
-34 million transactions each. None of the full runs broke a promise about the log.
+[The promises](../docs/promises.md#results) has the runs and their counts. Each full one settled about
+34 million transactions. None of the full runs broke a promise about the log.
 
 4. **The second finding was not rare.** The first full run, built before its fix, had 1,256 false
    `pruned`. Those that we read came while the ledger was down, so that no round could close. On one
@@ -66,7 +65,8 @@ log cannot show them.
    - The member counts toward f all that time. Three times, the next episode's ten then made more than
      f, and the committee stalled for most of that episode.
    - Our own tests wipe members on one machine or in the simulator, where no gigabytes cross a real link.
-6. **A leader with a wrong clock costs a whole timeout. Still open.** With ten clocks out, members 20, 2
+6. **A leader with a wrong clock cost a whole timeout** ([066](066-go-by-a-quorums-clocks.md) has the fix).
+   With ten clocks out, members 20, 2
    and 15 led in a row, and their views ended 0.5 and 0.8 s apart. p99 over the window was 1.8 s, and p50
    about 200 ms. The other seeds passed, with other members. A dead leader is skipped at once, and one
    whose clock is wrong is not, though it may log that it is. The simulator has wrong clocks too. Showing
@@ -93,6 +93,35 @@ kills, pauses, and lost, old or full disks, but no wrong clock and no loss of po
 Most of the checker's time went on certificates, as each member makes its own. Those of one header now
 share a pairing, under random weights. For a record of 31 members with 8,456 certificates, `audit check`
 took 5 s of CPU instead of 11. One doctoring makes two certificates trade signers, which a plain sum would pass.
+
+## What the repeat showed
+
+A third reader listed the promises again, and the audit was repeated on `fd7cac6`: four seeds, with the same
+schedules, limits and load, on machines of two cores. One check was made stricter first. Any broken stream had
+excused silence, so a member could have dropped its streams under a flood and passed. Now its member must have had a
+fault. Of 9,722 streams that broke, none lacked one.
+
+Both fixes held. Wiped members voted 3.7 to 10.1 s after their start. With ten clocks out no view failed, and p99 was
+at most 291 ms. In seed 2, it had been 1.8 s.
+
+There were two violations. [The promises](../docs/promises.md#the-two-violations) has the evidence. We changed
+neither the system nor the checks for them, and did not run those seeds again.
+
+7. **A window of 2 s had a p50 of 325 ms**, with ten disks full, at one recorder of four. That recorder ran late as it
+   signed a flood. But the flood then also slowed another recorder's transactions, from about 235 ms to 350 for half a
+   second. **So with ten down, on two cores, one client's flood can push others past P3's p50 for a moment.**
+   `larkspur check` judges windows of 5 s. Here each exit of a member with a full disk may open a new one, so
+   they are as short as 2 s, and the flood fell into one by chance.
+8. **The ledger said `expired` 102 ms early, by a recorder's clock.** We put that down to the machines. That
+   recorder's clock and the ledger's began within about 10 ms of each other, and were 121 ms apart when we measured them
+   afterwards. No run on one machine can show it.
+
+A run that is to settle the first needs recorders with a third core. One for the second needs clocks that are set
+between seeds.
+
+Before the repeat we tried wrong clocks on one machine, through a library that offsets one process's time. With 31
+members at 4,000 a second, nothing failed. With ten at 40,000, no view failed either, but P3 did in 5 of 20 windows,
+while other work kept all cores busy.
 
 ## What the audit got wrong
 

@@ -35,6 +35,7 @@ everything in the sockets is old, and a one-way reading would make a right clock
 It costs each member 60 small messages a second, of about 4,000 writes at peak.
 
 In the story `wrong_clocks_cost_no_view`, two of seven clocks are out by 4 s to an hour, and no view fails.
+None did on 31 machines either, when [the audit](050-audit-from-the-documents-alone.md#what-the-repeat-showed) was repeated.
 
 ## What it does not do
 

@@ -73,7 +73,8 @@ work kept at a load of 60 to 110 where the table says "busy".
 | after, ten of 31 members, not held to cores | 16 | 20 s | busy | 32 s | 5.1 to 5.9 |
 
 Under the audit's own recorders, with seven members and no delays, a wipe took 1.8 and 2.2 s and a
-rollback 1.3 and 1.8 s. No check failed.
+rollback 1.3 and 1.8 s. No check failed. On 31 machines, when
+[the audit](050-audit-from-the-documents-alone.md#what-the-repeat-showed) was repeated, 48 wipes took 3.7 to 10.1 s.
 
 In the second run, a member that had been paused or cut off for a minute took 12 to 13 s from the
 first sign of it in its log. After 20 s down the two took 7.4 and 8.6 s, and after half a second down
