@@ -116,6 +116,24 @@ neither the system nor the checks for them, and did not run those seeds again.
    recorder's clock and the ledger's began within about 10 ms of each other, and were 121 ms apart when we measured them
    afterwards. No run on one machine can show it.
 
+The committee can do the first with no help from a late client. On one machine of 32 cores, at `52f3c8a`:
+
+```sh
+larkspur bench --topology continent --seconds 16 --round-seconds 2 --burst 40000@10000 --history FILE
+```
+
+These are the p50s, in ms, of the transactions that were *not* in the burst. At p99 they were sent at most 11 ms late.
+
+| | before the burst | its first half second | its first 2 s |
+|---|---|---|---|
+| with `--down 10 --down-region 1` | 213, 210, 208, 205 | 581, 489, 689, 441 | 242, 216, 238, 217 |
+| all up | 213, 179, 206 | 916, 589, 797 | **436**, 194, **323** |
+
+Two of the runs with all up broke P3's p99 as well. It is not the audit's case: this burst is spread over all members, and
+they share the machine's cores. But it shows that nothing keeps ordinary traffic ahead of a burst that fits in the
+lanes. Our own tests of bursts asked that all be confirmed and that P3 return, not that it hold meanwhile. **This is
+open.** The remedy that we would try first is to pace each client by its recent rate, which would make a burst itself slower.
+
 A run that is to settle the first needs recorders with a third core. One for the second needs clocks that are set
 between seeds.
 
