@@ -15,7 +15,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import sys
 import time
 import urllib.parse
 import urllib.request
@@ -185,9 +184,11 @@ class Host:
             self.log("up", "")
 
     def run(self):
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        # The handler must not raise: that can leave `Popen` locked, and `kill` waiting for ever.
+        signals = []
+        signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
         try:
-            while True:
+            while not signals:
                 self.step()
                 time.sleep(TICK_SECONDS)
         finally:

@@ -15,7 +15,14 @@ run=$(mktemp -d)
 hosts=()
 
 stop_hosts() {
+  local pid
   ((${#hosts[@]} == 0)) || kill "${hosts[@]}" || true
+  for pid in "${hosts[@]}"; do
+    timeout 30 tail --pid="$pid" --sleep-interval=0.1 --follow /dev/null && continue
+    echo "faults.py did not stop, and is killed:"
+    ps -o pid,stat,wchan:30,args -p "$pid" --ppid "$pid" || true
+    kill -KILL "$pid" || true
+  done
   wait
   hosts=()
 }
