@@ -45,10 +45,9 @@ pub const ALL: &[Doctoring] = &[
         let made = run.events.iter_mut().filter(|event| matches!(event.what, What::Made { .. }));
         made.for_each(|event| event.at_ms -= 1000);
     }),
-    ("one answer never comes", &[P4Answered], |run| drop(run.events.remove(last_answer(run)))),
+    ("one answer never comes", &[P4Answered], |run| _ = withhold_last_answer(run)),
     ("a member with no fault breaks a stream instead of answering", &[P4Answered], |run| {
-        let Event { at_ms, what } = run.events.remove(last_answer(run));
-        let What::Answered { stream, .. } = what else { unreachable!() };
+        let (stream, at_ms) = withhold_last_answer(run);
         let what = What::Broke { stream, code: "unreachable".to_owned() };
         run.events.insert(run.events.len() - 1, Event { at_ms: at_ms + 60_000, what });
     }),
@@ -192,6 +191,16 @@ fn flip(bytes: &mut Bytes, at: usize) {
 
 fn last_answer(run: &Run) -> usize {
     run.events.iter().rposition(|event| matches!(event.what, What::Answered { .. })).unwrap()
+}
+
+/// Says of which stream, and when it had come. That stream never breaks either: if the load ended
+/// before the members were back from the last fault, that would rightly excuse the silence.
+fn withhold_last_answer(run: &mut Run) -> (u32, u64) {
+    let Event { at_ms, what } = run.events.remove(last_answer(run));
+    let What::Answered { stream, .. } = what else { unreachable!() };
+    run.events
+        .retain(|event| !matches!(event.what, What::Broke { stream: it, .. } if it == stream));
+    (stream, at_ms)
 }
 
 /// Changes the response in every `step`th event.
