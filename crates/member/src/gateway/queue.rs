@@ -31,6 +31,20 @@ const LATELY: Duration = Duration::from_secs(1);
 /// Overload that goes on for this long is no burst. Its client may then have in flight only what
 /// it has had confirmed `LATELY`, and a turn more, so that the lane holds about a second of work.
 const LASTING: Duration = Duration::from_secs(5);
+/// How many submissions a client may have checked at once, ahead of its pace.
+const SURGE: f64 = 2_048.0;
+/// A client's pace is what it has had checked `LATELY`, and this many a second more.
+const RISE: f64 = 12_000.0;
+/// How soon a line that is ahead of its pace is looked at again.
+const RECHECK: Duration = Duration::from_millis(2);
+
+/// Spreads a sudden flood over time, so that the committee's spare CPU can absorb it.
+#[derive(Clone, Copy)]
+struct Pacing {
+    credit: f64,
+    checked_lately: f64,
+    as_of: Instant,
+}
 
 /// How a client has used the checkers.
 #[derive(Default)]
@@ -42,9 +56,23 @@ pub(super) struct Record {
     forged_at: Option<Instant>,
     /// Its confirmations, each fading with age, as of when.
     confirmed: Option<(f64, Instant)>,
+    pacing: Option<Pacing>,
 }
 
 impl Record {
+    /// How many of `wanted` its pace allows now. They are charged to it.
+    fn take_credit(&mut self, wanted: usize, now: Instant) -> usize {
+        let it =
+            self.pacing.get_or_insert(Pacing { credit: SURGE, checked_lately: 0.0, as_of: now });
+        let passed = (now - it.as_of).div_duration_f64(LATELY);
+        let most = SURGE + it.checked_lately / 10.0;
+        it.credit = (it.credit + passed * (it.checked_lately + RISE)).min(most);
+        let count = if it.credit < wanted as f64 { 0 } else { wanted };
+        it.credit -= count as f64;
+        (it.checked_lately, it.as_of) = (it.checked_lately * (-passed).exp() + count as f64, now);
+        count
+    }
+
     pub(super) fn note_overload(&mut self, now: Instant) {
         self.overloaded = Some((self.overloading_since(now).unwrap_or(now), now));
     }
@@ -160,7 +188,11 @@ impl Queue {
             if !slices.is_empty() {
                 return Some(slices);
             }
-            self.work.wait(&mut lines);
+            if lines.by_connection.is_empty() {
+                self.work.wait(&mut lines);
+            } else {
+                self.work.wait_for(&mut lines, RECHECK);
+            }
         }
         None
     }
@@ -222,6 +254,9 @@ impl Lines {
             let count = line.waiting.len().min(left / weight);
             if count == 0 {
                 break;
+            }
+            if line.client.record.lock().take_credit(count, now) == 0 {
+                continue;
             }
             (line.busy, left) = (true, left - count * weight);
             let (client, submissions) =
