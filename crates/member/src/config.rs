@@ -89,6 +89,8 @@ pub struct Limits {
     pub io_threads: NonZero<usize>,
     /// Threads that check signatures.
     pub checker_threads: NonZero<usize>,
+    /// For each core, how many more transactions a second are taken in than lately were.
+    pub rise_per_core: NonZero<u32>,
     /// At this many, a new connection displaces the quietest one of the address that has most.
     pub max_connections: NonZero<usize>,
     /// Feeds beyond this many are refused.
@@ -102,6 +104,7 @@ impl Default for Limits {
         Self {
             io_threads: NonZero::<usize>::MIN,
             checker_threads: NonZero::<usize>::MIN,
+            rise_per_core: const { NonZero::new(6_000).unwrap() },
             max_connections: const { NonZero::new(512).unwrap() },
             max_feeds: 64,
             idle_timeout_seconds: const { NonZero::new(60).unwrap() },

@@ -21,6 +21,7 @@ mod log;
 mod lookup;
 mod metrics;
 mod queue;
+mod ramp;
 mod recent;
 mod shares;
 mod submit;
@@ -29,6 +30,7 @@ mod waiters;
 use std::{
     io,
     net::SocketAddr,
+    num::NonZero,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -162,9 +164,10 @@ impl Gateway {
             .max_blocking_threads(BLOCKING_THREADS)
             .enable_all()
             .build()?;
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let shared = Arc::new(Shared {
             shares: Arc::new(Shares::new(Load::lane_limit(&committee), config.limits.max_feeds)),
-            queue: Queue::default(),
+            queue: Queue::new(f64::from(config.limits.rise_per_core.get()) * cores as f64),
             waiters: Waiters::new(log.head()),
             metrics: Arc::new(Metrics::new(&mut registry)),
             runtime: runtime.handle().clone(),

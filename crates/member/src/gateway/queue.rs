@@ -14,6 +14,7 @@ use larkspur_api::Code;
 use parking_lot::{Condvar, Mutex};
 
 use super::{
+    ramp::Ramp,
     shares::{Client, Resource},
     submit::{self, Submission},
 };
@@ -31,20 +32,6 @@ const LATELY: Duration = Duration::from_secs(1);
 /// Overload that goes on for this long is no burst. Its client may then have in flight only what
 /// it has had confirmed `LATELY`, and a turn more, so that the lane holds about a second of work.
 const LASTING: Duration = Duration::from_secs(5);
-/// How many submissions a client may have checked at once, ahead of its pace.
-const SURGE: f64 = 2_048.0;
-/// A client's pace is what it has had checked `LATELY`, and this many a second more.
-const RISE: f64 = 12_000.0;
-/// How soon a line that is ahead of its pace is looked at again.
-const RECHECK: Duration = Duration::from_millis(2);
-
-/// Spreads a sudden flood over time, so that the committee's spare CPU can absorb it.
-#[derive(Clone, Copy)]
-struct Pacing {
-    credit: f64,
-    checked_lately: f64,
-    as_of: Instant,
-}
 
 /// How a client has used the checkers.
 #[derive(Default)]
@@ -56,23 +43,9 @@ pub(super) struct Record {
     forged_at: Option<Instant>,
     /// Its confirmations, each fading with age, as of when.
     confirmed: Option<(f64, Instant)>,
-    pacing: Option<Pacing>,
 }
 
 impl Record {
-    /// How many of `wanted` its pace allows now. They are charged to it.
-    fn take_credit(&mut self, wanted: usize, now: Instant) -> usize {
-        let it =
-            self.pacing.get_or_insert(Pacing { credit: SURGE, checked_lately: 0.0, as_of: now });
-        let passed = (now - it.as_of).div_duration_f64(LATELY);
-        let most = SURGE + it.checked_lately / 10.0;
-        it.credit = (it.credit + passed * (it.checked_lately + RISE)).min(most);
-        let count = if it.credit < wanted as f64 { 0 } else { wanted };
-        it.credit -= count as f64;
-        (it.checked_lately, it.as_of) = (it.checked_lately * (-passed).exp() + count as f64, now);
-        count
-    }
-
     pub(super) fn note_overload(&mut self, now: Instant) {
         self.overloaded = Some((self.overloading_since(now).unwrap_or(now), now));
     }
@@ -130,21 +103,28 @@ struct Line {
     busy: bool,
 }
 
-#[derive(Default)]
 struct Lines {
     by_connection: HashMap<u64, Line>,
     /// What the client last served had spent. A line opens no lower, so idling earns no credit.
     floor: Duration,
+    /// One for all lines, or more connections would bring a faster rise.
+    ramp: Ramp,
     closed: bool,
 }
 
-#[derive(Default)]
 pub(super) struct Queue {
     lines: Mutex<Lines>,
     work: Condvar,
 }
 
 impl Queue {
+    pub(super) fn new(rise_per_s: f64) -> Self {
+        let ramp = Ramp::new(rise_per_s, Instant::now());
+        let lines =
+            Lines { by_connection: HashMap::new(), floor: Duration::ZERO, ramp, closed: false };
+        Self { lines: Mutex::new(lines), work: Condvar::new() }
+    }
+
     /// How many more `client` may queue. A long line and a full lane absorb a burst, but under
     /// lasting overload they would only make every answer late, other clients' included.
     pub(super) fn room(&self, client: &Client, is_refusing: bool, now: Instant) -> usize {
@@ -184,15 +164,16 @@ impl Queue {
         while !lines.closed {
             let now = Instant::now();
             lines.shed_stale(now);
+            if let Some(wait) = lines.ramp.wait(now) {
+                self.work.wait_for(&mut lines, wait);
+                continue;
+            }
             let slices = lines.take_turn(now);
             if !slices.is_empty() {
+                lines.ramp.note_taken(slices.iter().map(|it| it.submissions.len()).sum());
                 return Some(slices);
             }
-            if lines.by_connection.is_empty() {
-                self.work.wait(&mut lines);
-            } else {
-                self.work.wait_for(&mut lines, RECHECK);
-            }
+            self.work.wait(&mut lines);
         }
         None
     }
@@ -255,9 +236,6 @@ impl Lines {
             if count == 0 {
                 break;
             }
-            if line.client.record.lock().take_credit(count, now) == 0 {
-                continue;
-            }
             (line.busy, left) = (true, left - count * weight);
             let (client, submissions) =
                 (line.client.clone(), line.waiting.drain(..count).collect());
@@ -275,6 +253,8 @@ fn refuse(submissions: impl IntoIterator<Item = Submission>, code: Code) {
 mod tests {
     use super::*;
     use crate::gateway::shares::tests::{client, shares};
+
+    const RISE_PER_S: f64 = 8_000.0;
 
     /// Plays `turns` turns, and says how many of each client's submissions were checked.
     fn served(queue: &Queue, clients: &[(Arc<Client>, u32)], turns: usize) -> Vec<usize> {
@@ -299,7 +279,7 @@ mod tests {
 
     #[test]
     fn clients_share_the_checkers_time_not_its_count() {
-        let (queue, shares) = (Queue::default(), shares());
+        let (queue, shares) = (Queue::new(RISE_PER_S), shares());
         let cheap_and_costly = [(client(&shares, 1, 1), 1), (client(&shares, 2, 1), 4)];
         backlog(&queue, &cheap_and_costly, 5_000);
         assert_eq!(served(&queue, &cheap_and_costly, 10), [8 * TURN, 2 * TURN]);
@@ -307,7 +287,7 @@ mod tests {
 
     #[test]
     fn an_origin_gains_nothing_by_opening_more_connections() {
-        let (queue, shares) = (Queue::default(), shares());
+        let (queue, shares) = (Queue::new(RISE_PER_S), shares());
         let clients =
             [(1, 1), (2, 1), (2, 2), (2, 3)].map(|(h, port)| (client(&shares, h, port), 1));
         backlog(&queue, &clients, 2_000);
@@ -316,7 +296,7 @@ mod tests {
 
     #[test]
     fn a_newcomer_goes_ahead_of_a_backlog_but_has_saved_nothing_up() {
-        let (queue, shares) = (Queue::default(), shares());
+        let (queue, shares) = (Queue::new(RISE_PER_S), shares());
         let clients = [(client(&shares, 1, 1), 1), (client(&shares, 2, 1), 1)];
         backlog(&queue, &clients[..1], 5_000);
         served(&queue, &clients, 10);
@@ -326,8 +306,21 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_over_many_connections_is_let_in_no_faster_than_the_ramp_allows() {
+        let (start, queue, shares) = (Instant::now(), Queue::new(RISE_PER_S), shares());
+        let clients = Vec::from_iter((0..8).map(|port| (client(&shares, 1, port), 1)));
+        backlog(&queue, &clients, 2 * TURN as u64);
+        for _ in 0..16 {
+            queue.end_turn(queue.begin_turn().unwrap());
+        }
+        assert_eq!(shares.used(Resource::Transactions), 0);
+        assert!(start.elapsed() > Duration::from_millis(200));
+    }
+
+    #[test]
     fn a_line_is_kept_short_for_as_long_as_its_client_is_being_refused() {
-        let (queue, client, start) = (Queue::default(), client(&shares(), 1, 1), Instant::now());
+        let (queue, client, start) =
+            (Queue::new(RISE_PER_S), client(&shares(), 1, 1), Instant::now());
         queue.push(Submission::dummies(&client, 96, start));
         client.record.lock().note_overload(start);
         assert_eq!(queue.room(&client, false, start), SHORT_LINE - 96);
@@ -337,7 +330,8 @@ mod tests {
 
     #[test]
     fn a_client_that_is_refused_for_long_may_have_in_flight_what_it_gets_confirmed_in_a_second() {
-        let (queue, client, start) = (Queue::default(), client(&shares(), 1, 1), Instant::now());
+        let (queue, client, start) =
+            (Queue::new(RISE_PER_S), client(&shares(), 1, 1), Instant::now());
         let _in_the_lane = Submission::dummies(&client, 1_000, start);
         let room_at = |ms| {
             let now = start + Duration::from_millis(ms);
@@ -352,7 +346,7 @@ mod tests {
 
     #[test]
     fn only_a_forger_is_refused_for_having_waited() {
-        let (queue, shares, start) = (Queue::default(), shares(), Instant::now());
+        let (queue, shares, start) = (Queue::new(RISE_PER_S), shares(), Instant::now());
         let (flooding, forging) = (client(&shares, 1, 1), client(&shares, 2, 1));
         queue.push(Submission::dummies(&flooding, 1, start));
         queue.push(Submission::dummies(&forging, 10, start));
