@@ -11,6 +11,7 @@ use audit::{
 };
 use bytes::Bytes;
 use prost::Message;
+use serde_json::{Value, json};
 
 use crate::Run;
 
@@ -51,6 +52,7 @@ pub const ALL: &[Doctoring] = &[
         let what = What::Broke { stream, code: "unreachable".to_owned() };
         run.events.insert(run.events.len() - 1, Event { at_ms: at_ms + 60_000, what });
     }),
+    ("a stream passes one over for 10 s, and then breaks in a fault", &[P4Answered], overtake),
     ("one answer comes twice", &[P4AnsweredOnce], |run| {
         run.events.insert(last_answer(run), run.events[last_answer(run)].clone());
     }),
@@ -201,6 +203,35 @@ fn withhold_last_answer(run: &mut Run) -> (u32, u64) {
     run.events
         .retain(|event| !matches!(event.what, What::Broke { stream: it, .. } if it == stream));
     (stream, at_ms)
+}
+
+/// Adds a sending that is never answered, 10 s before the last one to be confirmed, on its stream.
+fn overtake(run: &mut Run) {
+    let last_confirmed = run.events.iter().rev().find_map(|event| {
+        let What::Answered { stream, response } = &event.what else { return None };
+        let response = v1::SubmitResponse::decode(&response[..]).unwrap();
+        Some((*stream, response.confirmed.last()?.entries.last()?.number))
+    });
+    let (stream, number) = last_confirmed.unwrap();
+    let requests = run.events.iter().filter_map(|Event { at_ms, what }| match what {
+        What::Sent { stream: it, sendings } if *it == stream => Some((*at_ms, sendings)),
+        _ => None,
+    });
+    let mut sent = requests.flat_map(|(at_ms, all)| all.iter().map(move |&it| (at_ms, it)));
+    let (sent_ms, sending) = sent.nth(number as usize).unwrap();
+
+    let ended = run.events.pop().unwrap();
+    let at_ms = ended.at_ms;
+    run.faults += &fault_line(at_ms, Value::from("all"), "down");
+    run.events.extend([
+        Event { at_ms: sent_ms - 10_000, what: What::Sent { stream, sendings: vec![sending] } },
+        Event { at_ms, what: What::Broke { stream, code: "unreachable".to_owned() } },
+        ended,
+    ]);
+}
+
+fn fault_line(at_ms: u64, host: Value, change: &str) -> String {
+    json!({"at_ms": at_ms, "host": host, "change": change, "why": ""}).to_string() + "\n"
 }
 
 /// Changes the response in every `step`th event.
