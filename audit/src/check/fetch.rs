@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tokio::time::{Instant, timeout, timeout_at};
+use tonic::Streaming;
 
 use super::Survey;
 use crate::{
@@ -25,7 +26,9 @@ pub async fn rounds(
     patience: Duration,
 ) -> Result<(Vec<Bytes>, u64)> {
     let mut client = wire::ledger(&wire::endpoint(&committee.ledger.url)?);
-    let mut responses = client.rounds(v1::RoundsRequest { from_round: 1 }).await?.into_inner();
+    let call = client.rounds(v1::RoundsRequest { from_round: 1 });
+    let mut responses =
+        timeout(MAX_SILENCE, call).await.context("asking for rounds")??.into_inner();
     let deadline = Instant::now() + patience;
     let (mut inboxes, mut settled_height) = (Vec::new(), 0);
     while let Ok(response) = timeout_at(deadline, responses.message()).await {
@@ -43,14 +46,22 @@ pub async fn rounds(
 pub async fn batches(committee: &Committee, count: u64, mut take: impl FnMut(Bytes)) -> Result<()> {
     let mut client = wire::ledger(&wire::endpoint(&committee.ledger.url)?);
     let request = v1::FollowRequest { from: Some(From::Height(1)), headers_only: false };
-    let mut responses = client.follow(request).await?.into_inner();
-    let mut taken = 0;
-    while taken < count {
-        let response = timeout(MAX_SILENCE, responses.message()).await??;
-        if let Some(Item::Batch(batch)) = response.context("the ledger ended its feed")?.item {
-            take(batch);
-            taken += 1;
-        }
+    let call = client.follow(request);
+    let mut responses =
+        timeout(MAX_SILENCE, call).await.context("asking for batches")??.into_inner();
+    for height in 1..=count {
+        let batch = timeout(MAX_SILENCE, next_batch(&mut responses)).await;
+        take(batch.with_context(|| format!("waiting for height {height}"))??);
     }
     Ok(())
+}
+
+/// Skips rounds, which go on closing whether or not a batch comes.
+async fn next_batch(responses: &mut Streaming<v1::FollowResponse>) -> Result<Bytes> {
+    loop {
+        let response = responses.message().await?.context("the ledger ended its feed")?;
+        if let Some(Item::Batch(batch)) = response.item {
+            return Ok(batch);
+        }
+    }
 }
