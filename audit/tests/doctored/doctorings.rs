@@ -20,6 +20,8 @@ const LOG_TIME_AT: usize = 25;
 const OFFSET_END: usize = 45;
 /// A certified header ends with its signers and their signature.
 const SEAL_BYTES: usize = 16 + 48;
+/// As test.sh has it.
+const FAULT_MS: u64 = 3500;
 
 type Doctoring = (&'static str, &'static [Check], fn(&mut Run));
 
@@ -36,13 +38,14 @@ pub const ALL: &[Doctoring] = &[
         },
     ),
     ("a batch settles twice", &[P1SettledOnce, P2Chain], |run| {
-        let fullest = run.batches.iter().max_by_key(|batch| batch.len()).cloned();
-        run.batches.extend(fullest);
+        let again = fullest(run).clone();
+        run.batches.push(again);
     }),
     ("the log loses its tail in a crash", &[P6Kept, P2SettlesThere, RoundsChain], |run| {
         run.batches.truncate(run.batches.len() / 4);
     }),
     ("every wait is a second longer", &[P3Fast], |run| {
+        return_on_time(run);
         let made = run.events.iter_mut().filter(|event| matches!(event.what, What::Made { .. }));
         made.for_each(|event| event.at_ms -= 1000);
     }),
@@ -68,12 +71,10 @@ pub const ALL: &[Doctoring] = &[
         }
     }),
     ("a forged copy displaces the real one", &[P5Authentic, P2Chain], |run| {
-        let fullest = run.batches.iter_mut().max_by_key(|batch| batch.len()).unwrap();
-        flip(fullest, fullest.len() - 1);
+        let batch = fullest(run);
+        flip(batch, batch.len() - 1);
     }),
-    ("log time is past the expiries", &[P5Unexpired], |run| {
-        flip(run.batches.iter_mut().max_by_key(|batch| batch.len()).unwrap(), LOG_TIME_AT);
-    }),
+    ("log time is past the expiries", &[P5Unexpired], |run| flip(fullest(run), LOG_TIME_AT)),
     ("a member never comes back", &[P6Returns], |run| {
         deny(run, "unreachable", |question| matches!(question, Question::Status { member: 2 }));
     }),
@@ -189,6 +190,25 @@ fn flip(bytes: &mut Bytes, at: usize) {
     let mut changed = bytes.to_vec();
     changed[at] ^= 1;
     *bytes = changed.into();
+}
+
+/// Forced slots do not count: they may be void, and log time does not bound their expiries.
+fn fullest(run: &mut Run) -> &mut Bytes {
+    let unforced = |header: Header| header.count - header.forced;
+    let batches = run.batches.iter_mut();
+    batches.max_by_key(|batch| unforced(Header::read(&mut Input(batch)).unwrap())).unwrap()
+}
+
+/// Has each host back when its fault was to end. No wait is judged for 10 s after more than f were
+/// down, so in a short run a few late returns can leave none to judge.
+fn return_on_time(run: &mut Run) {
+    let lines = run.faults.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let ups: String = lines
+        .filter(|line| line["change"] == "down")
+        .map(|line| (line["at_ms"].as_u64().unwrap() + FAULT_MS, line["host"].clone()))
+        .map(|(at_ms, host)| fault_line(at_ms, host, "up"))
+        .collect();
+    run.faults += &ups;
 }
 
 fn last_answer(run: &Run) -> usize {
