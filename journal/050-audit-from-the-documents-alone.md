@@ -150,6 +150,23 @@ while other work kept all cores busy.
   within 3 s of it.
 - Its own failover stopped for good when a pending transaction was forced again. That showed as waits
   as long as a pause, which we first put down to a busy machine.
+- **A doctoring planted no violation, and failed CI.** It removed the record's last answer. In that run the
+  members took 6 s to start after the last kill, and the load had ended by then. So the last answer came 28 ms before
+  its stream broke in a fault, which excuses silence. The doctoring now removes the break too. A second reader broke
+  the check in eight ways. The new doctoring caught the four that the old one did. Three, in the rule about being
+  overtaken by 10 s, only a further doctoring catches, which we added.
+- **That run then hung for 80 minutes,** after all five servers had stopped. `faults.py` raised an exception on
+  SIGTERM. Raised inside `Popen.poll`, that can leave a lock held, and the script then kills its process and waits for
+  ever. At its real pace, on busy cores, the lock stayed held after 18 of 143,038 signals: about one stop of five hosts
+  in 1,600. **That is the likely cause, not a proven one.** It fits the logs, and we found no other that does: the shell's
+  part alone never hung in 3,000 tries. But we have no stack from the hang, and it came in the one run that had already failed.
+  The handler now sets a flag. `test.sh` waits 30 s for each host, then shows its state and kills it.
+- The checker could wait for ever too, for a batch that the ledger never sent, as each round began the wait anew.
+- Late returns from two faults could leave no wait for P3 to judge, and so none to doctor. That doctoring now
+  has every host back on time.
+
+The small run can still fail with nothing wrong. With the members of one half of the fork stopped for 5 s as they
+became ready, there was no evidence in four tries of four: that half certified or settled nothing in its time.
 
 P3 failed in some windows (p50 of up to 353 ms) while other work kept the 32 cores at a load of about
 100. That says nothing either way, and is why the small run reports waits without judging them.
