@@ -104,7 +104,7 @@ impl Default for Limits {
         Self {
             io_threads: NonZero::<usize>::MIN,
             checker_threads: NonZero::<usize>::MIN,
-            rise_per_core: const { NonZero::new(6_000).unwrap() },
+            rise_per_core: const { NonZero::new(3_000).unwrap() },
             max_connections: const { NonZero::new(512).unwrap() },
             max_feeds: 64,
             idle_timeout_seconds: const { NonZero::new(60).unwrap() },
