@@ -89,6 +89,7 @@ fn hand_over(shared: &Arc<Shared>, core: &Core, slices: &mut [Slice]) {
         let submissions = mem::take(&mut slice.submissions);
         let admitted =
             shared.waiters.admit(&shared.log, &shared.committee, submissions, refusing, expired);
+        slice.fresh = admitted.fresh.len();
         fresh.extend(admitted.fresh);
         lookup::answer_resubmissions(shared, &slice.client, admitted.certified);
         slice.cost += began.elapsed();

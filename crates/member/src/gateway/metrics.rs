@@ -11,7 +11,12 @@ use parking_lot::Mutex;
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
-    metrics::{counter::Counter, family::Family, gauge::ConstGauge, histogram::Histogram},
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::ConstGauge,
+        histogram::Histogram,
+    },
     registry::Registry,
 };
 
@@ -59,7 +64,7 @@ impl Metrics {
     }
 }
 
-/// The gauges, read when they are asked for.
+/// The figures that are read when they are asked for.
 pub(super) struct Gauges(pub(super) Arc<Shared>);
 
 impl fmt::Debug for Gauges {
@@ -99,6 +104,9 @@ impl Collector for Gauges {
                 used(Resource::BufferedBytes),
             ),
         ];
+        let held = ConstCounter::new(shared.queue.held().as_millis() as u64);
+        let (name, help) = ("larkspur_intake_held_ms", "Time that checkers waited for the ramp");
+        held.encode(encoder.encode_descriptor(name, help, None, held.metric_type())?)?;
         gauges.into_iter().try_for_each(|(name, help, value): (_, _, u64)| {
             let (name, gauge) = (format!("larkspur_{name}"), ConstGauge::new(value));
             gauge.encode(encoder.encode_descriptor(&name, help, None, gauge.metric_type())?)

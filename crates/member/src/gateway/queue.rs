@@ -1,5 +1,5 @@
-//! Submissions that wait for a checker: one line for each connection, served by start-time fair
-//! queueing over the time that checking them really took.
+//! Submissions that wait for a checker: one line for each connection, served by fair
+//! queueing over the time that checking them really took, as fast as the [`Ramp`] allows.
 //!
 //! A refusal is of use only if it is prompt. So a line is cut short as submissions arrive, and what
 //! has joined it is not refused for having waited, unless its client forges.
@@ -23,6 +23,8 @@ use super::{
 const TURN: usize = 256;
 /// How much of a turn a forger gets, as each of its signatures may need a check of its own.
 const FORGER_TURN: usize = 64;
+/// A slice that took longer met a pause, which is not its client's doing.
+const MAX_COST: Duration = Duration::from_millis(100);
 /// How long a forger's submission may wait.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// How long a line may be, if its client has lately been told that the member is overloaded, or
@@ -36,7 +38,7 @@ const LASTING: Duration = Duration::from_secs(5);
 /// How a client has used the checkers.
 #[derive(Default)]
 pub(super) struct Record {
-    /// The line of the client that has spent least goes next.
+    /// The line whose client will have spent least, after its turn, goes next.
     spent: Duration,
     /// When it was first and last told `overloaded`, with no pause longer than `LATELY` between.
     overloaded: Option<(Instant, Instant)>,
@@ -93,6 +95,10 @@ pub(super) struct Slice {
     pub(super) forger: bool,
     /// The checker's time that it has taken.
     pub(super) cost: Duration,
+    /// How many submissions it began with.
+    count: usize,
+    /// How many went to the core. The others cost the committee nothing.
+    pub(super) fresh: usize,
 }
 
 struct Line {
@@ -105,10 +111,15 @@ struct Line {
 
 struct Lines {
     by_connection: HashMap<u64, Line>,
-    /// What the client last served had spent. A line opens no lower, so idling earns no credit.
+    /// About what the waiting clients have spent. A line opens no lower, so idling earns no credit.
     floor: Duration,
+    /// What a submission cost in the last slice.
+    cost_each: Duration,
     /// One for all lines, or more connections would bring a faster rise.
     ramp: Ramp,
+    /// When the ramp last kept a checker waiting, and for how long it has in all.
+    held_at: Option<Instant>,
+    held: Duration,
     closed: bool,
 }
 
@@ -120,8 +131,15 @@ pub(super) struct Queue {
 impl Queue {
     pub(super) fn new(rise_per_s: f64) -> Self {
         let ramp = Ramp::new(rise_per_s, Instant::now());
-        let lines =
-            Lines { by_connection: HashMap::new(), floor: Duration::ZERO, ramp, closed: false };
+        let lines = Lines {
+            by_connection: HashMap::new(),
+            floor: Duration::ZERO,
+            cost_each: Duration::ZERO,
+            ramp,
+            held_at: None,
+            held: Duration::ZERO,
+            closed: false,
+        };
         Self { lines: Mutex::new(lines), work: Condvar::new() }
     }
 
@@ -166,11 +184,11 @@ impl Queue {
             lines.shed_stale(now);
             if let Some(wait) = lines.ramp.wait(now) {
                 self.work.wait_for(&mut lines, wait);
+                (lines.held_at, lines.held) = (Some(Instant::now()), lines.held + now.elapsed());
                 continue;
             }
             let slices = lines.take_turn(now);
             if !slices.is_empty() {
-                lines.ramp.note_taken(slices.iter().map(|it| it.submissions.len()).sum());
                 return Some(slices);
             }
             self.work.wait(&mut lines);
@@ -181,8 +199,13 @@ impl Queue {
     /// Charges each client for its slice, and says whether a full turn's work is still waiting.
     pub(super) fn end_turn(&self, slices: Vec<Slice>) -> bool {
         let mut lines = self.lines.lock();
-        let mut backlog = false;
-        for Slice { client, cost, .. } in slices {
+        let (mut backlog, competing) = (false, lines.by_connection.len() as u32);
+        for Slice { client, cost, count, fresh, .. } in slices {
+            let cost = cost.min(MAX_COST);
+            lines.cost_each = cost / count as u32;
+            lines.ramp.note_taken(fresh);
+            // By a newcomer's share, or short lines that keep opening could pass a long one for ever.
+            lines.floor += cost / (competing + 1);
             // An origin's connections divide one share among them.
             client.record.lock().spent += cost * client.siblings() as u32;
             if let Some(line) = lines.by_connection.get_mut(&client.connection.id) {
@@ -192,6 +215,11 @@ impl Queue {
         }
         backlog
             || lines.by_connection.values().map(|line| line.waiting.len()).sum::<usize>() >= TURN
+    }
+
+    /// How long checkers have waited for the ramp.
+    pub(super) fn held(&self) -> Duration {
+        self.lines.lock().held
     }
 
     /// Refuses what waits.
@@ -210,11 +238,13 @@ impl Queue {
 }
 
 impl Lines {
-    /// Refuses what forgers have had waiting too long, and forgets empty lines.
+    /// Refuses what forgers have had waiting too long, and forgets empty lines. Waiting for the
+    /// ramp does not count, or one forgery would cost a relay the rest of its burst.
     fn shed_stale(&mut self, now: Instant) {
+        let was_held = self.held_at.is_some_and(|at| now - at < PATIENCE);
         self.by_connection.retain(|_, Line { client, waiting, busy }| {
             let stale = waiting.partition_point(|queued| now - queued.ticket.arrived > PATIENCE);
-            if stale > 0 && client.record.lock().is_forger(now) {
+            if stale > 0 && !was_held && client.record.lock().is_forger(now) {
                 client.record.lock().note_overload(now);
                 refuse(waiting.drain(..stale), Code::Overloaded);
             }
@@ -226,8 +256,11 @@ impl Lines {
         let free = self.by_connection.values_mut().filter(|line| !line.busy);
         let spent = |line: &Line| line.client.record.lock().spent;
         let mut free: Vec<_> = free.map(|line| (spent(line), line)).collect();
-        free.sort_by_key(|&(spent, _)| spent);
-        self.floor = free.first().map_or(self.floor, |&(spent, _)| spent.max(self.floor));
+        self.floor = free.iter().map(|&(spent, _)| spent).min().unwrap_or_default().max(self.floor);
+        // By what it has spent so far, a short line would wait for a turn of each that had just opened.
+        free.sort_by_cached_key(|(spent, line)| {
+            *spent + self.cost_each * (line.waiting.len().min(TURN) * line.client.siblings()) as u32
+        });
         let (mut slices, mut left) = (Vec::new(), TURN);
         for (_, line) in free {
             let forger = line.client.record.lock().is_forger(now);
@@ -239,7 +272,14 @@ impl Lines {
             (line.busy, left) = (true, left - count * weight);
             let (client, submissions) =
                 (line.client.clone(), line.waiting.drain(..count).collect());
-            slices.push(Slice { client, submissions, forger, cost: Duration::ZERO });
+            slices.push(Slice {
+                client,
+                submissions,
+                forger,
+                cost: Duration::ZERO,
+                count,
+                fresh: 0,
+            });
         }
         slices
     }
@@ -250,111 +290,4 @@ fn refuse(submissions: impl IntoIterator<Item = Submission>, code: Code) {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::gateway::shares::tests::{client, shares};
-
-    const RISE_PER_S: f64 = 8_000.0;
-
-    /// Plays `turns` turns, and says how many of each client's submissions were checked.
-    fn served(queue: &Queue, clients: &[(Arc<Client>, u32)], turns: usize) -> Vec<usize> {
-        let mut served = vec![0; clients.len()];
-        for _ in 0..turns {
-            let mut slices = queue.lines.lock().take_turn(Instant::now());
-            for slice in &mut slices {
-                let at = clients.iter().position(|(it, _)| Arc::ptr_eq(it, &slice.client)).unwrap();
-                served[at] += slice.submissions.len();
-                slice.cost = Duration::from_micros(slice.submissions.len() as u64) * clients[at].1;
-            }
-            queue.end_turn(slices);
-        }
-        served
-    }
-
-    fn backlog(queue: &Queue, clients: &[(Arc<Client>, u32)], count: u64) {
-        clients
-            .iter()
-            .for_each(|(it, _)| queue.push(Submission::dummies(it, count, Instant::now())));
-    }
-
-    #[test]
-    fn clients_share_the_checkers_time_not_its_count() {
-        let (queue, shares) = (Queue::new(RISE_PER_S), shares());
-        let cheap_and_costly = [(client(&shares, 1, 1), 1), (client(&shares, 2, 1), 4)];
-        backlog(&queue, &cheap_and_costly, 5_000);
-        assert_eq!(served(&queue, &cheap_and_costly, 10), [8 * TURN, 2 * TURN]);
-    }
-
-    #[test]
-    fn an_origin_gains_nothing_by_opening_more_connections() {
-        let (queue, shares) = (Queue::new(RISE_PER_S), shares());
-        let clients =
-            [(1, 1), (2, 1), (2, 2), (2, 3)].map(|(h, port)| (client(&shares, h, port), 1));
-        backlog(&queue, &clients, 2_000);
-        assert_eq!(served(&queue, &clients, 12), [6 * TURN, 2 * TURN, 2 * TURN, 2 * TURN]);
-    }
-
-    #[test]
-    fn a_newcomer_goes_ahead_of_a_backlog_but_has_saved_nothing_up() {
-        let (queue, shares) = (Queue::new(RISE_PER_S), shares());
-        let clients = [(client(&shares, 1, 1), 1), (client(&shares, 2, 1), 1)];
-        backlog(&queue, &clients[..1], 5_000);
-        served(&queue, &clients, 10);
-        backlog(&queue, &clients[1..], 5_000);
-        assert_eq!(served(&queue, &clients, 1), [0, TURN]);
-        assert_eq!(served(&queue, &clients, 4), [2 * TURN, 2 * TURN]);
-    }
-
-    #[test]
-    fn a_flood_over_many_connections_is_let_in_no_faster_than_the_ramp_allows() {
-        let (start, queue, shares) = (Instant::now(), Queue::new(RISE_PER_S), shares());
-        let clients = Vec::from_iter((0..8).map(|port| (client(&shares, 1, port), 1)));
-        backlog(&queue, &clients, 2 * TURN as u64);
-        for _ in 0..16 {
-            queue.end_turn(queue.begin_turn().unwrap());
-        }
-        assert_eq!(shares.used(Resource::Transactions), 0);
-        assert!(start.elapsed() > Duration::from_millis(200));
-    }
-
-    #[test]
-    fn a_line_is_kept_short_for_as_long_as_its_client_is_being_refused() {
-        let (queue, client, start) =
-            (Queue::new(RISE_PER_S), client(&shares(), 1, 1), Instant::now());
-        queue.push(Submission::dummies(&client, 96, start));
-        client.record.lock().note_overload(start);
-        assert_eq!(queue.room(&client, false, start), SHORT_LINE - 96);
-        assert_eq!(queue.room(&client, false, start + LATELY), usize::MAX);
-        assert_eq!(queue.room(&client, true, start + LATELY), SHORT_LINE - 96);
-    }
-
-    #[test]
-    fn a_client_that_is_refused_for_long_may_have_in_flight_what_it_gets_confirmed_in_a_second() {
-        let (queue, client, start) =
-            (Queue::new(RISE_PER_S), client(&shares(), 1, 1), Instant::now());
-        let _in_the_lane = Submission::dummies(&client, 1_000, start);
-        let room_at = |ms| {
-            let now = start + Duration::from_millis(ms);
-            client.record.lock().note_overload(now);
-            client.record.lock().note_confirmed(20, now);
-            queue.room(&client, false, now)
-        };
-        assert!((0..5_000).step_by(10).all(|ms| room_at(ms) == SHORT_LINE));
-        assert!((room_at(5_000) + 1_000 - TURN).abs_diff(2_000) < 20);
-        assert_eq!(room_at(6_000), SHORT_LINE, "after a pause, it is a new burst");
-    }
-
-    #[test]
-    fn only_a_forger_is_refused_for_having_waited() {
-        let (queue, shares, start) = (Queue::new(RISE_PER_S), shares(), Instant::now());
-        let (flooding, forging) = (client(&shares, 1, 1), client(&shares, 2, 1));
-        queue.push(Submission::dummies(&flooding, 1, start));
-        queue.push(Submission::dummies(&forging, 10, start));
-        flooding.record.lock().note_overload(start);
-        forging.record.lock().note_forgery(start);
-        for (after_ms, left) in [(500, 11), (501, 1), (60_000, 1)] {
-            queue.lines.lock().shed_stale(start + Duration::from_millis(after_ms));
-            assert_eq!(shares.used(Resource::Transactions), left);
-        }
-    }
-}
+mod tests;

@@ -15,7 +15,7 @@ const SAVED: Duration = Duration::from_millis(125);
 pub(super) struct Ramp {
     rise_per_s: f64,
     recent_per_s: f64,
-    /// In transactions. A turn is taken whole, so this can be negative by one turn's.
+    /// In transactions. A turn is taken whole, so this can be negative by a turn of each checker.
     credit: f64,
     as_of: Instant,
 }
@@ -70,7 +70,7 @@ mod tests {
     }
 
     #[test]
-    fn neither_an_old_pace_nor_a_long_rest_lets_a_flood_in_faster() {
+    fn after_a_long_rest_a_flood_is_let_in_as_slowly_as_at_first() {
         let taken = taken(&[&[256; 5][..], &[0; 10], &[256]].concat());
         assert!(taken[15].abs_diff(taken[0]) <= 256, "{taken:?}");
     }

@@ -27,6 +27,23 @@ async fn connect_from(host: [u8; 4], to: SocketAddr) -> TcpStream {
 }
 
 #[tokio::test]
+async fn a_sudden_flood_waits_for_the_ramp_and_is_answered_when_the_member_stops() {
+    let mut rig = Rig::with(4, |config| {
+        config.limits.rise_per_core = NonZero::<u32>::MIN;
+        config.limits.checker_threads = NonZero::new(2).unwrap();
+    });
+    let (mut flooder, flood) = (rig.stream().await, rig.transactions(10_000));
+    flooder.send(&flood).await;
+    until(async || rig.in_flight().await == 10_000).await;
+    until(async || gauge(&rig, "larkspur_intake_held_ms_total").await > 0).await;
+    drop(rig.gateway);
+    let taken: usize =
+        std::iter::from_fn(|| rig.submissions.try_recv().ok()).map(|it| it.len()).sum();
+    assert!((1..10_000).contains(&taken), "{taken}");
+    assert_eq!(flooder.outcomes().await, vec![Err(Code::ShuttingDown); 10_000]);
+}
+
+#[tokio::test]
 async fn a_heavy_client_fills_its_share_and_a_light_one_is_still_served() {
     let mut rig = Rig::with(100, |_| ());
     let limit = Load::lane_limit(&rig.fixture.committee).transactions;
