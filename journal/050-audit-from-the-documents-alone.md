@@ -131,8 +131,8 @@ These are the p50s, in ms, of the transactions that were *not* in the burst. At 
 
 Two of the runs with all up broke P3's p99 as well. It is not the audit's case: this burst is spread over all members, and
 they share the machine's cores. But it shows that nothing keeps ordinary traffic ahead of a burst that fits in the
-lanes. Our own tests of bursts asked that all be confirmed and that P3 return, not that it hold meanwhile. **This is
-open.** The remedy that we would try first is to pace each client by its recent rate, which would make a burst itself slower.
+lanes. Our own tests of bursts asked that all be confirmed and that P3 return, not that it hold meanwhile. [Journal 078](078-let-intake-rise-gradually.md)
+deals with the audit's case, a flood at one member. **A burst that is spread over all of them is still open.**
 
 A run that is to settle the first needs recorders with a third core. One for the second needs clocks that are set
 between seeds.
