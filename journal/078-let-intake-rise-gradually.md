@@ -85,8 +85,15 @@ In the first version of the ramp. Each now has a test, which fails without its f
   to the late recorder. Shared cores lend the busy members the idle ones' time. Pinned, it showed at once.
 - We expected pacing to lose: a median ignores a short spike, but not a long swell. That holds only while the spike is short.
 
+## The audit, on one machine
+
+It was repeated at `3b22e66` with a rise of 6,000 ([the results](../docs/promises.md#results)). In calm times the others' p50 during a flood
+was 72 to 84 ms, and once 133, against 133 to 192 with the ramp idle. But one flood came while ten members were returning, and p50
+was 425 ms for 1.9 s. And P3 failed for 28 s after a split, with the ramp or without. Those runs had no network delay, and their disks were in memory.
+
 ## What is left
 
+- A fixed rise assumes some spare CPU. One that followed the members' waits might cope where there is none.
 - **It has not run on separate machines.** That the rise should grow with the cores is reasoned, not measured.
 - Members that share a machine each count all its cores, so `larkspur bench` hardly meets the ramp.
 - A flood that lasts, or is spread over many members, gets past it. So does `--burst`, which also shares its streams with
