@@ -10,7 +10,10 @@ use std::{
 use bytes::Bytes;
 use rustix::fs::FallocateFlags;
 
-use crate::error::{At, Error, is_media_error};
+use crate::{
+    error::{At, Error},
+    reads::read_some,
+};
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of this.
 pub const BLOCK_BYTES: usize = 4096;
@@ -64,8 +67,14 @@ impl BlockFile {
         self.read(0, usize::MAX)
     }
 
-    /// Returns fewer bytes if the file ends sooner. A block that the device cannot read comes back
-    /// as zeros, so that it fails its checksum like any other damage.
+    /// The bytes from `offset` on, without the blocks of zeros at the end.
+    pub fn read_used(&self, offset: u64) -> Result<Bytes, Error> {
+        let bytes = self.read(offset, usize::MAX)?;
+        let last = bytes.chunks(BLOCK_BYTES).rposition(|it| *it != [0; BLOCK_BYTES][..it.len()]);
+        Ok(bytes.slice(..last.map_or(0, |last| bytes.len().min((last + 1) * BLOCK_BYTES))))
+    }
+
+    /// Returns fewer bytes if the file ends sooner.
     pub fn read(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
         // `len` may have come from the disk, so it alone must not size the buffer.
         let left = self.file.metadata().at(&self.path)?.len().saturating_sub(offset);
@@ -77,34 +86,16 @@ impl BlockFile {
         let wanted = (skip + len).next_multiple_of(BLOCK_BYTES);
         let mut buffer = vec![0; wanted + BLOCK_BYTES];
         let start = aligned_start(&buffer);
-        let read =
-            |blocks: &mut [u8], at: u64| self.file.read_at(blocks, offset - skip as u64 + at);
-        let filled = fill(&mut buffer[start..start + wanted], read).at(&self.path)?;
+        let mut filled: usize = 0;
+        while filled < wanted && filled.is_multiple_of(BLOCK_BYTES) {
+            let (rest, at) = (&mut buffer[start + filled..start + wanted], offset - skip as u64);
+            match read_some(&self.file, &self.path, rest, at + filled as u64)? {
+                0 => break,
+                bytes => filled += bytes,
+            }
+        }
         Ok(Bytes::from(buffer).slice(start + skip..start + filled.clamp(skip, skip + len)))
     }
-}
-
-/// Fills `blocks` until the file ends, and returns how far it got.
-fn fill(
-    blocks: &mut [u8],
-    read: impl Fn(&mut [u8], u64) -> io::Result<usize>,
-) -> io::Result<usize> {
-    let (mut filled, mut step) = (0, blocks.len());
-    while filled < blocks.len() && filled.is_multiple_of(BLOCK_BYTES) {
-        let end = blocks.len().min(filled + step);
-        match read(&mut blocks[filled..end], filled as u64) {
-            Ok(0) => break,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            // One bad block fails the whole request, so the rest is read a block at a time.
-            Err(error) if is_media_error(&error) && step > BLOCK_BYTES => step = BLOCK_BYTES,
-            Err(error) if is_media_error(&error) => {
-                blocks[filled..end].fill(0);
-                filled = end;
-            }
-            result => filled += result?,
-        }
-    }
-    Ok(filled)
 }
 
 /// How far into `buffer` the first aligned address is.
@@ -138,17 +129,5 @@ mod tests {
         let file = BlockFile::to_read(dir.path().join("file")).unwrap();
         assert_eq!(file.read(6, 1 << 60).unwrap(), [7; BLOCK_BYTES - 6][..]);
         assert!(file.read(u64::MAX, 1 << 60).unwrap().is_empty());
-    }
-
-    #[test]
-    fn a_block_that_the_device_cannot_read_costs_only_itself() {
-        let read = |blocks: &mut [u8], at: u64| {
-            blocks.fill(7);
-            let is_bad = (at..at + blocks.len() as u64).contains(&(BLOCK_BYTES as u64));
-            if is_bad { Err(rustix::io::Errno::IO.into()) } else { Ok(blocks.len()) }
-        };
-        let mut blocks = vec![1; 3 * BLOCK_BYTES];
-        assert_eq!(fill(&mut blocks, read).unwrap(), blocks.len());
-        assert!(blocks == [[7; BLOCK_BYTES], [0; BLOCK_BYTES], [7; BLOCK_BYTES]].concat());
     }
 }

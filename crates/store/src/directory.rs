@@ -1,16 +1,26 @@
-//! The data directory: its lock, the names of its files, and a count of the damage found in it.
+//! The data directory: its lock, the names of its files, a count of the damage found in it, and the
+//! place for files that the store cannot use.
 
 use std::{
+    collections::BTreeSet,
+    fmt::Display,
     fs::{self, File, TryLockError},
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
-use crate::error::{At, Error, OpenError};
+use crate::{
+    error::{At, Error, NO_PANIC, OpenError, UnlessDamaged},
+    reads::read_file,
+};
 
 pub const MANIFESTS: [&str; 2] = ["manifest", "manifest.copy"];
 pub const SAFETY_FILES: [&str; 2] = ["safety.0", "safety.1"];
+pub const END_NOTE: &str = "log.end";
 const SET_ASIDE: &str = "set-aside";
 
 /// The kinds of numbered file.
@@ -39,6 +49,8 @@ pub struct Directory {
     path: PathBuf,
     handle: File,
     damage_found: AtomicU64,
+    /// The folder in `set-aside/` that is being filled, once there is one.
+    aside: Mutex<Option<PathBuf>>,
 }
 
 impl Directory {
@@ -52,7 +64,12 @@ impl Directory {
             Err(TryLockError::WouldBlock) => return Err(OpenError::Locked(path.into())),
             Err(TryLockError::Error(cause)) => Err(cause).at(path)?,
         }
-        Ok(Self { path: path.into(), handle, damage_found: AtomicU64::new(0) })
+        Ok(Self {
+            path: path.into(),
+            handle,
+            damage_found: AtomicU64::new(0),
+            aside: Mutex::default(),
+        })
     }
 
     pub fn named(&self, name: &str) -> PathBuf {
@@ -90,8 +107,7 @@ impl Directory {
     /// Replaces a small file, atomically and durably.
     pub fn replace(&self, path: &Path, bytes: &[u8]) -> Result<(), Error> {
         let next = path.with_added_extension("next");
-        let mut file = File::create(&next).at(&next)?;
-        file.write_all(bytes).and_then(|()| file.sync_all()).at(&next)?;
+        write_synced(&next, bytes)?;
         fs::rename(&next, path).at(path)?;
         self.sync()
     }
@@ -107,7 +123,7 @@ impl Directory {
     }
 
     /// Tells the operator of damage that has just been found, and of what is done about it.
-    pub fn report(&self, damage: &Error, remedy: &str) {
+    pub fn report(&self, damage: &impl Display, remedy: &str) {
         self.damage_found.fetch_add(1, Relaxed);
         tracing::warn!(%damage, remedy, "found damage on the disk");
     }
@@ -121,22 +137,60 @@ impl Directory {
         Ok(self.names()?.iter().any(|name| Kind::ALL.iter().any(|it| name.ends_with(it.suffix()))))
     }
 
-    /// Moves the log and its indexes to `set-aside/`, replacing what was there. The safety state
-    /// stays. The manifests go first, so that the next start finishes the job after a crash.
+    /// Moves the log and its indexes to `set-aside/`. The safety state stays. The manifests go
+    /// first, so that the next start finishes the job after a crash.
     pub fn set_log_aside(&self) -> Result<(), Error> {
-        let aside = self.named(SET_ASIDE);
-        unless_missing(fs::remove_dir_all(&aside)).at(&aside)?;
-        fs::create_dir(&aside).at(&aside)?;
-        let keep = |path: PathBuf| {
-            let kept = aside.join(path.file_name().unwrap_or_default());
-            unless_missing(fs::rename(&path, kept)).at(&path)
-        };
-        MANIFESTS.into_iter().try_for_each(|name| keep(self.named(name)))?;
-        self.sync()?;
+        self.move_aside(MANIFESTS.map(|name| self.named(name)))?;
+        let mut files = vec![self.named(END_NOTE)];
         for kind in Kind::ALL {
-            self.numbers(kind)?.into_iter().try_for_each(|it| keep(self.numbered(kind, it)))?;
+            files.extend(self.numbers(kind)?.into_iter().map(|it| self.numbered(kind, it)));
         }
-        self.sync()
+        self.move_aside(files)
+    }
+
+    /// Durably moves those of these files that exist to `set-aside/` (W16).
+    pub fn move_aside(&self, paths: impl IntoIterator<Item = PathBuf>) -> Result<(), Error> {
+        let mut folders = BTreeSet::new();
+        for path in paths {
+            if path.try_exists().at(&path)? {
+                let place = self.place_aside(&path)?;
+                fs::rename(&path, &place).at(&path)?;
+                folders.extend([place.with_file_name("."), self.path.clone()]);
+            }
+        }
+        // A folder sorts after its parent, and must be synced first.
+        folders.iter().rev().try_for_each(|folder| sync_folder(folder).at(folder))
+    }
+
+    /// Durably copies a small file to `set-aside/`, if it exists, so that it can be replaced.
+    pub fn copy_aside(&self, path: &Path) -> Result<(), Error> {
+        read_file(path).unless_damaged()?.map_or(Ok(()), |bytes| self.write_aside(path, &bytes))
+    }
+
+    /// Durably keeps `bytes` in `set-aside/`, under the file name of `path`.
+    pub fn write_aside(&self, path: &Path, bytes: &[u8]) -> Result<(), Error> {
+        let place = self.place_aside(path)?;
+        write_synced(&place, bytes)?;
+        sync_folder(&place.with_file_name(".")).at(&place)
+    }
+
+    /// A path in `set-aside/` that has the file name of `path`, and is not taken.
+    fn place_aside(&self, path: &Path) -> Result<PathBuf, Error> {
+        let name = path.file_name().unwrap_or_default();
+        let mut folder = self.aside.lock().expect(NO_PANIC);
+        if let Some(place) = folder.as_ref().filter(|it| it.is_dir()).map(|it| it.join(name))
+            && !place.try_exists().at(&place)?
+        {
+            return Ok(place);
+        }
+        let numbered = |number: u64| self.named(SET_ASIDE).join(number.to_string());
+        let mut number = 1;
+        while numbered(number).try_exists().at(&numbered(number))? {
+            number += 1;
+        }
+        let new = folder.insert(numbered(number));
+        create_durably(new).at(new)?;
+        Ok(new.join(name))
     }
 }
 
@@ -151,7 +205,16 @@ fn create_durably(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_durably(parent)?;
     fs::create_dir_all(path)?;
-    File::open(parent)?.sync_all()
+    sync_folder(parent)
+}
+
+fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn write_synced(path: &Path, bytes: &[u8]) -> Result<(), Error> {
+    let mut file = File::create(path).at(path)?;
+    file.write_all(bytes).and_then(|()| file.sync_all()).at(path)
 }
 
 fn unless_missing(result: io::Result<()>) -> io::Result<()> {

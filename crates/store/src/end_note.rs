@@ -4,24 +4,19 @@
 //! before. The note is written after the frame's sync and is not synced itself, so it costs no
 //! time. A power loss may leave it behind, but it never says anything false.
 
-use std::{
-    fs::{self, File},
-    os::unix::fs::FileExt,
-    path::PathBuf,
-};
+use std::{fs::File, os::unix::fs::FileExt, path::PathBuf};
 
 use bytes::Bytes;
 use larkspur_proof::codec::Codec;
 
 use crate::{
     checksum::{seal, unseal},
-    directory::Directory,
+    directory::{Directory, END_NOTE},
     error::{At, Error},
     frame::LogId,
+    reads::read_file,
     safety::LogPosition,
 };
-
-const NAME: &str = "log.end";
 
 pub struct EndNote {
     file: File,
@@ -32,16 +27,16 @@ pub struct EndNote {
 impl EndNote {
     /// Fails if the note is missing, damaged or about another log.
     pub fn read(directory: &Directory, log_id: &LogId) -> Result<LogPosition, Error> {
-        let path = directory.named(NAME);
-        let sealed = fs::read(&path).at_needed(&path)?;
+        let path = directory.named(END_NOTE);
+        let sealed = read_file(&path)?;
         let end = unseal(&sealed).and_then(|note| note.strip_prefix(log_id));
         let end = end.and_then(|end| LogPosition::from_bytes(Bytes::copy_from_slice(end)).ok());
-        end.ok_or_else(|| Error::damaged(&path, "bad checksum"))
+        end.ok_or_else(|| Error::damaged(&path, "bad checksum, or it is another log's"))
     }
 
     /// Replaces the note durably, because a damaged log may now end before what it said.
     pub fn create(directory: &Directory, log_id: LogId, end: LogPosition) -> Result<Self, Error> {
-        let path = directory.named(NAME);
+        let path = directory.named(END_NOTE);
         directory.replace(&path, &encode(&log_id, end))?;
         Ok(Self { file: File::options().write(true).open(&path).at(&path)?, path, log_id })
     }

@@ -21,6 +21,12 @@ pub struct Damage {
     pub what: String,
 }
 
+impl Damage {
+    pub(crate) fn misplaced(path: &Path) -> Self {
+        Self { path: path.into(), what: "it belongs to another store, or to another place".into() }
+    }
+}
+
 /// Why an open store could not read or write.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -30,6 +36,14 @@ pub enum Error {
     /// See [`OpenError::Unreadable`].
     #[error("{} is intact, but was written by a build with another format", .0.display())]
     Unreadable(PathBuf),
+    /// The device failed a read. That says nothing of the stored bytes, so it is not damage (W15).
+    #[error("the disk cannot read {}: {cause}", path.display())]
+    ReadFailed {
+        /// The file.
+        path: PathBuf,
+        /// What the operating system said.
+        cause: Arc<io::Error>,
+    },
     /// There is no room for a write.
     #[error("the disk is full: cannot write {}", .0.display())]
     Full(PathBuf),
@@ -82,6 +96,9 @@ pub enum OpenError {
         /// The member that tried to now.
         expected: MemberId,
     },
+    /// The directory has files of several stores, and it is not clear which are misplaced.
+    #[error("{} mixes the files of different stores: {}", .0.display(), .1)]
+    Mixed(PathBuf, String),
     /// The disk failed or is full.
     #[error(transparent)]
     Disk(Error),
@@ -111,8 +128,8 @@ impl Error {
     }
 }
 
-/// Whether the device or the file system says that stored bytes are unreadable or corrupt.
-pub(crate) fn is_media_error(error: &io::Error) -> bool {
+/// Whether the device or the file system failed, rather than refused.
+fn is_media_error(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
@@ -120,6 +137,9 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
 pub(crate) trait UnlessDamaged<T> {
     /// Turns damage into `None`, and passes every other error on.
     fn unless_damaged(self) -> Result<Option<T>, Error>;
+
+    /// The same for a failed read too. Only for code that will try again, and gives nothing up.
+    fn unless_damaged_or_unread(self) -> Result<Option<T>, Error>;
 }
 
 impl<T> UnlessDamaged<T> for Result<T, Error> {
@@ -127,6 +147,13 @@ impl<T> UnlessDamaged<T> for Result<T, Error> {
         match self {
             Err(Error::Damaged(_)) => Ok(None),
             result => result.map(Some),
+        }
+    }
+
+    fn unless_damaged_or_unread(self) -> Result<Option<T>, Error> {
+        match self {
+            Err(Error::ReadFailed { .. }) => Ok(None),
+            result => result.unless_damaged(),
         }
     }
 }
@@ -152,7 +179,9 @@ impl<T> At<T> for io::Result<T> {
             Err(io::ErrorKind::NotFound) => Err(Error::damaged(path, "the file is missing")),
             Err(io::ErrorKind::UnexpectedEof) => Err(Error::damaged(path, "the file is too short")),
             _ => match self {
-                Err(cause) if is_media_error(&cause) => Err(Error::damaged(path, cause)),
+                Err(cause) if is_media_error(&cause) => {
+                    Err(Error::ReadFailed { path: path.into(), cause: Arc::new(cause) })
+                }
                 result => result.at(path),
             },
         }

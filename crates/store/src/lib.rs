@@ -4,8 +4,8 @@
 //! The log is a sequence of files, and a file is a sequence of frames. One [`Writer::commit`]
 //! appends one frame and, in parallel, overwrites the two copies of the safety state. Damage is
 //! repaired, not fatal: derived data is rebuilt, and a damaged batch is replaced through the
-//! [`Repairer`]. `docs/spec/storage.md` gives the layouts, and numbers the rules (W1 to W13) that
-//! the code cites. To audit what survives, read `safety/slots.rs`, `writer.rs`, `replay.rs` and
+//! [`Repairer`]. `docs/spec/storage.md` gives the layouts, and numbers the rules (W1 to W16) that
+//! the code cites. To audit what survives, read `safety/found.rs`, `writer.rs`, `replay.rs` and
 //! `open.rs`.
 
 mod block_file;
@@ -14,7 +14,10 @@ mod checksum;
 mod directory;
 mod end_note;
 mod error;
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
 mod frame;
+mod identity;
 mod ids;
 pub mod key_file;
 mod log;
@@ -23,6 +26,7 @@ mod manifest;
 mod open;
 mod options;
 mod reader;
+mod reads;
 mod record;
 mod repair;
 mod replay;
@@ -33,6 +37,7 @@ mod tail;
 mod writer;
 
 pub use error::{Damage, Error, OpenError};
+pub use identity::StoreId;
 pub use ids::Ids;
 pub use open::Store;
 pub use options::{Options, ResumesFrom};

@@ -3,7 +3,6 @@
 
 use std::{
     collections::VecDeque,
-    fs,
     sync::{
         Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -17,10 +16,13 @@ use larkspur_proof::{Batch, CertifiedHeader, Header, Height, codec::Codec};
 use crate::{
     block_file::BlockFile,
     catalog::{self, Catalog, Summary},
-    checksum::unseal,
+    checksum::{seal, unseal},
     directory::{Directory, Kind},
-    error::{At, Error, NO_PANIC, UnlessDamaged},
+    error::{Damage, Error, NO_PANIC, UnlessDamaged},
     frame::{self, Extent, FoundFrame, LogId},
+    identity::StoreId,
+    manifest::Manifest,
+    reads::read_file,
     record::{self, BatchInfo, BatchMetadata, BatchRef, CertifiedRef, RecordRef, ShortId},
     tail::Preamble,
 };
@@ -55,6 +57,7 @@ impl Stored {
 /// No file stays open between reads.
 pub struct Log {
     pub directory: Arc<Directory>,
+    pub store: StoreId,
     pub id: LogId,
     pub retention: Mutex<Retention>,
     /// The highest file in which a read has failed. The writer appends no more to it.
@@ -66,15 +69,19 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(
-        directory: Arc<Directory>,
-        id: LogId,
-        first_file: u64,
-        wake: SyncSender<()>,
-    ) -> Self {
+    pub fn new(directory: Arc<Directory>, manifest: &Manifest, wake: SyncSender<()>) -> Self {
         let (retention, damaged_file, cache) = Default::default();
-        let catalog = RwLock::new(Catalog::starting_at(first_file));
-        Self { directory, id, retention, damaged_file, catalog, cache, wake }
+        let catalog = RwLock::new(Catalog::starting_at(manifest.first_file));
+        Self {
+            directory,
+            store: manifest.store,
+            id: manifest.log_id,
+            retention,
+            damaged_file,
+            catalog,
+            cache,
+            wake,
+        }
     }
 
     pub fn catalog(&self) -> RwLockReadGuard<'_, Catalog> {
@@ -274,6 +281,10 @@ impl Log {
             (Err(Error::Damaged(_)), Stored::InLog(certified)) => {
                 Ok(self.value::<BatchMetadata>(certified.batch.metadata)?.header)
             }
+            (Err(error @ Error::ReadFailed { .. }), Stored::InLog(certified)) => {
+                let metadata = self.value::<BatchMetadata>(certified.batch.metadata);
+                metadata.map(|metadata| metadata.header).map_err(|_| error)
+            }
             (certified, _) => Ok(certified?.header.clone()),
         }
     }
@@ -298,9 +309,23 @@ impl Log {
 
     fn replacement_bytes(&self, height: Height) -> Result<Bytes, Error> {
         let path = self.directory.numbered(Kind::Replacement, height.0);
-        let sealed = Bytes::from(fs::read(&path).at_needed(&path)?);
-        let bytes = unseal(&sealed).filter(|bytes| !bytes.is_empty());
-        Ok(sealed.slice_ref(bytes.ok_or_else(|| Error::damaged(&path, "bad checksum"))?))
+        let sealed = Bytes::from(read_file(&path)?);
+        let bytes = unseal(&sealed).ok_or_else(|| Error::damaged(&path, "bad checksum"))?;
+        let batch = bytes.strip_prefix(&self.replacement_label(height)[..]);
+        Ok(sealed.slice_ref(batch.ok_or_else(|| Damage::misplaced(&path))?))
+    }
+
+    /// Durably stores a batch in a file of its own.
+    pub fn write_replacement(&self, batch: &Batch) -> Result<(), Error> {
+        let height = batch.header().height;
+        let mut bytes = self.replacement_label(height);
+        batch.write(&mut bytes);
+        self.directory.replace(&self.directory.numbered(Kind::Replacement, height.0), &seal(bytes))
+    }
+
+    /// W14: says which log a replacement belongs to, and where.
+    fn replacement_label(&self, height: Height) -> Vec<u8> {
+        [&self.id[..], &height.to_bytes()].concat()
     }
 }
 

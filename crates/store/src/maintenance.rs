@@ -99,9 +99,7 @@ impl Maintenance {
             }
             if scrubbed.elapsed() >= self.options.scrub_period {
                 scrubbed = Instant::now();
-                if !Manifest::scrub(&self.log.directory)? {
-                    self.manifest.save(&self.log.directory)?;
-                }
+                self.manifest.scrub(&self.log.directory)?;
             }
             if stopping {
                 return Ok(());

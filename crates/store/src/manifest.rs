@@ -1,27 +1,32 @@
 //! The manifest says whose data this is, and which files belong to it. There are two copies.
 
-use std::fs;
-
 use bytes::Bytes;
 use larkspur_proof::{Digest, Height, MemberId, codec::Codec, codec_of_fields};
 
 use crate::{
     checksum::{seal, unseal},
     directory::{Directory, MANIFESTS},
-    error::{At, Error, OpenError, UnlessDamaged},
+    error::{Damage, Error, OpenError},
     frame::LogId,
+    identity::StoreId,
     ids::Flushed,
+    reads::read_file,
 };
 
 /// The format of the whole directory. Every version keeps the magic, this byte and the checksum
 /// where they are, so that another version can be told from damage.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const MAGIC: &[u8] = b"LKST";
 
 #[derive(Clone)]
 pub struct Manifest {
+    pub store: StoreId,
+    /// Rises with every change, so that a stale copy is known.
+    pub generation: u64,
     pub committee: Digest,
     pub owner: Option<MemberId>,
+    /// The safety state was last lost, or first saved, before the write with this number.
+    pub first_safety_sequence: u64,
     pub log_id: LogId,
     /// Secret, so that senders cannot choose where their ids land in memory.
     pub id_seed: u128,
@@ -36,8 +41,11 @@ pub struct Manifest {
 }
 
 codec_of_fields!(Manifest {
+    store,
+    generation,
     committee,
     owner,
+    first_safety_sequence,
     log_id,
     id_seed,
     first_file,
@@ -47,10 +55,13 @@ codec_of_fields!(Manifest {
 });
 
 impl Manifest {
-    pub fn new(committee: Digest) -> Self {
+    pub fn new(store: StoreId, committee: Digest) -> Self {
         Self {
+            store,
+            generation: 0,
             committee,
             owner: None,
+            first_safety_sequence: 0,
             log_id: rand::random(),
             id_seed: rand::random(),
             first_file: 1,
@@ -60,49 +71,61 @@ impl Manifest {
         }
     }
 
-    /// The first intact copy, if there is one. Either will do, because nothing that relies on a
+    /// Both copies, or what is wrong with them. Either will do, because nothing that relies on a
     /// change is done until both copies have it.
-    pub fn load(directory: &Directory) -> Result<Option<Self>, OpenError> {
-        let mut copies = MANIFESTS.iter().map(|name| Self::load_copy(directory, name));
-        copies.find_map(Result::transpose).transpose()
+    pub fn read_copies(directory: &Directory) -> Result<Vec<Result<Self, Damage>>, OpenError> {
+        MANIFESTS.iter().map(|name| Self::read_copy(directory, name)).collect()
     }
 
-    fn load_copy(directory: &Directory, name: &str) -> Result<Option<Self>, OpenError> {
-        let Some(contents) = read(directory, name).unless_damaged()? else { return Ok(None) };
+    fn read_copy(directory: &Directory, name: &str) -> Result<Result<Self, Damage>, OpenError> {
+        let contents = match read(directory, name) {
+            Err(Error::Damaged(damage)) => return Ok(Err(damage)),
+            result => result?,
+        };
         if contents[0] != VERSION {
             return Err(OpenError::Version { found: contents[0], expected: VERSION });
         }
         // Its checksum is good, so another build wrote it. To call that damage would discard it.
         let manifest = Self::from_bytes(contents.slice(1..));
-        manifest.map(Some).map_err(|_| OpenError::Unreadable(directory.named(name)))
+        manifest.map(Ok).map_err(|_| OpenError::Unreadable(directory.named(name)))
     }
 
-    /// Reports each copy that is damaged, and says whether both are intact.
-    pub fn scrub(directory: &Directory) -> Result<bool, Error> {
-        let mut is_intact = true;
-        for name in MANIFESTS {
-            match read(directory, name) {
-                Err(damage @ Error::Damaged(_)) => {
-                    directory.report(&damage, "writing it again");
-                    is_intact = false;
+    /// Writes again each copy that is not this manifest. One that cannot be read is left for later.
+    pub fn scrub(&self, directory: &Directory) -> Result<(), Error> {
+        let sealed = self.sealed();
+        for path in MANIFESTS.map(|name| directory.named(name)) {
+            let damage = match read_file(&path) {
+                Ok(found) if found == sealed => continue,
+                Ok(_) => Error::damaged(&path, "it is not what was written"),
+                Err(damage @ Error::Damaged(_)) => damage,
+                Err(error @ Error::ReadFailed { .. }) => {
+                    tracing::warn!(%error, "cannot scrub");
+                    continue;
                 }
-                result => drop(result?),
-            }
+                Err(error) => return Err(error),
+            };
+            directory.report(&damage, "writing it again");
+            directory.replace(&path, &sealed)?;
         }
-        Ok(is_intact)
+        Ok(())
     }
 
     /// Replaces both copies, each atomically.
-    pub fn save(&self, directory: &Directory) -> Result<(), Error> {
-        let sealed = seal([MAGIC, &[VERSION], &self.to_bytes()].concat());
+    pub fn save(&mut self, directory: &Directory) -> Result<(), Error> {
+        self.generation = self.generation.saturating_add(1);
+        let sealed = self.sealed();
         MANIFESTS.iter().try_for_each(|name| directory.replace(&directory.named(name), &sealed))
+    }
+
+    fn sealed(&self) -> Vec<u8> {
+        seal([MAGIC, &[VERSION], &self.to_bytes()].concat())
     }
 }
 
 /// The version and the fields of one copy.
 fn read(directory: &Directory, name: &str) -> Result<Bytes, Error> {
     let path = directory.named(name);
-    let sealed = fs::read(&path).at_needed(&path)?;
+    let sealed = read_file(&path)?;
     let contents = unseal(&sealed).and_then(|bytes| bytes.strip_prefix(MAGIC));
     let contents = contents.filter(|contents| !contents.is_empty()).map(Bytes::copy_from_slice);
     contents.ok_or_else(|| Error::damaged(&path, "bad checksum"))
@@ -110,6 +133,8 @@ fn read(directory: &Directory, name: &str) -> Result<Bytes, Error> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]
@@ -118,6 +143,6 @@ mod tests {
         let directory = Directory::lock(dir.path()).unwrap();
         let other = seal([MAGIC, &[VERSION], b"other"].concat());
         fs::write(directory.named(MANIFESTS[0]), other).unwrap();
-        assert!(matches!(Manifest::load(&directory), Err(OpenError::Unreadable(_))));
+        assert!(matches!(Manifest::read_copies(&directory), Err(OpenError::Unreadable(_))));
     }
 }

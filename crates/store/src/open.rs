@@ -1,4 +1,5 @@
 //! Creating a store, and opening one. Damage never makes that fail: whatever is intact is kept.
+//! A failed read does make it fail, and a file that the store cannot use is set aside (W15, W16).
 
 use std::{
     path::Path,
@@ -7,13 +8,14 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_chain::Recovered;
-use larkspur_proof::{Committee, Digest, Height, MemberId};
+use larkspur_proof::{Committee, Height};
 
 use crate::{
     block_file::BlockFile,
-    directory::{Directory, Kind, SAFETY_FILES},
+    directory::{Directory, END_NOTE, Kind, SAFETY_FILES},
     end_note::EndNote,
-    error::{Error, OpenError, UnlessDamaged},
+    error::{Damage, Error, OpenError, UnlessDamaged},
+    identity::{Identified, StoreId, identify},
     ids::{Flushed, Ids},
     log::Log,
     maintenance::{Maintenance, MaintenanceThread, prepare_file},
@@ -27,6 +29,10 @@ use crate::{
     scrub::ScrubThread,
     writer::{Head, Writer},
 };
+
+/// When the safety state is lost, so is the number of its last write. The numbers then skip this
+/// many, which is decades of writes, so that a lost file that turns up again is known to be stale.
+const SKIPPED_AFTER_LOSS: u64 = 1 << 40;
 
 /// An open data directory. It stays locked until all of these, and their clones, are dropped.
 pub struct Store {
@@ -52,9 +58,10 @@ impl Store {
             return Err(OpenError::NotEmpty(dir.as_ref().into()));
         }
         let (committee, log_end) = (committee.fingerprint(), LogPosition::default());
-        Manifest::new(committee).save(&directory)?;
+        let store = StoreId::random();
+        Manifest::new(store, committee).save(&directory)?;
         let contents = Contents { committee, owner: None, log_end, state: Some(safety_state) };
-        Ok(SafetyWriter::start(&directory, 0, contents).map(drop)?)
+        Ok(SafetyWriter::start(&directory, store, 0, contents).map(drop)?)
     }
 
     /// Opens a store. A missing or empty directory opens as an empty disk, with no safety state.
@@ -65,30 +72,29 @@ impl Store {
         options: Options,
     ) -> Result<Self, OpenError> {
         let directory = Arc::new(Directory::lock(dir.as_ref())?);
-        let (manifest, safety) = (Manifest::load(&directory)?, Found::read(&directory)?);
-        let saved = safety.newest.as_ref().map(|(_, contents)| contents);
-        let identities = manifest.iter().map(|it| (it.committee, it.owner));
-        let identities = identities.chain(saved.map(|it| (it.committee, it.owner)));
-        let owner = check_identity(identities, committee.fingerprint(), options.owner)?;
-        let is_new = manifest.is_none();
-        let mut manifest = Manifest { owner, ..intact_manifest(&directory, manifest, &committee)? };
+        let identified = identify(&directory, committee.fingerprint(), options.owner)?;
+        let is_new = identified.manifest.is_none();
+        let mut manifest = intact_manifest(&directory, &identified, &committee)?;
+        let Identified { store, owner, safety, .. } = identified;
 
         let (wake, woken) = mpsc::sync_channel(1);
-        let log = Arc::new(Log::new(directory.clone(), manifest.log_id, manifest.first_file, wake));
-        let noted_end = EndNote::read(&directory, &manifest.log_id);
+        let log = Arc::new(Log::new(directory.clone(), &manifest, wake));
+        let (noted_end, note_damage) = match EndNote::read(&directory, &manifest.log_id) {
+            Err(Error::Damaged(damage)) => (LogPosition::default(), Some(damage)),
+            end => (end?, None),
+        };
+        let saved_end = safety.newest.as_ref().map(|(_, contents)| contents.log_end);
         let witness = Witness {
-            log_end: saved
-                .map(|contents| contents.log_end)
-                .max(noted_end.clone().ok())
-                .unwrap_or_default(),
+            log_end: saved_end.unwrap_or_default().max(noted_end),
             safety_sequence: safety.newest.as_ref().filter(|_| safety.is_current).map(|it| it.0),
         };
         let Replayed { last_frame, first_height, tail, recovered } =
             replay(&log, &manifest, witness, options.resumes_from)?;
         let log_end = last_frame.map(|frame| frame.end()).unwrap_or_default();
-        check_log_end(&directory, log_end, witness.log_end, noted_end.err());
+        check_log_end(&directory, log_end, witness.log_end, note_damage)?;
         let log_sequence = last_frame.map_or(0, |frame| frame.safety_sequence);
-        let (last_sequence, state) = current_safety_state(&directory, safety, log_sequence, is_new);
+        let (last_sequence, state) =
+            current_safety_state(&directory, safety, &mut manifest, log_sequence, is_new)?;
         match log.catalog().newest() {
             None => (manifest.oldest_height, manifest.flushed) = (Height(0), Flushed::default()),
             newest => manifest.flushed.roll_back_to(newest),
@@ -101,9 +107,10 @@ impl Store {
         let end = finish_files(&log, &manifest, log_end, options.file_bytes)?;
         let contents =
             Contents { committee: manifest.committee, owner, log_end, state: state.clone() };
-        let safety = SafetyWriter::start(&directory, last_sequence, contents)?;
+        let safety = SafetyWriter::start(&directory, store, last_sequence, contents)?;
         let mut head = Head {
             log: log.clone(),
+            safety_sequence: safety.sequence(),
             safety,
             end_note: EndNote::create(&directory, manifest.log_id, log_end)?,
             file: BlockFile::to_write(directory.numbered(Kind::Log, end.file))?,
@@ -111,13 +118,16 @@ impl Store {
             end,
             tail,
             first_height,
-            safety_sequence: last_sequence,
             buffer: Vec::new(),
         };
         head.write_preamble()?;
         for run in ids.runs() {
-            let present = run.open(&directory).map(drop);
-            present.or_else(|error| ids.rebuild(&run, error)).unless_damaged()?;
+            match run.verify_first_page(&directory) {
+                Err(damage @ Error::Damaged(_)) => {
+                    ids.rebuild(&run, damage).unless_damaged()?;
+                }
+                verified => verified?,
+            }
         }
 
         let recovered = Recovered { safety_state: state, floor: manifest.floor, ..recovered };
@@ -132,45 +142,39 @@ impl Store {
         Ok(Self { writer, reader: Reader(log), ids, recovered })
     }
 
-    /// Moves the log and its indexes to `set-aside/`, replacing what was there, so that the next
-    /// [`Store::open`] finds an empty log. The safety state stays.
+    /// Moves the log and its indexes to `set-aside/`, so that the next [`Store::open`] finds an
+    /// empty log. The safety state stays.
     pub fn set_aside(dir: impl AsRef<Path>) -> Result<(), OpenError> {
         Ok(Directory::lock(dir.as_ref())?.set_log_aside()?)
     }
 }
 
-/// Refuses the data of another committee or member. Returns the owner from now on.
-fn check_identity(
-    identities: impl Iterator<Item = (Digest, Option<MemberId>)>,
-    committee: Digest,
-    mut owner: Option<MemberId>,
-) -> Result<Option<MemberId>, OpenError> {
-    for (found_committee, found_owner) in identities {
-        if found_committee != committee {
-            return Err(OpenError::Committee { found: found_committee, expected: committee });
-        }
-        if let Some((found, expected)) = found_owner.zip(owner).filter(|(a, b)| a != b) {
-            return Err(OpenError::Owner { found, expected });
-        }
-        owner = owner.or(found_owner);
-    }
-    Ok(owner)
-}
-
-/// The manifest that was loaded, or else a new one. Without its manifest, a log cannot be read.
+/// The manifest that was found, or else a new one. Without its manifest, a log cannot be read.
 fn intact_manifest(
     directory: &Directory,
-    loaded: Option<Manifest>,
+    identified: &Identified,
     committee: &Committee,
 ) -> Result<Manifest, Error> {
-    if loaded.is_some() {
-        Manifest::scrub(directory)?;
-    } else if directory.has_log()? {
-        let damage = Error::damaged(&directory.named(""), "both copies of the manifest are lost");
-        directory.report(&damage, "setting the log aside, to fetch it again");
+    let Identified { store, owner, manifest, manifest_damage, .. } = identified;
+    if manifest.is_some() {
+        manifest_damage.iter().try_for_each(|damage| prepare_to_replace(directory, damage))?;
+    } else {
+        if directory.has_log()? {
+            let damage =
+                Error::damaged(&directory.named(""), "both copies of the manifest are lost");
+            directory.report(&damage, "setting the log aside, to fetch it again");
+        }
         directory.set_log_aside()?;
     }
-    Ok(loaded.unwrap_or_else(|| Manifest::new(committee.fingerprint())))
+    let manifest =
+        manifest.clone().unwrap_or_else(|| Manifest::new(*store, committee.fingerprint()));
+    Ok(Manifest { owner: *owner, ..manifest })
+}
+
+/// Reports a small file that the start is about to write again, and keeps a copy of it.
+fn prepare_to_replace(directory: &Directory, damage: &Damage) -> Result<(), Error> {
+    directory.report(damage, "writing it again");
+    directory.copy_aside(&damage.path)
 }
 
 /// W3: reports a log that ends before `synced_end`, or whose end can no longer be checked.
@@ -178,43 +182,51 @@ fn check_log_end(
     directory: &Directory,
     end: LogPosition,
     synced_end: LogPosition,
-    note_damage: Option<Error>,
-) {
+    note_damage: Option<Damage>,
+) -> Result<(), Error> {
     if end < synced_end {
         let LogPosition { file, offset } = synced_end;
         let what = format!("the log had been synced up to byte {offset} here, but ends sooner");
         let damage = Error::damaged(&directory.numbered(Kind::Log, file), what);
         directory.report(&damage, "the lost records must be fetched again");
-    } else if let Some(damage) = note_damage.filter(|_| end.offset > 0) {
-        directory.report(&damage, "writing it again");
+        return directory.copy_aside(&directory.named(END_NOTE));
     }
+    note_damage.filter(|_| end.offset > 0).map_or(Ok(()), |it| prepare_to_replace(directory, &it))
 }
 
-/// The safety state and the number of its write. An older state than the last one saved is never
-/// returned: signing from it could contradict a signature that has left the member (W2).
+/// The safety state, and a number that no write of it has exceeded. An older state than the last
+/// one saved is never returned: signing from it could contradict a signature that has left the
+/// member (W2).
 fn current_safety_state(
     directory: &Directory,
     found: Found,
+    manifest: &mut Manifest,
     log_sequence: u64,
     is_new: bool,
-) -> (u64, Option<Bytes>) {
+) -> Result<(u64, Option<Bytes>), Error> {
+    let known_sequence = log_sequence.max(manifest.first_safety_sequence);
     let what = match found.newest {
-        Some((sequence, contents)) if found.is_current && sequence >= log_sequence => {
-            found.damage.iter().for_each(|it| directory.report(it, "writing it again"));
-            return (sequence, contents.state);
+        Some((sequence, contents)) if found.is_current && sequence >= known_sequence => {
+            found.damage.iter().try_for_each(|damage| prepare_to_replace(directory, damage))?;
+            return Ok((found.last_sequence, contents.state));
         }
-        Some(_) if found.is_current => "the safety state is older than the log",
-        Some(_) => "the newest safety state may be among what is damaged in both copies",
-        None if is_new && found.last_sequence == 0 => return (0, None),
-        None => "both copies of the safety state are lost",
+        Some(_) if found.is_current => Some("the safety state is older than the log"),
+        Some(_) => Some("the newest safety state may be among what is damaged or stale"),
+        None if is_new && found.last_sequence == 0 => None,
+        None => Some("both copies of the safety state are lost"),
     };
-    let damage = Error::damaged(&directory.named(SAFETY_FILES[0]), what);
-    directory.report(&damage, "going on without a safety state");
-    (found.last_sequence.max(log_sequence), None)
+    let paths = SAFETY_FILES.map(|name| directory.named(name));
+    if let Some(what) = what {
+        directory.report(&Error::damaged(&paths[0], what), "going on without a safety state");
+    }
+    paths.iter().try_for_each(|path| directory.copy_aside(path))?;
+    let last_sequence = found.last_sequence.max(known_sequence);
+    manifest.first_safety_sequence = last_sequence.wrapping_add(SKIPPED_AFTER_LOSS);
+    Ok((manifest.first_safety_sequence, None))
 }
 
-/// Cuts the log off at `log_end`, deletes the files that nothing refers to, and prepares the next
-/// file, whose start it returns. A start never appends to an old file (W4).
+/// Sets aside whatever lies beyond `log_end` and the files that nothing refers to, and prepares the
+/// next file, whose start it returns. A start never appends to an old file (W4).
 fn finish_files(
     log: &Log,
     manifest: &Manifest,
@@ -222,18 +234,34 @@ fn finish_files(
     file_bytes: u64,
 ) -> Result<LogPosition, Error> {
     let (directory, replaced) = (&log.directory, log.catalog().replaced.clone());
+    let mut unused = Vec::new();
     for kind in Kind::ALL {
-        let is_kept = |number: u64| match kind {
-            Kind::Log => (manifest.first_file..=log_end.file).contains(&number),
-            Kind::Run => manifest.flushed.lists(number),
-            Kind::Replacement => replaced.binary_search_by_key(&number, |it| it.height.0).is_ok(),
-        };
-        let mut unused = directory.numbers(kind)?.into_iter().filter(|&number| !is_kept(number));
-        unused.try_for_each(|number| directory.remove(kind, number))?;
+        for number in directory.numbers(kind)? {
+            let path = directory.numbered(kind, number);
+            let is_blank =
+                || Ok::<_, Error>(BlockFile::to_read(path.clone())?.read_used(0)?.is_empty());
+            match kind {
+                Kind::Log if (manifest.first_file..=log_end.file).contains(&number) => {}
+                // Its pruning was interrupted, or it is a spare that was never used.
+                Kind::Log if number < manifest.first_file || is_blank()? => {
+                    directory.remove(kind, number)?;
+                }
+                Kind::Run if manifest.flushed.lists(number) => {}
+                Kind::Replacement
+                    if replaced.binary_search_by_key(&number, |it| it.height.0).is_ok() => {}
+                _ => unused.push(path),
+            }
+        }
     }
+    directory.move_aside(unused)?;
     if log_end.offset > 0 {
-        BlockFile::to_write(directory.numbered(Kind::Log, log_end.file))?
-            .truncate(log_end.offset)?;
+        let path = directory.numbered(Kind::Log, log_end.file);
+        let beyond = BlockFile::to_read(path.clone())?.read_used(log_end.offset)?;
+        if !beyond.is_empty() {
+            let name = path.with_added_extension(format!("from-{}", log_end.offset));
+            directory.write_aside(&name, &beyond)?;
+        }
+        BlockFile::to_write(path)?.truncate(log_end.offset)?;
     }
     let file = manifest.first_file.max(log_end.file + 1);
     prepare_file(directory, file, file_bytes)?;

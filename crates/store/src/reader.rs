@@ -7,6 +7,7 @@ use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Position};
 
 use crate::{
     error::{Error, NO_PANIC},
+    identity::StoreId,
     log::{Log, Retention},
     record::BatchInfo,
 };
@@ -17,6 +18,11 @@ use crate::{
 pub struct Reader(pub(crate) Arc<Log>);
 
 impl Reader {
+    /// Names this store. An owner that keeps files of its own beside it can mark them with this.
+    pub fn store_id(&self) -> StoreId {
+        self.0.store
+    }
+
     /// The heights that are here, or await repair. Does not block.
     pub fn heights(&self) -> Option<RangeInclusive<Height>> {
         self.0.catalog().heights()

@@ -2,11 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use larkspur_proof::{Batch, Digest, Header, Height, codec::Codec};
+use larkspur_proof::{Batch, Digest, Header, Height};
 
 use crate::{
-    checksum::seal,
-    directory::Kind,
     error::{Error, UnlessDamaged},
     ids::Ids,
     log::Log,
@@ -64,9 +62,7 @@ impl Repairer {
         if !self.wants(height) || self.expected_digest(height)? != Some(header.digest()) {
             return Ok(false);
         }
-        let directory = &self.log.directory;
-        directory
-            .replace(&directory.numbered(Kind::Replacement, height.0), &seal(batch.to_bytes()))?;
+        self.log.write_replacement(batch)?;
         self.log.catalog_mut().replace(BatchInfo::new(header, &batch.entries));
         self.ids.supply(height, record::live_ids(header, &batch.entries));
         tracing::info!(%height, "repaired a batch");
@@ -77,7 +73,8 @@ impl Repairer {
 
     fn expected_digest(&self, height: Height) -> Result<Option<Digest>, Error> {
         let header = |height| -> Result<Option<Header>, Error> {
-            Ok(self.log.read(height, |stored| self.log.header(stored)).unless_damaged()?.flatten())
+            let read = self.log.read(height, |stored| self.log.header(stored));
+            Ok(read.unless_damaged_or_unread()?.flatten())
         };
         match header(height)? {
             Some(own) => Ok(Some(own.digest())),

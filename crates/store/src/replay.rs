@@ -205,7 +205,9 @@ impl Listing<'_> {
                 Err(damage @ Error::Damaged(_)) => damage,
                 Err(error) => return Err(error),
             };
-            if resumes_from == ResumesFrom::Header && log.header(&stored).is_ok() {
+            if resumes_from == ResumesFrom::Header
+                && log.header(&stored).unless_damaged()?.is_some()
+            {
                 log.mark_missing(height, &damage);
                 return Ok((Some(stored), None));
             }

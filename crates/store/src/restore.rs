@@ -31,9 +31,12 @@ pub fn restore_ids(
     ids.restore(uncertified.iter().flat_map(|it| record::live_ids(&it.header, &it.entries)));
 
     // Nothing is known of a batch that no index lists, so it may have any ids.
-    let missing = log.catalog().missing.clone();
-    let mut unrestored: RangeSet<Height> =
-        missing.into_iter().filter(|run| log.locate(run.start).is_err()).collect();
+    let (missing, mut unrestored) = (log.catalog().missing.clone(), RangeSet::new());
+    for run in missing {
+        if log.locate(run.start).unless_damaged()?.is_none() {
+            unrestored.insert(run);
+        }
+    }
     let batches = unflushed_batches(log, manifest.flushed.watermark)?;
     thread::scope(|scope| {
         let shares = batches.chunks(batches.len() / THREADS + 1);
@@ -55,10 +58,12 @@ fn restore(log: &Log, ids: &Ids, batches: &[Stored]) -> Result<Vec<Height>, Erro
         let mut found = Vec::new();
         for stored in batches {
             let height = stored.info().height;
-            let read = log.ids(stored).inspect_err(|error| log.mark_missing(height, error));
-            match read.unless_damaged()? {
-                Some(ids) => found.extend(ids),
-                None => damaged.push(height),
+            match log.ids(stored) {
+                Err(damage @ Error::Damaged(_)) => {
+                    log.mark_missing(height, &damage);
+                    damaged.push(height);
+                }
+                ids => found.extend(ids?),
             }
         }
         ids.restore(found.into_iter());

@@ -2,6 +2,7 @@
 //! still exist, and not when the data is needed (W13).
 
 use std::{
+    collections::BTreeSet,
     ops::ControlFlow,
     sync::{
         Arc,
@@ -14,6 +15,7 @@ use std::{
 use larkspur_proof::Height;
 
 use crate::{
+    catalog,
     error::{At, Error},
     ids::Ids,
     log::Log,
@@ -31,7 +33,7 @@ impl ScrubThread {
     /// The first pass begins at once, and each later one at least `period` after the one before.
     pub fn spawn(log: Arc<Log>, ids: Ids, period: Duration) -> Result<Self, Error> {
         let ((stop, stopped), path) = (sync_channel(0), log.directory.named(""));
-        let scrubber = Scrubber { log, ids, stopped };
+        let mut scrubber = Scrubber { log, ids, stopped, unread: BTreeSet::new() };
         let thread = thread::Builder::new().name("scrub".into()).spawn(move || {
             let _ = scrubber.run(period);
         });
@@ -52,10 +54,12 @@ struct Scrubber {
     log: Arc<Log>,
     ids: Ids,
     stopped: Receiver<()>,
+    /// The batches that it has marked for repair only because the disk failed to read them.
+    unread: BTreeSet<Height>,
 }
 
 impl Scrubber {
-    fn run(&self, period: Duration) -> ControlFlow<()> {
+    fn run(&mut self, period: Duration) -> ControlFlow<()> {
         loop {
             let began = Instant::now();
             self.scrub_runs()?;
@@ -73,16 +77,41 @@ impl Scrubber {
     }
 
     /// Newest first, because the ledger has no copy of the newest. A failed read marks its batch.
-    fn scrub_batches(&self) -> ControlFlow<()> {
+    fn scrub_batches(&mut self) -> ControlFlow<()> {
         let mut height = self.log.catalog().newest_height();
         while height > Height(0) && self.log.catalog().holds(height) {
-            let read = self.log.read(height, |stored| self.log.batch_bytes(stored));
-            self.pace(
-                read.map(|bytes| LEAST_BATCH_BYTES.max(bytes.map_or(0, |it| it.len() as u64))),
-            )?;
+            let mut read = self.read(height);
+            if matches!(read, Err(Error::ReadFailed { .. })) {
+                self.pace(read)?;
+                read = self.read(height);
+            }
+            self.note_failed_read(height, &read);
+            self.pace(read)?;
             height.0 -= 1;
         }
         ControlFlow::Continue(())
+    }
+
+    fn read(&self, height: Height) -> Result<u64, Error> {
+        let bytes = self.log.read(height, |stored| self.log.batch_bytes(stored))?;
+        Ok(LEAST_BATCH_BYTES.max(bytes.map_or(0, |it| it.len() as u64)))
+    }
+
+    /// A sector that fails twice may never be read again, so a second copy of its batch is fetched.
+    /// The first copy stays, and the request is withdrawn if a later pass can read it (W15).
+    fn note_failed_read(&mut self, height: Height, read: &Result<u64, Error>) {
+        match read {
+            Err(error @ Error::ReadFailed { .. })
+                if !self.log.catalog().missing.contains(&height) =>
+            {
+                self.unread.insert(height);
+                self.log.mark_missing(height, error);
+            }
+            Ok(_) if self.unread.remove(&height) => {
+                catalog::remove(&mut self.log.catalog_mut().missing, height..height.next());
+            }
+            _ => {}
+        }
     }
 
     /// Waits as long as reading these bytes may take. After damage it goes straight on, because

@@ -40,7 +40,7 @@ impl Writer {
     }
 
     /// As [`Self::commit`], for an owner that also uses [`Self::safety`]. The safety state does not
-    /// replace one of a higher `version`.
+    /// replace one of a higher `version`, and is not written again if it has not changed.
     pub fn commit_version(&mut self, version: u64, write: &Write) -> Result<(), Error> {
         self.commit_unless_failed(Some(version), write)
     }
@@ -66,7 +66,7 @@ impl Writer {
         self.maintenance.check()?;
         let head = &mut self.head;
         if write.records.is_empty() {
-            return head.safety.begin(version, write.safety_state.clone())?.wait();
+            return head.safety.write(version, write.safety_state.clone());
         }
         let is_damaged = head.log.damaged_file.swap(0, SeqCst) == head.end.file;
         if head.end.offset >= head.file_bytes || is_damaged || head.file.is_deleted()? {
@@ -128,10 +128,9 @@ impl Head {
                 self.first_height = self.tail.newest();
             }
         }
-        let safety = self.safety.begin(version, write.safety_state.clone())?;
-        self.safety_sequence = safety.sequence;
-        self.end = frame.commit(&self.file, &table, self.first_height, safety.sequence)?;
-        safety.wait()?;
+        self.safety_sequence = self.safety.begin(version, write.safety_state.clone())?;
+        self.end = frame.commit(&self.file, &table, self.first_height, self.safety_sequence)?;
+        self.safety.wait_for(self.safety_sequence)?;
         self.note_end()?;
         let mut catalog = self.log.catalog_mut();
         catalog.oldest_height = catalog.oldest_height.max(self.first_height);

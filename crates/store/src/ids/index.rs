@@ -163,8 +163,9 @@ impl Ids {
 
     /// Rebuilds a run from the log, if `error` says that it is damaged (W12). If a batch that this
     /// needs is damaged too, it fails, and the run stays broken until that batch is repaired.
+    /// A run that the disk twice fails to read is rebuilt too, but stays if that fails (W15).
     pub(crate) fn rebuild(&self, run: &Run, error: Error) -> Result<(), Error> {
-        if !matches!(error, Error::Damaged(_)) {
+        if !matches!(error, Error::Damaged(_) | Error::ReadFailed { .. }) {
             return Err(error);
         }
         let (_rebuilding, directory) = (self.0.rebuilding.lock(), &self.0.log.directory);
@@ -172,15 +173,17 @@ impl Ids {
         if self.is_broken(run) || !self.flushed().lists(run.number) {
             return Err(error);
         }
-        if run.verify(directory).is_ok() {
-            return Ok(());
-        }
-        directory.report(&error, "rebuilding this part of the index of ids");
+        let damage = match run.verify(directory) {
+            Err(damage @ Error::Damaged(_)) => damage,
+            Err(error @ Error::ReadFailed { .. }) => return self.rewrite(run).map_err(|_| error),
+            result => return result.map(drop),
+        };
+        directory.report(&damage, "rebuilding this part of the index of ids");
+        // Without the file, the next start knows of the damage before anything is claimed.
+        directory.move_aside([directory.numbered(Kind::Run, run.number)])?;
         let rebuilt = self.rewrite(run);
         if rebuilt.is_err() {
             self.0.broken_runs.lock().expect(NO_PANIC).insert(run.number);
-            // Without the file, the next start knows of the damage before anything is claimed.
-            directory.remove(Kind::Run, run.number)?;
         }
         rebuilt
     }
@@ -189,7 +192,7 @@ impl Ids {
     pub(crate) fn rebuild_broken_runs(&self) -> Result<(), Error> {
         let _rebuilding = self.0.rebuilding.lock();
         for run in self.runs().iter().filter(|run| self.is_broken(run)) {
-            if self.rewrite(run).unless_damaged()?.is_some() {
+            if self.rewrite(run).unless_damaged_or_unread()?.is_some() {
                 self.0.broken_runs.lock().expect(NO_PANIC).remove(&run.number);
             }
         }

@@ -2,9 +2,8 @@
 //! the log, and is only ever written again to repair it.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{BufWriter, Write},
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -17,21 +16,26 @@ use super::{
 use crate::{
     checksum::{seal, unseal},
     directory::{Directory, Kind},
-    error::{At, Error},
+    error::{At, Damage, Error},
+    reads::read_exact,
 };
 
 const SLOT_BYTES: usize = 32;
 const PAGE_SLOTS: usize = 127;
-/// The slots, the run's and the page's number, zeros, and the checksum.
+/// The slots, the run's id, the page's number, zeros, and the checksum.
 const PAGE_BYTES: usize = 4096;
 const LABEL_AT: usize = PAGE_SLOTS * SLOT_BYTES;
 const CHECKSUM_AT: usize = PAGE_BYTES - 4;
 const WRITE_BYTES: usize = 64 * PAGE_BYTES;
+/// Where a run is written again, before it takes the place of the old file.
+const REWRITTEN: &str = "run.next";
 
 /// What the manifest says about a run.
 #[derive(Clone, Copy)]
 pub struct Run {
     pub number: u64,
+    /// Random, and on every page. No other run has it, in this store or in another (W14).
+    id: [u8; 16],
     slots: u64,
     first_bucket: u64,
     pub last_bucket: u64,
@@ -44,6 +48,7 @@ pub struct Run {
 
 codec_of_fields!(Run {
     number,
+    id,
     slots,
     first_bucket,
     last_bucket,
@@ -82,8 +87,13 @@ impl Run {
         Ok(self.pages() * PAGE_BYTES as u64)
     }
 
-    /// Fails if the file is missing or too short.
-    pub fn open(&self, directory: &Directory) -> Result<(File, PathBuf), Error> {
+    /// Fails if the file is missing, is too short, or is not this run's.
+    pub fn verify_first_page(&self, directory: &Directory) -> Result<(), Error> {
+        let (file, path) = self.open(directory)?;
+        self.read_page(&file, &path, 0).map(drop)
+    }
+
+    fn open(&self, directory: &Directory) -> Result<(File, PathBuf), Error> {
         let path = directory.numbered(Kind::Run, self.number);
         let file = File::open(&path).at_needed(&path)?;
         if self.pages() > file.metadata().at(&path)?.len() / PAGE_BYTES as u64 {
@@ -92,8 +102,8 @@ impl Run {
         Ok((file, path))
     }
 
-    /// Writes the file again. There are fewer `slots` than before if some of their batches have
-    /// been pruned. Filler then makes up the number, so that the manifest stays true.
+    /// Replaces the file, atomically. There are fewer `slots` than before if some of their batches
+    /// have been pruned. Filler then makes up the number, so that the manifest stays true.
     pub fn rewrite(&self, directory: &Directory, mut slots: Vec<Slot>) -> Result<(), Error> {
         const FILLER: Slot =
             Slot { key: Key { scrambled: [u64::MAX; 2], bucket: u64::MAX }, index: u64::MAX };
@@ -103,11 +113,14 @@ impl Run {
             return Err(Error::damaged(&path, "the log does not match the manifest"));
         }
         slots.sort_unstable_by_key(|slot| slot.key);
-        let mut writer = RunWriter::create(directory, self.number, self.from, self.to)?;
+        let next = directory.named(REWRITTEN);
+        let mut writer = RunWriter::at(directory, next.clone(), Self { slots: 0, ..*self })?;
         let mut padded =
             slots.into_iter().chain(std::iter::repeat(FILLER)).take(self.slots as usize);
         padded.try_for_each(|slot| writer.push(slot))?;
-        writer.finish().map(drop)
+        writer.finish()?;
+        fs::rename(&next, directory.numbered(Kind::Run, self.number)).at(&next)?;
+        directory.sync()
     }
 
     fn pages(&self) -> u64 {
@@ -116,17 +129,20 @@ impl Run {
 
     fn read_page(&self, file: &File, path: &Path, number: u64) -> Result<Vec<Slot>, Error> {
         let mut page = [0; PAGE_BYTES];
-        file.read_exact_at(&mut page, number * PAGE_BYTES as u64).at_needed(path)?;
-        if unseal(&page).is_none() || !page[LABEL_AT..].starts_with(&self.label(number)) {
+        read_exact(file, path, &mut page, number * PAGE_BYTES as u64)?;
+        if unseal(&page).is_none() {
             return Err(Error::damaged(path, format!("bad checksum in page {number}")));
+        }
+        if !page[LABEL_AT..].starts_with(&self.label(number)) {
+            return Err(Damage::misplaced(path).into());
         }
         let count = (self.slots - number * PAGE_SLOTS as u64).min(PAGE_SLOTS as u64) as usize;
         Ok(page.as_chunks().0[..count].iter().map(decode).collect())
     }
 
     /// Tells an intact page in the wrong place from the right one.
-    fn label(&self, page: u64) -> [u8; 16] {
-        (u128::from(self.number) << 64 | u128::from(page)).to_be_bytes()
+    fn label(&self, page: u64) -> Vec<u8> {
+        [&self.id[..], &page.to_be_bytes()].concat()
     }
 }
 
@@ -155,10 +171,9 @@ impl<'a> RunWriter<'a> {
         from: Watermark,
         to: Watermark,
     ) -> Result<Self, Error> {
-        let path = directory.numbered(Kind::Run, number);
-        let file = BufWriter::with_capacity(WRITE_BYTES, File::create(&path).at(&path)?);
         let run = Run {
             number,
+            id: rand::random(),
             slots: 0,
             first_bucket: u64::MAX,
             last_bucket: 0,
@@ -167,6 +182,11 @@ impl<'a> RunWriter<'a> {
             from,
             to,
         };
+        Self::at(directory, directory.numbered(Kind::Run, number), run)
+    }
+
+    fn at(directory: &'a Directory, path: PathBuf, run: Run) -> Result<Self, Error> {
+        let file = BufWriter::with_capacity(WRITE_BYTES, File::create(&path).at(&path)?);
         Ok(Self { directory, path, file, run, page: Vec::new() })
     }
 

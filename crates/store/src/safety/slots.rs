@@ -1,27 +1,40 @@
-//! The layout of a safety file, and how a start decides whether what it holds is current.
+//! The layout of a safety file.
 //!
 //! Each write has a sequence number, and goes to both files, to the slot that the write before did
-//! not use. Every sector carries that number and a checksum of its own. A write that a power loss
-//! interrupted therefore leaves intact sectors, some old and some new, whereas damage leaves
+//! not use. Every sector of a file carries a label and a checksum of its own. A write that a power
+//! loss interrupted therefore leaves intact sectors, some old and some new, whereas damage leaves
 //! sectors that fail their checksum.
 
-use bytes::Bytes;
-use larkspur_proof::{Digest, MemberId, codec::Codec, codec_of_fields};
+use std::ops::Range;
 
-use crate::{
-    block_file::{BLOCK_BYTES, BlockFile, SECTOR_BYTES, aligned},
-    checksum::{CHECKSUM_BYTES, seal, unseal},
-    directory::{Directory, SAFETY_FILES},
-    error::{Error, UnlessDamaged},
+use bytes::Bytes;
+use larkspur_proof::{
+    Digest, MemberId,
+    codec::{self, Codec},
+    codec_of_fields,
 };
 
+use crate::{
+    block_file::{BLOCK_BYTES, SECTOR_BYTES, aligned},
+    checksum::{CHECKSUM_BYTES, seal, unseal},
+    identity::StoreId,
+};
+
+/// The sizes of the slots and files follow from this. A write costs only what its state needs.
 pub const MAX_STATE_BYTES: usize = 16 << 10;
-/// Room for the largest state, with the other fields and each sector's overhead.
-const SLOT_BYTES: usize = 5 * BLOCK_BYTES;
+/// More than the rest of [`Contents`] takes, with its length and checksum.
+const OTHER_FIELDS_BYTES: usize = 128;
+const LABEL_BYTES: usize = 32;
+const PAYLOAD_BYTES: usize = SECTOR_BYTES - LABEL_BYTES - CHECKSUM_BYTES;
+/// Every write covers whole blocks, so at least this many sectors at the start of its slot.
+pub const ALWAYS_WRITTEN: usize = BLOCK_BYTES / SECTOR_BYTES;
+const SLOT_SECTORS: usize = sectors_for(MAX_STATE_BYTES + OTHER_FIELDS_BYTES);
+const SLOT_BYTES: usize = SLOT_SECTORS * SECTOR_BYTES;
 pub const FILE_BYTES: usize = 2 * SLOT_BYTES;
-const PAYLOAD_BYTES: usize = SECTOR_BYTES - size_of::<u64>() - CHECKSUM_BYTES;
-/// Every write covers at least this many sectors, at the start of its slot.
-const ALWAYS_WRITTEN: usize = BLOCK_BYTES / SECTOR_BYTES;
+
+const fn sectors_for(payload_bytes: usize) -> usize {
+    payload_bytes.div_ceil(PAYLOAD_BYTES).next_multiple_of(ALWAYS_WRITTEN)
+}
 
 /// A place in the log's files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,88 +58,94 @@ pub struct Contents {
 
 codec_of_fields!(Contents { committee, owner, log_end, state });
 
-impl Contents {
-    /// The offset and the blocks of write number `sequence`.
-    pub fn encode(&self, sequence: u64) -> (u64, Bytes) {
-        let mut payload = Bytes::from(seal(self.to_bytes())).to_bytes();
-        payload.resize(payload.len().next_multiple_of(ALWAYS_WRITTEN * PAYLOAD_BYTES), 0);
-        let sector = |part: &[u8]| seal([&sequence.to_be_bytes()[..], part].concat());
-        let blocks: Vec<u8> = payload.chunks(PAYLOAD_BYTES).flat_map(sector).collect();
-        (sequence % 2 * SLOT_BYTES as u64, aligned(&blocks))
+/// Says which write a sector is part of, and where it belongs.
+#[derive(Clone, Copy)]
+pub struct Label {
+    pub sequence: u64,
+    pub store: StoreId,
+    /// The sector's number within its slot.
+    index: u32,
+    /// How many sectors the write covers.
+    pub sectors: u32,
+}
+
+codec_of_fields!(Label { sequence, store, index, sectors });
+
+/// One write, ready for either file.
+#[derive(Clone)]
+pub struct SlotWrite {
+    /// That of its first sector.
+    label: Label,
+    pub blocks: Bytes,
+}
+
+impl SlotWrite {
+    pub fn new(store: StoreId, sequence: u64, contents: &Contents) -> Self {
+        let mut payload = Bytes::from(seal(contents.to_bytes())).to_bytes();
+        let sectors = sectors_for(payload.len());
+        payload.resize(sectors * PAYLOAD_BYTES, 0);
+        let label = Label { sequence, store, index: 0, sectors: codec::length(sectors) };
+        let parts = payload.chunks(PAYLOAD_BYTES).enumerate();
+        let sectors: Vec<_> = parts.map(|(index, part)| sector(label, index, part)).collect();
+        Self { label, blocks: aligned(&sectors.concat()) }
     }
+
+    pub fn sequence(&self) -> u64 {
+        self.label.sequence
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.sequence() % 2 * SLOT_BYTES as u64
+    }
+
+    /// A whole file that holds only this write. All its other sectors are labelled too, so that
+    /// they can show how far a later and longer write got.
+    pub fn as_file(&self) -> Vec<u8> {
+        let blank = |label, indexes: Range<usize>| {
+            indexes.map(|index| sector(label, index, &[0; PAYLOAD_BYTES])).collect::<Vec<_>>()
+        };
+        let before = Label { sequence: self.sequence().wrapping_sub(1), ..self.label };
+        let rest = blank(self.label, self.label.sectors as usize..SLOT_SECTORS);
+        let slots = [self.blocks.to_vec(), rest.concat(), blank(before, 0..SLOT_SECTORS).concat()];
+        let mut file = slots.concat();
+        file.rotate_right(self.offset() as usize);
+        file
+    }
+}
+
+fn sector(label: Label, index: usize, payload: &[u8]) -> Vec<u8> {
+    let mut sector = Vec::with_capacity(SECTOR_BYTES);
+    Label { index: codec::length(index), ..label }.write(&mut sector);
+    sector.extend_from_slice(payload);
+    seal(sector)
 }
 
 #[derive(Clone)]
-struct Sector {
-    sequence: u64,
-    payload: Bytes,
+pub struct Sector {
+    pub label: Label,
+    pub payload: Bytes,
 }
 
-/// One slot of one file. A damaged or unused sector is `None`.
-type Slot = Vec<Option<Sector>>;
+/// One slot of one file. A sector that is damaged or in the wrong place is `None`.
+pub type Slot = Vec<Option<Sector>>;
 
-/// What the two files hold.
-pub struct Found {
-    /// The newest write that can be read whole, and its sequence number.
-    pub newest: Option<(u64, Contents)>,
-    /// Whether the files prove that no later write was ever completed.
-    pub is_current: bool,
-    /// The highest sequence number in any intact sector.
-    pub last_sequence: u64,
-    /// What is wrong with either file.
-    pub damage: Vec<Error>,
-}
-
-impl Found {
-    pub fn read(directory: &Directory) -> Result<Self, Error> {
-        let (mut files, mut damage) = (Vec::new(), Vec::new());
-        for path in SAFETY_FILES.map(|name| directory.named(name)) {
-            let read = BlockFile::to_read(path.clone()).and_then(|file| file.read(0, FILE_BYTES));
-            let bytes = read.unless_damaged()?.unwrap_or_default();
-            let slots = [0, 1].map(|slot| read_slot(&bytes, slot));
-            if slots.iter().any(|slot| slot[..ALWAYS_WRITTEN].iter().any(Option::is_none)) {
-                damage.push(Error::damaged(&path, "this copy of the safety state is not intact"));
-            }
-            files.push(slots);
-        }
-        let copies =
-            [0, 1].map(|slot| [(0, 1), (1, 0)].map(|(a, b)| (&files[a][slot], &files[b][slot])));
-        let writes = copies.into_iter().flatten().filter_map(|(slot, other)| assemble(slot, other));
-        let newest = writes.max_by_key(|&(sequence, _)| sequence);
-        let sequences = |slot: usize, sectors: usize| {
-            let sectors = files.iter().flat_map(move |file| file[slot].iter().take(sectors));
-            sectors.flatten().map(|sector| sector.sequence)
-        };
-        let last_sequence = (0..2).flat_map(|slot| sequences(slot, usize::MAX)).max().unwrap_or(0);
-        // W2: a completed later write would have overwritten these sectors in both files. If none
-        // is left to show otherwise, using this write could be a rollback.
-        let is_current = newest.as_ref().is_some_and(|&(newest, _)| {
-            let mut next_slot = sequences(1 - newest as usize % 2, ALWAYS_WRITTEN);
-            next_slot.any(|sequence| sequence < newest) && last_sequence - newest <= 1
-        });
-        let decode = |(sequence, bytes)| match Contents::from_bytes(bytes) {
-            Ok(contents) => Ok((sequence, contents)),
-            Err(_) => Err(Error::Unreadable(directory.named(SAFETY_FILES[0]))),
-        };
-        Ok(Self { newest: newest.map(decode).transpose()?, is_current, last_sequence, damage })
-    }
-}
-
-fn read_slot(file: &Bytes, slot: usize) -> Slot {
-    let sector = |at: usize| {
-        let (sequence, payload) = unseal(file.get(at..at + SECTOR_BYTES)?)?.split_first_chunk()?;
-        let sequence = u64::from_be_bytes(*sequence);
-        // An intact sector in the wrong slot was misdirected.
-        (sequence % 2 == slot as u64).then(|| Sector { sequence, payload: file.slice_ref(payload) })
+pub fn read_slots(file: &Bytes) -> [Slot; 2] {
+    let sector = |slot: usize, index: usize| {
+        let at = slot * SLOT_BYTES + index * SECTOR_BYTES;
+        let mut payload = file.slice_ref(unseal(file.get(at..at + SECTOR_BYTES)?)?);
+        let label = Label::read(&mut payload).ok()?;
+        let belongs_here = label.sequence % 2 == slot as u64 && label.index as usize == index;
+        belongs_here.then_some(Sector { label, payload })
     };
-    (slot * SLOT_BYTES..(slot + 1) * SLOT_BYTES).step_by(SECTOR_BYTES).map(sector).collect()
+    [0, 1].map(|slot| (0..SLOT_SECTORS).map(|index| sector(slot, index)).collect())
 }
 
-/// The write that `slot` begins with, if each of its sectors is intact there or in `other`.
-fn assemble(slot: &Slot, other: &Slot) -> Option<(u64, Bytes)> {
-    let sequence = slot[0].as_ref()?.sequence;
+/// The number and the encoded [`Contents`] of the write that `slot` begins with, if each sector
+/// that it needs is intact there or in `other`.
+pub fn assemble(slot: &Slot, other: &Slot) -> Option<(u64, Bytes)> {
+    let sequence = slot[0].as_ref()?.label.sequence;
     let payloads = slot.iter().zip(other).map_while(|(a, b)| {
-        let sector = a.iter().chain(b).find(|sector| sector.sequence == sequence)?;
+        let sector = a.iter().chain(b).find(|sector| sector.label.sequence == sequence)?;
         Some(&sector.payload[..])
     });
     let sealed = Bytes::read(&mut payloads.collect::<Vec<_>>().concat().into()).ok()?;

@@ -1,60 +1,61 @@
-//! Writing the safety state: one thread for each file, so that both files and the log sync at once.
+//! Writing the safety state. Both files and the log sync at once, but a write begins only once the
+//! one before is complete in both files. A start relies on that to recognise a stale file (W2).
 
 use std::{
-    fs::File,
-    io::Write,
     path::PathBuf,
     sync::{
-        Arc, Mutex,
-        mpsc::{Receiver, SyncSender, sync_channel},
+        Arc, Condvar, Mutex,
+        mpsc::{SyncSender, sync_channel},
     },
     thread::{self, JoinHandle},
 };
 
 use bytes::Bytes;
 
-use super::slots::{Contents, FILE_BYTES, LogPosition, MAX_STATE_BYTES};
+use super::slots::{Contents, LogPosition, MAX_STATE_BYTES, SlotWrite};
 use crate::{
     block_file::BlockFile,
     directory::{Directory, SAFETY_FILES},
     error::{At, Error, NO_PANIC},
+    identity::StoreId,
 };
 
 /// With this many writes waiting for a file, the next caller blocks.
 const WAITING_WRITES: usize = 4;
-const RUNS_UNTIL_DROPPED: &str = "a file's thread runs until the writer is dropped";
 
 /// Saves the safety state without waiting for the log.
 #[derive(Clone)]
-pub struct SafetyWriter(Arc<Mutex<Shared>>);
+pub struct SafetyWriter {
+    queue: Arc<Mutex<Queue>>,
+    files: Arc<Files>,
+}
 
-struct Shared {
+/// Numbers the writes, and hands them to the threads in that order.
+struct Queue {
+    store: StoreId,
     /// The number of the last write begun.
     sequence: u64,
+    /// What that write holds.
     contents: Contents,
+    /// How far the log is synced now.
+    log_end: LogPosition,
     /// The highest version that the owner has given a state.
     version: u64,
-    files: Vec<(SyncSender<Job>, JoinHandle<()>)>,
+    /// One for each file.
+    threads: Vec<(SyncSender<SlotWrite>, JoinHandle<()>)>,
 }
 
-struct Job {
-    offset: u64,
-    blocks: Bytes,
-    done: SyncSender<Result<(), Error>>,
+struct Files {
+    directory: Arc<Directory>,
+    copies: Vec<Mutex<BlockFile>>,
+    progress: Mutex<Progress>,
+    advanced: Condvar,
 }
 
-/// A write that is under way.
-#[must_use = "nothing is durable until the write has been waited for"]
-pub(crate) struct Pending {
-    pub sequence: u64,
-    done: Receiver<Result<(), Error>>,
-}
-
-impl Pending {
-    /// Returns once both files are synced.
-    pub fn wait(self) -> Result<(), Error> {
-        SAFETY_FILES.iter().try_for_each(|_| self.done.recv().expect(RUNS_UNTIL_DROPPED))
-    }
+struct Progress {
+    /// For each file, the number of the last write that is synced.
+    synced: [u64; 2],
+    failure: Option<Error>,
 }
 
 impl SafetyWriter {
@@ -62,106 +63,152 @@ impl SafetyWriter {
     /// That one is then made durable instead. Versions start anew when the store is opened. After
     /// one failure, every later write fails too.
     pub fn save(&self, version: u64, state: Bytes) -> Result<(), Error> {
-        self.begin(Some(version), state)?.wait()
+        self.write(Some(version), state)
     }
 
-    /// Writes `contents` to both slots of both files, which also repairs them. `last_sequence`
-    /// must be that of the current write, if there is one, so that its slot is overwritten last.
+    /// Replaces both files, each atomically, with ones that hold only `contents`. No earlier write
+    /// may have a number above `last_sequence`.
     pub(crate) fn start(
         directory: &Arc<Directory>,
+        store: StoreId,
         last_sequence: u64,
         contents: Contents,
     ) -> Result<Self, Error> {
         contents.state.iter().try_for_each(check_length)?;
-        let spawn = |name| {
-            let file = SafetyFile::open(directory.clone(), directory.named(name))?;
-            let (jobs, waiting) = sync_channel(WAITING_WRITES);
-            let thread = thread::Builder::new().name("safety".into()).spawn(|| file.run(waiting));
-            Ok((jobs, thread.at(&directory.named(name))?))
-        };
-        let files = SAFETY_FILES.into_iter().map(spawn).collect::<Result<_, Error>>()?;
-        let mut shared = Shared { sequence: last_sequence, contents, version: 0, files };
-        shared.begin().wait()?;
-        shared.begin().wait()?;
-        Ok(Self(Arc::new(Mutex::new(shared))))
+        // The number between goes to the other slot.
+        let sequence = last_sequence.wrapping_add(2);
+        let write = SlotWrite::new(store, sequence, &contents);
+        let create = |name| create(directory, directory.named(name), &write).map(Mutex::new);
+        let files = Arc::new(Files {
+            directory: directory.clone(),
+            copies: SAFETY_FILES.into_iter().map(create).collect::<Result<_, _>>()?,
+            progress: Mutex::new(Progress { synced: [sequence; 2], failure: None }),
+            advanced: Condvar::new(),
+        });
+        let log_end = contents.log_end;
+        let mut queue = Queue { store, sequence, contents, log_end, version: 0, threads: vec![] };
+        for copy in 0..SAFETY_FILES.len() {
+            let (files, (writes, waiting)) = (files.clone(), sync_channel(WAITING_WRITES));
+            let run = move || waiting.into_iter().for_each(|write| files.write(copy, &write));
+            let thread = thread::Builder::new().name("safety".into()).spawn(run);
+            queue.threads.push((writes, thread.at(&directory.named(""))?));
+        }
+        Ok(Self { queue: Arc::new(Mutex::new(queue)), files })
     }
 
-    /// A state without a version is the newest.
-    pub(crate) fn begin(&self, version: Option<u64>, state: Bytes) -> Result<Pending, Error> {
-        check_length(&state)?;
-        let mut shared = self.0.lock().expect(NO_PANIC);
-        let version = version.unwrap_or(shared.version);
-        if version >= shared.version {
-            (shared.version, shared.contents.state) = (version, Some(state));
-        }
-        Ok(shared.begin())
+    /// The caller has nothing else to do, so it writes the first file itself and wakes one thread.
+    pub(crate) fn write(&self, version: Option<u64>, state: Bytes) -> Result<(), Error> {
+        let (sequence, write) = self.queue.lock().expect(NO_PANIC).begin(version, state, 1)?;
+        write.inspect(|write| self.files.write(0, write));
+        self.wait_for(sequence)
+    }
+
+    /// Leaves both files to the threads. The state is durable once [`Self::wait_for`] has returned
+    /// for the number that this returns.
+    pub(crate) fn begin(&self, version: Option<u64>, state: Bytes) -> Result<u64, Error> {
+        Ok(self.queue.lock().expect(NO_PANIC).begin(version, state, 0)?.0)
+    }
+
+    /// Returns once write number `sequence` is synced in both files.
+    pub(crate) fn wait_for(&self, sequence: u64) -> Result<(), Error> {
+        self.files.wait_for(sequence)
+    }
+
+    /// The number of the last write begun.
+    pub(crate) fn sequence(&self) -> u64 {
+        self.queue.lock().expect(NO_PANIC).sequence
     }
 
     /// The next write records that the log is synced this far.
     pub(crate) fn note_log_end(&self, log_end: LogPosition) {
-        self.0.lock().expect(NO_PANIC).contents.log_end = log_end;
+        self.queue.lock().expect(NO_PANIC).log_end = log_end;
     }
 }
 
-impl Shared {
-    fn begin(&mut self) -> Pending {
-        self.sequence = self.sequence.wrapping_add(1);
-        let (offset, blocks) = self.contents.encode(self.sequence);
-        let (done, results) = sync_channel(self.files.len());
-        for (jobs, _) in &self.files {
-            let job = Job { offset, blocks: blocks.clone(), done: done.clone() };
-            jobs.send(job).expect(RUNS_UNTIL_DROPPED);
+impl Queue {
+    /// Gives the next write to the threads from `first_thread` on. Returns the number to wait for,
+    /// and the write, unless the one before will do (W1). A state without a version is the newest,
+    /// and is always written.
+    fn begin(
+        &mut self,
+        version: Option<u64>,
+        state: Bytes,
+        first_thread: usize,
+    ) -> Result<(u64, Option<SlotWrite>), Error> {
+        check_length(&state)?;
+        let is_superseded = version.is_some_and(|version| version < self.version);
+        self.version = self.version.max(version.unwrap_or(0));
+        let state = if is_superseded { self.contents.state.clone() } else { Some(state) };
+        let is_saved =
+            state == self.contents.state && self.log_end.file == self.contents.log_end.file;
+        if is_saved && version.is_some() {
+            return Ok((self.sequence, None));
         }
-        Pending { sequence: self.sequence, done: results }
+        (self.contents.state, self.contents.log_end) = (state, self.log_end);
+        self.sequence = self.sequence.wrapping_add(1);
+        let write = SlotWrite::new(self.store, self.sequence, &self.contents);
+        for (writes, _) in &self.threads[first_thread..] {
+            writes.send(write.clone()).expect("a file's thread runs until the writer is dropped");
+        }
+        Ok((self.sequence, Some(write)))
     }
 }
 
-impl Drop for Shared {
+impl Drop for Queue {
     /// Waits for the threads, which keep the directory locked.
     fn drop(&mut self) {
-        for (jobs, thread) in self.files.drain(..) {
-            drop(jobs);
+        for (writes, thread) in self.threads.drain(..) {
+            drop(writes);
             let _ = thread.join();
         }
     }
 }
 
+impl Files {
+    fn wait_for(&self, sequence: u64) -> Result<(), Error> {
+        let is_pending = |progress: &mut Progress| {
+            progress.failure.is_none() && progress.synced.iter().any(|&synced| synced < sequence)
+        };
+        let progress = self.advanced.wait_while(self.progress.lock().expect(NO_PANIC), is_pending);
+        progress.expect(NO_PANIC).failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Writes and syncs one file, once it is this write's turn, and records how that went.
+    fn write(&self, copy: usize, write: &SlotWrite) {
+        let turn = self.wait_for(write.sequence().saturating_sub(1));
+        let result = turn.and_then(|()| self.overwrite(copy, write));
+        let mut progress = self.progress.lock().expect(NO_PANIC);
+        match result {
+            Ok(()) => progress.synced[copy] = write.sequence(),
+            Err(error) => _ = progress.failure.get_or_insert(error),
+        }
+        let has_ended = progress.failure.is_some() || progress.synced == [write.sequence(); 2];
+        drop(progress);
+        if has_ended {
+            self.advanced.notify_all();
+        }
+    }
+
+    fn overwrite(&self, copy: usize, write: &SlotWrite) -> Result<(), Error> {
+        let mut file = self.copies[copy].lock().expect(NO_PANIC);
+        if !file.is_deleted()? {
+            return file.write(write.offset(), &write.blocks);
+        }
+        let damage = Error::damaged(&file.path, "the file was deleted or replaced");
+        self.directory.report(&damage, "writing it again");
+        self.directory.copy_aside(&file.path)?;
+        *file = create(&self.directory, file.path.clone(), write)?;
+        Ok(())
+    }
+}
+
+/// Every later write is an overwrite, whose sync needs no commit of the file system's journal.
+fn create(directory: &Directory, path: PathBuf, write: &SlotWrite) -> Result<BlockFile, Error> {
+    directory.replace(&path, &write.as_file())?;
+    BlockFile::to_write(path)
+}
+
 fn check_length(state: &Bytes) -> Result<(), Error> {
     let fits = state.len() <= MAX_STATE_BYTES;
-    if fits { Ok(()) } else { Err(Error::Misfit("the safety state is over 16 KiB")) }
-}
-
-struct SafetyFile {
-    directory: Arc<Directory>,
-    file: BlockFile,
-}
-
-impl SafetyFile {
-    /// Fills a new or short file with zeros. Every later write is then an overwrite, whose sync
-    /// needs no commit of the file system's journal.
-    fn open(directory: Arc<Directory>, path: PathBuf) -> Result<Self, Error> {
-        let mut file = File::options().append(true).create(true).open(&path).at(&path)?;
-        let lacking = FILE_BYTES.saturating_sub(file.metadata().at(&path)?.len() as usize);
-        file.write_all(&vec![0; lacking]).and_then(|()| file.sync_all()).at(&path)?;
-        directory.sync()?;
-        Ok(Self { directory, file: BlockFile::to_write(path)? })
-    }
-
-    fn run(mut self, jobs: Receiver<Job>) {
-        let mut result = Ok(());
-        for Job { offset, blocks, done } in jobs {
-            result = result.and_then(|()| self.write(offset, &blocks));
-            let _ = done.send(result.clone());
-        }
-    }
-
-    fn write(&mut self, offset: u64, blocks: &[u8]) -> Result<(), Error> {
-        if self.file.is_deleted()? {
-            let path = self.file.path.clone();
-            self.directory
-                .report(&Error::damaged(&path, "the file is missing"), "writing it again");
-            *self = Self::open(self.directory.clone(), path)?;
-        }
-        self.file.write(offset, blocks)
-    }
+    if fits { Ok(()) } else { Err(Error::Misfit("the safety state is too large")) }
 }

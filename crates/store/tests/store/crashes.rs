@@ -59,7 +59,7 @@ fn interrupt_safety_write(played: &Played, reached: [Reached; 2]) -> bool {
         }
         fs::write(played.disk.file(name), bytes).unwrap();
     }
-    let needed = (1 << (62 + played.after.safety_state.as_ref().unwrap().len()).div_ceil(500)) - 1;
+    let needed = (1 << (62 + played.after.safety_state.as_ref().unwrap().len()).div_ceil(476)) - 1;
     reached.iter().fold(0, |all, it| all | it.unwrap_or(u64::MAX)) & needed == needed
 }
 

@@ -1,0 +1,126 @@
+//! Which store a directory holds, and whose it is (W14). The two manifests and the two safety files
+//! each name their store. Every other file is checked against the manifest.
+
+use std::fmt;
+
+use larkspur_proof::{Digest, MemberId, codec_of_fields};
+
+use crate::{
+    directory::{Directory, MANIFESTS, SAFETY_FILES},
+    error::{Damage, OpenError},
+    manifest::Manifest,
+    safety::{Found, SafetyFiles},
+};
+
+/// It takes all of the other three files to outvote one that names another store.
+const OUTVOTING: usize = 3;
+
+/// Names one store for as long as it has a manifest or a safety file. It is random, so it differs
+/// between members, and between a member's store and the one that it had before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreId {
+    /// The random bytes. They are not secret.
+    pub bytes: [u8; 16],
+}
+
+codec_of_fields!(StoreId { bytes });
+
+impl StoreId {
+    pub(crate) fn random() -> Self {
+        Self { bytes: rand::random() }
+    }
+}
+
+impl fmt::Display for StoreId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.bytes))
+    }
+}
+
+/// What the manifests and the safety files say, leaving out any that belongs to another store.
+pub(crate) struct Identified {
+    pub store: StoreId,
+    /// The owner from now on.
+    pub owner: Option<MemberId>,
+    /// The newer of the copies that are intact.
+    pub manifest: Option<Manifest>,
+    /// What is wrong with the other copies.
+    pub manifest_damage: Vec<Damage>,
+    pub safety: Found,
+}
+
+/// Refuses the data of another committee or member, and files of which it cannot tell which are
+/// the misplaced ones. It changes nothing.
+pub(crate) fn identify(
+    directory: &Directory,
+    committee: Digest,
+    owner: Option<MemberId>,
+) -> Result<Identified, OpenError> {
+    let (manifests, safety_files) =
+        (Manifest::read_copies(directory)?, SafetyFiles::read(directory)?);
+    let named = manifests.iter().map(|copy| copy.as_ref().ok().map(|manifest| manifest.store));
+    let names = MANIFESTS.into_iter().chain(SAFETY_FILES);
+    let claims: Vec<_> = names
+        .zip(named.chain(safety_files.stores()))
+        .filter_map(|(name, store)| Some((name, store?)))
+        .collect();
+    let votes = |store: &StoreId| claims.iter().filter(|claim| claim.1 == *store).count();
+    let store = claims.iter().map(|claim| claim.1).max_by_key(votes);
+
+    let as_store = |store| as_store(directory, store, &manifests, &safety_files, committee, owner);
+    let identified = as_store(store.unwrap_or_else(StoreId::random))?;
+    if votes(&identified.store) >= OUTVOTING.min(claims.len()) {
+        return Ok(identified);
+    }
+    // Another committee or member is the more useful thing to be told.
+    claims.iter().try_for_each(|claim| as_store(claim.1).map(drop))?;
+    let claims = claims.iter().map(|(name, store)| format!("{name} is of store {store}"));
+    Err(OpenError::Mixed(directory.named(""), claims.collect::<Vec<_>>().join(", ")))
+}
+
+/// Reads the files on the assumption that the directory holds `store`.
+fn as_store(
+    directory: &Directory,
+    store: StoreId,
+    manifests: &[Result<Manifest, Damage>],
+    safety_files: &SafetyFiles,
+    committee: Digest,
+    owner: Option<MemberId>,
+) -> Result<Identified, OpenError> {
+    let (mut own, mut manifest_damage) = (Vec::new(), Vec::new());
+    for (name, copy) in MANIFESTS.into_iter().zip(manifests) {
+        match copy {
+            Ok(manifest) if manifest.store == store => own.push(manifest),
+            Ok(_) => manifest_damage.push(Damage::misplaced(&directory.named(name))),
+            Err(damage) => manifest_damage.push(damage.clone()),
+        }
+    }
+    if own.iter().any(|manifest| manifest.log_id != own[0].log_id) {
+        let what = "one copy of the manifest is that of a log which was set aside";
+        return Err(OpenError::Mixed(directory.named(""), what.into()));
+    }
+    let manifest = own.into_iter().max_by_key(|manifest| manifest.generation).cloned();
+    let safety = safety_files.find(directory, store)?;
+    let saved = safety.newest.iter().map(|(_, contents)| (contents.committee, contents.owner));
+    let owners = manifest.iter().map(|it| (it.committee, it.owner)).chain(saved);
+    let owner = check_owner(owners, committee, owner)?;
+    Ok(Identified { store, owner, manifest, manifest_damage, safety })
+}
+
+/// Refuses the data of another committee or member. Returns the owner from now on.
+fn check_owner(
+    owners: impl Iterator<Item = (Digest, Option<MemberId>)>,
+    committee: Digest,
+    mut owner: Option<MemberId>,
+) -> Result<Option<MemberId>, OpenError> {
+    for (found_committee, found_owner) in owners {
+        if found_committee != committee {
+            return Err(OpenError::Committee { found: found_committee, expected: committee });
+        }
+        if let Some((found, expected)) = found_owner.zip(owner).filter(|(a, b)| a != b) {
+            return Err(OpenError::Owner { found, expected });
+        }
+        owner = owner.or(found_owner);
+    }
+    Ok(owner)
+}
