@@ -162,7 +162,7 @@ impl Directory {
         folders.iter().rev().try_for_each(|folder| sync_folder(folder).at(folder))
     }
 
-    /// Durably copies a small file to `set-aside/`, if it exists, so that it can be replaced.
+    /// Durably copies a file to `set-aside/`, if it exists, so that it can be replaced.
     pub fn copy_aside(&self, path: &Path) -> Result<(), Error> {
         read_file(path).unless_damaged()?.map_or(Ok(()), |bytes| self.write_aside(path, &bytes))
     }

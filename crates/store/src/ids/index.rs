@@ -179,11 +179,12 @@ impl Ids {
             result => return result.map(drop),
         };
         directory.report(&damage, "rebuilding this part of the index of ids");
-        // Without the file, the next start knows of the damage before anything is claimed.
-        directory.move_aside([directory.numbered(Kind::Run, run.number)])?;
+        directory.copy_aside(&directory.numbered(Kind::Run, run.number))?;
         let rebuilt = self.rewrite(run);
         if rebuilt.is_err() {
             self.0.broken_runs.lock().expect(NO_PANIC).insert(run.number);
+            // Without the file, the next start knows of the damage before anything is claimed.
+            directory.remove(Kind::Run, run.number)?;
         }
         rebuilt
     }
