@@ -25,6 +25,7 @@ use crate::{
     driver::Input,
     links::Links,
     metrics::Metrics,
+    pruning::prune,
     repair::PeerRepair,
     serving::{RateLimiter, Request, serve},
 };
@@ -32,7 +33,7 @@ use crate::{
 /// Requests for batches beyond this many, from one peer or to the ledger, are dropped.
 const MAX_REQUESTS: usize = 16;
 const LEDGER_READ_TIME: Duration = Duration::from_secs(3);
-const DISK_WATCH_INTERVAL: Duration = Duration::from_millis(200);
+pub const DISK_WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Background {
     runtime: Handle,
@@ -180,23 +181,6 @@ impl Rounds {
                 self.inputs.send(Event::Inbox(inbox).into()).await.ok()?;
             }
         }
-    }
-}
-
-/// Prunes what a final round has settled, once the log on disk has absorbed that round. From then
-/// on no id that expired before the round closed can be sequenced or forced again (S5, W5).
-async fn prune(reader: Reader, status: watch::Receiver<Status>, retention_ms: u64) {
-    loop {
-        sleep(DISK_WATCH_INTERVAL).await;
-        let Some(round) = status.borrow().final_round.clone().map(|round| round.header) else {
-            continue;
-        };
-        while reader.newest_position().is_none_or(|newest| newest.round < round.round) {
-            sleep(DISK_WATCH_INTERVAL).await;
-        }
-        // A resend is owed its first answer for as long as its id is kept.
-        let retain_from_ms = round.closed_ms.saturating_sub(retention_ms);
-        reader.prune(round.settled_height, retain_from_ms, round.closed_ms);
     }
 }
 

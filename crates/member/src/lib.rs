@@ -8,6 +8,7 @@ pub mod gateway;
 mod keys;
 mod links;
 mod metrics;
+mod pruning;
 mod repair;
 mod run;
 mod serving;

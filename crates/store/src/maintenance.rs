@@ -150,10 +150,11 @@ impl Maintenance {
 
         let forget_before_ms = self.ids.forgettable_before_ms(newest.end_index());
         let runs = self.manifest.flushed.forget(forget_before_ms, first_index.unwrap_or(0));
-        if oldest_height > before || !runs.is_empty() {
+        if oldest_height > before {
             self.manifest.oldest_height = oldest_height;
-            self.manifest.floor = self.manifest.floor.max(newest.height);
-        } else if files.is_empty() {
+            // A run goes only after its batches, so this covers the runs too.
+            self.manifest.floor = self.manifest.floor.max(retention.settled.min(newest.height));
+        } else if files.is_empty() && runs.is_empty() {
             return Ok(());
         }
         self.ids.adopt(self.manifest.flushed.clone());

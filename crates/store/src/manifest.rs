@@ -34,8 +34,8 @@ pub struct Manifest {
     pub first_file: u64,
     /// The batches below this height are pruned.
     pub oldest_height: Height,
-    /// The newest certified batch at the time when anything was last pruned. What was pruned is
-    /// needed to derive the batches up to here, so if they are lost they must be fetched.
+    /// Deriving the batches up to here may need ids that were pruned, so if they are lost they must
+    /// be fetched. It is never above the settled height, so the ledger has them all (W5).
     pub floor: Height,
     pub flushed: Flushed,
 }

@@ -32,6 +32,14 @@ fn only_what_is_both_settled_and_old_goes() {
     assert_eq!(disk.open().recovered.certified.as_ref(), CHAIN.last());
 }
 
+/// The newest certificate may be lost everywhere. The block must then be sequenced again.
+#[test]
+fn pruning_never_forbids_deriving_a_batch_that_the_ledger_lacks() {
+    let disk = Disk::with(&CHAIN);
+    assert!(prune(&disk, 10, u64::MAX) > 1);
+    assert_eq!(disk.open().recovered.floor, Height(10));
+}
+
 #[test]
 fn a_batch_stays_while_one_of_its_ids_is_live() {
     let mut log = FIXTURE.log();

@@ -164,7 +164,7 @@ impl Disk {
         }
         self.certified.drain(..spent);
         let first = self.first().expect("the last batch stays");
-        self.floor = self.floor.max(self.certified_height());
+        self.floor = self.floor.max(settled);
         self.damaged.retain(|&height, _| height >= first);
         self.used_bodies.retain(|body| body.height >= first);
         self.written.retain(|written| {

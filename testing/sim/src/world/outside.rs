@@ -137,8 +137,8 @@ impl World<'_> {
         {
             self.ledger.post(batch)?;
         }
-        let absorbed =
-            target.disk.last_certified().and_then(|last| self.ledger.round(last.round()));
+        let settled = target.disk.batch(self.ledger.settled_height());
+        let absorbed = settled.and_then(|batch| self.ledger.round(batch.header().round()));
         if let Some(inbox) = absorbed.filter(|_| self.scenario.prunes) {
             target.disk.prune(self.ledger.settled_height(), inbox.round.header.closed_ms);
         }

@@ -1,0 +1,86 @@
+//! Telling the store which batches it may prune (W5).
+
+use larkspur_chain::Checkpoint;
+use larkspur_proof::{Height, codec::Codec};
+use larkspur_store::Reader;
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+
+use crate::{Status, background::DISK_WATCH_INTERVAL};
+
+/// Prunes what each final round has settled, once the log on disk has absorbed that round.
+pub async fn prune(reader: Reader, status: watch::Receiver<Status>, retention_ms: u64) {
+    let mut done = None;
+    loop {
+        let round = status.borrow().final_round.clone().map(|round| round.header);
+        let Some(round) = round.filter(|round| Some(round.round) != done) else {
+            sleep(DISK_WATCH_INTERVAL).await;
+            continue;
+        };
+        while reader.newest_position().is_none_or(|newest| newest.round < round.round) {
+            sleep(DISK_WATCH_INTERVAL).await;
+        }
+        // A resend is owed its first answer for as long as its id is kept.
+        let (reader, retain_from_ms) =
+            (reader.clone(), round.closed_ms.saturating_sub(retention_ms));
+        let release = move || release(&reader, round.settled_height, retain_from_ms);
+        done = spawn_blocking(release).await.ok().flatten().map(|()| round.round);
+        sleep(DISK_WATCH_INTERVAL).await;
+    }
+}
+
+/// Does nothing, and returns `None`, if the batch at `settled` cannot be read.
+///
+/// Once the log has absorbed a round, no id that expired before the round closed can be sequenced
+/// or forced again (S5). But an unsettled batch that absorbed it may be lost on every member, and
+/// deriving it again needs those ids. So only the rounds that settled batches have absorbed count.
+fn release(reader: &Reader, settled: Height, retain_from_ms: u64) -> Option<()> {
+    let checkpoint = Checkpoint::from_bytes(reader.batch(settled).ok()??.checkpoint).ok()?;
+    reader.prune(settled, retain_from_ms, checkpoint.state.closed_ms);
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use larkspur_chain::{ChainState, IdIndex, Record, Source, UncertifiedBatch, Write};
+    use larkspur_proof::{Batch, Entries, fixtures::Fixture, merkle::History};
+    use larkspur_store::{Options, Store};
+
+    use super::*;
+
+    /// Batch h has one id, which expires at second h. Every tenth batch absorbs a round.
+    fn write_log(store: &mut Store, fixture: &Fixture) {
+        let mut log = fixture.log();
+        for height in 1..=30 {
+            let closed_ms = height / 10 * 10_000;
+            let state = ChainState { closed_ms, ..ChainState::genesis(&fixture.committee) };
+            let rest = [0_u32.to_bytes(), History::default().to_bytes(), 0_u64.to_bytes()];
+            let checkpoint = Bytes::from([state.to_bytes(), rest.concat()].concat());
+            let transaction = fixture.transaction(height, height * 1000);
+            assert_eq!(store.ids.claim(transaction.id(), height - 1), Ok(true));
+            let entries = Entries::new(vec![transaction], Vec::new());
+            let batch = log.append_with(height * 1000, entries, |header| {
+                header.checkpoint = Batch::checkpoint_digest(&checkpoint);
+            });
+            let batch = Batch { checkpoint, ..batch };
+            let records = vec![
+                Record::Batch(UncertifiedBatch::of(&batch), Source::Inline),
+                Record::Certificate(batch.certified),
+            ];
+            store.writer.commit(&Write { records, safety_state: Bytes::new() }).unwrap();
+        }
+    }
+
+    #[test]
+    fn ids_stay_until_the_batch_that_made_them_useless_is_settled() {
+        let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let options = Options { file_bytes: 1, ..Options::default() };
+        let open = || Store::open(dir.path(), fixture.committee.clone(), options).unwrap();
+        write_log(&mut open(), &fixture);
+        for (settled, oldest) in [(19, 10), (20, 20)] {
+            // Closing the store waits for its pruning.
+            release(&open().reader, Height(settled), u64::MAX).unwrap();
+            assert_eq!(*open().reader.heights().unwrap().start(), Height(oldest));
+        }
+    }
+}
