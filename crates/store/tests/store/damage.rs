@@ -42,7 +42,7 @@ fn inflict(disk: &Disk, (harm, file, at): (Harm, Index, Index)) -> String {
 
 /// Reads everything. Each answer must be right, or say that there is damage. Returns how many
 /// batches could not be read.
-fn read_all(store: &Store, settled: usize) -> usize {
+pub fn read_all(store: &Store, settled: usize) -> usize {
     let certified = store.reader.heights().map_or(0, |heights| heights.end().0 as usize);
     let (held, mut unreadable) = (certified + store.recovered.uncertified.len(), 0);
     for (at, batch) in CHAIN.iter().enumerate() {
@@ -67,7 +67,7 @@ fn read_all(store: &Store, settled: usize) -> usize {
 }
 
 /// Does what a member does after damage, and checks that the store then holds the whole chain.
-fn restore_from_peers(disk: &Disk, mut store: Store, settled: usize) {
+pub fn restore_from_peers(disk: &Disk, mut store: Store, settled: usize) {
     wait_until(|| {
         repair(&store, &CHAIN);
         read_all(&store, settled) == 0 && store.ids.is_complete()
@@ -221,7 +221,7 @@ fn an_owner_that_needs_only_the_header_keeps_a_damaged_newest_batch() {
 #[test]
 fn a_log_that_ends_before_what_its_pruning_relied_on_says_how_far_to_fetch() {
     let disk = Disk::with(&CHAIN);
-    disk.open().reader.prune(Height(10), u64::MAX, u64::MAX);
+    disk.open().reader.prune(Height(40), 11_000, u64::MAX);
     disk.files(".log").iter().rev().take(6).for_each(|path| fs::remove_file(path).unwrap());
     let store = disk.open();
     assert!(store.reader.heights().unwrap().end().0 < 40);

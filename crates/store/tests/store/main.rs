@@ -3,9 +3,12 @@
 mod crashes;
 mod damage;
 mod directory;
+mod failed_reads;
 mod ids;
 mod log;
+mod misplaced;
 mod model;
 mod pruning;
 mod safety;
+mod safety_faults;
 mod support;

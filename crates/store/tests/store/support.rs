@@ -140,6 +140,27 @@ impl Disk {
     pub fn contents(&self) -> Vec<(Vec<u8>, PathBuf)> {
         self.files("").into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect()
     }
+
+    pub fn copy(&self) -> Self {
+        let copy = Self::new();
+        for path in self.files("") {
+            fs::copy(&path, copy.path().join(path.file_name().unwrap())).unwrap();
+        }
+        copy
+    }
+
+    /// Whether some file has exactly these bytes, in its place or set aside.
+    pub fn has_anywhere(&self, bytes: &[u8]) -> bool {
+        let mut paths = self.files("");
+        while let Some(path) = paths.pop() {
+            match fs::read_dir(&path) {
+                Ok(entries) => paths.extend(entries.map(|entry| entry.unwrap().path())),
+                Err(_) if fs::read(&path).is_ok_and(|found| found == bytes) => return true,
+                Err(_) => {}
+            }
+        }
+        false
+    }
 }
 
 pub fn options() -> Options {
