@@ -28,6 +28,9 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [085](085-give-the-safety-state-its-own-files.md) The safety state has two files of its own, so a truncated log cannot roll it back.
 - [086](086-repair-damage-instead-of-discarding-the-store.md) A damaged record is repaired from a peer or the ledger, and the rest of the store is kept.
 - [087](087-a-second-sync-for-order-votes.md) Order votes and timeouts have their own sync, so a large write does not delay them.
+- [140](140-label-every-file-and-distrust-read-errors.md) Every file names its store, a failed read is not damage, and a start destroys nothing.
+- [141](141-do-not-let-a-stale-safety-file-vouch.md) A stale safety file cannot vouch for an older state, and a state of any size survives a power loss.
+- [142](142-prune-only-by-what-is-settled.md) The pruning floor is the settled height, so every batch can be either fetched or derived.
 - [096](096-charge-a-source-for-its-time.md) A member that catches up asks the peers that have kept it waiting least.
 
 ## Admission, overload and fairness
