@@ -27,7 +27,8 @@ from larkspur import (
     Transaction,
 )
 
-# A stale quote is worse than none. After about this long it can no longer get a position.
+# A stale quote is worse than none. This is a deadline only because quotes are committee-only:
+# whoever held any other could force it, and have it executed up to a round later.
 QUOTE_LIFETIME_MS = 10_000
 TICK_S = 0.01
 MAX_QUOTES_AT_ONCE = 200
@@ -65,7 +66,8 @@ class MarketMaker:
         # Failover may reorder quotes, so each carries a number for the exchange to go by.
         order = {"number": number, "bid": self.price - 2, "ask": self.price + 2}
         expiry_ms = int(time.time() * 1000) + QUOTE_LIFETIME_MS
-        return self.key.sign(self.client.committee, json.dumps(order).encode(), expiry_ms=expiry_ms)
+        committee, payload = self.client.committee, json.dumps(order).encode()
+        return self.key.sign(committee, payload, expiry_ms=expiry_ms, committee_only=True)
 
     def answered(self, due_at: float, future: asyncio.Future[list[Outcome]]) -> None:
         if future.cancelled():

@@ -95,6 +95,9 @@ codes! {
     LedgerOnly "ledger_only" 400 InvalidArgument CheckFate
         "The transaction is signed as ledger-only, so no member takes it."
         "Force it through the ledger. Anyone else can too: sign a replacement only once its fate is `dead`.";
+    CommitteeOnly "committee_only" 400 InvalidArgument CheckFate
+        "The transaction is signed as committee-only, so the ledger does not force it."
+        "Submit it to a member. Anyone else can too: sign a replacement only once its fate is `dead`.";
     AlreadySequenced "already_sequenced" 409 AlreadyExists CheckFate
         "The transaction has a position, but this server cannot supply the proof."
         "Do not sign a replacement. Ask another member for the proof, or ask the ledger for its fate.";

@@ -68,7 +68,8 @@ fn a_broken_call_or_an_unknown_code_is_never_taken_for_a_verdict() {
 /// Clients read `never` as leave to sign a replacement, and then pay twice.
 #[test]
 fn no_code_says_never_of_a_transaction_that_can_still_settle() {
-    for code in [Code::Expired, Code::LifetimeTooLong, Code::LedgerOnly, Code::AlreadySequenced] {
+    use Code::{AlreadySequenced, CommitteeOnly, Expired, LedgerOnly, LifetimeTooLong};
+    for code in [Expired, LifetimeTooLong, LedgerOnly, CommitteeOnly, AlreadySequenced] {
         assert_eq!(code.retry().name(), "check_fate", "{code}");
     }
 }

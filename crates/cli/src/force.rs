@@ -1,4 +1,5 @@
 use larkspur_client::{Code, Error, Forced, Inclusion, Key, Options};
+use larkspur_proof::Via;
 
 use crate::{
     common::{CommitteeArg, Output, Result},
@@ -32,7 +33,8 @@ pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
     args.transaction.check_lifetime(client.committee())?;
-    let transaction = args.transaction.transaction(&client, args.ledger_only)?;
+    let via = if args.ledger_only { Via::Ledger } else { Via::Either };
+    let transaction = args.transaction.transaction(&client, via)?;
     let show = |inclusion: &Inclusion| {
         let forced = format!("{} is forced at {}", inclusion.id(), inclusion.position());
         let summary = Summary::of(inclusion).exact_if(transaction.is_ledger_only());

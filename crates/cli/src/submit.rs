@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use larkspur_client::{Code, Inclusion, Options, Outcome, Route, Token};
-use larkspur_proof::{MemberId, Transaction};
+use larkspur_proof::{MemberId, Transaction, Via};
 use serde_json::json;
 
 use crate::{
@@ -23,6 +23,9 @@ pub struct Args {
     /// Send nothing, and write the signed transaction instead: for --again, or for the HTTP API
     #[arg(long, conflicts_with_all = ["again", "member", "timeout"])]
     sign_only: bool,
+    /// Sign it so that nobody can force it. Its expiry is then a deadline
+    #[arg(long, conflicts_with = "again")]
+    committee_only: bool,
     /// Try this member first
     #[arg(long, value_name = "NUMBER")]
     member: Option<u8>,
@@ -54,7 +57,8 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         member => member.map_or(Route::Nearest, Route::First),
     };
-    let transaction = args.transaction.transaction(&client, false)?;
+    let via = if args.committee_only { Via::Committee } else { Via::Either };
+    let transaction = args.transaction.transaction(&client, via)?;
     if args.sign_only {
         return save_unsent(&transaction, &args.out, output);
     }

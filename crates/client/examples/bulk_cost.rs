@@ -85,14 +85,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (network, sender) = (fixture.committee.network(), fixture.sender.public());
     // A client does not check its own signatures, so these need none.
     let unsigned = |salt| {
-        TransactionDraft {
-            network,
-            ledger_only: false,
-            expiry_ms: 60_000,
-            salt,
-            payload: &[0; 256],
-        }
-        .sign_with(sender, |_| Signature([0; 64]))
+        TransactionDraft { network, via: Via::Either, expiry_ms: 60_000, salt, payload: &[0; 256] }
+            .sign_with(sender, |_| Signature([0; 64]))
     };
     let transactions: Vec<_> = (0..(rate * SECONDS) as u64).map(unsigned).collect();
     let (mut log, mut places) = (fixture.log(), HashMap::new());

@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_api::ChannelError;
-use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft};
+use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, Via};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -66,7 +66,7 @@ impl Client {
         let expiry_ms =
             now_ms().saturating_add(lifetime.as_millis().try_into().unwrap_or(u64::MAX));
         let network = self.committee().network();
-        TransactionDraft { network, ledger_only: false, expiry_ms, salt: rand::random(), payload }
+        TransactionDraft { network, via: Via::Either, expiry_ms, salt: rand::random(), payload }
     }
 
     pub(crate) fn driver(&self) -> &Driver {

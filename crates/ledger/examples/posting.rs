@@ -19,7 +19,7 @@ use larkspur_ledger::{
     poster::{self, Role, Source},
 };
 use larkspur_proof::{
-    Height, MemberId, Signature, TransactionDraft, codec::Codec, fixtures::Fixture,
+    Height, MemberId, Signature, TransactionDraft, Via, codec::Codec, fixtures::Fixture,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -71,8 +71,7 @@ impl Certified {
         let batch = |height: u32| {
             let time_ms = u64::from(height * 1_000 / BATCHES_PER_S);
             let (expiry_ms, payload) = (time_ms + 60_000, &[0; 256]);
-            let draft =
-                TransactionDraft { network, ledger_only: false, expiry_ms, salt: 0, payload };
+            let draft = TransactionDraft { network, via: Via::Either, expiry_ms, salt: 0, payload };
             // The ledger takes the certificate's word for senders' signatures.
             let unsigned = |salt: u32| {
                 TransactionDraft { salt: salt.into(), ..draft }

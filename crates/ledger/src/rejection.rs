@@ -36,6 +36,9 @@ pub enum Rejection {
     /// The forced transaction is not for this network, too large, or wrongly signed.
     #[error(transparent)]
     Invalid(#[from] larkspur_proof::Error),
+    /// The forced transaction's sender has signed that it may not be forced.
+    #[error("the transaction is committee-only, so it cannot be forced")]
+    CommitteeOnly,
     /// The forced transaction's expiry has passed.
     #[error("the transaction has expired")]
     Expired,
@@ -62,6 +65,7 @@ impl From<Rejection> for Refusal {
             Rejection::RoundNotFinal(_) | Rejection::WrongInbox(_) => Code::WrongInbox,
             Rejection::FalseVoid(_) => Code::BadVoid,
             Rejection::Duplicate(_) | Rejection::NotSequenceable(_) => Code::BadData,
+            Rejection::CommitteeOnly => Code::CommitteeOnly,
             Rejection::Expired => Code::Expired,
             Rejection::ExpiryTooFar(_) => Code::LifetimeTooLong,
             Rejection::InboxFull(_) | Rejection::ShareUsed(_) => Code::InboxFull,

@@ -180,6 +180,10 @@ impl LedgerState {
         archive: &impl Archive,
     ) -> Result<Forced, Rejection> {
         transaction.check_fits(&self.committee)?;
+        // Authenticity (G7): its sender must have allowed forcing.
+        if transaction.is_committee_only() {
+            return Err(Rejection::CommitteeOnly);
+        }
         let (id, limits) = (transaction.id(), self.committee.parameters());
         // At most one slot (G9), and none for a settled transaction.
         if let Some(index) = archive.index_of(id)?.filter(|&index| index < self.settled_entries) {

@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_api::v1;
-use larkspur_proof::{SecretKey, TransactionDraft};
+use larkspur_proof::{SecretKey, TransactionDraft, Via};
 use rig::{Rig, Stream};
 
 #[global_allocator]
@@ -78,7 +78,7 @@ fn sign(rig: &Rig, count: usize, forge_every: usize, spared: usize) -> Vec<Bytes
     let keys: Vec<_> = (0..4_096).map(|_| SecretKey::from_seed(&rand::random())).collect();
     let one = |n: usize| {
         let (salt, payload) = (n as u64, &[0; 256]);
-        let draft = TransactionDraft { network, ledger_only: false, expiry_ms, salt, payload };
+        let draft = TransactionDraft { network, via: Via::Either, expiry_ms, salt, payload };
         let signed = draft.sign(&keys[n % keys.len()]);
         let forge = n >= spared && n.is_multiple_of(forge_every);
         if forge { rig::forged(&signed) } else { signed }.bytes().clone()

@@ -62,7 +62,7 @@ impl Fixture {
     /// A correctly signed transaction, different for each `salt`.
     pub fn transaction(&self, salt: u64, expiry_ms: u64) -> Transaction {
         let network = self.committee.network();
-        TransactionDraft { network, ledger_only: false, expiry_ms, salt, payload: b"pay 5 to Bo" }
+        TransactionDraft { network, via: Via::Either, expiry_ms, salt, payload: b"pay 5 to Bo" }
             .sign(&self.sender)
     }
 

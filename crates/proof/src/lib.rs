@@ -37,4 +37,4 @@ pub use keys::{
 };
 pub use preconfirmation::{Preconfirmation, Verifier};
 pub use round::{FinalRound, ForcedProof, ForcedReceipt, Inbox, RoundHeader, SettlementProof};
-pub use transaction::{Transaction, TransactionDraft, TxId};
+pub use transaction::{Transaction, TransactionDraft, TxId, Via};

@@ -66,12 +66,7 @@ impl Preconfirmation {
         {
             return Err(Error::OutsideLifetime { expiry_ms, log_time_ms });
         }
-        if !is_forced && self.transaction.as_ref().is_some_and(Transaction::is_ledger_only) {
-            return Err(Error::Malformed(
-                "a ledger-only transaction is in a slot that is not forced",
-            ));
-        }
-        Ok(())
+        self.transaction.as_ref().map_or(Ok(()), |transaction| transaction.check_slot(is_forced))
     }
 }
 

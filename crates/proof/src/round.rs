@@ -145,6 +145,7 @@ impl Codec for Inbox {
         {
             return Err(Error::Mismatch("the round's forced transactions"));
         }
+        entries.transactions().iter().try_for_each(|transaction| transaction.check_slot(true))?;
         Ok(Self { round, entries: Arc::new(entries) })
     }
 }

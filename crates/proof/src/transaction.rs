@@ -11,7 +11,7 @@ const VERSION: u8 = 1;
 const ID_DOMAIN: Domain = Domain::new("larkspur/id/v1");
 
 // Where the fields start, after the version.
-const LEDGER_ONLY_AT: usize = 1;
+const VIA_AT: usize = 1;
 const NETWORK_AT: usize = 2;
 const EXPIRY_AT: usize = 10;
 const SENDER_AT: usize = 18;
@@ -45,13 +45,32 @@ impl TxId {
     }
 }
 
+/// Which ways into the log a transaction may take. Its sender signs this, as its flags byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Via {
+    /// Anyone who holds it may submit it or force it. Once forced, it takes its slot when the
+    /// committee absorbs the round, which may be long after its expiry.
+    Either = 0,
+    /// *Ledger-only*: the committee never takes it, so its forced position is exact at once.
+    Ledger = 1,
+    /// *Committee-only*: the ledger never forces it, so its expiry is a deadline in log time.
+    Committee = 2,
+}
+
+impl Via {
+    /// Both flags at once would leave no way in, and are malformed.
+    fn from_flags(flags: u8) -> Option<Self> {
+        [Self::Either, Self::Ledger, Self::Committee].into_iter().find(|&via| via as u8 == flags)
+    }
+}
+
 /// A transaction before it is signed.
 #[derive(Clone, Copy, Debug)]
 pub struct TransactionDraft<'a> {
     /// The network that it is for.
     pub network: NetworkId,
-    /// The committee never takes such a transaction, so its forced position is exact at once.
-    pub ledger_only: bool,
+    /// Whether the committee may sequence it, the ledger may force it, or both.
+    pub via: Via,
     /// Unix milliseconds.
     pub expiry_ms: u64,
     /// Tells otherwise equal transactions apart.
@@ -74,7 +93,7 @@ impl TransactionDraft<'_> {
     ) -> Transaction {
         let mut bytes = Vec::with_capacity(Transaction::OVERHEAD_BYTES + self.payload.len());
         VERSION.write(&mut bytes);
-        self.ledger_only.write(&mut bytes);
+        (self.via as u8).write(&mut bytes);
         self.network.write(&mut bytes);
         self.expiry_ms.write(&mut bytes);
         sender.write(&mut bytes);
@@ -117,7 +136,23 @@ impl Transaction {
 
     /// Whether only the ledger may take it.
     pub fn is_ledger_only(&self) -> bool {
-        self.bytes[LEDGER_ONLY_AT] == 1
+        self.bytes[VIA_AT] == Via::Ledger as u8
+    }
+
+    /// Whether only the committee may take it.
+    pub fn is_committee_only(&self) -> bool {
+        self.bytes[VIA_AT] == Via::Committee as u8
+    }
+
+    /// Checks that its flags allow it in a slot that is forced, or in one that is not.
+    pub fn check_slot(&self, is_forced: bool) -> Result<(), Error> {
+        if is_forced && self.is_committee_only() {
+            Err(Error::Malformed("a committee-only transaction is in a forced slot"))
+        } else if !is_forced && self.is_ledger_only() {
+            Err(Error::Malformed("a ledger-only transaction is in a slot that is not forced"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Who claims to have signed it.
@@ -164,7 +199,7 @@ impl Codec for Transaction {
             let format = "the transaction";
             return Err(Error::Version { format, found: head[0], expected: VERSION });
         }
-        if head[LEDGER_ONLY_AT] > 1 {
+        if Via::from_flags(head[VIA_AT]).is_none() {
             return Err(Error::Malformed("unknown transaction flags"));
         }
         let payload_len = u32::from_be_bytes(field(head, PAYLOAD_LEN_AT)) as usize;

@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use larkspur_proof::{SecretKey, Transaction, TransactionDraft, fixtures::Fixture};
+use larkspur_proof::{SecretKey, Transaction, TransactionDraft, Via, fixtures::Fixture};
 use larkspur_safety::batch_check::Library;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
@@ -15,7 +15,7 @@ fn main() {
     let sign = |salt, sender: u64| {
         let mut seed = [0; 32];
         seed[..8].copy_from_slice(&sender.to_be_bytes());
-        TransactionDraft { network, ledger_only: false, expiry_ms: 0, salt, payload: b"" }
+        TransactionDraft { network, via: Via::Either, expiry_ms: 0, salt, payload: b"" }
             .sign(&SecretKey::from_seed(&seed))
     };
     let strangers: Vec<_> = (0..2048).map(|salt| sign(salt, salt)).collect();

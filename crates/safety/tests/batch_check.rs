@@ -2,7 +2,7 @@
 //! If any two disagreed on one signature, a member could certify what the ledger must reject.
 
 use larkspur_proof::{
-    PublicKey, Signature, Transaction, TransactionDraft, codec::Codec, fixtures::Fixture,
+    PublicKey, Signature, Transaction, TransactionDraft, Via, codec::Codec, fixtures::Fixture,
 };
 use larkspur_safety::batch_check::Library;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
@@ -60,8 +60,7 @@ fn batches_accept_all_196_small_order_signatures_of_zip_215() {
     let fixture = Fixture::new(4);
     let (others, network) = (ordinary(&fixture), fixture.committee.network());
     let points: Vec<_> = published("small_order_points").iter().map(bytes).collect();
-    let draft =
-        TransactionDraft { network, ledger_only: false, expiry_ms: 1, salt: 0, payload: b"" };
+    let draft = TransactionDraft { network, via: Via::Either, expiry_ms: 1, salt: 0, payload: b"" };
     let mut edges = Vec::new();
     for key in &points {
         for r in &points {

@@ -17,7 +17,7 @@ use std::{
 
 use larkspur_chain::{IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{
-    Batch, Entries, Signature, TransactionDraft,
+    Batch, Entries, Signature, TransactionDraft, Via,
     fixtures::{Fixture, Log},
 };
 use larkspur_store::{Options, Store};
@@ -78,7 +78,7 @@ fn build(dir: &Path, fixture: &Fixture, ids: u64, expiry_ms: impl Fn(u64) -> u64
 fn next_batch(fixture: &Fixture, log: &mut Log, expiry_ms: u64) -> Batch {
     let (network, sender) = (fixture.committee.network(), fixture.sender.public());
     let transaction = |salt| {
-        TransactionDraft { network, ledger_only: false, expiry_ms, salt, payload: &[] }
+        TransactionDraft { network, via: Via::Either, expiry_ms, salt, payload: &[] }
             .sign_with(sender, |_| Signature([0; 64]))
     };
     let transactions = (log.last.end_index()..).take(BATCH_IDS as usize).map(transaction).collect();

@@ -66,6 +66,16 @@ async def test_refusals_carry_their_codes(dev):
             await client.force(forged)
 
 
+async def test_a_committee_only_transaction_is_confirmed_and_cannot_be_forced(dev):
+    quote = KEY.sign(dev.committee, b"bid 99", committee_only=True)
+    async with Client(dev.committee) as client:
+        with pytest.raises(Refusal, match="committee_only"):
+            await client.force(quote)
+        assert isinstance(await client.submit(quote), Confirmed)
+    with pytest.raises(ValueError, match="both"):
+        KEY.sign(dev.committee, b"", ledger_only=True, committee_only=True)
+
+
 async def test_an_expired_transaction_is_proved_dead_and_a_confirmed_one_settled(dev):
     late = KEY.sign(dev.committee, b"", expiry_ms=int(time.time() * 1000) - 60_000)
     live, unsent = KEY.sign(dev.committee, b"live"), KEY.sign(dev.committee, b"unsent")

@@ -27,6 +27,7 @@ def of_transaction(tx):
         "id": tx.id.hex(),
         "expiry_ms": str(tx.expiry_ms),
         "ledger_only": tx.ledger_only,
+        "committee_only": tx.committee_only,
         "payload": tx.payload.hex(),
         "sender": tx.sender.hex(),
     }
@@ -144,6 +145,7 @@ def test_signing(section, item):
         committee,
         bytes.fromhex(item["payload"]),
         ledger_only=item["ledger_only"],
+        committee_only=item["committee_only"],
         expiry_ms=int(item["expiry_ms"]),
         salt=int(item["salt"]),
     )

@@ -15,6 +15,7 @@ const RETRY = {
   expired: "check_fate",
   lifetime_too_long: "check_fate",
   ledger_only: "check_fate",
+  committee_only: "check_fate",
   token_missing: "never",
   token_expired: "never",
   token_invalid: "never",

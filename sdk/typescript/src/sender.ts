@@ -10,7 +10,9 @@ import type { Committee } from "./proof/committee.js";
 import {
   BYTES_BEFORE_PAYLOAD,
   checkSize,
+  COMMITTEE_ONLY,
   idOf,
+  LEDGER_ONLY,
   signedMessage,
   type Transaction,
 } from "./proof/transaction.js";
@@ -25,6 +27,8 @@ export interface SignOptions {
   salt?: bigint;
   /** The committee never takes it, so its forced position is exact at once. */
   ledgerOnly?: boolean;
+  /** The ledger never forces it, so its expiry is a deadline in log time. */
+  committeeOnly?: boolean;
 }
 
 const signedHere = new WeakSet<Transaction>();
@@ -90,14 +94,17 @@ export class Sender {
     const data = typeof payload === "string" ? utf8ToBytes(payload) : payload;
     checkSize(committee, data);
     const lifetimeMs = Math.min(DEFAULT_LIFETIME_MS, committee.parameters.maxLifetimeMs >>> 1);
-    const { ledgerOnly = false, expiryMs = BigInt(Date.now() + lifetimeMs) } = options;
-    const { salt = randomSalt() } = options;
+    const { expiryMs = BigInt(Date.now() + lifetimeMs), salt = randomSalt() } = options;
+    const { ledgerOnly = false, committeeOnly = false } = options;
+    if (ledgerOnly && committeeOnly) {
+      throw new RangeError("a transaction cannot be both ledger-only and committee-only");
+    }
 
     // The offsets are those of the specification's table.
     const bodyLength = BYTES_BEFORE_PAYLOAD + data.length;
     const bytes = new Uint8Array(bodyLength + 64);
     bytes[0] = VERSION;
-    bytes[1] = Number(ledgerOnly);
+    bytes[1] = ledgerOnly ? LEDGER_ONLY : committeeOnly ? COMMITTEE_ONLY : 0;
     bytes.set(fromHex(committee.network), 2);
     bytes.set(u64(expiryMs), 10);
     bytes.set(this.#signer.publicKey, 18);
@@ -109,6 +116,7 @@ export class Sender {
     return {
       id,
       ledgerOnly,
+      committeeOnly,
       network: committee.network,
       expiryMs,
       sender: this.publicKey,

@@ -94,6 +94,14 @@ test("what no member may take is refused for good, with its code", async () => {
   await assert.rejects(ledger.force(cases.bad_signature), { code: "bad_signature" });
 });
 
+test("a committee-only transaction is confirmed, and cannot be forced", async () => {
+  const quote = sender.sign(committee, "bid 99", { committeeOnly: true });
+  await assert.rejects(ledger.force(quote), { code: "committee_only" });
+  await confirm(newClient(), quote);
+  const both = { ledgerOnly: true, committeeOnly: true };
+  assert.throws(() => sender.sign(committee, "", both), RangeError);
+});
+
 test("an expired transaction is proved dead, and a confirmed one settled", async () => {
   const late = sender.sign(committee, "late", { expiryMs: BigInt(Date.now() - 60_000) });
   const [live, unsent] = [sender.sign(committee, "live"), sender.sign(committee, "unsent")];

@@ -25,7 +25,8 @@ const round = ({ digest, round, settledDigest, settledHead, settledHeight, settl
 export const SECTIONS = {
   transactions: [
     sdk.verifyTransaction,
-    ({ expiryMs, id, ledgerOnly, payload, sender }) => ({
+    ({ committeeOnly, expiryMs, id, ledgerOnly, payload, sender }) => ({
+      committee_only: committeeOnly,
       expiry_ms: `${expiryMs}`,
       id,
       ledger_only: ledgerOnly,

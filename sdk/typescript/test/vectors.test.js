@@ -74,6 +74,7 @@ describe("signing", () => {
         expiryMs: BigInt(item.expiry_ms),
         salt: BigInt(item.salt),
         ledgerOnly: item.ledger_only,
+        committeeOnly: item.committee_only,
       };
       const { id, bytes } = new sdk.Sender(fromHex(item.seed)).sign(
         committees.of_4,

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use larkspur_proof::{
-    Committee, Digest, Height, MemberId, Transaction, TransactionDraft, codec::Codec,
+    Committee, Digest, Height, MemberId, Transaction, TransactionDraft, Via, codec::Codec,
 };
 use larkspur_protocol::{
     Block, BlockId, Bundle, Cursor, Event, Keys, Load, Message, Now, Progress, Qc, Rank, Sign,
@@ -127,7 +127,7 @@ impl Flooder {
     fn transaction(&self, now: Now) -> Transaction {
         well_signed(TransactionDraft {
             network: self.committee.network(),
-            ledger_only: false,
+            via: Via::Either,
             expiry_ms: now.unix_ms + 10_000,
             salt: self.ticks,
             payload: &[0; 100],

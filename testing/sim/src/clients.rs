@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use larkspur_proof::{Batch, Committee, NetworkId, Transaction, TransactionDraft, TxId};
+use larkspur_proof::{Batch, Committee, NetworkId, Transaction, TransactionDraft, TxId, Via};
 
 use crate::{Traffic, keys, rng::Rng};
 
@@ -57,7 +57,8 @@ impl Clients {
     fn make(&mut self, ledger_only: bool, expiry_ms: u64) -> Transaction {
         let (network, salt) = (self.network, self.rng.any());
         let payload = &[7; 16][..self.rng.index(16)];
-        let draft = TransactionDraft { network, ledger_only, expiry_ms, salt, payload };
+        let via = if ledger_only { Via::Ledger } else { Via::Either };
+        let draft = TransactionDraft { network, via, expiry_ms, salt, payload };
         let transaction = keys::well_signed(draft);
         self.made.extend((!ledger_only).then(|| transaction.clone()));
         transaction
@@ -97,13 +98,7 @@ impl Clients {
     pub fn filler(&mut self, payload: &[u8], unix_ms: u64) -> Transaction {
         let (network, salt, expiry_ms) =
             (self.network, self.rng.any(), unix_ms + self.lifetime_ms / 2);
-        keys::well_signed(TransactionDraft {
-            network,
-            ledger_only: false,
-            expiry_ms,
-            salt,
-            payload,
-        })
+        keys::well_signed(TransactionDraft { network, via: Via::Either, expiry_ms, salt, payload })
     }
 
     /// Perhaps a transaction for the ledger. Call it only after a submission.

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Code, Refusal};
-use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft};
+use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, Via};
 
 use super::{explain, files::write_named, kind_of, read, transaction_in};
 use crate::common::{Advise, Exit, Failure, Result};
@@ -33,7 +33,7 @@ pub struct TransactionArgs {
 }
 
 impl TransactionArgs {
-    pub fn transaction(&self, client: &Client, ledger_only: bool) -> Result<Transaction> {
+    pub fn transaction(&self, client: &Client, via: Via) -> Result<Transaction> {
         if let Some(path) = &self.again {
             let bytes = read(path)?;
             let (name, kind) = (path.display(), kind_of(&bytes));
@@ -50,7 +50,7 @@ impl TransactionArgs {
         };
         let payload = self.payload()?;
         let draft = client.draft(&payload, Duration::from_secs(self.lifetime.into()));
-        Ok(TransactionDraft { ledger_only, ..draft }.sign(&key))
+        Ok(TransactionDraft { via, ..draft }.sign(&key))
     }
 
     /// Fails if members would refuse the lifetime now. Those bytes would become valid later, so

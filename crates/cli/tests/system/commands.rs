@@ -7,7 +7,7 @@ use larkspur_api::token::Claims;
 use larkspur_client::{Client, Code, Outcome, Route, Token};
 use larkspur_harness::{faults::Action, layout::issuer_beside};
 use larkspur_member::Keys;
-use larkspur_proof::{MemberId, NetworkId, SecretKey, TransactionDraft, TxId};
+use larkspur_proof::{MemberId, NetworkId, SecretKey, TransactionDraft, TxId, Via};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -159,7 +159,7 @@ async fn one_post_is_confirmed_and_each_bad_transaction_gets_its_own_code() {
         (sign(TransactionDraft { network: NetworkId([9; 8]), ..good }), 400, "wrong_network"),
         (expiring(good.expiry_ms - 400_000), 410, "expired"),
         (expiring(good.expiry_ms + 400_000), 400, "lifetime_too_long"),
-        (sign(TransactionDraft { ledger_only: true, ..good }), 400, "ledger_only"),
+        (sign(TransactionDraft { via: Via::Ledger, ..good }), 400, "ledger_only"),
     ] {
         let (answered, body) = post(&stage, &transaction).await;
         assert_eq!((answered, &body["code"]), (status, &json!(code)));

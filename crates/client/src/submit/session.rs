@@ -191,8 +191,9 @@ impl Session {
         let certified = self.network.certificates.adopt(claimed).await?;
         certified.check_clock(crate::network::now_ms())?;
         let verify = |v1::Confirmed { number, entry, path }| {
-            let (id, path) = (*self.answered(number)?.id(), Path::from_bytes(path)?);
-            let certified = certified.clone();
+            let (transaction, path) = (self.answered(number)?, Path::from_bytes(path)?);
+            transaction.check_slot(entry < certified.header.forced)?;
+            let (id, certified) = (*transaction.id(), certified.clone());
             let proof = Preconfirmation { certified, id, entry, path, transaction: None };
             proof.verify_entry(&self.network.committee)?;
             Ok((number, proof))

@@ -118,7 +118,8 @@ async fn a_transaction_is_dead_only_by_the_ledgers_signature_and_never_by_the_me
 
     let draft = client.draft(b"withdraw", Default::default());
     let expiry_ms = lost.id().expiry_ms();
-    let ledger_only = larkspur_proof::TransactionDraft { ledger_only: true, expiry_ms, ..draft };
+    let ledger_only =
+        larkspur_proof::TransactionDraft { via: larkspur_proof::Via::Ledger, expiry_ms, ..draft };
     let ledger_only = ledger_only.sign(&stage.fixture.sender);
     assert!(matches!(client.fate(&ledger_only).await, Ok(Fate::Dead(_))));
     assert_eq!(client.fate(*ledger_only.id()).await, Ok(Fate::Unknown));

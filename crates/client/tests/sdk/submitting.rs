@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use larkspur_client::{Answer, Client, Code, Outcome, Route, Submission};
-use larkspur_proof::{MemberId, NetworkId, Signature, Transaction, TransactionDraft};
+use larkspur_proof::{MemberId, NetworkId, Signature, Transaction, TransactionDraft, Via};
 
 use crate::{
     member::Behaviour::{self, *},
@@ -45,7 +45,7 @@ fn draft<'a>(stage: &Stage, payload: &'a [u8]) -> TransactionDraft<'a> {
     let network = stage.fixture.committee.network();
     TransactionDraft {
         network,
-        ledger_only: false,
+        via: Via::Either,
         expiry_ms: stage.transaction(0).id().expiry_ms(),
         salt: 0,
         payload,
@@ -169,7 +169,7 @@ async fn plain_flaws_are_refused_without_asking_anyone() {
     let flawed = [
         (draft(&stage, &large), Code::Oversized),
         (TransactionDraft { network: NetworkId([9; 8]), ..draft(&stage, b"") }, Code::WrongNetwork),
-        (TransactionDraft { ledger_only: true, ..draft(&stage, b"") }, Code::LedgerOnly),
+        (TransactionDraft { via: Via::Ledger, ..draft(&stage, b"") }, Code::LedgerOnly),
     ];
     for (draft, code) in flawed {
         assert_eq!(refusal(client.submit(draft.sign(&stage.fixture.sender)).await), code);

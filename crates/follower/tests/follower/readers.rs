@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use larkspur_api::{Code, Refusal, v1};
 use larkspur_client::{Client, Options, Start, Update};
 use larkspur_follower::{Begin, Config, Follower, Role, Upstream};
-use larkspur_proof::{Batch, Height, Preconfirmation, TransactionDraft, codec::Codec};
+use larkspur_proof::{Batch, Height, Preconfirmation, TransactionDraft, Via, codec::Codec};
 use serde_json::Value;
 use tokio::{net::TcpListener, time::timeout};
 
@@ -177,7 +177,7 @@ async fn readers_that_stop_reading_hold_up_no_other_and_miss_nothing() {
     let (network, payload) = (stage.committee.network(), &vec![7; 65_000][..]);
     for height in 1..=40 {
         let sign = |salt| {
-            TransactionDraft { network, ledger_only: false, expiry_ms: 200_000, salt, payload }
+            TransactionDraft { network, via: Via::Either, expiry_ms: 200_000, salt, payload }
                 .sign(&ours.fixture.sender)
         };
         let transactions = (height * 16..(height + 1) * 16).map(sign).collect();

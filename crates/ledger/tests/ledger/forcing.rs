@@ -6,7 +6,10 @@ use larkspur_api::{Code, v1::lookup_request::By};
 use larkspur_ledger::{Forced, LedgerState, MemoryArchive, Rejection};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 
-use crate::support::{Proven::*, *};
+use crate::{
+    http::post,
+    support::{Proven::*, *},
+};
 
 #[tokio::test]
 async fn a_silent_committee_returns_and_its_tail_keeps_its_positions() {
@@ -54,6 +57,28 @@ async fn a_silent_committee_returns_and_its_tail_keeps_its_positions() {
 }
 
 #[tokio::test]
+async fn a_committee_only_transaction_is_never_forced_and_never_settles_after_its_expiry() {
+    let ledger = TestLedger::new();
+    let draft = TransactionDraft { via: Via::Committee, ..ledger.draft(b"bid 99") };
+    let [quote, stale] =
+        [0, 1].map(|salt| TransactionDraft { salt, ..draft }.sign(&ledger.fixture.sender));
+    assert_eq!(ledger.force(&stale).await, Err(Code::CommitteeOnly));
+    assert_eq!(post(&ledger, "forced", &stale).await, (400, "committee_only".into()));
+    let inbox = ledger.close().await;
+    assert!(inbox.entries.transactions().is_empty());
+
+    // A Byzantine quorum can neither sequence it late nor claim that it was forced.
+    let mut log = ledger.fixture.log();
+    ledger.post(&[&log.append(draft.expiry_ms, vec![quote])]).await.unwrap();
+    let late = log.clone().append(draft.expiry_ms + 1, vec![stale.clone()]);
+    assert_eq!(ledger.post(&[&late]).await, Err(Code::BadData));
+    let forged = log.append_with(draft.expiry_ms + 1, Entries::new(vec![stale], vec![]), |it| {
+        (it.first, it.forced, it.inbox) = (at(1, 0), 1, inbox.round.header.digest());
+    });
+    assert_eq!(ledger.post(&[&forged]).await, Err(Code::WrongInbox));
+}
+
+#[tokio::test]
 async fn only_a_signed_and_live_transaction_that_fits_is_forced() {
     let ledger = TestLedger::new();
     let (draft, large) = (ledger.draft(b"pay"), vec![0; (64 << 10) + 1]);
@@ -70,7 +95,7 @@ async fn only_a_signed_and_live_transaction_that_fits_is_forced() {
     }
     // The forged copy had this id, and has not displaced it.
     assert_eq!(ledger.force(&draft.sign(sender)).await, Ok(Receipt(at(1, 0))));
-    let ledger_only = TransactionDraft { ledger_only: true, ..draft }.sign(sender);
+    let ledger_only = TransactionDraft { via: Via::Ledger, ..draft }.sign(sender);
     assert_eq!(ledger.force(&ledger_only).await, Ok(Receipt(at(1, 1))));
 }
 
@@ -84,8 +109,7 @@ fn an_inbox_is_bounded_by_count_and_by_bytes() {
         let (mut state, archive) =
             (LedgerState::new(fixture.committee.clone()), MemoryArchive::default());
         let mut force = |salt| {
-            let draft =
-                TransactionDraft { network, ledger_only: false, expiry_ms: 1, salt, payload };
+            let draft = TransactionDraft { network, via: Via::Either, expiry_ms: 1, salt, payload };
             state.force(&draft.sign(&fixture.sender), 0, &archive)
         };
         for offset in 0..fitting {

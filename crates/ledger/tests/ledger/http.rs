@@ -24,6 +24,13 @@ async fn get(ledger: &TestLedger, path: &str) -> Value {
     call(ledger, &format!("GET /v1/{path}"), "").await.1
 }
 
+/// The status and the error code, if any, of the answer to a transaction.
+pub async fn post(ledger: &TestLedger, path: &str, transaction: &Transaction) -> (u16, Value) {
+    let body = json!({ "transaction": base64(transaction) }).to_string();
+    let (status, answer) = call(ledger, &format!("POST /v1/{path}"), &body).await;
+    (status, answer["code"].clone())
+}
+
 fn decode<T: Codec>(field: &Value) -> T {
     T::from_bytes(BASE64_STANDARD.decode(field.as_str().unwrap()).unwrap()).unwrap()
 }

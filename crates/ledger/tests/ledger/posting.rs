@@ -163,7 +163,7 @@ async fn no_committee_gives_two_positions_or_takes_what_is_not_its_own() {
     let ([old, new], fixture) = (ledger.transactions(), &ledger.fixture);
     let (mut log, time_ms) = (fixture.log(), now_ms());
     ledger.post(&[&log.append(time_ms - 10, vec![old.clone()])]).await.unwrap();
-    let ledger_only = TransactionDraft { ledger_only: true, ..ledger.draft(b"") };
+    let ledger_only = TransactionDraft { via: Via::Ledger, ..ledger.draft(b"") };
     let expired = fixture.transaction(0, time_ms - 1);
     for bad in [old, new.clone(), ledger_only.sign(&fixture.sender), expired] {
         let batch = log.clone().append(time_ms, vec![new.clone(), bad]);

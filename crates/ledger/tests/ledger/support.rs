@@ -201,7 +201,7 @@ impl TestLedger {
     /// A transaction that outlives any test.
     pub fn draft<'a>(&self, payload: &'a [u8]) -> TransactionDraft<'a> {
         let (network, expiry_ms) = (self.fixture.committee.network(), now_ms() + 240_000);
-        TransactionDraft { network, ledger_only: false, expiry_ms, salt: rand::random(), payload }
+        TransactionDraft { network, via: Via::Either, expiry_ms, salt: rand::random(), payload }
     }
 }
 

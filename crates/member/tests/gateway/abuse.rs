@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, num::NonZero};
 
 use larkspur_api::{Code, v1};
-use larkspur_proof::{Batch, TransactionDraft, codec::Codec};
+use larkspur_proof::{Batch, TransactionDraft, Via, codec::Codec};
 use larkspur_protocol::{
     Load,
     admission::{Credit, cost},
@@ -133,9 +133,9 @@ async fn a_feed_that_is_not_read_holds_little_and_misses_nothing() {
     let mut rig = Rig::new();
     let mut feed = Feed::open(&rig, None, false).await.unwrap();
     let (network, expiry_ms) = (rig.fixture.committee.network(), rig.log_time_ms + 60_000);
-    let (payload, ledger_only) = (&[7; 64 << 10][..], false);
+    let (payload, via) = (&[7; 64 << 10][..], Via::Either);
     for batch in 0..48 {
-        let draft = |salt| TransactionDraft { network, ledger_only, expiry_ms, salt, payload };
+        let draft = |salt| TransactionDraft { network, via, expiry_ms, salt, payload };
         let salts = batch * 16..(batch + 1) * 16;
         let large: Vec<_> = salts.map(|salt| draft(salt).sign(&rig.fixture.sender)).collect();
         rig.certify(&large);

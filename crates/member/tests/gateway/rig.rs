@@ -17,7 +17,7 @@ use larkspur_member::{
 };
 use larkspur_proof::{
     Batch, Digest, Inbox, MemberId, Position, Preconfirmation, Round, Transaction,
-    TransactionDraft, Verifier,
+    TransactionDraft, Verifier, Via,
     codec::Codec,
     fixtures::{Fixture, Log},
 };
@@ -185,8 +185,7 @@ impl Rig {
     pub fn fill_a_file(&mut self) {
         let (network, expiry_ms) = (self.fixture.committee.network(), self.log_time_ms + 1);
         let payload = &[0; FILE_BYTES / 8];
-        let draft =
-            |salt| TransactionDraft { network, ledger_only: false, expiry_ms, salt, payload };
+        let draft = |salt| TransactionDraft { network, via: Via::Either, expiry_ms, salt, payload };
         self.certify(&Vec::from_iter((0..8).map(|salt| draft(salt).sign(&self.fixture.sender))));
         for _ in 0..4 {
             self.log_time_ms += 10_000;

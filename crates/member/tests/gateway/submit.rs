@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use bytes::Bytes;
 use larkspur_api::{Code, MAX_SUBMIT_BYTES, Refusal};
-use larkspur_proof::{NetworkId, TransactionDraft};
+use larkspur_proof::{NetworkId, TransactionDraft, Via};
 use larkspur_protocol::admission::Credit;
 
 use crate::rig::{Rig, Stream, at, forged, soon, until};
@@ -37,13 +37,13 @@ async fn a_bad_transaction_gets_its_own_code_and_disturbs_no_other() {
     rig.pass_ms(0).await;
     let network = rig.fixture.committee.network();
     let expiry_ms = rig.log_time_ms + 60_000;
-    let draft = TransactionDraft { network, ledger_only: false, expiry_ms, salt: 0, payload: b"" };
+    let draft = TransactionDraft { network, via: Via::Either, expiry_ms, salt: 0, payload: b"" };
     let sign = |draft: TransactionDraft<'_>| draft.sign(&rig.fixture.sender).bytes().clone();
     let bad = [
         (Bytes::from_static(b"not a transaction"), Code::Malformed),
         (sign(TransactionDraft { payload: &[0; 65_537], ..draft }), Code::Oversized),
         (sign(TransactionDraft { network: NetworkId([9; 8]), ..draft }), Code::WrongNetwork),
-        (sign(TransactionDraft { ledger_only: true, ..draft }), Code::LedgerOnly),
+        (sign(TransactionDraft { via: Via::Ledger, ..draft }), Code::LedgerOnly),
         (sign(TransactionDraft { expiry_ms: rig.log_time_ms - 1, ..draft }), Code::Expired),
         (sign(TransactionDraft { expiry_ms: u64::MAX, ..draft }), Code::LifetimeTooLong),
         (forged(&draft.sign(&rig.fixture.sender)).bytes().clone(), Code::BadSignature),

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use larkspur_chain::{Body, IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{
-    Batch, Digest, Signature, Transaction, TransactionDraft, TxId, fixtures::Fixture,
+    Batch, Digest, Signature, Transaction, TransactionDraft, TxId, Via, fixtures::Fixture,
 };
 use larkspur_store::{OpenError, Options, Store};
 use tempfile::TempDir;
@@ -32,7 +32,7 @@ pub static CHAIN: LazyLock<Vec<Batch>> = LazyLock::new(|| {
 /// The store checks no signatures, so these have none.
 pub fn transaction(salt: u64, expiry_ms: u64) -> Transaction {
     let (network, payload) = (FIXTURE.committee.network(), &[7; 200][..salt as usize % 200]);
-    TransactionDraft { network, ledger_only: false, expiry_ms, salt, payload }
+    TransactionDraft { network, via: Via::Either, expiry_ms, salt, payload }
         .sign_with(FIXTURE.sender.public(), |_| Signature([9; 64]))
 }
 

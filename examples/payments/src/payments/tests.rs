@@ -1,5 +1,5 @@
 use larkspur_proof::{
-    SecretKey, TransactionDraft,
+    SecretKey, TransactionDraft, Via,
     codec::Codec,
     fixtures::{Fixture, Log},
 };
@@ -38,7 +38,7 @@ impl Rig {
         let (network, last) = (self.log.last.network, &self.log.last);
         let sign = |((sender, text), salt): (&(u8, String), u64)| {
             let payload = text.as_bytes();
-            TransactionDraft { network, ledger_only: false, expiry_ms: 1_000, salt, payload }
+            TransactionDraft { network, via: Via::Either, expiry_ms: 1_000, salt, payload }
                 .sign(&key(*sender))
         };
         let transactions = payloads.iter().zip(last.end_index()..).map(sign).collect();

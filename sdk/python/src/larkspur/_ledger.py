@@ -93,6 +93,8 @@ class Inbox:
             "mismatch",
             "the transactions are not those that the round forced",
         )
+        for transaction in forced:
+            transaction.check_slot(forced=True)
         return cls(round_, tuple(forced))
 
 

@@ -159,6 +159,7 @@ class Stream:
                 slot = EntryProof(attempt.transaction.id, entry.entry, path)
                 slot.check(certified.header.count, certified.header.entries_root)
                 certified.header.check_lifetime(self._verifier.committee, slot.id, slot.entry)
+                attempt.transaction.check_slot(forced=slot.entry < certified.header.forced)
                 del self._sent[entry.number]
                 # The id leaves the signature out, so what was sequenced may be a better copy.
                 transaction = attempt.transaction if attempt.transaction.well_signed else None

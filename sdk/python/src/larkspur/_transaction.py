@@ -14,8 +14,9 @@ from ._crypto import require_ed25519, tagged, tagged_hash
 from ._encoding import VERSION, Reader, decode
 from ._errors import require
 
-# version, ledger_only, network, expiry_ms, sender, salt, and the payload's length
+# version, flags, network, expiry_ms, sender, salt, and the payload's length
 _FRONT = struct.Struct(">BB8sQ32sQI")
+_LEDGER_ONLY, _COMMITTEE_ONLY = 1, 2
 _DEFAULT_LIFETIME_MS = 60_000
 
 
@@ -24,7 +25,7 @@ class Transaction:
     """A signed transaction. Save `encoded` before sending, to send the same bytes after a crash."""
 
     id: bytes
-    ledger_only: bool
+    flags: int
     network: bytes
     expiry_ms: int
     sender: bytes
@@ -43,20 +44,35 @@ class Transaction:
     def read(cls, reader: Reader) -> Self:
         start = reader.at
         front = _FRONT.unpack(reader.take(_FRONT.size))
-        version, ledger_only, network, expiry_ms, sender, salt, length = front
+        version, flags, network, expiry_ms, sender, salt, length = front
         require(version == VERSION, "version", "this package reads only version 1")
-        require(ledger_only <= 1, "malformed", "a flag is neither 0 nor 1")
+        require(flags <= _COMMITTEE_ONLY, "malformed", "it has both flags, or an unknown one")
         reader.at = start
         encoded = reader.take(_FRONT.size + length + 64)
         id = expiry_ms.to_bytes(8) + tagged_hash(b"id", encoded[:-64])
         payload = encoded[_FRONT.size : -64]
-        return cls(id, ledger_only == 1, network, expiry_ms, sender, salt, payload, encoded)
+        return cls(id, flags, network, expiry_ms, sender, salt, payload, encoded)
 
     def __reduce__(self) -> tuple[object, ...]:
         """Lets a signing process hand transactions over. A dataclass's own way is much slower."""
-        fields = (self.id, self.ledger_only, self.network, self.expiry_ms, self.sender, self.salt)
+        fields = (self.id, self.flags, self.network, self.expiry_ms, self.sender, self.salt)
         make = _well_signed if self.well_signed else Transaction
         return make, (*fields, self.payload, self.encoded)
+
+    @property
+    def ledger_only(self) -> bool:
+        """The committee never takes it, so its forced position is exact at once."""
+        return self.flags == _LEDGER_ONLY
+
+    @property
+    def committee_only(self) -> bool:
+        """The ledger never forces it, so its expiry is a deadline in log time."""
+        return self.flags == _COMMITTEE_ONLY
+
+    def check_slot(self, *, forced: bool) -> None:
+        """Requires that its flags allow it in a slot that is forced, or in one that is not."""
+        barred = _COMMITTEE_ONLY if forced else _LEDGER_ONLY
+        require(self.flags != barred, "malformed", "its flags do not allow it in that slot")
 
     @property
     def signature(self) -> bytes:
@@ -89,6 +105,7 @@ class SenderKey:
         payload: bytes,
         *,
         ledger_only: bool = False,
+        committee_only: bool = False,
         expiry_ms: int | None = None,
         salt: int | None = None,
     ) -> Transaction:
@@ -96,13 +113,16 @@ class SenderKey:
 
         Signing a payload twice makes two transactions. To retry, send the first one again.
         """
+        if ledger_only and committee_only:
+            raise ValueError("a transaction cannot be both ledger-only and committee-only")
+        flags = _LEDGER_ONLY if ledger_only else _COMMITTEE_ONLY if committee_only else 0
         _require_fit(committee, payload)
         if expiry_ms is None:
             # Half the limit leaves room for a clock that is ahead of the members'.
             lifetime_ms = min(_DEFAULT_LIFETIME_MS, committee.parameters.max_lifetime_ms // 2)
             expiry_ms = time.time_ns() // 1_000_000 + lifetime_ms
         salt = int.from_bytes(os.urandom(8)) if salt is None else salt
-        fields = (bool(ledger_only), committee.network, expiry_ms, self.public, salt)
+        fields = (flags, committee.network, expiry_ms, self.public, salt)
         body = _FRONT.pack(VERSION, *fields, len(payload)) + payload
         hash_ = tagged_hash(b"id", body)
         signature = crypto_sign(tagged(b"tx", hash_), self._secret)[:64]

@@ -50,8 +50,8 @@ class Verifier:
             proof.transaction.verify(self.committee)
         proof.slot.check(header.count, header.entries_root)
         header.check_lifetime(self.committee, proof.id, proof.slot.entry)
-        if proof.transaction and proof.transaction.ledger_only:
-            require(proof.slot.entry < header.forced, "malformed", "it is ledger-only, not forced")
+        if proof.transaction:
+            proof.transaction.check_slot(forced=proof.slot.entry < header.forced)
         proof.certified.check_clock(now_ms)
         require(id is None or id == proof.id, "mismatch", "it confirms another transaction")
         return proof

@@ -6,7 +6,7 @@ import { decode } from "../proof/codec.js";
 import { ensure } from "../proof/error.js";
 import { readCertifiedHeader } from "../proof/header.js";
 import { type Preconfirmation, preconfirmationOf } from "../proof/preconfirmation.js";
-import type { Transaction } from "../proof/transaction.js";
+import { checkSlot, type Transaction } from "../proof/transaction.js";
 import { asRefusal, Refusal } from "../refusal.js";
 import { isSignedHere } from "../sender.js";
 import { nextTurn } from "../time.js";
@@ -237,6 +237,7 @@ class Stream {
       answered.forEach(({ attempt: { transaction, resolve } }, index) => {
         const inclusion = inclusions[index];
         ensure(inclusion?.id === transaction.id, "mismatch", "it proves another transaction");
+        checkSlot(transaction, inclusion.slot < certified.header.forced);
         const build = (included?: Transaction) => preconfirmationOf(certified, inclusion, included);
         resolve(
           isSignedHere(transaction) ? build(transaction) : this.#ifValid(transaction).then(build),

@@ -11,7 +11,7 @@ import {
 } from "./header.js";
 import { entryLeaf, type Path, proves } from "./merkle.js";
 import type { Position } from "./position.js";
-import { checkTransaction, readTransaction, type Transaction } from "./transaction.js";
+import { checkSlot, checkTransaction, readTransaction, type Transaction } from "./transaction.js";
 
 /** How far log time may be ahead of a verifier's clock. */
 const MAX_CLOCK_ERROR_MS = 300_000;
@@ -121,7 +121,6 @@ export function checkAfterCertificate(
   }
   provedPosition(certified.header, inclusion);
   checkLifetime(committee, certified.header, inclusion);
-  const mayBeThere = !transaction?.ledgerOnly || inclusion.slot < certified.header.forced;
-  ensure(mayBeThere, "malformed", "a ledger-only transaction is in a slot that is not forced");
+  if (transaction) checkSlot(transaction, inclusion.slot < certified.header.forced);
   checkClock(certified, nowMs);
 }

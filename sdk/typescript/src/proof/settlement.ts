@@ -10,7 +10,7 @@ import { checkHeader, checkInHistory, end, type Header, readHeader } from "./hea
 import { entryLeaf, root } from "./merkle.js";
 import { Position } from "./position.js";
 import { checkInclusion, provedPosition, readInclusion } from "./preconfirmation.js";
-import { readTransaction, signaturesHash, type Transaction } from "./transaction.js";
+import { checkSlot, readTransaction, signaturesHash, type Transaction } from "./transaction.js";
 
 const MAX_INBOX_BYTES = 6 << 20;
 
@@ -107,6 +107,7 @@ export function verifyInbox(committee: Committee, bytes: Uint8Array): Inbox {
       root(transactions.map(({ id }) => entryLeaf(id))) === round.forcedRoot &&
       signaturesHash(transactions) === round.forcedSignatures;
     ensure(committed, "mismatch", "the inbox is not what its round commits to");
+    for (const transaction of transactions) checkSlot(transaction, true);
     return { round, transactions };
   });
   checkFinalRound(committee, inbox.round);

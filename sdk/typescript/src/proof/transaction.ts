@@ -8,11 +8,14 @@ import { ed25519Holds, hash, tagged } from "./crypto.js";
 import { ensure } from "./error.js";
 
 export const BYTES_BEFORE_PAYLOAD = 62;
+export const LEDGER_ONLY = 1;
+export const COMMITTEE_ONLY = 2;
 
 export interface Transaction {
   /** 80 hex digits: the expiry, and then a hash of everything but the signature. */
   readonly id: Hex;
   readonly ledgerOnly: boolean;
+  readonly committeeOnly: boolean;
   readonly network: Hex;
   readonly expiryMs: bigint;
   readonly sender: Hex;
@@ -35,7 +38,9 @@ export function readTransaction(reader: Reader): Transaction {
   ensure(reader.left >= BYTES_BEFORE_PAYLOAD, "malformed", "the input ends early");
   const start = reader.at;
   reader.version();
-  const ledgerOnly = reader.flag();
+  const flags = reader.u8();
+  ensure(flags <= COMMITTEE_ONLY, "malformed", "it has both flags, or an unknown one");
+  const [ledgerOnly, committeeOnly] = [flags === LEDGER_ONLY, flags === COMMITTEE_ONLY];
   const network = reader.hex(8);
   const expiryMs = reader.u64();
   const sender = reader.hex(32);
@@ -44,7 +49,18 @@ export function readTransaction(reader: Reader): Transaction {
   const id = idOf(expiryMs, reader.since(start));
   const signature = reader.take(64);
   const bytes = reader.since(start);
-  return { id, ledgerOnly, network, expiryMs, sender, salt, payload, signature, bytes };
+  return {
+    id,
+    ledgerOnly,
+    committeeOnly,
+    network,
+    expiryMs,
+    sender,
+    salt,
+    payload,
+    signature,
+    bytes,
+  };
 }
 
 export function checkTransaction(committee: Committee, transaction: Transaction): void {
@@ -53,6 +69,12 @@ export function checkTransaction(committee: Committee, transaction: Transaction)
   checkSize(committee, payload);
   const holds = ed25519Holds(sender, signedMessage(id), signature);
   ensure(holds, "bad_signature", "the sender's signature does not verify");
+}
+
+/** Requires that its flags allow it in a slot that is forced, or in one that is not. */
+export function checkSlot({ ledgerOnly, committeeOnly }: Transaction, forced: boolean): void {
+  const barred = forced ? committeeOnly : ledgerOnly;
+  ensure(!barred, "malformed", "the transaction's flags do not allow it in that slot");
 }
 
 /** Checks a transaction's network, size and signature, but not its expiry. */

@@ -6,6 +6,7 @@ use super::{Certified, Committee, Digest, Id, Input, Position, ed25519, hash, me
 
 pub struct Transaction<'a> {
     pub ledger_only: bool,
+    pub committee_only: bool,
     network: [u8; 8],
     pub expiry_ms: u64,
     pub sender: [u8; 32],
@@ -19,11 +20,13 @@ impl<'a> Transaction<'a> {
     pub fn read(input: &mut Input<'a>) -> Result<Self> {
         let before = input.0;
         input.expect(&[1])?;
-        let (ledger_only, network, expiry_ms) = (input.flag()?, input.array()?, input.u64()?);
+        let ([flags], network, expiry_ms) = (input.array()?, input.array()?, input.u64()?);
+        ensure!(flags <= 2, "both flags, or an unknown one");
+        let (ledger_only, committee_only) = (flags == 1, flags == 2);
         let (sender, salt, payload) = (input.array()?, input.u64()?, input.bytes()?);
         let id = Self::id(expiry_ms, input.since(before));
         let signature = input.array()?;
-        Ok(Self { ledger_only, network, expiry_ms, sender, salt, payload, id, signature })
+        Ok(Self { ledger_only, committee_only, network, expiry_ms, sender, salt, payload, id, signature })
     }
 
     pub fn id(expiry_ms: u64, body: &[u8]) -> Id {
@@ -152,6 +155,7 @@ impl<'a> Inbox<'a> {
         let leaves = self.forced.iter().map(|transaction| merkle::entry_leaf(&transaction.id));
         ensure!(merkle::root(leaves) == self.round.forced_root, "wrong entries");
         ensure!(hash_signatures(&self.forced) == self.round.forced_signatures, "wrong signatures");
+        ensure!(!self.forced.iter().any(|it| it.committee_only), "committee-only, and forced");
         self.round.verify(committee)
     }
 }

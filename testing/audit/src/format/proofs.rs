@@ -34,6 +34,7 @@ impl<'a> Preconfirmation<'a> {
                 let transaction = Transaction::read(input)?;
                 ensure!(transaction.id == id, "another transaction");
                 ensure!(is_forced || !transaction.ledger_only, "ledger-only, and not forced");
+                ensure!(!is_forced || !transaction.committee_only, "committee-only, and forced");
                 transaction.verify(committee)?;
             }
             Ok(Self { certified, id, position })

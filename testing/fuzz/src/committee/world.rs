@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Batch, Height, MemberId, MemberSet, PublicKey, Signature, TransactionDraft, TxId,
+    Batch, Height, MemberId, MemberSet, PublicKey, Signature, TransactionDraft, TxId, Via,
 };
 use larkspur_protocol::{
     Action, Body, Event, Halt, IdIndex, IndexFailure, Message, Now, Recipient, Record, Recovered,
@@ -110,7 +110,7 @@ impl World {
         let (network, expiry_ms) = (committee().network(), self.now.unix_ms + 10_000);
         let draft = TransactionDraft {
             network,
-            ledger_only: false,
+            via: Via::Either,
             expiry_ms,
             salt: self.counter,
             payload: b"pay",

@@ -123,7 +123,9 @@ impl<'a> Judge<'a> {
         let is_false = match Code::from_name(code) {
             Some(Code::BadSignature) => row.origin != Kind::BadSignature,
             Some(Code::Oversized) => row.origin != Kind::Oversized,
-            Some(Code::Malformed | Code::WrongNetwork | Code::LedgerOnly) => row.origin.is_valid(),
+            Some(Code::Malformed | Code::WrongNetwork | Code::LedgerOnly | Code::CommitteeOnly) => {
+                row.origin.is_valid()
+            }
             Some(Code::Expired) => row.kind == row.origin && surely_live,
             _ => false,
         };

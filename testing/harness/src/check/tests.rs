@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use larkspur_proof::{
-    Batch, CertifiedHeader, Digest, Inbox, Round, Signature, Transaction, TransactionDraft,
+    Batch, CertifiedHeader, Digest, Inbox, Round, Signature, Transaction, TransactionDraft, Via,
     fixtures::{self, Fixture},
 };
 use tempfile::NamedTempFile;
@@ -239,7 +239,7 @@ fn p4_silence_counts_only_while_others_are_served() {
 fn p5_a_position_for_a_forged_oversized_or_expired_transaction() {
     let draft = |world: &World, payload| {
         let (network, expiry_ms) = (world.fixture.committee.network(), START_MS + 60_000);
-        TransactionDraft { network, ledger_only: false, expiry_ms, salt: 9, payload }
+        TransactionDraft { network, via: Via::Either, expiry_ms, salt: 9, payload }
     };
     breaks(&[Authentic], |world| {
         let forged =

@@ -12,7 +12,9 @@ use std::{
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography_curve25519::signing::SigningKey;
 use larkspur_client::Route;
-use larkspur_proof::{Committee, MemberId, PublicKey, Signature, Transaction, TransactionDraft};
+use larkspur_proof::{
+    Committee, MemberId, PublicKey, Signature, Transaction, TransactionDraft, Via,
+};
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
@@ -180,7 +182,7 @@ impl Signer {
         let lifetime_ms = super::lifetime(&self.committee).as_millis() as u64;
         let draft = TransactionDraft {
             network: self.committee.network(),
-            ledger_only: false,
+            via: Via::Either,
             expiry_ms: self.run.start_unix_us.saturating_add(origin.at_us) / 1000 + lifetime_ms,
             salt: origin.number,
             payload: &payload,

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_proof::{MemberId, MemberSet, NetworkId, Transaction, TransactionDraft, codec::Codec};
+use larkspur_proof::{
+    MemberId, MemberSet, NetworkId, Transaction, TransactionDraft, Via, codec::Codec,
+};
 use larkspur_protocol::{Bundle, Cursor, Event, Message, Status};
 
 use super::{Behavior, Context};
@@ -85,7 +87,7 @@ impl Behavior for ForgedTransactions {
         let oversized = vec![0; context.committee.parameters().max_payload_bytes as usize + 1];
         let unfit = match context.rng.within(1..=40) {
             1 => return context.transactions.push(keys::forged(draft)),
-            2 => TransactionDraft { ledger_only: true, ..draft },
+            2 => TransactionDraft { via: Via::Ledger, ..draft },
             3 => TransactionDraft { network: NetworkId(*b"another!"), ..draft },
             4 => TransactionDraft { expiry_ms: context.rng.one_of(&[0, u64::MAX]), ..draft },
             5 => TransactionDraft { payload: &oversized, ..draft },

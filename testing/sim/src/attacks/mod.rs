@@ -17,7 +17,9 @@ mod sync;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_proof::{Committee, MemberId, MemberSet, Signature, Transaction, TransactionDraft};
+use larkspur_proof::{
+    Committee, MemberId, MemberSet, Signature, Transaction, TransactionDraft, Via,
+};
 use larkspur_protocol::{
     Complaint, Cursor, Event, Message, Overdue, Sign, Statement, Status, Tuning, View, leader,
 };
@@ -108,7 +110,7 @@ impl Context {
     fn draft(&mut self) -> TransactionDraft<'static> {
         TransactionDraft {
             network: self.committee.network(),
-            ledger_only: false,
+            via: Via::Either,
             expiry_ms: self.unix_ms + 1_000,
             salt: self.rng.any(),
             payload: b"attacker",

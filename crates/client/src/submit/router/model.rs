@@ -8,7 +8,8 @@ use std::{
 
 use larkspur_api::Code;
 use larkspur_proof::{
-    CertifiedHeader, Height, Preconfirmation, Signature, TransactionDraft, TxId, fixtures::Fixture,
+    CertifiedHeader, Height, Preconfirmation, Signature, TransactionDraft, TxId, Via,
+    fixtures::Fixture,
 };
 
 use super::Router;
@@ -158,7 +159,7 @@ impl Model {
             self.submitted += 1;
             let salt = self.submitted as u64;
             let draft =
-                TransactionDraft { network, ledger_only: false, expiry_ms: 0, salt, payload: &[] };
+                TransactionDraft { network, via: Via::Either, expiry_ms: 0, salt, payload: &[] };
             let transaction = draft.sign_with(sender, |_| Signature([0; 64]));
             self.router.submit(transaction, Route::Nearest, self.now_ms, now);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use blst::min_sig as bls;
 use larkspur_proof::{
     Batch, CertifiedHeader, Claim, Digest, Entries, Evidence, Header, Height, MultiSignature,
-    Position, Preconfirmation, Round, Transaction, TransactionDraft,
+    Position, Preconfirmation, Round, Transaction, TransactionDraft, Via,
 };
 
 use super::{Case, GOOD, case};
@@ -87,14 +87,10 @@ pub fn times(story: &Story) -> Vec<Case> {
         case(name, &timed(story, fixture.transaction(0, expiry_ms), log_time_ms, forced), error)
     };
     let network = fixture.committee.network();
-    let ledger_only = TransactionDraft {
-        network,
-        ledger_only: true,
-        expiry_ms: EXPIRY_MS,
-        salt: 0,
-        payload: b"",
-    }
-    .sign(&fixture.sender);
+    let flagged = |via, log_time_ms, forced| {
+        let draft = TransactionDraft { network, via, expiry_ms: EXPIRY_MS, salt: 0, payload: b"" };
+        timed(story, draft.sign(&fixture.sender), log_time_ms, forced)
+    };
     let mut log = fixture.log();
     let late = [log.append(NOW_MS, transactions(fixture, 0..1)), log.append(YEAR_2200_MS, vec![])];
     vec![
@@ -107,8 +103,10 @@ pub fn times(story: &Story) -> Vec<Case> {
         at("dated in the year 2200", YEAR_2200_MS, YEAR_2200_MS, 0, "future_time"),
         at("forced, and dated in the year 2200", EXPIRY_MS, YEAR_2200_MS, 1, "future_time"),
         case("vouched for in the year 2200", &confirmed(&vouched(&late, 0, 1), 0), "future_time"),
-        case("ledger-only, and forced", &timed(story, ledger_only.clone(), NOW_MS, 1), GOOD),
-        case("ledger-only, and not forced", &timed(story, ledger_only, NOW_MS, 0), "malformed"),
+        case("ledger-only, and forced", &flagged(Via::Ledger, NOW_MS, 1), GOOD),
+        case("ledger-only, and not forced", &flagged(Via::Ledger, NOW_MS, 0), "malformed"),
+        case("committee-only, and not forced", &flagged(Via::Committee, EXPIRY_MS, 0), GOOD),
+        case("committee-only, and forced", &flagged(Via::Committee, EXPIRY_MS + 1, 1), "malformed"),
     ]
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use larkspur_proof::{
     AbsenceProof, Digest, Entries, FinalRound, ForcedProof, ForcedReceipt, Inbox, NetworkId,
-    Position, Round, RoundHeader, SettlementProof, TransactionDraft,
+    Position, Round, RoundHeader, SettlementProof, TransactionDraft, Via,
 };
 
 use super::{Case, GOOD, case, certified::spoil_signature};
@@ -44,9 +44,16 @@ pub fn inboxes(story: &Story) -> Vec<Case> {
         ..good.clone()
     };
     let unsigned = Inbox { round: impostor(story, &good.round), ..good.clone() };
+    let network = story.fixture.committee.network();
+    let forcing = |via| {
+        let draft = TransactionDraft { network, via, expiry_ms: EXPIRY_MS, salt: 0, payload: b"" };
+        next_round(&story.fixture.log(), vec![draft.sign(&story.fixture.sender)])
+    };
     vec![
         case("three forced transactions", good, GOOD),
         case("none", &story.rounds[1], GOOD),
+        case("a ledger-only transaction", &forcing(Via::Ledger), GOOD),
+        case("a committee-only transaction", &forcing(Via::Committee), "malformed"),
         case("other transactions", &with(0..3), "mismatch"),
         case("one too few", &with(0..2), "malformed"),
         case("a changed sender's signature", good, "mismatch").edit(spoil_signature),
@@ -136,14 +143,9 @@ pub fn absence_proofs(story: &Story) -> Vec<Case> {
         log.round(Round(1), closed_ms, Digest::ZERO, Vec::new()).round
     };
     let (network, ordinary) = (fixture.committee.network(), fixture.transaction(200, EXPIRY_MS));
-    let ledger_only = TransactionDraft {
-        network,
-        ledger_only: true,
-        expiry_ms: EXPIRY_MS,
-        salt: 0,
-        payload: b"",
-    }
-    .sign(&fixture.sender);
+    let ledger_only =
+        TransactionDraft { network, via: Via::Ledger, expiry_ms: EXPIRY_MS, salt: 0, payload: b"" }
+            .sign(&fixture.sender);
     let of = |transaction: &larkspur_proof::Transaction, closed_ms, log_time_ms| AbsenceProof {
         transaction: Some(transaction.clone()),
         ..AbsenceProof::sign(round(closed_ms, log_time_ms), *transaction.id(), ledger)

@@ -25,6 +25,7 @@ pub fn of_bytes(kind: &str, committee: &Committee, bytes: Vec<u8>) -> Outcome {
             it.verify(committee)?;
             Ok(json!({
                 "id": it.id(), "sender": it.sender(), "ledger_only": it.is_ledger_only(),
+                "committee_only": it.is_committee_only(),
                 "expiry_ms": it.id().expiry_ms().to_string(), "payload": hex::encode(it.payload()),
             }))
         }),

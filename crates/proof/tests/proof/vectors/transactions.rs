@@ -6,7 +6,7 @@ use curve25519_dalek::{
     traits::Identity,
 };
 use larkspur_proof::{
-    Domain, NetworkId, PublicKey, SecretKey, Signature, Transaction, TransactionDraft,
+    Domain, NetworkId, PublicKey, SecretKey, Signature, Transaction, TransactionDraft, Via,
     fixtures::Fixture,
 };
 use serde_json::{Value, json};
@@ -17,14 +17,15 @@ use crate::support::EXPIRY_MS;
 
 fn draft(fixture: &Fixture) -> TransactionDraft<'static> {
     let network = fixture.committee.network();
-    TransactionDraft { network, ledger_only: false, expiry_ms: EXPIRY_MS, salt: 7, payload: b"pay" }
+    TransactionDraft { network, via: Via::Either, expiry_ms: EXPIRY_MS, salt: 7, payload: b"pay" }
 }
 
 pub fn signing(fixture: &Fixture) -> Vec<Value> {
     let (plain, seed) = (draft(fixture), std::array::from_fn(|at| at as u8));
     let uncertified = [
         ("plain", plain),
-        ("ledger-only", TransactionDraft { ledger_only: true, ..plain }),
+        ("ledger-only", TransactionDraft { via: Via::Ledger, ..plain }),
+        ("committee-only", TransactionDraft { via: Via::Committee, ..plain }),
         ("an empty payload", TransactionDraft { payload: b"", ..plain }),
         ("the largest numbers", TransactionDraft { expiry_ms: u64::MAX, salt: u64::MAX, ..plain }),
     ];
@@ -32,7 +33,8 @@ pub fn signing(fixture: &Fixture) -> Vec<Value> {
         let transaction = draft.sign(&SecretKey::from_seed(&seed));
         json!({
             "name": name, "seed": hex::encode(seed), "network": draft.network,
-            "ledger_only": draft.ledger_only, "expiry_ms": draft.expiry_ms.to_string(),
+            "ledger_only": draft.via == Via::Ledger, "committee_only": draft.via == Via::Committee,
+            "expiry_ms": draft.expiry_ms.to_string(),
             "salt": draft.salt.to_string(), "payload": hex::encode(draft.payload),
             "expect": {
                 "id": transaction.id(), "hex": hex::encode(transaction.bytes()),
@@ -111,7 +113,8 @@ fn edges(draft: TransactionDraft) -> Vec<Case> {
 pub fn cases(fixture: &Fixture) -> Vec<Case> {
     let (draft, key) = (draft(fixture), &fixture.sender);
     let good = draft.sign(key);
-    let ledger_only = TransactionDraft { ledger_only: true, ..draft }.sign(key);
+    let ledger_only = TransactionDraft { via: Via::Ledger, ..draft }.sign(key);
+    let committee_only = TransactionDraft { via: Via::Committee, ..draft }.sign(key);
     let foreign = TransactionDraft { network: NetworkId(*b"testnet1"), ..draft }.sign(key);
     let oversized = TransactionDraft { payload: &[0; (64 << 10) + 1], ..draft }.sign(key);
     let as_a_round = Domain::new("larkspur/round/v2");
@@ -119,14 +122,18 @@ pub fn cases(fixture: &Fixture) -> Vec<Case> {
     let mut cases = vec![
         case("plain", &good, GOOD),
         case("ledger-only", &ledger_only, GOOD),
+        case("committee-only", &committee_only, GOOD),
         case("another network", &foreign, "wrong_network"),
         case("one byte too large", &oversized, "oversized"),
         case("signed under another tag", &mistagged, "bad_signature"),
         case("a changed payload", &good, "bad_signature").edit(|it| it[62] ^= 1),
         case("a changed expiry", &good, "bad_signature").edit(|it| it[17] ^= 1),
         case("a cleared ledger-only flag", &ledger_only, "bad_signature").edit(|it| it[1] = 0),
+        case("a cleared committee-only flag", &committee_only, "bad_signature")
+            .edit(|it| it[1] = 0),
+        case("ledger-only and committee-only", &good, "malformed").edit(|it| it[1] = 3),
         case("version 2", &good, "version").edit(|it| it[0] = 2),
-        case("an unknown flag", &good, "malformed").edit(|it| it[1] = 2),
+        case("an unknown flag", &good, "malformed").edit(|it| it[1] = 4),
         case("a length beyond the end", &good, "malformed").edit(|it| it[58..62].fill(0xff)),
         case("truncated", &good, "malformed").edit(|it| it.truncate(it.len() - 1)),
         case("a trailing byte", &good, "malformed").edit(|it| it.push(0)),
