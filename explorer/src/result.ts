@@ -74,11 +74,11 @@ export function ofFile(committee: Committee, bytes: Uint8Array): Result {
     case "LKSP":
       return ofLedger(verifySettlementProof(committee, bytes), "Settled");
     case "LKAP": {
-      const { id } = verifyAbsenceProof(committee, bytes);
+      const { id, transaction } = verifyAbsenceProof(committee, bytes);
       return {
         tone: "warn",
         title: "Genuine proof that it can never settle",
-        rows: { Id: hex(id) },
+        rows: { Payload: preview(transaction.payload), Id: hex(id) },
       };
     }
     case "LKEV": {

@@ -87,8 +87,8 @@ class Api:
         subprocess.run(["schemathesis", "--config-file", CONFIG, "run", self.document_url], check=True)
 
 
-def signed(payload):
-    command = [BINARY, "submit", "--sign-only", payload, "--out", f"{payload}.lktx"]
+def signed(payload, *options):
+    command = [BINARY, "submit", "--sign-only", payload, "--out", f"{payload}.lktx", *options]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     return {"transaction": base64.b64encode(Path(f"{payload}.lktx").read_bytes()).decode()}
 
@@ -99,7 +99,7 @@ def check(base_port):
     member.succeed("GET", "/v1/committee")
     ledger.look_up(ledger.succeed("POST", "/v1/forced", body=signed("forced")))
     ledger.succeed("GET", "/v1/rounds/{round}", path_parameters={"round": 1})
-    ledger.succeed("GET", "/v1/absences/{id}", path_parameters={"id": "00" * 40})
+    ledger.succeed("POST", "/v1/absences", body=signed("unsent", "--lifetime=1"))
     for api in (member, ledger):
         api.follow()
         api.fuzz()

@@ -1,13 +1,13 @@
 use std::path::Path;
 
 use anyhow::anyhow;
-use larkspur_client::{Fate, FateQuery, Options};
-use larkspur_proof::{TxId, codec::Codec};
+use larkspur_client::{Fate, Options};
+use larkspur_proof::codec::Codec;
 use serde_json::json;
 
 use crate::{
-    common::{Advise, CommitteeArg, Exit, Failure, Output, Result},
-    user::{self, OutArgs, Summary},
+    common::{Advise, CommitteeArg, Output, Result},
+    user::{self, Held, OutArgs, Summary},
 };
 
 /// Say whether a transaction may be replaced: it is settled, dead, or not yet known
@@ -18,7 +18,7 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur fate payment.lktx --wait")]
 pub struct Args {
-    /// The signed transaction's file, the file of a proof, or the id
+    /// The signed transaction's file. An id, or a proof without the transaction, can show only that it settled
     #[arg(value_name = "FILE|ID")]
     transaction: String,
     /// Wait until it is settled or dead. That takes up to two rounds after its expiry
@@ -35,42 +35,32 @@ pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
     let path = Path::new(&args.transaction);
-    let query = match args.transaction.parse::<TxId>() {
-        Ok(id) => FateQuery::from(id),
+    let held = match args.transaction.parse() {
+        Ok(id) => Held::Id(id),
         Err(_) if !path.exists() => {
             return Err(anyhow!("{} is no id or file", args.transaction))
                 .advise("give the file that `submit` saved, or an id of 80 hexadecimal digits");
         }
-        Err(_) => match user::transaction_in(&user::read(path)?) {
-            Some(transaction) => {
-                user::require_network(&transaction, client.committee())?;
-                (&transaction).into()
-            }
-            None => (*user::read_proof(path, client.committee())?.id()).into(),
-        },
+        Err(_) => Held::read(path, client.committee())?,
     };
-    let fate = if args.wait {
-        output.progress("waiting until it is settled or dead...");
-        client.wait_fate(query).await
-    } else {
-        client.fate(query).await
-    };
-    match fate.map_err(user::explain)? {
+    if args.wait {
+        output.progress("waiting until it is settled, or can no longer be...");
+    }
+    match held.fate(&client, args.wait).await? {
         Fate::Settled(inclusion) => {
             let summary = Summary::of(&inclusion).saved_if_asked(&inclusion, &args.out)?;
             let text = format_args!("{summary}\ndo not sign a replacement");
             output.print(&json!({ "fate": "settled", "proof": summary }), text)
         }
         Fate::Dead(proof) => {
-            let save = || args.out.write(Some(&proof.id), "lkap", &proof.to_bytes());
+            let save = || args.out.write(Some(&held.id()), "lkap", &proof.to_bytes());
             let file = args.out.is_given().then(save).transpose()?;
-            output.print(&json!({ "fate": "dead", "id": proof.id, "file": file }), "dead")?;
+            output.print(&json!({ "fate": "dead", "id": held.id(), "file": file }), "dead")?;
             Err(user::dead(&proof))
         }
         Fate::Unknown => {
             output.print(&json!({ "fate": "unknown" }), "not yet known")?;
-            Err(Failure::new(Exit::Unknown, anyhow!("the transaction may still settle"))
-                .advise("do not sign a replacement yet: send the same bytes again, or pass --wait"))
+            Err(held.unknown())
         }
     }
 }

@@ -177,9 +177,16 @@ fn only_a_verified_absence_proof_exits_with_dead() {
     for (name, time_ms) in [("early", 8), ("dead", 9)] {
         log.append(time_ms, Vec::new());
         let round = log.round(Round(1), 9, Digest::ZERO, Vec::new()).round;
-        shop.write(name, AbsenceProof::sign(round, *payment.id(), &shop.fixture.ledger).to_bytes());
+        shop.write(
+            name,
+            AbsenceProof::sign(round, payment.clone(), &shop.fixture.ledger).to_bytes(),
+        );
     }
     shop.write("payment", payment.to_bytes());
+    let mut damaged = payment.to_bytes();
+    damaged[62] ^= 1;
+    shop.write("damaged", damaged);
+    assert_eq!(["fate damaged", "status damaged --wait"].map(|it| shop.run(it).0), [3, 3]);
     assert_eq!(["verify early", "verify dead", "fate payment"].map(|it| shop.run(it).0), [3, 7, 1]);
 }
 

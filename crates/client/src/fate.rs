@@ -1,7 +1,7 @@
 //! Whether a transaction may be replaced by a newly signed one.
 
 use larkspur_api::{Code, Refusal, v1};
-use larkspur_proof::{AbsenceProof, NetworkId, Transaction, TxId, codec::Codec};
+use larkspur_proof::{AbsenceProof, Transaction, TxId, codec::Codec};
 
 use crate::{
     Client, Error, Inclusion, Key,
@@ -20,50 +20,26 @@ pub enum Fate {
     Unknown,
 }
 
-/// The transaction whose fate is asked for. Give the whole of it if you can: one that is
-/// ledger-only can then be proved dead while the committee is silent.
-#[derive(Clone, Debug)]
-pub struct FateQuery {
-    id: TxId,
-    network: Option<NetworkId>,
-    ledger_only: Option<Transaction>,
-}
-
-impl From<TxId> for FateQuery {
-    fn from(id: TxId) -> Self {
-        Self { id, network: None, ledger_only: None }
-    }
-}
-
-impl From<&Transaction> for FateQuery {
-    fn from(transaction: &Transaction) -> Self {
-        let ledger_only = transaction.is_ledger_only().then(|| transaction.clone());
-        Self { id: *transaction.id(), network: Some(transaction.network()), ledger_only }
-    }
-}
-
 impl Client {
     /// Says whether a replacement may be signed: only after [`Fate::Dead`]. It asks no member.
-    pub async fn fate(&self, transaction: impl Into<FateQuery>) -> Result<Fate, Error> {
-        let FateQuery { id, network, ledger_only } = transaction.into();
-        // This ledger would prove it absent, although its own may have settled it.
-        if network.is_some_and(|network| network != self.committee().network()) {
-            return Err(Refusal::from(Code::WrongNetwork).into());
-        }
-        if let Some(inclusion) = self.ledger_inclusion(Key::Id(id)).await? {
+    ///
+    /// It takes the whole transaction, because a mistyped id would be dead too.
+    pub async fn fate(&self, transaction: &Transaction) -> Result<Fate, Error> {
+        // This ledger knows nothing of one that is damaged or is another network's.
+        transaction.verify(self.committee()).map_err(Refusal::from)?;
+        if let Some(inclusion) = self.ledger_inclusion(Key::Id(*transaction.id())).await? {
             let is_final = inclusion.is_final();
             return Ok(if is_final { Fate::Settled(inclusion.into()) } else { Fate::Unknown });
         }
-        let (mut ledger, request) =
-            (self.network.ledger.clone(), v1::AbsenceRequest { id: id.to_bytes().into() });
-        let bytes = match answer(LEDGER_TIMEOUT, ledger.prove_absence(request)).await {
+        let request = v1::AbsenceRequest { transaction: transaction.bytes().clone() };
+        let mut ledger = self.network.ledger.clone();
+        let proof = match answer(LEDGER_TIMEOUT, ledger.prove_absence(request)).await {
             Err(error) if matches!(error.code(), Some(Code::NotFound | Code::AlreadySequenced)) => {
                 return Ok(Fate::Unknown);
             }
-            response => response?.proof,
+            response => AbsenceProof::from_bytes(response?.proof)?,
         };
-        let proof = AbsenceProof { transaction: ledger_only, ..Codec::from_bytes(bytes)? };
-        if proof.id != id {
+        if proof.transaction.id() != transaction.id() {
             return Err(Error::UNRELATED_PROOF);
         }
         match proof.verify(self.committee()) {
@@ -75,9 +51,24 @@ impl Client {
 
     /// Waits until the fate is not [`Fate::Unknown`], which takes up to two rounds after the expiry
     /// while the committee works. It outlasts an unreachable ledger, and has no deadline.
-    pub async fn wait_fate(&self, transaction: impl Into<FateQuery>) -> Result<Fate, Error> {
-        let query = transaction.into();
+    pub async fn wait_fate(&self, transaction: &Transaction) -> Result<Fate, Error> {
         let known = |fate| (fate != Fate::Unknown).then_some(fate);
-        poll(|| async { self.fate(query.clone()).await.map(known) }).await
+        poll(|| async { self.fate(transaction).await.map(known) }).await
+    }
+
+    /// For a caller that has only an id: waits until it is final, or gives `None` once the settled
+    /// log has passed its expiry without it. That allows no replacement, as the id may be mistyped.
+    pub async fn wait_final_or_expired(&self, id: TxId) -> Result<Option<Inclusion>, Error> {
+        poll(|| async {
+            // Asked first, so that the look-up sees at least what this round settled.
+            let has_passed = self.ledger_status().await?.final_round.is_some_and(|round| {
+                round.header.closed_ms.min(round.header.settled_log_time_ms) >= id.expiry_ms()
+            });
+            Ok(match self.ledger_inclusion(Key::Id(id)).await? {
+                Some(inclusion) => inclusion.is_final().then_some(Some(inclusion)),
+                None => has_passed.then_some(None),
+            })
+        })
+        .await
     }
 }

@@ -15,7 +15,7 @@ mod token;
 pub use certificates::Certificates;
 pub use client::Client;
 pub use error::{Contradiction, Error};
-pub use fate::{Fate, FateQuery};
+pub use fate::Fate;
 pub use feed::{Feed, Start, Update};
 pub use inclusion::{Inclusion, Key};
 pub use larkspur_api::{ChannelError, Code, Refusal, Retry};

@@ -547,18 +547,21 @@ async def test_a_transaction_is_dead_only_by_a_proof_that_verifies_and_is_about_
         ledger = looks_up("not_found") | answers("ProveAbsence", absence)
         return await (await connect(*[refuses("expired")] * 4, ledger=ledger)).fate(transaction)
 
-    dead, bare = "the round and log time at the expiry", "the same without its transaction"
-    id_ = VERIFIER.absence_proof(vector("absence_proofs", dead)).id
-    assert isinstance(await fate(dead, id_), Dead)
+    dead, silent = "the round and log time at the expiry", "ledger-only, with the committee silent"
+    lost = VERIFIER.absence_proof(vector("absence_proofs", dead)).transaction
+    ledger_only = VERIFIER.absence_proof(vector("absence_proofs", silent)).transaction
+    assert isinstance(await fate(dead, lost), Dead)
+    assert isinstance(await fate(silent, ledger_only), Dead)
     for name in ("it can still be forced", "it can still be sequenced"):
-        assert await fate(name, id_) == NotYetKnown()
-    for name, asked in ((dead, PROOF.id), ("another signer", id_)):
+        assert await fate(name, lost) == NotYetKnown()
+    for name, asked in ((dead, ledger_only), ("another signer", lost)):
         with pytest.raises(Refusal):
             await fate(name, asked)
-    silent_committee = vector("absence_proofs", "ledger-only, with the committee silent")
-    ledger_only = VERIFIER.absence_proof(silent_committee).transaction
-    assert isinstance(await fate(bare, ledger_only), Dead)
-    assert await fate(bare, ledger_only.id) == NotYetKnown()
-    with pytest.raises(Refusal) as caught:
-        await fate(bare, replace(ledger_only, network=b"another1"))
-    assert caught.value.code == "wrong_network"
+    with pytest.raises(TypeError):
+        await fate(dead, lost.id)
+    damaged = Transaction.decode(vector("absence_proofs", "of a damaged transaction")[-126:])
+    foreign = replace(lost, network=b"another1")
+    for asked, code in ((damaged, "bad_signature"), (foreign, "wrong_network")):
+        with pytest.raises(Refusal) as caught:
+            await fate("of a damaged transaction", asked)
+        assert caught.value.code == code

@@ -1,5 +1,3 @@
-import { concatBytes } from "@noble/hashes/utils.js";
-
 import { type CallOptions, DEFAULT_TIMEOUT_MS } from "./client.js";
 import {
   about,
@@ -13,7 +11,6 @@ import {
   readLines,
 } from "./http.js";
 import { Members } from "./members.js";
-import type { Hex } from "./proof/codec.js";
 import type { Committee } from "./proof/committee.js";
 import { ensure, ProofError } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
@@ -30,7 +27,7 @@ import {
   verifyForcedReceipt,
   verifySettlementProof,
 } from "./proof/settlement.js";
-import type { Transaction } from "./proof/transaction.js";
+import { checkTransaction, type Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
 import { Scope, sleep } from "./time.js";
 import { abortable } from "./transport.js";
@@ -149,28 +146,29 @@ export class Ledger {
   }
 
   /**
-   * Says whether a replacement may be signed: only after `dead`. It asks no member. Give the whole
-   * transaction if you can: one that is ledger-only can then be proved dead while the committee is silent.
+   * Says whether a replacement may be signed: only after `dead`. It asks no member. It takes the
+   * whole transaction, because a mistyped id would be dead too.
    */
-  async fate(transaction: Transaction | Hex, options: CallOptions = {}): Promise<Fate> {
-    // This ledger would prove it absent, although its own may have settled it.
-    if (typeof transaction !== "string" && transaction.network !== this.committee.network) {
-      throw new Refusal("wrong_network", "The transaction was made for another network.");
+  async fate(transaction: Transaction, options: CallOptions = {}): Promise<Fate> {
+    if (typeof transaction === "string") {
+      throw new TypeError("fate needs the signed transaction: look an id up with `inclusion`");
     }
-    const id = typeof transaction === "string" ? transaction.toLowerCase() : transaction.id;
+    try {
+      checkTransaction(this.committee, transaction);
+    } catch (error) {
+      // This ledger knows nothing of one that is damaged or is another network's.
+      throw error instanceof ProofError ? new Refusal(error.code, error.message) : error;
+    }
+    const { id } = transaction;
     const status = await this.inclusion(id, options);
     if (status) {
       const final = status.stage === "settled" || status.stage === "settled_ahead";
       return final ? { status: "settled", inclusion: status } : { status: "unknown" };
     }
     const answer = await this.#call("not_found", options, async (url, signal): Promise<Fate> => {
-      let bytes = binary(await readJson(await open(url, `/v1/absences/${id}`, signal)), "proof");
-      if (typeof transaction !== "string" && transaction.ledgerOnly) {
-        // The ledger's file ends with a flag that says that no transaction is attached.
-        bytes = concatBytes(bytes.subarray(0, -1), Uint8Array.of(1), transaction.bytes);
-      }
+      const body = await readJson(await open(url, "/v1/absences", signal, transaction));
       try {
-        const proof = verifyAbsenceProof(this.committee, bytes);
+        const proof = verifyAbsenceProof(this.committee, binary(body, "proof"));
         ensure(proof.id === id, "mismatch", "the proof is of another transaction");
         return { status: "dead", proof };
       } catch (error) {
@@ -185,7 +183,7 @@ export class Ledger {
 
   /** Waits until it is settled or dead: up to two rounds after its expiry, while the committee works. */
   async waitFate(
-    transaction: Transaction | Hex,
+    transaction: Transaction,
     { signal }: { signal?: AbortSignal } = {},
   ): Promise<Exclude<Fate, { status: "unknown" }>> {
     for (;;) {

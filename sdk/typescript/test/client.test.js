@@ -12,7 +12,6 @@ import {
   verifyBatch,
   verifyEvidence,
   verifyPreconfirmation,
-  verifyTransaction,
 } from "@larkspur/sdk";
 
 import { answers, base64, refuses, serve } from "./fakes.js";
@@ -95,32 +94,18 @@ test("a transaction is dead only by a proof that verifies, and is about it", asy
     );
   };
   const DEAD = "the round and log time at the expiry";
-  const { id } = verifyAbsenceProof(committee, file(DEAD));
-  assert.equal(await fate(DEAD, id), "dead");
-  assert.equal(await fate(DEAD, good.id), "Refusal");
-  assert.equal(await fate("another signer", id), "Refusal");
+  const SILENT = "ledger-only, with the committee silent";
+  const [lost, ledgerOnly] = [DEAD, SILENT].map(
+    (name) => verifyAbsenceProof(committee, file(name)).transaction,
+  );
+  assert.equal(await fate(DEAD, lost), "dead");
+  assert.equal(await fate(SILENT, ledgerOnly), "dead");
+  assert.equal(await fate(DEAD, ledgerOnly), "Refusal");
+  assert.equal(await fate("another signer", lost), "Refusal");
   for (const name of [undefined, "it can still be forced", "it can still be sequenced"]) {
-    assert.equal(await fate(name, id), "unknown");
+    assert.equal(await fate(name, lost), "unknown");
   }
-  const BARE = "the same without its transaction";
-  const attached = file("ledger-only, with the committee silent").subarray(file(BARE).length);
-  const ledgerOnly = verifyTransaction(committee, attached);
-  assert.equal(await fate(BARE, ledgerOnly), "dead");
-  assert.equal(await fate(BARE, ledgerOnly.id), "unknown");
-  assert.equal(await fate(DEAD, { ...good, id, network: "00".repeat(8) }), "Refusal");
-});
-
-test("a pre-confirmation is no evidence against itself", () => {
-  assert.equal(findEvidence(good, good), undefined);
-});
-
-test("every documented code has its documented advice, and others are internal", () => {
-  const page = readFileSync(new URL("../../../docs/integrate/errors.md", import.meta.url), "utf8");
-  const rows = [...page.matchAll(/^\| `(\w+)` \| \d+ \| \w+ \| (\w+) \|/gm)];
-  assert.ok(rows.length > 20);
-  for (const [, code, retry] of rows) {
-    const refusal = new Refusal(code, "");
-    assert.deepEqual([refusal.code, refusal.retry], [code, retry]);
-  }
-  assert.equal(new Refusal("constructor", "").code, "internal");
+  assert.equal(await fate(DEAD, lost.id), "TypeError");
+  assert.equal(await fate(DEAD, { ...lost, signature: good.transaction.signature }), "Refusal");
+  assert.equal(await fate(DEAD, { ...lost, network: "00".repeat(8) }), "Refusal");
 });

@@ -123,15 +123,14 @@ pub const ABSENCE_PROOF: Target = Target {
     seeds: || vec![absence_proof().to_bytes()],
     run: |input| {
         let Some(proof) = canonical::<AbsenceProof>(input) else { return false };
-        proof.verify(committee()).inspect(|()| assert_eq!(proof.id, absence_proof().id)).is_ok()
+        proof.verify(committee()).inspect(|()| assert_eq!(proof, absence_proof())).is_ok()
     },
 };
 
 /// The only absence that the sample's ledger has signed.
 fn absence_proof() -> AbsenceProof {
     let (round, lost) = (SAMPLE.inboxes[1].round.clone(), SAMPLE.fixture.transaction(0, 1));
-    let signed = AbsenceProof::sign(round, *lost.id(), &SAMPLE.fixture.ledger);
-    AbsenceProof { transaction: Some(lost), ..signed }
+    AbsenceProof::sign(round, lost, &SAMPLE.fixture.ledger)
 }
 
 pub const EVIDENCE: Target = Target {

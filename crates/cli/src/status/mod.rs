@@ -8,7 +8,7 @@ use larkspur_proof::{Transaction, codec::Codec};
 
 use crate::{
     common::{Advise, CommitteeArg, Exit, Failure, Output, Result},
-    user::{self, OutArgs, Summary},
+    user::{self, Held, OutArgs, Summary},
 };
 
 /// Show the committee and the ledger, or where one transaction stands
@@ -49,22 +49,25 @@ impl FromStr for Subject {
 pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
-    let key = match &args.subject {
+    let held = match &args.subject {
         None if args.out.is_given() => {
             return Err(anyhow!("--out saves a transaction's proof, and no transaction was named"))
                 .advise("give an id, a position or a file; to save this report, redirect stdout");
         }
         None => return network::show(&client, output).await,
-        Some(Subject::Key(key)) => *key,
+        Some(Subject::Key(Key::Id(id))) => Held::Id(*id),
+        Some(Subject::Key(position)) => {
+            if args.look_up(&client, *position, output).await? {
+                args.show(&client.wait_final(*position).await.map_err(user::explain)?, output)?;
+            }
+            return Ok(());
+        }
         Some(Subject::File(path)) if !path.exists() => {
             return Err(anyhow!("{} is no id, position or file", path.display()))
                 .advise("an id has 80 hexadecimal digits, and a position is written like 1042:17");
         }
-        Some(Subject::File(path))
-            if let Ok(transaction) = Transaction::from_bytes(user::read(path)?) =>
-        {
-            user::require_network(&transaction, client.committee())?;
-            Key::Id(*transaction.id())
+        Some(Subject::File(path)) if Transaction::from_bytes(user::read(path)?).is_ok() => {
+            Held::read(path, client.committee())?
         }
         Some(Subject::File(path)) => match user::read_proof(path, client.committee())? {
             Inclusion::Certified(preconfirmation) => {
@@ -75,38 +78,36 @@ pub async fn run(args: Args, output: Output) -> Result {
                 }
                 return Ok(());
             }
-            other => Key::Id(*other.id()),
+            other => Held::Id(*other.id()),
         },
     };
-    show_key(&args, &client, key, output).await
-}
-
-async fn show_key(args: &Args, client: &Client, key: Key, output: Output) -> Result {
-    let waits = match client.inclusion(key).await.map_err(user::explain)? {
-        Some(inclusion) => args.show(&inclusion, output)?,
-        None if args.wait => {
-            output.progress("nobody knows it yet; waiting...");
-            true
-        }
-        None => {
-            let error = anyhow!("neither the members nor the ledger know this transaction");
-            return Err(Failure::new(Exit::Unknown, error)
-                .advise("it may still settle: pass --wait, or ask `larkspur fate` before you sign a replacement"));
-        }
-    };
-    let inclusion = match key {
-        _ if !waits => return Ok(()),
-        Key::Position(_) => client.wait_final(key).await.map_err(user::explain)?,
-        Key::Id(id) => match client.wait_fate(id).await.map_err(user::explain)? {
-            Fate::Settled(inclusion) => *inclusion,
-            Fate::Dead(proof) => return Err(user::dead(&proof)),
-            Fate::Unknown => unreachable!("the wait ends only with a known fate"),
-        },
-    };
-    args.show(&inclusion, output).map(drop)
+    if !args.look_up(&client, Key::Id(held.id()), output).await? {
+        return Ok(());
+    }
+    match held.fate(&client, true).await? {
+        Fate::Settled(inclusion) => args.show(&inclusion, output).map(drop),
+        Fate::Dead(proof) => Err(user::dead(&proof)),
+        Fate::Unknown => Err(held.unknown()),
+    }
 }
 
 impl Args {
+    /// Shows what is known of `key` now, and says whether to wait for more.
+    async fn look_up(&self, client: &Client, key: Key, output: Output) -> Result<bool> {
+        match client.inclusion(key).await.map_err(user::explain)? {
+            Some(inclusion) => self.show(&inclusion, output),
+            None if self.wait => {
+                output.progress("nobody knows it yet; waiting...");
+                Ok(true)
+            }
+            None => {
+                let error = anyhow!("neither the members nor the ledger know this transaction");
+                Err(Failure::new(Exit::Unknown, error)
+                    .advise("it may still settle: pass --wait, or ask `larkspur fate` before you sign a replacement"))
+            }
+        }
+    }
+
     /// Prints and saves an inclusion, and says whether to wait for a later one.
     fn show(&self, inclusion: &Inclusion, output: Output) -> Result<bool> {
         let summary = Summary::of(inclusion).saved_if_asked(inclusion, &self.out)?;

@@ -1,6 +1,7 @@
 //! What the commands for merchants and market makers share.
 
 mod accusation;
+mod fate;
 mod files;
 mod proofs;
 mod signing;
@@ -9,10 +10,11 @@ use std::fs;
 
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Code, Contradiction, Error, Options};
-use larkspur_proof::{AbsenceProof, codec::Codec};
+use larkspur_proof::codec::Codec;
 
 pub use self::{
     accusation::Accusation,
+    fate::{Held, dead},
     files::{OutArgs, kind_of, read, transaction_in},
     proofs::{Summary, invalid, read_proof},
     signing::{TransactionArgs, require_network},
@@ -50,13 +52,6 @@ pub fn explain(error: Error) -> Failure {
             Failure::new(Exit::Violation, error).advise(advice)
         }
     }
-}
-
-/// The only failure with [`Exit::Dead`]. The proof must have been verified.
-pub fn dead(proof: &AbsenceProof) -> Failure {
-    let (id, round) = (proof.id, proof.round.header.round);
-    Failure::new(Exit::Dead, anyhow!("{id} is dead: round {round} proves that it can never settle"))
-        .advise("you may sign a replacement")
 }
 
 /// Writes the proof of a contradiction to the current directory, and says where.

@@ -141,6 +141,23 @@ async fn a_transaction_that_members_call_expired_is_dead_only_if_nobody_forced_i
     stage.finish().await;
 }
 
+/// Nothing has a mistyped id, and the ledger would once prove that.
+#[tokio::test]
+async fn one_wrong_digit_in_the_id_of_a_settled_payment_allows_no_replacement() {
+    let stage = Stage::start(committee_of(4)).await;
+    let paid = run(&stage, 0, "submit hello --timeout 100").await;
+    let id: TxId = paid["id"].as_str().unwrap().parse().unwrap();
+    assert_eq!(run(&stage, 0, &format!("fate {id} --wait")).await["fate"], "settled");
+    // A digit of the expiry, so that the wrong id has long expired.
+    let mut mistyped = id;
+    mistyped.0[2] = 0;
+    for command in ["fate", "fate --wait", "status --wait"] {
+        run(&stage, 5, &format!("{command} {mistyped}")).await;
+    }
+    stage.till.note(paid["position"].as_str().unwrap().parse().unwrap(), id);
+    stage.finish().await;
+}
+
 #[tokio::test]
 async fn one_post_is_confirmed_and_each_bad_transaction_gets_its_own_code() {
     let stage = Stage::start(committee_of(4)).await;

@@ -118,12 +118,12 @@ impl v1::ledger_server::Ledger for Ledger {
         &self,
         request: Request<v1::AbsenceRequest>,
     ) -> Result<Response<v1::AbsenceResponse>> {
-        let id = TxId::from_bytes(request.into_inner().id).unwrap();
-        let (ledger, other) = (&self.fixture.ledger, *self.fixture.transaction(0, 1).id());
-        let proof = match id.expiry_ms() {
-            Self::FORGES_AT_EXPIRY => AbsenceProof::sign(self.round(), id, &self.fixture.sender),
+        let asked = Transaction::from_bytes(request.into_inner().transaction).unwrap();
+        let (ledger, other) = (&self.fixture.ledger, self.fixture.transaction(0, 1));
+        let proof = match asked.id().expiry_ms() {
+            Self::FORGES_AT_EXPIRY => AbsenceProof::sign(self.round(), asked, &self.fixture.sender),
             Self::SWAPS_AT_EXPIRY => AbsenceProof::sign(self.round(), other, ledger),
-            _ => AbsenceProof::sign(self.round(), id, ledger),
+            _ => AbsenceProof::sign(self.round(), asked, ledger),
         };
         Ok(Response::new(v1::AbsenceResponse { proof: proof.to_bytes().into() }))
     }

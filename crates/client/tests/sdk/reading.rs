@@ -122,11 +122,15 @@ async fn a_transaction_is_dead_only_by_the_ledgers_signature_and_never_by_the_me
         larkspur_proof::TransactionDraft { via: larkspur_proof::Via::Ledger, expiry_ms, ..draft };
     let ledger_only = ledger_only.sign(&stage.fixture.sender);
     assert!(matches!(client.fate(&ledger_only).await, Ok(Fate::Dead(_))));
-    assert_eq!(client.fate(*ledger_only.id()).await, Ok(Fate::Unknown));
 
     stage.ledger.chain.set_log_time(expiry_ms);
     stage.ledger.chain.certify(&[]);
     assert!(matches!(eventually(client.wait_fate(&lost)).await, Ok(Fate::Dead(_))));
+    // One wrong bit gives it another id, which is absent too.
+    let mut damaged = settled.bytes().to_vec();
+    damaged[62] ^= 1;
+    let fate = client.fate(&larkspur_proof::codec::Codec::from_bytes(damaged).unwrap()).await;
+    assert_eq!(fate.map_err(|error| error.code()), Err(Some(Code::BadSignature)));
     // This ledger has never seen it, but that of its own network may have settled it.
     let network = larkspur_proof::NetworkId(*b"another1");
     let foreign = larkspur_proof::TransactionDraft { network, expiry_ms, ..draft };

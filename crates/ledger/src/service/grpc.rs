@@ -128,8 +128,8 @@ impl ledger_server::Ledger for Grpc {
         &self,
         request: Request<v1::AbsenceRequest>,
     ) -> Result<Response<v1::AbsenceResponse>> {
-        let id = TxId::from_bytes(request.into_inner().id).map_err(Refusal::from)?;
-        Ok(Response::new(v1::AbsenceResponse { proof: encode(&self.0.prove_absence(id).await?) }))
+        let proof = self.0.prove_absence(&request.get_ref().transaction).await?;
+        Ok(Response::new(v1::AbsenceResponse { proof: encode(&proof) }))
     }
 
     async fn status(

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use larkspur_api::{
     Code, ErrorBody, Refusal,
-    json::{BatchSummary, FeedLine, FeedQuery, from_base64, malformed},
+    json::{BatchSummary, FeedLine, FeedQuery, malformed},
     server::{Connection, with_fallbacks},
 };
 use larkspur_proof::Round;
@@ -26,7 +26,7 @@ use utoipa::OpenApi;
 use super::{
     Ledger,
     feeds::{Item, Start},
-    json::{AbsenceBody, ForceBody, InclusionBody, LedgerStatus, RoundBody},
+    json::{AbsenceBody, InclusionBody, LedgerStatus, RoundBody, TransactionBody},
 };
 
 #[derive(OpenApi)]
@@ -47,7 +47,7 @@ pub(super) fn router(ledger: Arc<Ledger>) -> Router {
         .route("/v1/forced", post(force))
         .route("/v1/transactions/{id}", get(by_id))
         .route("/v1/positions/{position}", get(by_position))
-        .route("/v1/absences/{id}", get(absence))
+        .route("/v1/absences", post(absence))
         .route("/v1/rounds/{round}", get(round))
         .route("/v1/feed", get(follow))
         .route("/v1/status", get(status))
@@ -62,7 +62,7 @@ pub(super) fn router(ledger: Arc<Ledger>) -> Router {
 ///
 /// Gives it a slot in the open round (`accepted`), unless it is `settled` already. Sending the
 /// same bytes again is always safe, and never takes a second slot.
-#[utoipa::path(post, path = "/v1/forced", tag = "ledger", request_body = ForceBody, responses(
+#[utoipa::path(post, path = "/v1/forced", tag = "ledger", request_body = TransactionBody, responses(
     (status = 200, description = "It has a slot, or is settled.", body = InclusionBody),
     (status = "default", description = "Refused.", body = ErrorBody),
 ))]
@@ -71,8 +71,7 @@ async fn force(
     Extension(connection): Extension<Connection>,
     body: Bytes,
 ) -> Result<Json<InclusionBody>, Refusal> {
-    let body: ForceBody = serde_json::from_slice(&body).map_err(malformed)?;
-    let transaction = from_base64(&body.transaction)?;
+    let transaction = TransactionBody::decode(&body)?;
     Ok(Json(ledger.force(connection.party, &transaction).await?.into()))
 }
 
@@ -110,23 +109,19 @@ async fn by_position(
     Ok(Json(ledger.look_up_position(position.map_err(malformed)?.parse()?).await?.into()))
 }
 
-/// Prove that an expired transaction is neither settled nor forced
+/// Prove that a transaction is dead
 ///
-/// It is `not_found` until a round has closed after the expiry, and `already_sequenced` if the
-/// transaction has a slot. The transaction is dead only if the proof verifies.
-#[utoipa::path(get, path = "/v1/absences/{id}", tag = "ledger",
-    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{80}$",
-        description = "The id: 40 bytes in hexadecimal.")),
-    responses(
-        (status = 200, description = "It is absent as of the newest round.", body = AbsenceBody),
-        (status = "default", description = "Too early, present, or refused.", body = ErrorBody),
-    ),
-)]
+/// It takes the signed transaction, since a mistyped id would be absent too, and it changes nothing.
+/// It is `not_found` while the transaction can still settle, and `already_sequenced` if it has a slot.
+#[utoipa::path(post, path = "/v1/absences", tag = "ledger", request_body = TransactionBody, responses(
+    (status = 200, description = "It has no position, and can never get one.", body = AbsenceBody),
+    (status = "default", description = "Too early, present, or refused.", body = ErrorBody),
+))]
 async fn absence(
     State(ledger): State<Arc<Ledger>>,
-    id: Result<Path<String>, PathRejection>,
+    body: Bytes,
 ) -> Result<Json<AbsenceBody>, Refusal> {
-    Ok(Json(ledger.prove_absence(id.map_err(malformed)?.parse()?).await?.into()))
+    Ok(Json(ledger.prove_absence(&TransactionBody::decode(&body)?).await?.into()))
 }
 
 /// A final round, with its forced transactions

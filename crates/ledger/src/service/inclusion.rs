@@ -82,20 +82,28 @@ impl Ledger {
         Ok(inclusion.ok_or(Code::NotFound)?)
     }
 
-    /// The rule for absence (G18). Once a round has closed after the expiry, every slot that the
-    /// transaction may have is on disk, so one snapshot of the tip decides.
-    pub(super) async fn prove_absence(self: &Arc<Self>, id: TxId) -> Result<AbsenceProof, Refusal> {
+    /// The rule for absence (G18): it signs only a proof that verifies. Once a round has closed
+    /// after the expiry, every slot that the transaction may have is on disk, so one snapshot of
+    /// the tip decides.
+    pub(super) async fn prove_absence(
+        self: &Arc<Self>,
+        encoding: &[u8],
+    ) -> Result<AbsenceProof, Refusal> {
+        let transaction = Transaction::from_bytes(Bytes::copy_from_slice(encoding))?;
         let prove = move |ledger: &Self| {
-            let tip = ledger.tip.borrow().clone();
+            transaction.verify(&ledger.committee)?;
+            let (tip, id) = (ledger.tip.borrow().clone(), *transaction.id());
             let round = tip.final_round.clone().filter(|it| it.header.closed_ms >= id.expiry_ms());
             let too_early = "no round has closed after the expiry, so it can still be forced";
             let round = round.ok_or_else(|| Refusal::new(Code::NotFound, too_early))?;
-            match ledger.of_id_at(tip, id, None)? {
-                Some(_) => {
-                    Err(Refusal::new(Code::AlreadySequenced, "it has a position: look it up"))
-                }
-                None => Ok(AbsenceProof::sign(round, id, &ledger.key)),
+            if ledger.of_id_at(tip, id, None)?.is_some() {
+                return Err(Refusal::new(Code::AlreadySequenced, "it has a position: look it up"));
             }
+            if !round.header.decides(&transaction) {
+                let unposted = "the settled log ends before the expiry, so it can still settle";
+                return Err(Refusal::new(Code::NotFound, unposted));
+            }
+            Ok(AbsenceProof::sign(round, transaction, &ledger.key))
         };
         self.blocking(&self.capacity.proof_threads, prove).await
     }

@@ -1,7 +1,10 @@
 //! The bodies of the HTTP API. Fields in base64 hold the canonical formats; the others repeat
 //! what is in them, for people, and prove nothing.
 
-use larkspur_api::json::{RoundSummary, base64};
+use larkspur_api::{
+    Refusal,
+    json::{RoundSummary, base64, from_base64, malformed},
+};
 use larkspur_proof::{AbsenceProof, Inbox, Position, TxId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -11,13 +14,21 @@ use super::{
     inclusion::{self, ForceAnswer, Inclusion},
 };
 
-/// A transaction to force.
+/// A transaction to force, or to prove dead.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub(super) struct ForceBody {
+pub(super) struct TransactionBody {
     /// The signed transaction, in base64.
     #[schema(format = Byte)]
-    pub(super) transaction: String,
+    transaction: String,
+}
+
+impl TransactionBody {
+    /// The transaction's encoding, from the body of a request.
+    pub(super) fn decode(body: &[u8]) -> Result<Vec<u8>, Refusal> {
+        let body: Self = serde_json::from_slice(body).map_err(malformed)?;
+        from_base64(&body.transaction)
+    }
 }
 
 /// How far a transaction has come, which also says what format its proof has.

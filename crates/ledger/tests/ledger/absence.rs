@@ -3,10 +3,10 @@
 use larkspur_api::{Code, Refusal, v1};
 use larkspur_proof::{codec::Codec, *};
 
-use crate::support::*;
+use crate::{http::post, support::*};
 
 async fn absence(ledger: &TestLedger, transaction: &Transaction) -> Result<AbsenceProof, Code> {
-    let request = v1::AbsenceRequest { id: transaction.id().to_bytes().into() };
+    let request = v1::AbsenceRequest { transaction: transaction.bytes().clone() };
     let answer = ledger.client().prove_absence(request).await;
     let proof = answer.map_err(|status| Refusal::from(status).code)?.into_inner().proof;
     Ok(AbsenceProof::from_bytes(proof).unwrap())
@@ -32,15 +32,25 @@ async fn a_round_after_the_expiry_proves_nothing_while_a_certified_batch_can_be_
     ledger.post(&[&log.append(expiry_ms - 1, vec![])]).await.unwrap();
     ledger.close().await;
     for transaction in [&certified, &lost] {
-        let proof = absence(&ledger, transaction).await.unwrap();
-        assert_eq!(proof.verify(committee), Err(Error::Premature));
+        assert_eq!(absence(&ledger, transaction).await, Err(Code::NotFound));
+        assert_eq!(post(&ledger, "absences", transaction).await, (404, "not_found".into()));
     }
+    let ledger_only = TransactionDraft { via: Via::Ledger, expiry_ms, ..ledger.draft(b"") };
+    let proof = absence(&ledger, &ledger_only.sign(&ledger.fixture.sender)).await;
+    assert_eq!(proof.unwrap().verify(committee), Ok(()), "no batch can hold it");
 
     ledger.post(&[&log.append(expiry_ms, vec![certified.clone()])]).await.unwrap();
     assert_eq!(absence(&ledger, &certified).await, Err(Code::AlreadySequenced));
     ledger.close().await;
     assert_eq!(absence(&ledger, &certified).await, Err(Code::AlreadySequenced));
     assert_eq!(absence(&ledger, &lost).await.unwrap().verify(committee), Ok(()));
+    assert_eq!(post(&ledger, "absences", &lost).await.0, 200);
+
+    // One wrong bit gives the settled transaction another id, which is absent.
+    let mut damaged = certified.to_bytes();
+    damaged[62] ^= 1;
+    let damaged = Transaction::from_bytes(damaged).unwrap();
+    assert_eq!(absence(&ledger, &damaged).await, Err(Code::BadSignature));
 
     assert_eq!(ledger.force(&lost).await, Err(Code::Expired));
     assert_eq!(ledger.post(&[&log.append(expiry_ms + 1, vec![lost])]).await, Err(Code::BadData));

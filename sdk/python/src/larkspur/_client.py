@@ -10,7 +10,7 @@ from typing import Any, Self, TypeVar
 from ._bulk import BulkSubmission
 from ._chain import Batch, CertifiedHeader, Preconfirmation
 from ._committee import Committee
-from ._encoding import Position, encode_optional
+from ._encoding import Position
 from ._errors import Invalid, Refusal, SafetyViolation, require
 from ._evidence import Claim, Evidence
 from ._feed import Feed
@@ -266,44 +266,42 @@ class Client:
         finally:
             call.cancel()
 
-    async def fate(self, transaction: Transaction | bytes) -> Fate:
+    async def fate(self, transaction: Transaction) -> Fate:
         """Says whether a replacement may be signed: only after `Dead`. It asks no member.
 
-        Give the whole transaction if you can, and not its id: one that is ledger-only can then be
-        proved dead while the committee is silent. Raises `Refusal` if the ledger does not answer.
+        It takes the whole transaction, because a mistyped id would be dead too. Raises `Refusal`
+        if the transaction is damaged or is another network's, or if the ledger does not answer.
         """
-        # This ledger would prove it absent, although its own may have settled it.
-        if isinstance(transaction, Transaction) and transaction.network != self.committee.network:
-            raise Refusal("wrong_network", "the transaction was made for another network")
-        id_ = transaction if isinstance(transaction, bytes) else transaction.id
-        if (proof := await self.inclusion(id_)) is not None:
+        if not isinstance(transaction, Transaction):
+            raise TypeError("fate needs the signed transaction: look an id up with `inclusion`")
+        try:
+            transaction.verify(self.committee)
+        except Invalid as error:
+            raise Refusal(error.code, "the transaction is not valid on this network") from error
+        if (proof := await self.inclusion(transaction.id)) is not None:
             if isinstance(proof, SettlementProof | ForcedProof):
                 return Settled(proof)
             return NotYetKnown()
-        request, timeout_s = ledger_pb2.AbsenceRequest(id=id_), self.options.silence_s
+        request = ledger_pb2.AbsenceRequest(transaction=transaction.encoded)
         try:
             response = await self._ledger.call(
-                "ProveAbsence", request, ledger_pb2.AbsenceResponse, timeout_s
+                "ProveAbsence", request, ledger_pb2.AbsenceResponse, self.options.silence_s
             )
         except Refusal as refusal:
             if refusal.code in ("not_found", "already_sequenced"):
                 return NotYetKnown()
             raise
-        data = response.proof
-        if isinstance(transaction, Transaction) and transaction.ledger_only:
-            # The ledger's file ends with a flag that says that no transaction is attached.
-            data = data[:-1] + encode_optional(transaction.encoded)
         with as_refusal():
             try:
-                absence = self.verifier.absence_proof(data)
+                absence = self.verifier.absence_proof(response.proof)
             except Invalid as error:
                 if error.code == "premature":
                     return NotYetKnown()
                 raise
-            require(absence.id == id_, "mismatch", "it proves something else")
+            require(absence.id == transaction.id, "mismatch", "it proves something else")
         return Dead(absence)
 
-    async def wait_fate(self, transaction: Transaction | bytes) -> Settled | Dead:
+    async def wait_fate(self, transaction: Transaction) -> Settled | Dead:
         """Waits, without limit, until the fate is known: up to two rounds after the expiry."""
 
         async def known() -> Settled | Dead | None:

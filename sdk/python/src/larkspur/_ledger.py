@@ -181,25 +181,26 @@ class AbsenceProof:
     """The transaction is dead: it has no position, and can never get one."""
 
     round: FinalRound
-    id: bytes
     signature: bytes = field(repr=False)
-    transaction: Transaction | None = field(repr=False)
+    transaction: Transaction
     encoded: bytes = field(repr=False)
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        reader.file(b"LKAP")
-        round_, id_, signature = FinalRound.read(reader), reader.id(), reader.take(64)
-        transaction = Transaction.read(reader) if reader.flag() else None
-        return cls(round_, id_, signature, transaction, reader.since(0))
+        reader.file(b"LKAP", version=2)
+        round_, signature = FinalRound.read(reader), reader.take(64)
+        return cls(round_, signature, Transaction.read(reader), reader.since(0))
+
+    @property
+    def id(self) -> bytes:
+        return self.transaction.id
 
     def verify(self, committee: Committee) -> None:
         self.round.verify(committee)
+        self.transaction.verify(committee)
         message = tagged(b"absence", self.round.digest + self.id)
         require_ed25519(committee.ledger_key, message, self.signature, "ledger")
-        transaction, expiry_ms = self.transaction, int.from_bytes(self.id[:8])
-        require(not transaction or transaction.id == self.id, "mismatch", "another transaction")
-        ledger_only = transaction is not None and transaction.ledger_only
+        expiry_ms, ledger_only = self.transaction.expiry_ms, self.transaction.ledger_only
         may_be_sequenced = self.round.settled_log_time_ms < expiry_ms and not ledger_only
         dead = self.round.closed_ms >= expiry_ms and not may_be_sequenced
         require(dead, "premature", "the transaction may still settle after this round")

@@ -10,7 +10,13 @@ import { checkHeader, checkInHistory, end, type Header, readHeader } from "./hea
 import { entryLeaf, root } from "./merkle.js";
 import { Position } from "./position.js";
 import { checkInclusion, provedPosition, readInclusion } from "./preconfirmation.js";
-import { checkSlot, readTransaction, signaturesHash, type Transaction } from "./transaction.js";
+import {
+  checkSlot,
+  checkTransaction,
+  readTransaction,
+  signaturesHash,
+  type Transaction,
+} from "./transaction.js";
 
 const MAX_INBOX_BYTES = 6 << 20;
 
@@ -158,6 +164,7 @@ export function verifySettlementProof(committee: Committee, bytes: Uint8Array): 
 /** The ledger's proof that a transaction has no position, and can never get one. */
 export interface AbsenceProof {
   readonly id: Hex;
+  readonly transaction: Transaction;
   readonly round: FinalRound;
   /** The whole `.lkap` file. */
   readonly bytes: Uint8Array;
@@ -165,18 +172,17 @@ export interface AbsenceProof {
 
 /** The transaction is dead. If the proof is genuine and it may still settle, that is `premature`. */
 export function verifyAbsenceProof(committee: Committee, bytes: Uint8Array): AbsenceProof {
-  const { round, id, signature, transaction } = decodeFile("LKAP", bytes, (reader) => ({
+  const { round, signature, transaction } = decodeFile("LKAP", bytes, (reader) => ({
     round: readFinalRound(reader),
-    id: reader.id(),
     signature: reader.take(64),
-    transaction: reader.flag() ? readTransaction(reader) : undefined,
+    transaction: readTransaction(reader),
   }));
+  const { id, expiryMs, ledgerOnly } = transaction;
   checkFinalRound(committee, round);
+  checkTransaction(committee, transaction);
   checkLedgerSigned(committee, tagged("absence", hexToBytes(round.digest + id)), signature);
-  ensure(!transaction || transaction.id === id, "mismatch", "it holds another transaction");
-  const expiryMs = BigInt(`0x${id.slice(0, 16)}`);
-  const mayBeSequenced = round.settledLogTimeMs < expiryMs && !transaction?.ledgerOnly;
+  const mayBeSequenced = round.settledLogTimeMs < expiryMs && !ledgerOnly;
   const dead = round.closedMs >= expiryMs && !mayBeSequenced;
   ensure(dead, "premature", "the transaction may still settle after this round");
-  return { id, round, bytes };
+  return { id, transaction, round, bytes };
 }

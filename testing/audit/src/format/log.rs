@@ -26,7 +26,17 @@ impl<'a> Transaction<'a> {
         let (sender, salt, payload) = (input.array()?, input.u64()?, input.bytes()?);
         let id = Self::id(expiry_ms, input.since(before));
         let signature = input.array()?;
-        Ok(Self { ledger_only, committee_only, network, expiry_ms, sender, salt, payload, id, signature })
+        Ok(Self {
+            ledger_only,
+            committee_only,
+            network,
+            expiry_ms,
+            sender,
+            salt,
+            payload,
+            id,
+            signature,
+        })
     }
 
     pub fn id(expiry_ms: u64, body: &[u8]) -> Id {

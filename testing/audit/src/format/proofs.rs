@@ -106,15 +106,14 @@ impl SettlementProof {
 /// The id of the transaction that an absence proof shows to be dead.
 pub fn dead_id(bytes: &[u8], committee: &Committee) -> Result<Id> {
     decode(bytes, |input| {
-        input.expect(b"LKAP\x01")?;
-        let (round, id): (_, Id) = (FinalRound::read(input)?, input.array()?);
+        input.expect(b"LKAP\x02")?;
+        let (round, signature) = (FinalRound::read(input)?, input.array()?);
+        let transaction = Transaction::read(input)?;
         round.verify(committee)?;
+        transaction.verify(committee)?;
+        let Transaction { id, expiry_ms, ledger_only, .. } = transaction;
         let message = tagged("larkspur/absence/v1", &[&round.digest[..], &id].concat());
-        ed25519(committee.ledger.key, &message, input.array()?)?;
-        let transaction = input.flag()?.then(|| Transaction::read(input)).transpose()?;
-        ensure!(transaction.as_ref().is_none_or(|it| it.id == id), "another transaction");
-        let (expiry_ms, ledger_only) =
-            (Input(&id).u64()?, transaction.is_some_and(|it| it.ledger_only));
+        ed25519(committee.ledger.key, &message, signature)?;
         ensure!(round.closed_ms >= expiry_ms, "it can still be forced");
         ensure!(ledger_only || round.settled_log_time_ms >= expiry_ms, "it can still be sequenced");
         Ok(id)

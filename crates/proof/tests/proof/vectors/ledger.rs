@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use larkspur_proof::{
     AbsenceProof, Digest, Entries, FinalRound, ForcedProof, ForcedReceipt, Inbox, NetworkId,
-    Position, Round, RoundHeader, SettlementProof, TransactionDraft, Via,
+    Position, Round, RoundHeader, SettlementProof, TransactionDraft, Via, codec::Codec,
 };
 
 use super::{Case, GOOD, case, certified::spoil_signature};
@@ -142,38 +142,52 @@ pub fn absence_proofs(story: &Story) -> Vec<Case> {
         log.append(log_time_ms, Vec::new());
         log.round(Round(1), closed_ms, Digest::ZERO, Vec::new()).round
     };
-    let (network, ordinary) = (fixture.committee.network(), fixture.transaction(200, EXPIRY_MS));
-    let ledger_only =
-        TransactionDraft { network, via: Via::Ledger, expiry_ms: EXPIRY_MS, salt: 0, payload: b"" }
-            .sign(&fixture.sender);
-    let of = |transaction: &larkspur_proof::Transaction, closed_ms, log_time_ms| AbsenceProof {
-        transaction: Some(transaction.clone()),
-        ..AbsenceProof::sign(round(closed_ms, log_time_ms), *transaction.id(), ledger)
+    let (network, early) = (fixture.committee.network(), EXPIRY_MS - 1);
+    let ordinary =
+        TransactionDraft { network, via: Via::Either, expiry_ms: EXPIRY_MS, salt: 0, payload: b"" };
+    let ledger_only = TransactionDraft { via: Via::Ledger, ..ordinary };
+    let committee_only = TransactionDraft { via: Via::Committee, ..ordinary };
+    let foreign = TransactionDraft { network: TESTNET, ..ordinary };
+    let of = |draft: TransactionDraft, closed_ms, log_time_ms| {
+        AbsenceProof::sign(round(closed_ms, log_time_ms), draft.sign(&fixture.sender), ledger)
     };
-    let bare = |proof| AbsenceProof { transaction: None, ..proof };
-    let (good, early) = (bare(of(&ordinary, EXPIRY_MS, EXPIRY_MS)), EXPIRY_MS - 1);
-    let behind = of(&ordinary, EXPIRY_MS, early);
-    let borrowed = AbsenceProof { transaction: Some(ledger_only.clone()), ..behind.clone() };
+    let (good, behind) = (of(ordinary, EXPIRY_MS, EXPIRY_MS), of(ordinary, EXPIRY_MS, early));
+    let silent = of(ledger_only, EXPIRY_MS, NOW_MS);
+    let borrowed = AbsenceProof { transaction: silent.transaction.clone(), ..behind.clone() };
     let moved = AbsenceProof { round: good.round.clone(), ..behind.clone() };
-    let renamed = AbsenceProof { id: *ledger_only.id(), ..good.clone() };
-    let forged = AbsenceProof::sign(good.round.clone(), good.id, &fixture.sender);
+    let forged = AbsenceProof::sign(good.round.clone(), good.transaction.clone(), &fixture.sender);
     let unsigned = AbsenceProof { round: impostor(story, &good.round), ..good.clone() };
-    let silent = of(&ledger_only, EXPIRY_MS, NOW_MS);
+    let damaged = TransactionDraft { salt: 1, ..ordinary }
+        .sign_with(fixture.sender.public(), |_| good.transaction.signature());
+    let damaged = AbsenceProof::sign(good.round.clone(), damaged, ledger);
+    let bare_bytes = good.to_bytes().len() - good.transaction.bytes().len();
     vec![
         case("the round and log time at the expiry", &good, GOOD),
         case("ledger-only, with the committee silent", &silent, GOOD),
-        case("the same without its transaction", &bare(silent.clone()), "premature"),
-        case("it can still be forced", &of(&ordinary, early, EXPIRY_MS), "premature"),
+        case("committee-only", &of(committee_only, EXPIRY_MS, EXPIRY_MS), GOOD),
+        case("it can still be forced", &of(ordinary, early, EXPIRY_MS), "premature"),
         case("it can still be sequenced", &behind, "premature"),
         case(
             "ledger-only, and it can still be forced",
-            &of(&ledger_only, early, early),
+            &of(ledger_only, early, early),
             "premature",
         ),
-        case("another transaction attached", &borrowed, "mismatch"),
+        case(
+            "committee-only, and it can still be sequenced",
+            &of(committee_only, EXPIRY_MS, early),
+            "premature",
+        ),
+        case("without its transaction", &good, "malformed").edit(|it| it.truncate(bare_bytes)),
+        case("of a damaged transaction", &damaged, "bad_signature"),
+        case(
+            "of another network's transaction",
+            &of(foreign, EXPIRY_MS, EXPIRY_MS),
+            "wrong_network",
+        ),
+        case("another transaction attached", &borrowed, "bad_signature"),
         case("moved to a later round", &moved, "bad_signature"),
-        case("a changed id", &renamed, "bad_signature"),
         case("another signer", &forged, "bad_signature"),
         case("a round of another signer", &unsigned, "bad_signature"),
+        case("version 1", &good, "version").edit(|it| it[4] = 1),
     ]
 }

@@ -59,7 +59,7 @@ pub fn of_bytes(kind: &str, committee: &Committee, bytes: Vec<u8>) -> Outcome {
         }
         "absence_proofs" => decode(bytes, |it: AbsenceProof| {
             it.verify(committee)?;
-            Ok(json!({ "id": it.id, "round": it.round.header.round.to_string() }))
+            Ok(json!({ "id": it.transaction.id(), "round": it.round.header.round.to_string() }))
         }),
         _ => panic!("no vectors are called {kind}"),
     };

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from larkspur.v1 import common_pb2 as larkspur_dot_v1_dot_common__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/ledger.proto\x12\x0blarkspur.v1\x1a\x18larkspur/v1/common.proto\"\x1e\n\x0bPostRequest\x12\x0f\n\x07\x62\x61tches\x18\x01 \x03(\x0c\"J\n\x0cPostResponse\x12)\n\x06status\x18\x01 \x01(\x0b\x32\x19.larkspur.v1.LedgerStatus\x12\x0f\n\x07repeats\x18\x02 \x01(\r\"#\n\x0c\x46orceRequest\x12\x13\n\x0btransaction\x18\x01 \x01(\x0c\"I\n\rForceResponse\x12\x11\n\x07receipt\x18\x01 \x01(\x0cH\x00\x12\x1a\n\x10settlement_proof\x18\x02 \x01(\x0cH\x00\x42\t\n\x07outcome\"#\n\rRoundsRequest\x12\x12\n\nfrom_round\x18\x01 \x01(\x04\"\x1f\n\x0eRoundsResponse\x12\r\n\x05inbox\x18\x01 \x01(\x0c\"1\n\x0bReadRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\r\n\x05\x63ount\x18\x02 \x01(\r\"\x1d\n\x0cReadResponse\x12\r\n\x05\x62\x61tch\x18\x01 \x01(\x0c\"u\n\x08Standing\x12\x1a\n\x10settlement_proof\x18\x01 \x01(\x0cH\x00\x12\x16\n\x0c\x66orced_proof\x18\x02 \x01(\x0cH\x00\x12\x11\n\x07receipt\x18\x03 \x01(\x0cH\x00\x12\x19\n\x0fpreconfirmation\x18\x04 \x01(\x0cH\x00\x42\x07\n\x05proof\"\x1c\n\x0e\x41\x62senceRequest\x12\n\n\x02id\x18\x01 \x01(\x0c\" \n\x0f\x41\x62senceResponse\x12\r\n\x05proof\x18\x01 \x01(\x0c\"\x15\n\x13LedgerStatusRequest\"\x90\x01\n\x0cLedgerStatus\x12\x15\n\rposted_height\x18\x01 \x01(\x04\x12\x13\n\x0b\x66inal_round\x18\x02 \x01(\x0c\x12\x15\n\rsettled_ahead\x18\x03 \x01(\x04\x12\x10\n\x08round_ms\x18\x04 \x01(\x04\x12\x14\n\x0c\x64\x61maged_from\x18\x05 \x01(\x04\x12\x15\n\rdamaged_count\x18\x06 \x01(\r2\x9d\x04\n\x06Ledger\x12;\n\x04Post\x12\x18.larkspur.v1.PostRequest\x1a\x19.larkspur.v1.PostResponse\x12>\n\x05\x46orce\x12\x19.larkspur.v1.ForceRequest\x1a\x1a.larkspur.v1.ForceResponse\x12\x43\n\x06Rounds\x12\x1a.larkspur.v1.RoundsRequest\x1a\x1b.larkspur.v1.RoundsResponse0\x01\x12\x43\n\x06\x46ollow\x12\x1a.larkspur.v1.FollowRequest\x1a\x1b.larkspur.v1.FollowResponse0\x01\x12=\n\x04Read\x12\x18.larkspur.v1.ReadRequest\x1a\x19.larkspur.v1.ReadResponse0\x01\x12;\n\x06Lookup\x12\x1a.larkspur.v1.LookupRequest\x1a\x15.larkspur.v1.Standing\x12I\n\x0cProveAbsence\x12\x1b.larkspur.v1.AbsenceRequest\x1a\x1c.larkspur.v1.AbsenceResponse\x12\x45\n\x06Status\x12 .larkspur.v1.LedgerStatusRequest\x1a\x19.larkspur.v1.LedgerStatusb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/ledger.proto\x12\x0blarkspur.v1\x1a\x18larkspur/v1/common.proto\"\x1e\n\x0bPostRequest\x12\x0f\n\x07\x62\x61tches\x18\x01 \x03(\x0c\"J\n\x0cPostResponse\x12)\n\x06status\x18\x01 \x01(\x0b\x32\x19.larkspur.v1.LedgerStatus\x12\x0f\n\x07repeats\x18\x02 \x01(\r\"#\n\x0c\x46orceRequest\x12\x13\n\x0btransaction\x18\x01 \x01(\x0c\"I\n\rForceResponse\x12\x11\n\x07receipt\x18\x01 \x01(\x0cH\x00\x12\x1a\n\x10settlement_proof\x18\x02 \x01(\x0cH\x00\x42\t\n\x07outcome\"#\n\rRoundsRequest\x12\x12\n\nfrom_round\x18\x01 \x01(\x04\"\x1f\n\x0eRoundsResponse\x12\r\n\x05inbox\x18\x01 \x01(\x0c\"1\n\x0bReadRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\r\n\x05\x63ount\x18\x02 \x01(\r\"\x1d\n\x0cReadResponse\x12\r\n\x05\x62\x61tch\x18\x01 \x01(\x0c\"u\n\x08Standing\x12\x1a\n\x10settlement_proof\x18\x01 \x01(\x0cH\x00\x12\x16\n\x0c\x66orced_proof\x18\x02 \x01(\x0cH\x00\x12\x11\n\x07receipt\x18\x03 \x01(\x0cH\x00\x12\x19\n\x0fpreconfirmation\x18\x04 \x01(\x0cH\x00\x42\x07\n\x05proof\"+\n\x0e\x41\x62senceRequest\x12\x13\n\x0btransaction\x18\x02 \x01(\x0cJ\x04\x08\x01\x10\x02\" \n\x0f\x41\x62senceResponse\x12\r\n\x05proof\x18\x01 \x01(\x0c\"\x15\n\x13LedgerStatusRequest\"\x90\x01\n\x0cLedgerStatus\x12\x15\n\rposted_height\x18\x01 \x01(\x04\x12\x13\n\x0b\x66inal_round\x18\x02 \x01(\x0c\x12\x15\n\rsettled_ahead\x18\x03 \x01(\x04\x12\x10\n\x08round_ms\x18\x04 \x01(\x04\x12\x14\n\x0c\x64\x61maged_from\x18\x05 \x01(\x04\x12\x15\n\rdamaged_count\x18\x06 \x01(\r2\x9d\x04\n\x06Ledger\x12;\n\x04Post\x12\x18.larkspur.v1.PostRequest\x1a\x19.larkspur.v1.PostResponse\x12>\n\x05\x46orce\x12\x19.larkspur.v1.ForceRequest\x1a\x1a.larkspur.v1.ForceResponse\x12\x43\n\x06Rounds\x12\x1a.larkspur.v1.RoundsRequest\x1a\x1b.larkspur.v1.RoundsResponse0\x01\x12\x43\n\x06\x46ollow\x12\x1a.larkspur.v1.FollowRequest\x1a\x1b.larkspur.v1.FollowResponse0\x01\x12=\n\x04Read\x12\x18.larkspur.v1.ReadRequest\x1a\x19.larkspur.v1.ReadResponse0\x01\x12;\n\x06Lookup\x12\x1a.larkspur.v1.LookupRequest\x1a\x15.larkspur.v1.Standing\x12I\n\x0cProveAbsence\x12\x1b.larkspur.v1.AbsenceRequest\x1a\x1c.larkspur.v1.AbsenceResponse\x12\x45\n\x06Status\x12 .larkspur.v1.LedgerStatusRequest\x1a\x19.larkspur.v1.LedgerStatusb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -51,13 +51,13 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_STANDING']._serialized_start=439
   _globals['_STANDING']._serialized_end=556
   _globals['_ABSENCEREQUEST']._serialized_start=558
-  _globals['_ABSENCEREQUEST']._serialized_end=586
-  _globals['_ABSENCERESPONSE']._serialized_start=588
-  _globals['_ABSENCERESPONSE']._serialized_end=620
-  _globals['_LEDGERSTATUSREQUEST']._serialized_start=622
-  _globals['_LEDGERSTATUSREQUEST']._serialized_end=643
-  _globals['_LEDGERSTATUS']._serialized_start=646
-  _globals['_LEDGERSTATUS']._serialized_end=790
-  _globals['_LEDGER']._serialized_start=793
-  _globals['_LEDGER']._serialized_end=1334
+  _globals['_ABSENCEREQUEST']._serialized_end=601
+  _globals['_ABSENCERESPONSE']._serialized_start=603
+  _globals['_ABSENCERESPONSE']._serialized_end=635
+  _globals['_LEDGERSTATUSREQUEST']._serialized_start=637
+  _globals['_LEDGERSTATUSREQUEST']._serialized_end=658
+  _globals['_LEDGERSTATUS']._serialized_start=661
+  _globals['_LEDGERSTATUS']._serialized_end=805
+  _globals['_LEDGER']._serialized_start=808
+  _globals['_LEDGER']._serialized_end=1349
 # @@protoc_insertion_point(module_scope)

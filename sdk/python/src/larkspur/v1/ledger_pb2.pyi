@@ -74,10 +74,10 @@ class Standing(_message.Message):
     def __init__(self, settlement_proof: _Optional[bytes] = ..., forced_proof: _Optional[bytes] = ..., receipt: _Optional[bytes] = ..., preconfirmation: _Optional[bytes] = ...) -> None: ...
 
 class AbsenceRequest(_message.Message):
-    __slots__ = ("id",)
-    ID_FIELD_NUMBER: _ClassVar[int]
-    id: bytes
-    def __init__(self, id: _Optional[bytes] = ...) -> None: ...
+    __slots__ = ("transaction",)
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    transaction: bytes
+    def __init__(self, transaction: _Optional[bytes] = ...) -> None: ...
 
 class AbsenceResponse(_message.Message):
     __slots__ = ("proof",)
