@@ -1,14 +1,16 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 
-import { Client, Committee, Sender } from "@larkspur/sdk";
+import { Client, Committee, Ledger, Sender } from "@larkspur/sdk";
 
 import { startLocalNetwork } from "./local-network.js";
 import { Payments } from "./payments.js";
 import { Till } from "./till.js";
+import { Wallet } from "./wallet.js";
 
 test("the story ends as its README says", async () => {
   const options = { cwd: import.meta.dirname };
@@ -42,4 +44,24 @@ test("the till judges a file with no committee, and reopens an order that failed
   assert.equal(till.accept(reference, bytes).accepted, true);
   network.resumeCommittee();
   assert.equal(await till.outcome(reference), "succeeded");
+});
+
+test("a wallet that crashes before the answer comes resumes the same payment", async (t) => {
+  const bank = new Sender();
+  const network = await startLocalNetwork(bank.publicKey);
+  const committee = Committee.parse(network.committeeFile);
+  const client = new Client(committee);
+  t.after(() => (client.close(), network.stop()));
+  const walletOf = (client) =>
+    new Wallet(bank, join(network.dir, "wallet"), client, new Ledger(committee));
+  let sent;
+  const submit = async (transaction) => {
+    await client.submit((sent = transaction));
+    throw new Error("crash");
+  };
+  await assert.rejects(walletOf({ committee, submit }).pay(`deposit 5 ${bank.publicKey}`), /crash/);
+
+  const ids = (await walletOf(client).resume()).map(({ id }) => id);
+  assert.deepEqual(ids, [sent.id]);
+  assert.deepEqual(await walletOf(client).resume(), []);
 });

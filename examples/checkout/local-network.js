@@ -50,6 +50,7 @@ export async function startLocalNetwork(issuer) {
     const application = await start(payments, "run", ...flags);
     const signalMembers = (signal) => dev.pids.forEach((pid) => process.kill(pid, signal));
     return {
+      dir,
       committeeFile: readFileSync(committee, "utf8"),
       paymentsUrl: application.url,
       freezeCommittee: () => signalMembers("SIGSTOP"),

@@ -1,5 +1,6 @@
 // One honest customer and one cheat visit a shop, and then the committee falls silent.
 
+import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 
 import { Client, Committee, Ledger, Sender } from "@larkspur/sdk";
@@ -7,11 +8,15 @@ import { Client, Committee, Ledger, Sender } from "@larkspur/sdk";
 import { startLocalNetwork } from "./local-network.js";
 import { Payments } from "./payments.js";
 import { Till } from "./till.js";
+import { Wallet } from "./wallet.js";
 
-const [bank, shop, ada, eve] = [new Sender(), new Sender(), new Sender(), new Sender()];
-const network = await startLocalNetwork(bank.publicKey);
+const [issuer, shop] = [new Sender(), new Sender()];
+const network = await startLocalNetwork(issuer.publicKey);
 const committee = Committee.parse(network.committeeFile);
 const [client, ledger] = [new Client(committee), new Ledger(committee)];
+const [bank, ada, eve] = [issuer, new Sender(), new Sender()].map(
+  (sender) => new Wallet(sender, join(network.dir, sender.publicKey), client, ledger),
+);
 const payments = new Payments(network.paymentsUrl);
 const till = new Till(committee, shop.publicKey, payments);
 
@@ -28,19 +33,19 @@ try {
 
 async function deposit() {
   console.log("The bank deposits 10.00 for Ada, and 6.00 for Eve.");
-  await submit(bank, `deposit 1000 ${ada.publicKey}`);
-  await payments.result((await submit(bank, `deposit 600 ${eve.publicKey}`)).id);
+  await bank.pay(`deposit 1000 ${ada.account}`);
+  await payments.result((await bank.pay(`deposit 600 ${eve.account}`)).id);
 }
 
 async function payAndCheat() {
   const [adasOrder, evesOrder, submitted] = [till.ringUp(450), till.ringUp(450), performance.now()];
-  const adasFile = (await submit(ada, adasOrder.payload)).bytes;
+  const adasFile = (await ada.pay(adasOrder.payload)).bytes;
   await handOver("Ada pays 4.50 for a coffee.", adasOrder, adasFile);
   console.log(`  ${Math.round(performance.now() - submitted)} ms from submission to the result`);
 
   await handOver("Eve copies Ada's file, and asks for that coffee again.", adasOrder, adasFile);
   await handOver("Eve orders her own, and shows Ada's file.", evesOrder, adasFile);
-  const short = Buffer.from((await submit(eve, evesOrder.payload.replace("450", "100"))).bytes);
+  const short = Buffer.from((await eve.pay(evesOrder.payload.replace("450", "100"))).bytes);
   await handOver("Eve pays only 1.00.", evesOrder, short);
   short.write("pay 450", short.lastIndexOf("pay 100"));
   await handOver("Eve changes the amount in her file.", evesOrder, short);
@@ -48,23 +53,23 @@ async function payAndCheat() {
 
 async function spendTwice() {
   const order = till.ringUp(450);
-  await submit(eve, `pay 500 ${new Sender().publicKey}`);
-  const file = (await submit(eve, order.payload)).bytes;
+  await eve.pay(`pay 500 ${new Sender().publicKey}`);
+  const file = (await eve.pay(order.payload)).bytes;
   await handOver("Eve sends her last 5.00 to a friend, and spends it here too.", order, file);
 }
 
 async function depositTooLate() {
   console.log("The bank was offline, and its deposit of 1.00 for Eve has expired.");
-  const payload = `deposit 100 ${eve.publicKey}`;
-  const late = bank.sign(committee, payload, { expiryMs: BigInt(Date.now() - 10_000) });
-  console.log(`  ${(await payments.result((await submit(bank, payload, late)).id)).outcome}`);
+  const expired = { expiryMs: BigInt(Date.now() - 10_000) };
+  const { id } = await bank.pay(`deposit 100 ${eve.account}`, expired);
+  console.log(`  ${(await payments.result(id)).outcome}`);
 }
 
 async function withdrawPastTheCommittee() {
   network.freezeCommittee();
   console.log("The whole committee falls silent. Ada forces a withdrawal of 5.50.");
-  const withdrawal = ada.sign(committee, "withdraw 550", { ledgerOnly: true });
-  let { stage, position } = await ledger.force(withdrawal);
+  const withdrawal = await ada.force("withdraw 550");
+  let { stage, position } = withdrawal;
   while (stage === "accepted") {
     await setTimeout(100);
     ({ stage, position } = await ledger.inclusion(withdrawal.id));
@@ -80,22 +85,9 @@ async function withdrawPastTheCommittee() {
 
 async function showResult({ id }, waitMs) {
   const result = await payments.result(id, waitMs);
-  const balance = ((await payments.balance(ada.publicKey)) / 100).toFixed(2);
+  const balance = ((await payments.balance(ada.account)) / 100).toFixed(2);
   const text = result ? `executed at ${result.position}: ${result.outcome}` : "not executed yet";
   console.log(`  ${text}; Ada has ${balance}`);
-}
-
-/** What a customer's wallet does. It signs a payment again only once the first is proved dead. */
-async function submit(sender, payload, transaction = sender.sign(committee, payload)) {
-  const outcome = await client.submit(transaction);
-  if (outcome.status === "confirmed") return outcome.preconfirmation;
-  if (outcome.refusal.retry === "never") throw outcome.refusal;
-  console.log("  no pre-confirmation: the wallet asks the ledger for its fate");
-  const fate = await ledger.waitFate(transaction);
-  console.log(
-    `  ${fate.status}: it ${fate.status === "dead" ? "signs again" : "fetches the proof"}`,
-  );
-  return fate.status === "dead" ? submit(sender, payload) : client.lookup(fate.inclusion.position);
 }
 
 /** What the shop does with the file that a customer shows. */

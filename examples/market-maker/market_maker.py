@@ -11,6 +11,7 @@ import time
 from collections import Counter
 from contextlib import aclosing
 from functools import partial
+from pathlib import Path
 
 from larkspur import (
     Client,
@@ -26,6 +27,7 @@ from larkspur import (
     SenderKey,
     Transaction,
 )
+from outbox import Outbox
 
 # A stale quote is worse than none. This is a deadline only because quotes are committee-only:
 # whoever held any other could force it, and have it executed up to a round later.
@@ -35,8 +37,9 @@ MAX_QUOTES_AT_ONCE = 200
 
 
 class MarketMaker:
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, outbox: Outbox) -> None:
         self.client = client
+        self.outbox = outbox
         self.key = SenderKey.generate()
         self.price = 10_000
         self.outcomes: Counter[str] = Counter()
@@ -47,6 +50,12 @@ class MarketMaker:
         self.last: Preconfirmation | None = None
         self.followed_to = Position(0, 0)
 
+    async def recover(self) -> None:
+        """Learns what became of an interrupted run's quotes. Any of them may have been executed."""
+        if quotes := self.outbox.read():
+            await self.report_fates("the last run's quotes", quotes)
+        self.outbox.clear()
+
     async def quote(self, rate: int, count: int) -> None:
         """Sends quotes on schedule, without waiting for answers in between."""
         start, sent, futures = time.monotonic(), 0, []
@@ -56,6 +65,7 @@ class MarketMaker:
                 await asyncio.sleep(TICK_S)
                 continue
             quotes = [self.sign_quote(number) for number in range(sent, due)]
+            await asyncio.to_thread(self.outbox.add, quotes)
             futures.append(await self.client.send_all(quotes))
             futures[-1].add_done_callback(partial(self.answered, start + sent / rate))
             sent = due
@@ -105,13 +115,16 @@ class MarketMaker:
                 await asyncio.sleep(TICK_S)
             follower.cancel()
 
+    async def report_fates(self, which: str, quotes: list[Transaction]) -> None:
+        dead = sum([isinstance(await self.client.wait_fate(quote), Dead) for quote in quotes])
+        print(f"of {which}, {dead} are dead and {len(quotes) - dead} have settled")
+
     async def report(self) -> bool:
         kinds = ("confirmed", "refused", "unknown")
         print(", ".join(f"{self.outcomes[kind]} {kind}" for kind in kinds))
         if self.in_doubt:
-            fates = [await self.client.wait_fate(quote) for quote in self.in_doubt]
-            dead = sum(isinstance(fate, Dead) for fate in fates)
-            print(f"of those not confirmed, {dead} are dead and {len(fates) - dead} have settled")
+            await self.report_fates("those not confirmed", self.in_doubt)
+        self.outbox.clear()
         if self.last is None:
             return False
         print(f"median latency {statistics.median(self.latencies_ms):.0f} ms")
@@ -128,13 +141,15 @@ async def main() -> bool:
     parser.add_argument("--committee", default=default, help="the committee file")
     parser.add_argument("--rate", type=int, default=1000, help="quotes a second")
     parser.add_argument("--seconds", type=int, default=5, help="how long to quote")
+    parser.add_argument("--outbox", type=Path, default="quotes.outbox", help="where to save quotes")
     arguments = parser.parse_args()
     try:
         committee = Committee.load(arguments.committee)
     except (OSError, LarkspurError) as error:
         sys.exit(f"{error}\nStart `larkspur dev` in this directory, or pass --committee.")
     async with Client(committee, Options(token=os.environ.get("LARKSPUR_TOKEN"))) as client:
-        maker = MarketMaker(client)
+        maker = MarketMaker(client, Outbox(arguments.outbox))
+        await maker.recover()
         await maker.trade(arguments.rate, arguments.seconds)
         return await maker.report()
 

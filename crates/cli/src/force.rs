@@ -10,7 +10,8 @@ use crate::{
 ///
 /// It needs no member. The transaction is final when the ledger's open round closes. It is then
 /// "settled ahead", and "settled" once the committee has closed the segment before it.
-/// Without --out, the file is named after the transaction.
+/// Without --out, the file is named after the transaction. The signed transaction is saved beside
+/// it before it is sent, as a .lktx file.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur force 'withdraw everything' --ledger-only --wait")]
 pub struct Args {
@@ -32,25 +33,23 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
-    args.transaction.check_lifetime(client.committee())?;
     let via = if args.ledger_only { Via::Ledger } else { Via::Either };
-    let transaction = args.transaction.transaction(&client, via)?;
+    let saved = args.transaction.saved(&client, via, &args.out, output)?;
+    let transaction = &saved.transaction;
     let show = |inclusion: &Inclusion| {
         let forced = format!("{} is forced at {}", inclusion.id(), inclusion.position());
         let summary = Summary::of(inclusion).exact_if(transaction.is_ledger_only());
         let summary = summary.saved(inclusion, &args.out).map_err(|it| it.context(forced))?;
         output.print(&summary, &summary)
     };
-    match client.force(&transaction).await {
+    match client.force(transaction).await {
         Ok(Forced::Accepted(receipt)) => show(&Inclusion::Accepted(receipt))?,
         Ok(Forced::Settled(proof)) => return show(&Inclusion::Settled(*proof)),
         Err(Error::Refused(refusal)) if refusal.code == Code::Unreachable => {
             let why = format!("the ledger did not answer ({})", refusal.message);
-            return Err(TransactionArgs::unknown(&transaction, "force", &why));
+            return Err(saved.unknown("force", &why));
         }
-        Err(Error::Refused(refusal)) => {
-            return Err(TransactionArgs::refused(&transaction, refusal));
-        }
+        Err(Error::Refused(refusal)) => return Err(saved.refused(refusal)),
         Err(error) => return Err(user::explain(error)),
     }
     if args.wait {

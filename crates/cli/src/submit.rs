@@ -12,7 +12,8 @@ use crate::{
 
 /// Sign a transaction, submit it, and save its verified pre-confirmation
 ///
-/// Without --out, the file is named after the transaction.
+/// Without --out, the file is named after the transaction. The signed transaction is saved beside
+/// it before it is sent, as a .lktx file.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur submit 'pay 5 to Bo' --out payment.lkpc")]
 pub struct Args {
@@ -58,12 +59,11 @@ pub async fn run(args: Args, output: Output) -> Result {
         member => member.map_or(Route::Nearest, Route::First),
     };
     let via = if args.committee_only { Via::Committee } else { Via::Either };
-    let transaction = args.transaction.transaction(&client, via)?;
     if args.sign_only {
-        return save_unsent(&transaction, &args.out, output);
+        return save_unsent(&args.transaction.transaction(&client, via)?, &args.out, output);
     }
-    args.transaction.check_lifetime(client.committee())?;
-    match client.submit_by(transaction.clone(), route).await {
+    let saved = args.transaction.saved(&client, via, &args.out, output)?;
+    match client.submit_by(saved.transaction.clone(), route).await {
         Outcome::Confirmed(preconfirmation) => {
             let inclusion = Inclusion::Certified(preconfirmation);
             let (id, position) = (inclusion.id(), inclusion.position());
@@ -72,17 +72,12 @@ pub async fn run(args: Args, output: Output) -> Result {
                 .advise(format!("fetch it again with `larkspur status {position} --out FILE`"))?;
             output.print(&summary, &summary)
         }
-        Outcome::Refused(refusal) if refusal.code == Code::Unreachable => {
-            Err(user::explain(refusal.into()))
-        }
-        Outcome::Refused(refusal) => Err(TransactionArgs::refused(&transaction, refusal)),
+        Outcome::Refused(refusal) => Err(saved.refused(refusal)),
         Outcome::Unknown { last_refusal: Some(Code::AlreadySequenced) } => {
             let why = "members say that it has a position, and cannot supply the proof";
-            Err(TransactionArgs::unknown(&transaction, "submit", why))
+            Err(saved.unknown("submit", why))
         }
-        Outcome::Unknown { .. } => {
-            Err(TransactionArgs::unknown(&transaction, "submit", "no confirmation came in time"))
-        }
+        Outcome::Unknown { .. } => Err(saved.unknown("submit", "no confirmation came in time")),
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a merchant's script can rely on: exit codes, JSON and files. No server is running.
 
-use std::{fs, process::Command};
+use std::{fs, net::TcpListener, process::Command};
 
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use serde_json::Value;
@@ -13,14 +13,24 @@ struct Shop {
 
 impl Shop {
     fn new() -> Self {
-        let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
-        let mut file = fixture.committee.file().clone();
-        file.ledger.url = "http://127.0.0.1:1".into();
-        file.members.iter_mut().for_each(|member| member.url.clone_from(&file.ledger.url));
-        fs::create_dir(dir.path().join("larkspur-dev")).unwrap();
-        let shop = Self { fixture, dir };
-        shop.write("larkspur-dev/committee.json", serde_json::to_vec(&file).unwrap());
+        let shop = Self { fixture: Fixture::new(4), dir: tempfile::tempdir().unwrap() };
+        fs::create_dir(shop.dir.path().join("larkspur-dev")).unwrap();
+        shop.use_server("http://127.0.0.1:1");
         shop
+    }
+
+    /// Gives the ledger and every member this URL.
+    fn use_server(&self, url: &str) {
+        let mut file = self.fixture.committee.file().clone();
+        file.ledger.url = url.into();
+        file.members.iter_mut().for_each(|member| member.url = url.into());
+        self.write("larkspur-dev/committee.json", serde_json::to_vec(&file).unwrap());
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        command.env_clear().current_dir(&self.dir).args(arguments.split(' ')).arg("--json");
+        command
     }
 
     fn write(&self, name: &str, bytes: Vec<u8>) {
@@ -29,9 +39,7 @@ impl Shop {
 
     /// The exit code, and the last object on stdout or, after a failure, on stderr.
     fn run(&self, arguments: &str) -> (i32, Value) {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
-        command.env_clear().current_dir(&self.dir).args(arguments.split(' ')).arg("--json");
-        let output = command.output().unwrap();
+        let output = self.command(arguments).output().unwrap();
         let text =
             String::from_utf8(if output.status.success() { output.stdout } else { output.stderr });
         let json = serde_json::from_str(text.unwrap().lines().last().unwrap()).unwrap();
@@ -96,6 +104,25 @@ fn an_unanswered_transaction_is_saved_so_that_the_same_bytes_can_be_sent_again()
     assert_eq!(saved.verify(&shop.fixture.committee), Ok(()));
     assert_eq!((saved.payload(), saved.sender().to_string().into()), (&b"hello"[..], sender));
     assert_eq!(shop.run(&format!("force --again {file}")), (code, json.clone()));
+}
+
+#[test]
+fn a_transaction_is_in_a_file_before_any_server_hears_from_the_command() {
+    for command in ["submit", "force"] {
+        let (shop, server) = (Shop::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+        shop.use_server(&format!("http://{}", server.local_addr().unwrap()));
+        fs::create_dir(shop.dir.path().join("proofs")).unwrap();
+        let mut child =
+            shop.command(&format!("{command} hello --out proofs/paid")).spawn().unwrap();
+        let _unanswered = server.accept().unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+
+        let files = fs::read_dir(shop.dir.path().join("proofs")).unwrap();
+        let read = |path| Transaction::from_bytes(fs::read(path).unwrap()).unwrap();
+        let saved: Vec<_> = files.map(|file| read(file.unwrap().path())).collect();
+        assert_eq!(Vec::from_iter(saved.iter().map(Transaction::payload)), [b"hello"], "{command}");
+    }
 }
 
 #[test]

@@ -1,12 +1,16 @@
 """Runs the guide, the README and the example as a reader would."""
 
 import ast
+import asyncio
 import re
 import subprocess
 import sys
+from contextlib import aclosing
 
 import pytest
 from conftest import COMMITTEES, ROOT, vector
+
+from larkspur import Client, Transaction
 
 
 def blocks(path):
@@ -49,3 +53,24 @@ def test_the_market_maker(dev):
     output = python(dev, script, "--rate", "300", "--seconds", "2")
     assert "600 confirmed, 0 refused, 0 unknown" in output
     assert "600 of them seen in the feed at the confirmed position" in output
+
+
+async def test_the_market_maker_accounts_for_every_quote_after_it_is_killed(own_dev):
+    script, outbox = ROOT / "examples/market-maker/market_maker.py", own_dev.dir / "quotes.outbox"
+    command = [sys.executable, script, "--rate", "100", "--seconds", "600"]
+    async with Client(own_dev.committee) as client, aclosing(client.follow(1)) as feed:
+        with subprocess.Popen(command, cwd=own_dev.dir) as maker:
+            try:
+                async with asyncio.timeout(120):
+                    while not (entries := (await anext(feed)).entries):
+                        pass
+            finally:
+                maker.kill()
+    *lines, _ = outbox.read_text().split("\n")
+    saved = [Transaction.decode(bytes.fromhex(line)) for line in lines]
+    assert all(quote in saved and quote.committee_only for _, quote in entries)
+
+    output = python(own_dev, script, "--rate", "10", "--seconds", "1")
+    fates = re.search(r"last run's quotes, (\d+) are dead and (\d+) have settled", output)
+    assert int(fates[1]) + int(fates[2]) == len(saved) and int(fates[2]) >= len(entries)
+    assert not outbox.exists()

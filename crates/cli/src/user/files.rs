@@ -3,7 +3,7 @@
 use std::{
     cell::Cell,
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
@@ -57,23 +57,48 @@ impl OutArgs {
     /// Writes to `--out`, or else to a file named after the transaction, and says where.
     pub fn write(&self, id: Option<&TxId>, extension: &str, bytes: &[u8]) -> Result<PathBuf> {
         let Some(path) = &self.out else {
-            return Ok(write_named(id.context("no file was named")?, extension, bytes)?);
+            return Ok(write_named(
+                Path::new(""),
+                id.context("no file was named")?,
+                extension,
+                bytes,
+            )?);
         };
         let may_replace = self.has_written.replace(true) || self.overwrite;
-        let file = if may_replace { File::create(path) } else { File::create_new(path) };
-        file.and_then(|mut file| file.write_all(bytes))
+        write_durably(path, bytes, may_replace)
             .with_context(|| format!("cannot write {}", path.display()))
             .advise("give --out a new file in a directory that you can write to")?;
         Ok(path.clone())
     }
+
+    /// Saves a transaction under its own name, beside `--out` or else in the current directory.
+    pub fn save_transaction(&self, transaction: &Transaction) -> Result<PathBuf> {
+        // Not beside a device, such as /dev/stdout.
+        let out =
+            self.out.as_ref().filter(|it| it.symlink_metadata().ok().is_none_or(|it| it.is_file()));
+        let folder = out.and_then(|out| out.parent()).unwrap_or(Path::new(""));
+        write_named(folder, transaction.id(), "lktx", transaction.bytes())
+            .advise("nothing was sent: give --out a file in a directory that you can write to")
+    }
 }
 
-/// Writes a file in the current directory. One of that name can only be of the same kind, and
-/// about the same transaction.
-pub fn write_named(id: &TxId, extension: &str, bytes: &[u8]) -> anyhow::Result<PathBuf> {
-    let path = PathBuf::from(format!("{:.12}.{extension}", id.hash().to_string()));
-    fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+/// A file of that name can only be of the same kind, and about the same transaction.
+fn write_named(folder: &Path, id: &TxId, extension: &str, bytes: &[u8]) -> anyhow::Result<PathBuf> {
+    let path = folder.join(format!("{:.12}.{extension}", id.hash().to_string()));
+    write_durably(&path, bytes, true)
+        .with_context(|| format!("cannot write {}", path.display()))?;
     Ok(path)
+}
+
+/// Returns once the file and its name would survive a power loss.
+fn write_durably(path: &Path, bytes: &[u8], may_replace: bool) -> io::Result<()> {
+    let mut file = if may_replace { File::create(path) } else { File::create_new(path) }?;
+    file.write_all(bytes)?;
+    if !file.metadata()?.is_file() {
+        return Ok(());
+    }
+    file.sync_all()?;
+    File::open(fs::canonicalize(path)?.with_file_name("."))?.sync_all()
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {

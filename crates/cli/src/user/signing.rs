@@ -10,8 +10,8 @@ use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Code, Refusal};
 use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, Via};
 
-use super::{explain, files::write_named, kind_of, read, transaction_in};
-use crate::common::{Advise, Exit, Failure, Result};
+use super::{NOBODY_ANSWERS, OutArgs, explain, kind_of, read, transaction_in};
+use crate::common::{Advise, Exit, Failure, Output, Result};
 
 #[derive(clap::Args)]
 pub struct TransactionArgs {
@@ -53,9 +53,24 @@ impl TransactionArgs {
         Ok(TransactionDraft { via, ..draft }.sign(&key))
     }
 
+    /// Gives the transaction to send, once it is on disk. If the command is then interrupted, the
+    /// transaction may still be executed, and signing the payload again would make a second one.
+    pub fn saved(&self, client: &Client, via: Via, out: &OutArgs, output: Output) -> Result<Saved> {
+        self.check_lifetime(client.committee())?;
+        let transaction = self.transaction(client, via)?;
+        if let Some(path) = self.again.clone() {
+            return Ok(Saved { transaction, path });
+        }
+        let path = out.save_transaction(&transaction)?;
+        let file = path.display();
+        output
+            .progress(format_args!("saved as {file}: if this is interrupted, use --again {file}"));
+        Ok(Saved { transaction, path })
+    }
+
     /// Fails if members would refuse the lifetime now. Those bytes would become valid later, so
     /// once they had been sent, the payment could not safely be signed again.
-    pub fn check_lifetime(&self, committee: &Committee) -> Result {
+    fn check_lifetime(&self, committee: &Committee) -> Result {
         let (seconds, limit) = (self.lifetime, committee.parameters().max_lifetime_ms / 1_000);
         if self.again.is_some() || seconds <= limit.max(1) {
             return Ok(());
@@ -81,51 +96,58 @@ impl TransactionArgs {
             }
         }
     }
+}
 
-    /// The failure for a refused transaction. Unless its bytes are at fault it saves them, because
-    /// whoever has seen them can still make it settle.
-    pub fn refused(transaction: &Transaction, refusal: Refusal) -> Failure {
+/// A transaction that may be sent, because it is in a file.
+pub struct Saved {
+    pub transaction: Transaction,
+    path: PathBuf,
+}
+
+impl Saved {
+    /// The failure for a refusal. Unless its bytes are at fault, whoever has seen them can still
+    /// make it settle.
+    pub fn refused(&self, refusal: Refusal) -> Failure {
         let next = match refusal.code {
             Code::Malformed | Code::Oversized | Code::BadSignature | Code::WrongNetwork => {
                 return explain(refusal.into());
             }
             Code::LedgerOnly => "send it to the ledger with `larkspur force --again FILE`",
+            Code::CommitteeOnly => "send it to a member with `larkspur submit --again FILE`",
             Code::InboxFull => "force it in the next round with `larkspur force --again FILE`",
-            Code::Expired => "it may have a position already, or still be forced",
+            Code::Expired => "it may have a position already, or still get one",
             Code::LifetimeTooLong => "check this machine's clock: these bytes become valid later",
+            Code::Unreachable => NOBODY_ANSWERS,
             code if code.retry().is_final() => code.advice().trim_end_matches('.'),
+            _ if self.transaction.is_committee_only() => {
+                "`larkspur status` shows why no member takes it now. Retry with `larkspur submit \
+                 --again FILE`"
+            }
             _ => {
                 "`larkspur status` shows why no member takes it now. Retry with `larkspur submit \
                  --again FILE`, or go past the committee with `larkspur force --again FILE`"
             }
         };
-        let advice = format!("{next}. {WAIT_FOR_FATE}");
-        Failure::new(Exit::Refused, refusal).advise(naming_saved(transaction, &advice))
+        let exit = if refusal.code == Code::Unreachable { Exit::Failed } else { Exit::Refused };
+        Failure::new(exit, refusal).advise(self.named_in(&format!("{next}. {WAIT_FOR_FATE}")))
     }
 
-    /// The failure for a transaction that may or may not have been taken. It saves the
-    /// transaction, because signing the payload again would make a second one.
-    pub fn unknown(transaction: &Transaction, command: &str, why: &str) -> Failure {
-        let error = anyhow!("the outcome of {} is unknown: {why}", transaction.id());
+    /// The failure for a transaction that may or may not have been taken.
+    pub fn unknown(&self, command: &str, why: &str) -> Failure {
+        let error = anyhow!("the outcome of {} is unknown: {why}", self.transaction.id());
         let advice = format!(
             "{WAIT_FOR_FATE}. It is safe to send the same bytes: `larkspur {command} --again FILE`"
         );
-        Failure::new(Exit::Unknown, error).advise(naming_saved(transaction, &advice))
+        Failure::new(Exit::Unknown, error).advise(self.named_in(&advice))
+    }
+
+    /// Puts the file's name in place of `FILE`.
+    fn named_in(&self, advice: &str) -> String {
+        advice.replace("FILE", &self.path.display().to_string())
     }
 }
 
 const WAIT_FOR_FATE: &str = "Sign a replacement only once `larkspur fate FILE --wait` says dead";
-
-/// Saves the transaction, and puts the file's name in place of `FILE`.
-fn naming_saved(transaction: &Transaction, advice: &str) -> String {
-    match write_named(transaction.id(), "lktx", transaction.bytes()) {
-        Ok(path) => advice.replace("FILE", &path.display().to_string()),
-        Err(error) => {
-            let wait = WAIT_FOR_FATE.replace("FILE", &transaction.id().to_string());
-            format!("{error:#}, so it cannot be sent again. {wait}")
-        }
-    }
-}
 
 /// Fails for a transaction of another network, of which this one's ledger can say nothing.
 pub fn require_network(transaction: &Transaction, committee: &Committee) -> Result {

@@ -1,0 +1,35 @@
+"""The quotes that may have been sent, kept on disk so that a crash cannot lose track of them."""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+from larkspur import Transaction
+
+
+class Outbox:
+    """A file with one signed transaction a line, in hexadecimal."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def add(self, transactions: Sequence[Transaction]) -> None:
+        """Returns once they would survive a power loss. Send them only then."""
+        is_new = not self.path.exists()
+        with self.path.open("a") as file:
+            file.writelines(f"{transaction.encoded.hex()}\n" for transaction in transactions)
+            file.flush()
+            os.fsync(file.fileno())
+        if is_new:
+            directory = os.open(self.path.parent, os.O_RDONLY)
+            os.fsync(directory)
+            os.close(directory)
+
+    def read(self) -> list[Transaction]:
+        text = self.path.read_text() if self.path.exists() else ""
+        # A last line with no end was being written at the crash, so it was never sent.
+        *lines, _ = text.split("\n")
+        return [Transaction.decode(bytes.fromhex(line)) for line in lines]
+
+    def clear(self) -> None:
+        self.path.unlink(missing_ok=True)
