@@ -232,6 +232,16 @@ async fn a_member_that_is_set_up_wrongly_says_why_and_harms_nothing() {
 }
 
 #[tokio::test]
+async fn submit_says_why_members_refuse_its_token() {
+    let stage = Stage::start(committee_of(4)).await;
+    stage.till.confirm(1).await;
+    let issuer = issuer_beside(&stage.cluster.layout().committee()).unwrap().unwrap();
+    let token = issuer.issue(NetworkId([9; 8]), &Claims::new("acme", Duration::from_secs(600)));
+    let failure = run(&stage, 4, &format!("submit hello --timeout 100 --token {token}")).await;
+    assert_eq!(failure["error"], "token_invalid: The token is for another network.");
+}
+
+#[tokio::test]
 async fn the_sdk_renews_a_token_on_a_stream_that_stays_open() {
     let stage = Stage::start(committee_of(4)).await;
     let committee = stage.cluster.committee().clone();

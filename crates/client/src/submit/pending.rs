@@ -2,10 +2,13 @@
 
 use std::time::Instant;
 
-use larkspur_api::Code;
+use larkspur_api::{Code, Refusal};
 use larkspur_proof::{MemberId, MemberSet, Transaction};
 
 use super::submission::{Outcome, Route};
+
+/// A longer message in a refusal is dropped, so that a member cannot fill memory with them.
+const MAX_MESSAGE_BYTES: usize = 256;
 
 /// Numbers submissions in the order of their arrival, and so of their deadlines.
 pub type Ticket = u64;
@@ -28,7 +31,7 @@ pub struct Pending<T> {
     pub in_doubt: bool,
     pub last_refusal: Option<Code>,
     /// Who has said that it can never be taken, and why: at most one item for each member.
-    verdicts: Vec<(MemberId, Code)>,
+    verdicts: Vec<(MemberId, Refusal)>,
 }
 
 impl<T> Pending<T> {
@@ -62,21 +65,23 @@ impl<T> Pending<T> {
     }
 
     /// Records a member's word that it can never be taken.
-    pub fn condemn(&mut self, member: MemberId, code: Code) {
+    pub fn condemn(&mut self, member: MemberId, refusal: &Refusal) {
         if !self.verdicts.iter().any(|&(earlier, _)| earlier == member) {
-            self.verdicts.push((member, code));
+            let is_short = refusal.message.len() <= MAX_MESSAGE_BYTES;
+            self.verdicts
+                .push((member, if is_short { refusal.clone() } else { refusal.code.into() }));
         }
     }
 
     /// The members whose answer a confirmation would contradict.
     pub fn condemners(&self) -> impl Iterator<Item = MemberId> {
-        let denials = self.verdicts.iter().filter(|&&(_, code)| code != Code::AlreadySequenced);
+        let denials = self.verdicts.iter().filter(|(_, it)| it.code != Code::AlreadySequenced);
         denials.map(|&(member, _)| member)
     }
 
     /// The permanent refusal that more than `max_faulty` members agree on, and so an honest one.
     pub fn verdict(&self, max_faulty: usize) -> Option<Code> {
-        let codes = || self.verdicts.iter().map(|&(_, code)| code);
+        let codes = || self.verdicts.iter().map(|(_, refusal)| refusal.code);
         codes().find(|&code| codes().filter(|&other| other == code).count() > max_faulty)
     }
 
@@ -86,7 +91,43 @@ impl<T> Pending<T> {
             let has_position = (code == Code::AlreadySequenced).then_some(code);
             Outcome::Unknown { last_refusal: has_position.or(self.last_refusal) }
         } else {
-            Outcome::Refused(code.into())
+            Outcome::Refused(self.explained(code))
+        }
+    }
+
+    /// The members' own message is passed on only if all who gave `code` agree on it. It is then
+    /// as true as the code is.
+    fn explained(&self, code: Code) -> Refusal {
+        let said = self.verdicts.iter().map(|(_, it)| it).filter(|it| it.code == code);
+        let mut messages = said.map(|refusal| &refusal.message);
+        let agreed = messages.next().filter(|&first| messages.all(|other| other == first));
+        agreed.map_or_else(|| code.into(), |message| Refusal::new(code, message.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_refusal_has_the_members_message_only_if_they_agree_on_a_short_one() {
+        let (transaction, code) = (Fixture::new(4).transaction(0, 1), Code::TokenInvalid);
+        let (long, usual) = ("a".repeat(MAX_MESSAGE_BYTES + 1), code.meaning());
+        for (messages, expected) in [
+            (["Wrong issuer.", "Wrong issuer."], "Wrong issuer."),
+            (["Send me your key.", "Wrong issuer."], usual),
+            ([&long, &long], usual),
+        ] {
+            let mut pending = Pending::new(transaction.clone(), Route::Nearest, (), Instant::now());
+            for (member, message) in (0..).zip(messages) {
+                pending.condemn(MemberId(member), &Refusal::new(code, message.to_owned()));
+            }
+            assert_eq!(
+                pending.given_up(code),
+                Outcome::Refused(Refusal::new(code, expected.to_owned()))
+            );
         }
     }
 }

@@ -136,7 +136,7 @@ impl<T> Router<T> {
         let (member, code) = (self.links[link].member, refusal.code);
         for number in numbers {
             if let Some(attempt) = self.links[link].attempts.remove(number) {
-                self.declined(attempt, member, code, now);
+                self.declined(attempt, member, refusal, now);
             }
         }
         if !code.retry().is_final() && link < self.size {
@@ -146,7 +146,8 @@ impl<T> Router<T> {
         }
     }
 
-    fn declined(&mut self, attempt: Attempt, member: MemberId, code: Code, now: Instant) {
+    fn declined(&mut self, attempt: Attempt, member: MemberId, refusal: &Refusal, now: Instant) {
+        let code = refusal.code;
         let Some(pending) = self.pending.get_mut(&attempt.ticket) else { return };
         pending.holders.remove(member);
         pending.refusers.insert(member);
@@ -156,7 +157,7 @@ impl<T> Router<T> {
             matches!(code, Code::ShuttingDown | Code::Internal | Code::Unreachable | Code::Pending);
         pending.in_doubt |= code == Code::AlreadySequenced;
         if code.retry().is_final() {
-            pending.condemn(member, code);
+            pending.condemn(member, refusal);
         }
         let verdict = pending.verdict(self.max_faulty);
         if pending.is_pinned() || (verdict.is_some() && pending.holders.is_empty()) {
