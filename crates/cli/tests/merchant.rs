@@ -91,6 +91,29 @@ fn an_oversized_payload_is_refused_with_advice() {
 }
 
 #[test]
+fn commands_stop_reading_a_file_that_is_too_long() {
+    let shop = Shop::new();
+    // It stands for /dev/zero, with which a failure would use up the machine's memory.
+    shop.write("long", vec![0; 2 << 20]);
+    for (command, words) in [
+        ("submit", "limit of 65536 bytes"),
+        ("force --file long", "limit of 65536 bytes"),
+        ("submit --again long", "more than 1 MiB"),
+        ("verify long", "more than 1 MiB"),
+        ("fate long", "more than 1 MiB"),
+        ("evidence long", "more than 1 MiB"),
+        ("status --committee long", "more than 1 MiB"),
+        ("member --config long", "more than 1 MiB"),
+        ("bench --members 4 --topology long", "more than 1 MiB"),
+    ] {
+        let long = fs::File::open(shop.dir.path().join("long")).unwrap();
+        let mut command = shop.command(command);
+        let said = String::from_utf8(command.stdin(long).output().unwrap().stderr).unwrap();
+        assert!(said.contains(words), "{command:?}: {said:.300}");
+    }
+}
+
+#[test]
 fn an_unanswered_transaction_is_saved_so_that_the_same_bytes_can_be_sent_again() {
     let shop = Shop::new();
     let sender = shop.run("sender-key me.key").1["sender"].clone();

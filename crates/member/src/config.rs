@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    io,
     net::SocketAddr,
     num::NonZero,
     path::{Path, PathBuf},
@@ -170,8 +170,8 @@ impl Config {
 
     /// Reads a file. Relative paths in it are taken from the file's directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text =
-            fs::read_to_string(path).map_err(|error| ConfigError::Read(path.to_owned(), error))?;
+        let text = larkspur_store::small_file::read_text(path)
+            .map_err(|error| ConfigError::Read(path.to_owned(), error))?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|error| ConfigError::Parse(path.to_owned(), Box::new(error)))?;
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);

@@ -90,7 +90,7 @@ pub fn run_with<E: Engine>(
     stop: &CancellationToken,
     start: impl Fn(Setup, Now) -> Result<E, Halt>,
 ) -> Result<(), RunError> {
-    let text = fs::read_to_string(&config.committee)
+    let text = larkspur_store::small_file::read_text(&config.committee)
         .map_err(|error| RunError::ReadCommittee(config.committee.clone(), error))?;
     let (committee, keys) = (Arc::new(Committee::from_json(&text)?), Keys::load(&config.key)?);
     let me = keys.member_in(&committee).ok_or_else(|| RunError::NotAMember(config.key.clone()))?;

@@ -29,6 +29,7 @@ mod replay;
 mod restore;
 mod safety;
 mod scrub;
+pub mod small_file;
 mod tail;
 mod writer;
 

@@ -1,7 +1,8 @@
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
 use larkspur_proof::Committee;
+use larkspur_store::small_file;
 
 use super::{Advise, Result};
 
@@ -18,7 +19,7 @@ impl CommitteeArg {
     /// Reads and checks the file.
     pub fn load(&self) -> Result<Arc<Committee>> {
         let path = self.path.display();
-        let json = fs::read_to_string(&self.path)
+        let json = small_file::read_text(&self.path)
             .with_context(|| format!("cannot read the committee file {path}"))
             .advise("pass --committee FILE, or start a local committee with `larkspur dev`")?;
         let committee =

@@ -102,7 +102,7 @@ fn write_durably(path: &Path, bytes: &[u8], may_replace: bool) -> io::Result<()>
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path)
+    larkspur_store::small_file::read(path)
         .with_context(|| format!("cannot read {}", path.display()))
         .advise("check that the path names a file that you can read")
 }

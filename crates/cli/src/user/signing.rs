@@ -1,6 +1,7 @@
 //! Makes the transaction that `submit` or `force` sends.
 
 use std::{
+    fs::File,
     io::{self, IsTerminal, Read},
     path::{Path, PathBuf},
     time::Duration,
@@ -48,7 +49,7 @@ impl TransactionArgs {
                 .advise("make a key with `larkspur sender-key FILE`")?,
             None => SecretKey::from_seed(&rand::random()),
         };
-        let payload = self.payload()?;
+        let payload = self.payload(client.committee())?;
         let draft = client.draft(&payload, Duration::from_secs(self.lifetime.into()));
         Ok(TransactionDraft { via, ..draft }.sign(&key))
     }
@@ -79,22 +80,34 @@ impl TransactionArgs {
             .advise("nothing was sent: pass a shorter --lifetime")
     }
 
-    fn payload(&self) -> Result<Vec<u8>> {
-        match (&self.payload, &self.file) {
-            (Some(text), _) if text.ends_with(".lktx") && Path::new(text).is_file() => Err(
-                anyhow!("{text} is a signed transaction, and its name would become a new payload"),
-            )
-            .advise(format!("send it with `--again {text}`")),
-            (Some(text), _) => Ok(text.clone().into_bytes()),
-            (None, Some(path)) => read(path),
-            (None, None) if io::stdin().is_terminal() => Err(anyhow!("there is no payload"))
-                .advise("give it as an argument, with --file, or through a pipe"),
-            (None, None) => {
-                let mut payload = Vec::new();
-                io::stdin().read_to_end(&mut payload).context("cannot read stdin")?;
-                Ok(payload)
+    /// It reads no more than shows that the payload is too long, as its source may never end.
+    fn payload(&self, committee: &Committee) -> Result<Vec<u8>> {
+        let limit = u64::from(committee.parameters().max_payload_bytes);
+        let mut payload = Vec::new();
+        let mut read_from =
+            |source: &mut dyn Read| source.take(limit + 1).read_to_end(&mut payload);
+        let length = match (&self.payload, &self.file) {
+            (Some(text), _) if text.ends_with(".lktx") && Path::new(text).is_file() => {
+                let error = anyhow!(
+                    "{text} is a signed transaction, and its name would become a new payload"
+                );
+                return Err(error).advise(format!("send it with `--again {text}`"));
             }
+            (Some(text), _) => read_from(&mut text.as_bytes())?,
+            (None, Some(path)) => (File::open(path).and_then(|mut file| read_from(&mut file)))
+                .with_context(|| format!("cannot read {}", path.display()))
+                .advise("check that the path names a file that you can read")?,
+            (None, None) if io::stdin().is_terminal() => {
+                return Err(anyhow!("there is no payload"))
+                    .advise("give it as an argument, with --file, or through a pipe");
+            }
+            (None, None) => read_from(&mut io::stdin()).context("cannot read stdin")?,
+        };
+        if length as u64 > limit {
+            let why = format!("the payload has more than this network's limit of {limit} bytes");
+            return Err(explain(Refusal::new(Code::Oversized, why).into()));
         }
+        Ok(payload)
     }
 }
 
