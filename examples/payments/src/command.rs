@@ -53,12 +53,14 @@ pub enum Outcome {
     NotIssuer = 3,
     /// The deposit would take the sum of all balances beyond 64 bits.
     Overflow = 4,
+    /// The sender or the recipient is a key of small order, for which anybody can sign.
+    WeakKey = 5,
 }
 
 impl Outcome {
     pub fn from_number(number: u8) -> Option<Self> {
         use Outcome::*;
-        let all = [Succeeded, InsufficientFunds, Malformed, NotIssuer, Overflow];
+        let all = [Succeeded, InsufficientFunds, Malformed, NotIssuer, Overflow, WeakKey];
         all.into_iter().find(|&outcome| outcome as u8 == number)
     }
 }

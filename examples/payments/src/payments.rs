@@ -33,6 +33,9 @@ pub struct Payments {
 impl Payments {
     /// Resumes from the database. The issuer is part of the state, so it cannot change.
     pub fn open(database: Database, issuer: PublicKey) -> Result<Self, BoxError> {
+        if issuer.has_small_order() {
+            return Err(format!("anybody can sign as {issuer}: pass another --issuer").into());
+        }
         let summary = database.snapshot().summary()?.unwrap_or_else(|| Summary::genesis(issuer));
         if summary.issuer != issuer {
             let known = summary.issuer;
@@ -57,6 +60,9 @@ impl Payments {
 
     /// The rules. No balance can overflow, because their sum cannot.
     fn apply(&mut self, balances: &mut Balances, sender: PublicKey, command: Command) -> Outcome {
+        if command.recipient().into_iter().chain([sender]).any(|key| key.has_small_order()) {
+            return Outcome::WeakKey;
+        }
         let supply = &mut self.summary.supply;
         match command {
             Command::Deposit { .. } if sender != self.summary.issuer => return Outcome::NotIssuer,

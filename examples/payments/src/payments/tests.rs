@@ -92,6 +92,21 @@ fn no_payload_makes_money_or_stops_the_application() {
 }
 
 #[test]
+fn a_key_that_anybody_can_sign_for_neither_gets_nor_spends_money() {
+    let (mut rig, zero) = (Rig::new(), PublicKey([0; 32]));
+    let to_zero = [(ISSUER, format!("deposit 5 {zero}")), (ADA, format!("pay 5 {zero}"))];
+    assert_eq!(rig.execute(&[deposit(10, ADA)]), [Succeeded]);
+    assert_eq!(rig.execute(&to_zero), [WeakKey, WeakKey]);
+
+    let mut balances = Balances::from([(zero, 5)]);
+    let theft = Command::Pay { cents: 5, to: account(BO) };
+    assert_eq!(rig.payments.apply(&mut balances, zero, theft), WeakKey);
+
+    let dir = tempfile::tempdir().unwrap();
+    assert!(Payments::open(Database::open(dir.path()).unwrap(), zero).is_err());
+}
+
+#[test]
 fn the_state_hash_follows_the_log_and_not_the_commits() {
     let hash = |last: (u8, String), commits: bool| {
         let mut rig = Rig::new();

@@ -3,6 +3,7 @@
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
     constants::{ED25519_BASEPOINT_COMPRESSED, EIGHT_TORSION},
+    edwards::CompressedEdwardsY,
     traits::Identity,
 };
 use larkspur_proof::{
@@ -140,4 +141,18 @@ pub fn cases(fixture: &Fixture) -> Vec<Case> {
     ];
     cases.extend(edges(draft));
     cases
+}
+
+#[test]
+fn exactly_the_keys_that_anybody_can_sign_for_are_of_small_order() {
+    for point in small_order_points() {
+        assert!(PublicKey(point).has_small_order(), "{}", PublicKey(point));
+        for bit in 0..256 {
+            let mut near = point;
+            near[bit / 8] ^= 1 << (bit % 8);
+            let is_small =
+                CompressedEdwardsY(near).decompress().is_some_and(|it| it.is_small_order());
+            assert_eq!(PublicKey(near).has_small_order(), is_small, "{}", PublicKey(near));
+        }
+    }
 }
