@@ -76,7 +76,14 @@ export class Wallet {
   }
 
   async #force(transaction) {
-    return this.#finish(transaction, await this.#ledger.force(transaction));
+    try {
+      return await this.#finish(transaction, await this.#ledger.force(transaction));
+    } catch (error) {
+      const isDead =
+        error.code === "expired" && (await this.#ledger.waitFate(transaction)).status === "dead";
+      if (isDead) await rm(this.#pathOf(transaction));
+      throw error;
+    }
   }
 
   /** The proof takes the transaction's place, so the wallet always knows what it has paid. */
