@@ -25,6 +25,7 @@ const [url] = network.members;
 const committee = Committee.parse(network.committeeText);
 const sender = new Sender();
 const client = new Client(committee, { memberUrls: [url] });
+const ledger = new Ledger(committee);
 const MARKUP = "<img src=x onerror=alert(1)> pay 5 to Bo";
 const { preconfirmation } = await client.submit(sender.sign(committee, MARKUP));
 
@@ -37,10 +38,8 @@ async function open(t, { server = url, ...options } = {}) {
     "console",
     (line) => line.text().includes("Content Security") && faults.push(line.text()),
   );
-  page.on(
-    "request",
-    (request) => request.url().startsWith(`${server}/`) || faults.push(request.url()),
-  );
+  const allowed = (url) => [server, committee.ledger.url].some((at) => url.startsWith(`${at}/`));
+  page.on("request", (request) => allowed(request.url()) || faults.push(request.url()));
   t.after(async () => {
     await page.close();
     assert.deepEqual(faults, []);
@@ -75,6 +74,9 @@ async function repeatUntil(act, seen) {
   await seen;
 }
 
+const refuse = (status, code) => (route) =>
+  route.fulfill({ status, headers: { "access-control-allow-origin": "*" }, json: { code } });
+
 async function find(page, key) {
   await page.fill("#key", `${key}`);
   await page.press("#key", "Enter");
@@ -86,7 +88,8 @@ test("the binary serves the committed script, and forbids all from outside", asy
     (await response.text()) === readFileSync(new URL("dist/explorer.js", import.meta.url), "utf8");
   assert.ok(current, "the binary is older than the bundle: build it again");
   const policy = (await fetch(url)).headers.get("content-security-policy");
-  assert.match(policy, /^default-src 'none'(; [a-z-]+ '(self|none)')+$/);
+  const own = policy.replace(`connect-src 'self' ${committee.ledger.url};`, "connect-src 'self';");
+  assert.match(own, /^default-src 'none'(; [a-z-]+ '(self|none)')+$/);
   assert.match(
     await (await fetch(`${url}/licences.txt`)).text(),
     /@noble\/curves.*MIT.*@noble\/hashes.*MIT/s,
@@ -114,6 +117,7 @@ test("it shows the members, the heads, the gap, the rate and the latency", async
 
 test("it looks up by id and by position, and shows a payload only as text", async (t) => {
   const page = await open(t);
+  await page.route(`${committee.ledger.url}/**`, refuse(404, "not_found"));
   for (const key of [preconfirmation.id, preconfirmation.position]) {
     await find(page, "999999:0");
     await shows(page, "#found", "knows of nothing there");
@@ -123,6 +127,41 @@ test("it looks up by id and by position, and shows a payload only as text", asyn
   }
   await find(page, "../status");
   await shows(page, "#found", "Give an id");
+});
+
+test("it asks the ledger, so a payment is settled even where it is pruned", async (t) => {
+  const page = await open(t);
+  const { id, position } = await ledger.waitSettled(preconfirmation.id);
+  await find(page, id);
+  await shows(page, "#found h3", `Settled at ${position}`);
+  await shows(page, "#found", MARKUP);
+
+  await page.route(`${url}/v1/positions/*`, refuse(410, "pruned"));
+  await find(page, position);
+  await shows(page, "#found", "Not on this server");
+  await shows(page, "#found .good", `Settled at ${position}`);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.click("#found a")]);
+  await page.setInputFiles("#proof-file", await download.path());
+  await shows(page, "#verified", `Settled at ${position}`);
+
+  await page.route(`${committee.ledger.url}/**`, (route) => route.abort());
+  await find(page, id);
+  await shows(page, "#found h3", `Pre-confirmed at ${position}`);
+  await shows(page, "#found", "No answer");
+});
+
+test("each member has the colour that the legend gives its state", async (t) => {
+  const page = await open(t);
+  await shows(page, "#members-note", "4 of 4 up");
+  const [legend, members] = await page.evaluate(() =>
+    ["#links .key:not(.down)", "#members a"].map((selector) =>
+      [...document.querySelectorAll(selector)].map(
+        (each) => getComputedStyle(each, "::before").backgroundColor,
+      ),
+    ),
+  );
+  const [leader, connected] = legend;
+  assert.deepEqual(members.sort(), [leader, connected, connected, connected].sort());
 });
 
 test("a follower serves it too, without the parts that need a member", async (t) => {
@@ -182,9 +221,11 @@ test("the reader's own committee file overrules the member's", async (t) => {
 test("a forced entry is listed, and fits a phone's screen", async (t) => {
   const page = await open(t, { viewport: { width: 360, height: 740 } });
   const forced = sender.sign(committee, "withdraw ".repeat(30), { ledgerOnly: true });
-  const { position } = await new Ledger(committee).force(forced);
+  const { position } = await ledger.force(forced);
+  await ledger.waitSettled(forced.id);
   await page.locator("#forced li", { hasText: "withdraw" }).getByRole("button").click();
-  await shows(page, "#found h3", `Pre-confirmed at ${position}, forced`);
+  await shows(page, "#found h3", `Settled at ${position}`);
+  await shows(page, "#found", ", forced");
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
 });
 
@@ -194,6 +235,6 @@ test("it shows a member's death, a stalled committee, and what is settled ahead"
   await shows(page, "#members .down", "member-3");
   network.kill(2);
   await shows(page, "#health", "takes no transactions: stalled");
-  const force = () => new Ledger(committee).force(sender.sign(committee, "get me out"));
+  const force = () => ledger.force(sender.sign(committee, "get me out"));
   await repeatUntil(force, shows(page, "#ahead", /seen [1-9].* settle ahead/));
 });

@@ -16,7 +16,8 @@ export class Members {
   show({ member, leader, view, connected, certified }: Status): void {
     const up = connected && new Set([member, ...connected]);
     this.#items.forEach((item, number) => {
-      const state = up?.has(number) === false ? "down" : number === leader ? "leads" : "";
+      // A follower does not know who is connected.
+      const state = !up ? "" : !up.has(number) ? "down" : number === leader ? "leads" : "linked";
       item.className = certified?.signers.includes(number) ? `${state} signed` : state;
       item.title = `Member ${number}${state === "down" ? ": not connected" : ""}`;
     });

@@ -2,7 +2,7 @@
 
 import {
   type Committee,
-  type LedgerProof,
+  type InclusionStatus,
   type Preconfirmation,
   verifyAbsenceProof,
   verifyEvidence,
@@ -49,30 +49,32 @@ export function ofPreconfirmation(committee: Committee, proof: Preconfirmation):
       Payload: transaction ? preview(transaction.payload) : "Not in this file",
       Id: hex(id),
       ...(transaction && { Sender: hex(transaction.sender) }),
-      Batch: `${whole(header.height)} · ${time}`,
+      Batch: `${whole(header.height)} · ${time}${forced}`,
       Signers: `${signers.length} of ${committee.members.length} members`,
     },
   };
 }
 
+/** What the ledger has signed. */
+export function ofInclusion({ stage, id, position }: InclusionStatus): Result {
+  const titles = {
+    accepted: `Forced: it will settle at ${position} or earlier`,
+    posted: `Pre-confirmed at ${position}, and posted to the ledger`,
+    settled_ahead: `Forced, and final at ${position} or earlier`,
+    settled: `Settled at ${position}`,
+  };
+  return { tone: "good", title: `✓ ${titles[stage]}`, rows: { Id: hex(id) } };
+}
+
 /** Verifies a file of any kind. Throws a `ProofError` if it is bad. */
 export function ofFile(committee: Committee, bytes: Uint8Array): Result {
-  const ofLedger = ({ id, position }: LedgerProof, title: string, caveat = ""): Result => ({
-    tone: "good",
-    title: `✓ ${title} at ${position}${caveat}`,
-    rows: { Id: hex(id) },
-  });
   switch (String.fromCharCode(...bytes.subarray(0, 4))) {
     case "LKFR":
-      return ofLedger(
-        verifyForcedReceipt(committee, bytes),
-        "Forced: it will settle",
-        " or earlier",
-      );
+      return ofInclusion({ stage: "accepted", ...verifyForcedReceipt(committee, bytes) });
     case "LKFP":
-      return ofLedger(verifyForcedProof(committee, bytes), "Forced, and final", " or earlier");
+      return ofInclusion({ stage: "settled_ahead", ...verifyForcedProof(committee, bytes) });
     case "LKSP":
-      return ofLedger(verifySettlementProof(committee, bytes), "Settled");
+      return ofInclusion({ stage: "settled", ...verifySettlementProof(committee, bytes) });
     case "LKAP": {
       const { id, transaction } = verifyAbsenceProof(committee, bytes);
       return {

@@ -38,7 +38,7 @@ pub fn router<S: Clone + Send + Sync + 'static>(host: Arc<dyn Host>) -> Router<S
         .route("/v1/positions/{position}", get(by_position))
         .route("/v1/feed", get(follow))
         .route("/v1/committee", get(committee))
-        .merge(explorer::router())
+        .merge(explorer::router(&host.committee().file().ledger.url))
         .with_state(host)
 }
 
