@@ -13,6 +13,8 @@ from contextlib import aclosing
 from functools import partial
 from pathlib import Path
 
+from outbox import Outbox
+
 from larkspur import (
     Client,
     Committee,
@@ -27,7 +29,6 @@ from larkspur import (
     SenderKey,
     Transaction,
 )
-from outbox import Outbox
 
 # A stale quote is worse than none. This is a deadline only because quotes are committee-only:
 # whoever held any other could force it, and have it executed up to a round later.
