@@ -72,7 +72,7 @@ export class Wallet {
     }
     // Removed first: after a crash, two files for one payment would each be made good.
     await rm(this.#pathOf(transaction));
-    return this.pay(transaction.payload);
+    return this.pay(transaction.payload, { committeeOnly: transaction.committeeOnly });
   }
 
   async #force(transaction) {

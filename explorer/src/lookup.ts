@@ -63,8 +63,8 @@ export class Lookup {
     if (inclusion && (!proof || inclusion.stage === "settled"))
       return this.#ofLedger(inclusion, proof);
 
-    const notYet = inclusion ? "Has it, and has not settled it yet" : "Knows nothing of it yet";
-    const rows = { Ledger: onLedger.status === "rejected" ? why(onLedger.reason) : notYet };
+    const said = inclusion ? ofInclusion(inclusion).title : "Knows nothing of it yet";
+    const rows = { Ledger: onLedger.status === "rejected" ? why(onLedger.reason) : said };
     if (proof) {
       const result = this.#resultOf(proof);
       return { ...result, rows: { ...result.rows, ...rows } };
