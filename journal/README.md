@@ -54,6 +54,9 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [083](083-put-names-in-the-fingerprint.md) The committee's fingerprint covers members' names.
 - [084](084-say-that-a-position-exists.md) A member answers `already_sequenced` when it knows of a position that it can no longer prove.
 - [135](135-two-false-proofs-of-absence.md) The ledger notices rounds that it has lost, and the SDKs ask only a transaction's own network for its fate.
+- [147](147-save-before-sending.md) The CLI and the examples sync a transaction to disk before they send it.
+- [148](148-only-a-transaction-can-be-dead.md) An absence proof needs the signed transaction, since a mistyped id is absent too.
+- [149](149-a-committee-only-flag.md) A committee-only transaction cannot be forced, so its expiry is a deadline.
 - [104](104-one-validator-of-the-header-chain.md) Members, followers and the ledger share one validator of the header chain.
 - [107](107-forbid-the-replacement-character.md) The committee file may not contain U+FFFD, so that all three verifiers agree on it.
 
