@@ -194,7 +194,7 @@ mod tests {
     fn load(text: &str) -> (PathBuf, Result<Config, ConfigError>) {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("member.toml");
-        fs::write(&path, text).unwrap();
+        std::fs::write(&path, text).unwrap();
         (dir.path().to_owned(), Config::load(&path))
     }
 
