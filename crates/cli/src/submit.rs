@@ -13,7 +13,7 @@ use crate::{
 /// Sign a transaction, submit it, and save its verified pre-confirmation
 ///
 /// Without --out, the file is named after the transaction. The signed transaction is saved beside
-/// it before it is sent, as a .lktx file.
+/// it before it is sent, as a .lktx file. That is removed once the pre-confirmation holds it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur submit 'pay 5 to Bo' --out payment.lkpc")]
 pub struct Args {
@@ -70,7 +70,11 @@ pub async fn run(args: Args, output: Output) -> Result {
             let summary = (Summary::of(&inclusion).saved(&inclusion, &args.out))
                 .map_err(|failure| failure.context(format!("{id} is certified at {position}")))
                 .advise(format!("fetch it again with `larkspur status {position} --out FILE`"))?;
-            output.print(&summary, &summary)
+            output.print(&summary, &summary)?;
+            if let Some(proof) = &summary.file {
+                saved.replace_with(proof);
+            }
+            Ok(())
         }
         Outcome::Refused(refusal) => Err(saved.refused(refusal)),
         Outcome::Unknown { last_refusal: Some(Code::AlreadySequenced) } => {

@@ -71,7 +71,7 @@ pub struct Summary {
     sender: Option<PublicKey>,
     payload_base64: Option<String>,
     /// Where the proof has been written.
-    file: Option<PathBuf>,
+    pub file: Option<PathBuf>,
     #[serde(skip)]
     meaning: String,
     #[serde(skip)]

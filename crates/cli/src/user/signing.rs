@@ -1,7 +1,7 @@
 //! Makes the transaction that `submit` or `force` sends.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, IsTerminal, Read},
     path::{Path, PathBuf},
     time::Duration,
@@ -60,13 +60,13 @@ impl TransactionArgs {
         self.check_lifetime(client.committee())?;
         let transaction = self.transaction(client, via)?;
         if let Some(path) = self.again.clone() {
-            return Ok(Saved { transaction, path });
+            return Ok(Saved { transaction, path, is_ours: false });
         }
         let path = out.save_transaction(&transaction)?;
         let file = path.display();
         output
             .progress(format_args!("saved as {file}: if this is interrupted, use --again {file}"));
-        Ok(Saved { transaction, path })
+        Ok(Saved { transaction, path, is_ours: true })
     }
 
     /// Fails if members would refuse the lifetime now. Those bytes would become valid later, so
@@ -115,9 +115,21 @@ impl TransactionArgs {
 pub struct Saved {
     pub transaction: Transaction,
     path: PathBuf,
+    /// False for a file that the user gave with `--again`.
+    is_ours: bool,
 }
 
 impl Saved {
+    /// Removes our file if the synced `proof` holds the same transaction, and so can stand for it.
+    pub fn replace_with(self, proof: &Path) {
+        let is_file = proof.symlink_metadata().is_ok_and(|it| it.is_file());
+        let held = || read(proof).ok().and_then(|bytes| transaction_in(&bytes));
+        if self.is_ours && is_file && held() == Some(self.transaction) {
+            // A file that stays does no harm.
+            _ = fs::remove_file(self.path);
+        }
+    }
+
     /// The failure for a refusal. Unless its bytes are at fault, whoever has seen them can still
     /// make it settle.
     pub fn refused(&self, refusal: Refusal) -> Failure {
