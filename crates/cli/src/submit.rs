@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use larkspur_client::{Code, Inclusion, Options, Outcome, Route, Token};
-use larkspur_proof::{MemberId, Transaction};
+use larkspur_proof::{MemberId, Transaction, Via};
 use serde_json::json;
 
 use crate::{
@@ -12,7 +12,8 @@ use crate::{
 
 /// Sign a transaction, submit it, and save its verified pre-confirmation
 ///
-/// Without --out, the file is named after the transaction.
+/// Without --out, the file is named after the transaction. The signed transaction is saved beside
+/// it before it is sent, as a .lktx file. That is removed once the pre-confirmation holds it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur submit 'pay 5 to Bo' --out payment.lkpc")]
 pub struct Args {
@@ -23,6 +24,9 @@ pub struct Args {
     /// Send nothing, and write the signed transaction instead: for --again, or for the HTTP API
     #[arg(long, conflicts_with_all = ["again", "member", "timeout"])]
     sign_only: bool,
+    /// Sign it so that nobody can force it. Its expiry is then a deadline
+    #[arg(long, conflicts_with = "again")]
+    committee_only: bool,
     /// Try this member first
     #[arg(long, value_name = "NUMBER")]
     member: Option<u8>,
@@ -54,31 +58,30 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         member => member.map_or(Route::Nearest, Route::First),
     };
-    let transaction = args.transaction.transaction(&client, false)?;
+    let via = if args.committee_only { Via::Committee } else { Via::Either };
     if args.sign_only {
-        return save_unsent(&transaction, &args.out, output);
+        return save_unsent(&args.transaction.transaction(&client, via)?, &args.out, output);
     }
-    args.transaction.check_lifetime(client.committee())?;
-    match client.submit_by(transaction.clone(), route).await {
+    let saved = args.transaction.saved(&client, via, &args.out, output)?;
+    match client.submit_by(saved.transaction.clone(), route).await {
         Outcome::Confirmed(preconfirmation) => {
             let inclusion = Inclusion::Certified(preconfirmation);
             let (id, position) = (inclusion.id(), inclusion.position());
             let summary = (Summary::of(&inclusion).saved(&inclusion, &args.out))
                 .map_err(|failure| failure.context(format!("{id} is certified at {position}")))
                 .advise(format!("fetch it again with `larkspur status {position} --out FILE`"))?;
-            output.print(&summary, &summary)
+            output.print(&summary, &summary)?;
+            if let Some(proof) = &summary.file {
+                saved.replace_with(proof);
+            }
+            Ok(())
         }
-        Outcome::Refused(refusal) if refusal.code == Code::Unreachable => {
-            Err(user::explain(refusal.into()))
-        }
-        Outcome::Refused(refusal) => Err(TransactionArgs::refused(&transaction, refusal)),
+        Outcome::Refused(refusal) => Err(saved.refused(refusal)),
         Outcome::Unknown { last_refusal: Some(Code::AlreadySequenced) } => {
             let why = "members say that it has a position, and cannot supply the proof";
-            Err(TransactionArgs::unknown(&transaction, "submit", why))
+            Err(saved.unknown("submit", why))
         }
-        Outcome::Unknown { .. } => {
-            Err(TransactionArgs::unknown(&transaction, "submit", "no confirmation came in time"))
-        }
+        Outcome::Unknown { .. } => Err(saved.unknown("submit", "no confirmation came in time")),
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a merchant's script can rely on: exit codes, JSON and files. No server is running.
 
-use std::{fs, process::Command};
+use std::{fs, net::TcpListener, process::Command};
 
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use serde_json::Value;
@@ -13,14 +13,24 @@ struct Shop {
 
 impl Shop {
     fn new() -> Self {
-        let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
-        let mut file = fixture.committee.file().clone();
-        file.ledger.url = "http://127.0.0.1:1".into();
-        file.members.iter_mut().for_each(|member| member.url.clone_from(&file.ledger.url));
-        fs::create_dir(dir.path().join("larkspur-dev")).unwrap();
-        let shop = Self { fixture, dir };
-        shop.write("larkspur-dev/committee.json", serde_json::to_vec(&file).unwrap());
+        let shop = Self { fixture: Fixture::new(4), dir: tempfile::tempdir().unwrap() };
+        fs::create_dir(shop.dir.path().join("larkspur-dev")).unwrap();
+        shop.use_server("http://127.0.0.1:1");
         shop
+    }
+
+    /// Gives the ledger and every member this URL.
+    fn use_server(&self, url: &str) {
+        let mut file = self.fixture.committee.file().clone();
+        file.ledger.url = url.into();
+        file.members.iter_mut().for_each(|member| member.url = url.into());
+        self.write("larkspur-dev/committee.json", serde_json::to_vec(&file).unwrap());
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        command.env_clear().current_dir(&self.dir).args(arguments.split(' ')).arg("--json");
+        command
     }
 
     fn write(&self, name: &str, bytes: Vec<u8>) {
@@ -29,9 +39,7 @@ impl Shop {
 
     /// The exit code, and the last object on stdout or, after a failure, on stderr.
     fn run(&self, arguments: &str) -> (i32, Value) {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
-        command.env_clear().current_dir(&self.dir).args(arguments.split(' ')).arg("--json");
-        let output = command.output().unwrap();
+        let output = self.command(arguments).output().unwrap();
         let text =
             String::from_utf8(if output.status.success() { output.stdout } else { output.stderr });
         let json = serde_json::from_str(text.unwrap().lines().last().unwrap()).unwrap();
@@ -83,6 +91,29 @@ fn an_oversized_payload_is_refused_with_advice() {
 }
 
 #[test]
+fn commands_stop_reading_a_file_that_is_too_long() {
+    let shop = Shop::new();
+    // It stands for /dev/zero, with which a failure would use up the machine's memory.
+    shop.write("long", vec![0; 2 << 20]);
+    for (command, words) in [
+        ("submit", "limit of 65536 bytes"),
+        ("force --file long", "limit of 65536 bytes"),
+        ("submit --again long", "more than 1 MiB"),
+        ("verify long", "more than 1 MiB"),
+        ("fate long", "more than 1 MiB"),
+        ("evidence long", "more than 1 MiB"),
+        ("status --committee long", "more than 1 MiB"),
+        ("member --config long", "more than 1 MiB"),
+        ("bench --members 4 --topology long", "more than 1 MiB"),
+    ] {
+        let long = fs::File::open(shop.dir.path().join("long")).unwrap();
+        let mut command = shop.command(command);
+        let said = String::from_utf8(command.stdin(long).output().unwrap().stderr).unwrap();
+        assert!(said.contains(words), "{command:?}: {said:.300}");
+    }
+}
+
+#[test]
 fn an_unanswered_transaction_is_saved_so_that_the_same_bytes_can_be_sent_again() {
     let shop = Shop::new();
     let sender = shop.run("sender-key me.key").1["sender"].clone();
@@ -96,6 +127,25 @@ fn an_unanswered_transaction_is_saved_so_that_the_same_bytes_can_be_sent_again()
     assert_eq!(saved.verify(&shop.fixture.committee), Ok(()));
     assert_eq!((saved.payload(), saved.sender().to_string().into()), (&b"hello"[..], sender));
     assert_eq!(shop.run(&format!("force --again {file}")), (code, json.clone()));
+}
+
+#[test]
+fn a_transaction_is_in_a_file_before_any_server_hears_from_the_command() {
+    for command in ["submit", "force"] {
+        let (shop, server) = (Shop::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+        shop.use_server(&format!("http://{}", server.local_addr().unwrap()));
+        fs::create_dir(shop.dir.path().join("proofs")).unwrap();
+        let mut child =
+            shop.command(&format!("{command} hello --out proofs/paid")).spawn().unwrap();
+        let _unanswered = server.accept().unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+
+        let files = fs::read_dir(shop.dir.path().join("proofs")).unwrap();
+        let read = |path| Transaction::from_bytes(fs::read(path).unwrap()).unwrap();
+        let saved: Vec<_> = files.map(|file| read(file.unwrap().path())).collect();
+        assert_eq!(Vec::from_iter(saved.iter().map(Transaction::payload)), [b"hello"], "{command}");
+    }
 }
 
 #[test]
@@ -177,9 +227,16 @@ fn only_a_verified_absence_proof_exits_with_dead() {
     for (name, time_ms) in [("early", 8), ("dead", 9)] {
         log.append(time_ms, Vec::new());
         let round = log.round(Round(1), 9, Digest::ZERO, Vec::new()).round;
-        shop.write(name, AbsenceProof::sign(round, *payment.id(), &shop.fixture.ledger).to_bytes());
+        shop.write(
+            name,
+            AbsenceProof::sign(round, payment.clone(), &shop.fixture.ledger).to_bytes(),
+        );
     }
     shop.write("payment", payment.to_bytes());
+    let mut damaged = payment.to_bytes();
+    damaged[62] ^= 1;
+    shop.write("damaged", damaged);
+    assert_eq!(["fate damaged", "status damaged --wait"].map(|it| shop.run(it).0), [3, 3]);
     assert_eq!(["verify early", "verify dead", "fate payment"].map(|it| shop.run(it).0), [3, 7, 1]);
 }
 

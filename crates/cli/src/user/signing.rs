@@ -1,6 +1,7 @@
 //! Makes the transaction that `submit` or `force` sends.
 
 use std::{
+    fs::{self, File},
     io::{self, IsTerminal, Read},
     path::{Path, PathBuf},
     time::Duration,
@@ -8,10 +9,10 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Code, Refusal};
-use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft};
+use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, Via};
 
-use super::{explain, files::write_named, kind_of, read, transaction_in};
-use crate::common::{Advise, Exit, Failure, Result};
+use super::{NOBODY_ANSWERS, OutArgs, explain, kind_of, read, transaction_in};
+use crate::common::{Advise, Exit, Failure, Output, Result};
 
 #[derive(clap::Args)]
 pub struct TransactionArgs {
@@ -33,7 +34,7 @@ pub struct TransactionArgs {
 }
 
 impl TransactionArgs {
-    pub fn transaction(&self, client: &Client, ledger_only: bool) -> Result<Transaction> {
+    pub fn transaction(&self, client: &Client, via: Via) -> Result<Transaction> {
         if let Some(path) = &self.again {
             let bytes = read(path)?;
             let (name, kind) = (path.display(), kind_of(&bytes));
@@ -48,14 +49,29 @@ impl TransactionArgs {
                 .advise("make a key with `larkspur sender-key FILE`")?,
             None => SecretKey::from_seed(&rand::random()),
         };
-        let payload = self.payload()?;
+        let payload = self.payload(client.committee())?;
         let draft = client.draft(&payload, Duration::from_secs(self.lifetime.into()));
-        Ok(TransactionDraft { ledger_only, ..draft }.sign(&key))
+        Ok(TransactionDraft { via, ..draft }.sign(&key))
+    }
+
+    /// Gives the transaction to send, once it is on disk. If the command is then interrupted, the
+    /// transaction may still be executed, and signing the payload again would make a second one.
+    pub fn saved(&self, client: &Client, via: Via, out: &OutArgs, output: Output) -> Result<Saved> {
+        self.check_lifetime(client.committee())?;
+        let transaction = self.transaction(client, via)?;
+        if let Some(path) = self.again.clone() {
+            return Ok(Saved { transaction, path, is_ours: false });
+        }
+        let path = out.save_transaction(&transaction)?;
+        let file = path.display();
+        output
+            .progress(format_args!("saved as {file}: if this is interrupted, use --again {file}"));
+        Ok(Saved { transaction, path, is_ours: true })
     }
 
     /// Fails if members would refuse the lifetime now. Those bytes would become valid later, so
     /// once they had been sent, the payment could not safely be signed again.
-    pub fn check_lifetime(&self, committee: &Committee) -> Result {
+    fn check_lifetime(&self, committee: &Committee) -> Result {
         let (seconds, limit) = (self.lifetime, committee.parameters().max_lifetime_ms / 1_000);
         if self.again.is_some() || seconds <= limit.max(1) {
             return Ok(());
@@ -64,68 +80,99 @@ impl TransactionArgs {
             .advise("nothing was sent: pass a shorter --lifetime")
     }
 
-    fn payload(&self) -> Result<Vec<u8>> {
-        match (&self.payload, &self.file) {
-            (Some(text), _) if text.ends_with(".lktx") && Path::new(text).is_file() => Err(
-                anyhow!("{text} is a signed transaction, and its name would become a new payload"),
-            )
-            .advise(format!("send it with `--again {text}`")),
-            (Some(text), _) => Ok(text.clone().into_bytes()),
-            (None, Some(path)) => read(path),
-            (None, None) if io::stdin().is_terminal() => Err(anyhow!("there is no payload"))
-                .advise("give it as an argument, with --file, or through a pipe"),
-            (None, None) => {
-                let mut payload = Vec::new();
-                io::stdin().read_to_end(&mut payload).context("cannot read stdin")?;
-                Ok(payload)
+    /// It reads no more than shows that the payload is too long, as its source may never end.
+    fn payload(&self, committee: &Committee) -> Result<Vec<u8>> {
+        let limit = u64::from(committee.parameters().max_payload_bytes);
+        let mut payload = Vec::new();
+        let mut read_from =
+            |source: &mut dyn Read| source.take(limit + 1).read_to_end(&mut payload);
+        let length = match (&self.payload, &self.file) {
+            (Some(text), _) if text.ends_with(".lktx") && Path::new(text).is_file() => {
+                let error = anyhow!(
+                    "{text} is a signed transaction, and its name would become a new payload"
+                );
+                return Err(error).advise(format!("send it with `--again {text}`"));
             }
+            (Some(text), _) => read_from(&mut text.as_bytes())?,
+            (None, Some(path)) => (File::open(path).and_then(|mut file| read_from(&mut file)))
+                .with_context(|| format!("cannot read {}", path.display()))
+                .advise("check that the path names a file that you can read")?,
+            (None, None) if io::stdin().is_terminal() => {
+                return Err(anyhow!("there is no payload"))
+                    .advise("give it as an argument, with --file, or through a pipe");
+            }
+            (None, None) => read_from(&mut io::stdin()).context("cannot read stdin")?,
+        };
+        if length as u64 > limit {
+            let why = format!("the payload has more than this network's limit of {limit} bytes");
+            return Err(explain(Refusal::new(Code::Oversized, why).into()));
+        }
+        Ok(payload)
+    }
+}
+
+/// A transaction that may be sent, because it is in a file.
+pub struct Saved {
+    pub transaction: Transaction,
+    path: PathBuf,
+    /// False for a file that the user gave with `--again`.
+    is_ours: bool,
+}
+
+impl Saved {
+    /// Removes our file if the synced `proof` holds the same transaction, and so can stand for it.
+    pub fn replace_with(self, proof: &Path) {
+        let is_file = proof.symlink_metadata().is_ok_and(|it| it.is_file());
+        let held = || read(proof).ok().and_then(|bytes| transaction_in(&bytes));
+        if self.is_ours && is_file && held() == Some(self.transaction) {
+            // A file that stays does no harm.
+            _ = fs::remove_file(self.path);
         }
     }
 
-    /// The failure for a refused transaction. Unless its bytes are at fault it saves them, because
-    /// whoever has seen them can still make it settle.
-    pub fn refused(transaction: &Transaction, refusal: Refusal) -> Failure {
+    /// The failure for a refusal. Unless its bytes are at fault, whoever has seen them can still
+    /// make it settle.
+    pub fn refused(&self, refusal: Refusal) -> Failure {
         let next = match refusal.code {
             Code::Malformed | Code::Oversized | Code::BadSignature | Code::WrongNetwork => {
                 return explain(refusal.into());
             }
             Code::LedgerOnly => "send it to the ledger with `larkspur force --again FILE`",
+            Code::CommitteeOnly => "send it to a member with `larkspur submit --again FILE`",
             Code::InboxFull => "force it in the next round with `larkspur force --again FILE`",
-            Code::Expired => "it may have a position already, or still be forced",
+            Code::Expired => "it may have a position already, or still get one",
             Code::LifetimeTooLong => "check this machine's clock: these bytes become valid later",
+            Code::Unreachable => NOBODY_ANSWERS,
             code if code.retry().is_final() => code.advice().trim_end_matches('.'),
+            _ if self.transaction.is_committee_only() => {
+                "`larkspur status` shows why no member takes it now. Retry with `larkspur submit \
+                 --again FILE`"
+            }
             _ => {
                 "`larkspur status` shows why no member takes it now. Retry with `larkspur submit \
                  --again FILE`, or go past the committee with `larkspur force --again FILE`"
             }
         };
-        let advice = format!("{next}. {WAIT_FOR_FATE}");
-        Failure::new(Exit::Refused, refusal).advise(naming_saved(transaction, &advice))
+        let exit = if refusal.code == Code::Unreachable { Exit::Failed } else { Exit::Refused };
+        Failure::new(exit, refusal).advise(self.named_in(&format!("{next}. {WAIT_FOR_FATE}")))
     }
 
-    /// The failure for a transaction that may or may not have been taken. It saves the
-    /// transaction, because signing the payload again would make a second one.
-    pub fn unknown(transaction: &Transaction, command: &str, why: &str) -> Failure {
-        let error = anyhow!("the outcome of {} is unknown: {why}", transaction.id());
+    /// The failure for a transaction that may or may not have been taken.
+    pub fn unknown(&self, command: &str, why: &str) -> Failure {
+        let error = anyhow!("the outcome of {} is unknown: {why}", self.transaction.id());
         let advice = format!(
             "{WAIT_FOR_FATE}. It is safe to send the same bytes: `larkspur {command} --again FILE`"
         );
-        Failure::new(Exit::Unknown, error).advise(naming_saved(transaction, &advice))
+        Failure::new(Exit::Unknown, error).advise(self.named_in(&advice))
+    }
+
+    /// Puts the file's name in place of `FILE`.
+    fn named_in(&self, advice: &str) -> String {
+        advice.replace("FILE", &self.path.display().to_string())
     }
 }
 
 const WAIT_FOR_FATE: &str = "Sign a replacement only once `larkspur fate FILE --wait` says dead";
-
-/// Saves the transaction, and puts the file's name in place of `FILE`.
-fn naming_saved(transaction: &Transaction, advice: &str) -> String {
-    match write_named(transaction.id(), "lktx", transaction.bytes()) {
-        Ok(path) => advice.replace("FILE", &path.display().to_string()),
-        Err(error) => {
-            let wait = WAIT_FOR_FATE.replace("FILE", &transaction.id().to_string());
-            format!("{error:#}, so it cannot be sent again. {wait}")
-        }
-    }
-}
 
 /// Fails for a transaction of another network, of which this one's ledger can say nothing.
 pub fn require_network(transaction: &Transaction, committee: &Committee) -> Result {

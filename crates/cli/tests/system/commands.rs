@@ -7,7 +7,7 @@ use larkspur_api::token::Claims;
 use larkspur_client::{Client, Code, Outcome, Route, Token};
 use larkspur_harness::{faults::Action, layout::issuer_beside};
 use larkspur_member::Keys;
-use larkspur_proof::{MemberId, NetworkId, SecretKey, TransactionDraft, TxId};
+use larkspur_proof::{MemberId, NetworkId, SecretKey, TransactionDraft, TxId, Via};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -141,6 +141,23 @@ async fn a_transaction_that_members_call_expired_is_dead_only_if_nobody_forced_i
     stage.finish().await;
 }
 
+/// Nothing has a mistyped id, and the ledger would once prove that.
+#[tokio::test]
+async fn one_wrong_digit_in_the_id_of_a_settled_payment_allows_no_replacement() {
+    let stage = Stage::start(committee_of(4)).await;
+    let paid = run(&stage, 0, "submit hello --timeout 100").await;
+    let id: TxId = paid["id"].as_str().unwrap().parse().unwrap();
+    assert_eq!(run(&stage, 0, &format!("fate {id} --wait")).await["fate"], "settled");
+    // A digit of the expiry, so that the wrong id has long expired.
+    let mut mistyped = id;
+    mistyped.0[2] = 0;
+    for command in ["fate", "fate --wait", "status --wait"] {
+        run(&stage, 5, &format!("{command} {mistyped}")).await;
+    }
+    stage.till.note(paid["position"].as_str().unwrap().parse().unwrap(), id);
+    stage.finish().await;
+}
+
 #[tokio::test]
 async fn one_post_is_confirmed_and_each_bad_transaction_gets_its_own_code() {
     let stage = Stage::start(committee_of(4)).await;
@@ -159,7 +176,7 @@ async fn one_post_is_confirmed_and_each_bad_transaction_gets_its_own_code() {
         (sign(TransactionDraft { network: NetworkId([9; 8]), ..good }), 400, "wrong_network"),
         (expiring(good.expiry_ms - 400_000), 410, "expired"),
         (expiring(good.expiry_ms + 400_000), 400, "lifetime_too_long"),
-        (sign(TransactionDraft { ledger_only: true, ..good }), 400, "ledger_only"),
+        (sign(TransactionDraft { via: Via::Ledger, ..good }), 400, "ledger_only"),
     ] {
         let (answered, body) = post(&stage, &transaction).await;
         assert_eq!((answered, &body["code"]), (status, &json!(code)));
@@ -212,6 +229,16 @@ async fn a_member_that_is_set_up_wrongly_says_why_and_harms_nothing() {
     stage.hit(Action::Restart, member).await;
     stage.prove_that_it_signs(member).await;
     stage.finish().await;
+}
+
+#[tokio::test]
+async fn submit_says_why_members_refuse_its_token() {
+    let stage = Stage::start(committee_of(4)).await;
+    stage.till.confirm(1).await;
+    let issuer = issuer_beside(&stage.cluster.layout().committee()).unwrap().unwrap();
+    let token = issuer.issue(NetworkId([9; 8]), &Claims::new("acme", Duration::from_secs(600)));
+    let failure = run(&stage, 4, &format!("submit hello --timeout 100 --token {token}")).await;
+    assert_eq!(failure["error"], "token_invalid: The token is for another network.");
 }
 
 #[tokio::test]

@@ -1,5 +1,5 @@
 use larkspur_proof::{
-    SecretKey, TransactionDraft,
+    SecretKey, TransactionDraft, Via,
     codec::Codec,
     fixtures::{Fixture, Log},
 };
@@ -38,7 +38,7 @@ impl Rig {
         let (network, last) = (self.log.last.network, &self.log.last);
         let sign = |((sender, text), salt): (&(u8, String), u64)| {
             let payload = text.as_bytes();
-            TransactionDraft { network, ledger_only: false, expiry_ms: 1_000, salt, payload }
+            TransactionDraft { network, via: Via::Either, expiry_ms: 1_000, salt, payload }
                 .sign(&key(*sender))
         };
         let transactions = payloads.iter().zip(last.end_index()..).map(sign).collect();
@@ -89,6 +89,21 @@ fn no_payload_makes_money_or_stops_the_application() {
     for payload in amounts.map(|amount| format!("pay {amount} {bo}")).into_iter().chain(others) {
         assert_eq!(rig.execute(&[(ADA, payload.clone())]), [Malformed], "{payload}");
     }
+}
+
+#[test]
+fn a_key_that_anybody_can_sign_for_neither_gets_nor_spends_money() {
+    let (mut rig, zero) = (Rig::new(), PublicKey([0; 32]));
+    let to_zero = [(ISSUER, format!("deposit 5 {zero}")), (ADA, format!("pay 5 {zero}"))];
+    assert_eq!(rig.execute(&[deposit(10, ADA)]), [Succeeded]);
+    assert_eq!(rig.execute(&to_zero), [WeakKey, WeakKey]);
+
+    let mut balances = Balances::from([(zero, 5)]);
+    let theft = Command::Pay { cents: 5, to: account(BO) };
+    assert_eq!(rig.payments.apply(&mut balances, zero, theft), WeakKey);
+
+    let dir = tempfile::tempdir().unwrap();
+    assert!(Payments::open(Database::open(dir.path()).unwrap(), zero).is_err());
 }
 
 #[test]
