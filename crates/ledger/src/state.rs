@@ -43,8 +43,9 @@ pub struct LedgerState {
     committee: Arc<Committee>,
     /// The headers that have been accepted.
     chain: HeaderChain,
-    /// How many entries are settled.
-    settled_entries: u64,
+    /// The last settled header, and the root of the tree of the headers up to it.
+    settled: Header,
+    settled_root: Digest,
     last_round: Option<RoundHeader>,
     /// The final rounds after the settled head's segment. Grows by one header a round while the
     /// committee is silent; it has no bound, as forcing must go on however long that lasts.
@@ -62,7 +63,8 @@ impl LedgerState {
     pub fn new(committee: Arc<Committee>) -> Self {
         Self {
             chain: HeaderChain::genesis(&committee),
-            settled_entries: 0,
+            settled: Header::genesis(&committee),
+            settled_root: History::default().root(),
             last_round: None,
             ahead: VecDeque::new(),
             open: Vec::new(),
@@ -72,19 +74,19 @@ impl LedgerState {
         }
     }
 
-    /// A ledger with these batches. Its recent rounds are then replayed, oldest first, through
-    /// [`Self::add_forced`] and [`Self::add_round`].
+    /// A ledger with these batches. After [`Self::settle`], its recent rounds are replayed, oldest
+    /// first, through [`Self::add_forced`] and [`Self::add_round`].
     pub(crate) fn with_batches(
         committee: Arc<Committee>,
         posted: Header,
         history: History,
-        settled_entries: u64,
     ) -> Self {
-        Self {
-            chain: HeaderChain::resume(posted, history),
-            settled_entries,
-            ..Self::new(committee)
-        }
+        Self { chain: HeaderChain::resume(posted, history), ..Self::new(committee) }
+    }
+
+    /// Moves the settled head to the end of `header`. `root` is that of the headers up to it.
+    pub(crate) fn settle(&mut self, header: Header, root: Digest) {
+        (self.settled, self.settled_root) = (header, root);
     }
 
     pub(crate) fn committee(&self) -> &Committee {
@@ -186,7 +188,8 @@ impl LedgerState {
         }
         let (id, limits) = (transaction.id(), self.committee.parameters());
         // At most one slot (G9), and none for a settled transaction.
-        if let Some(index) = archive.index_of(id)?.filter(|&index| index < self.settled_entries) {
+        if let Some(index) = archive.index_of(id)?.filter(|&index| index < self.settled.end_index())
+        {
             return Ok(Forced::Settled(index));
         }
         if let Some(slot) = self.slot_of(id) {
@@ -219,6 +222,12 @@ impl LedgerState {
 
     /// Closes the open round, which settles every batch accepted so far (finality, G11).
     pub fn close(&mut self, now_ms: u64, key: &SecretKey) -> Inbox {
+        self.settle(self.posted().clone(), self.chain.history().root());
+        self.close_without_settling(now_ms, key)
+    }
+
+    /// As [`Self::close`], but the settled head stays where it is.
+    pub(crate) fn close_without_settling(&mut self, now_ms: u64, key: &SecretKey) -> Inbox {
         // Should the clock have stepped back, the upper bound on expiries (G8) must still hold.
         let latest_expiry_ms = self.open.iter().map(|tx| tx.id().expiry_ms()).max().unwrap_or(0);
         let lifetime_ms = self.committee.parameters().max_lifetime_ms.into();
@@ -231,13 +240,12 @@ impl LedgerState {
             forced: length(self.open.len()),
             forced_root: entries.tree().root(),
             forced_signatures: entries.signatures(),
-            settled_height: self.posted().height,
-            settled_head: self.posted().end(),
-            settled_root: self.chain.history().root(),
-            settled_digest: self.posted().digest(),
-            settled_log_time_ms: self.posted().log_time_ms,
+            settled_height: self.settled.height,
+            settled_head: self.settled.end(),
+            settled_root: self.settled_root,
+            settled_digest: self.settled.digest(),
+            settled_log_time_ms: self.settled.log_time_ms,
         };
-        self.settled_entries = self.posted().end_index();
         self.add_round(header.clone());
         Inbox { round: header.sign(key), entries: Arc::new(entries) }
     }

@@ -1,8 +1,8 @@
-//! Posted batches. They are kept in the same store that members use, never pruned, with the Merkle
-//! tree of their headers beside it.
+//! Posted batches. The ledger's own file of headers says what the posted log is. The batches
+//! themselves are kept in the same store that members use, never pruned, and are fetched again if
+//! that store loses them.
 
 use std::{
-    path::Path,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -10,31 +10,75 @@ use std::{
 use bytes::Bytes;
 use larkspur_chain::{IdIndex, IndexFailure, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, Digest, Header, Height, Position, Round, RoundHeader, TxId,
-    codec::Codec, merkle,
+    Batch, CertifiedHeader, Digest, Header, Height, Position, RoundHeader, TxId, codec::Codec,
+    merkle,
 };
-use larkspur_store::{Ids, Options, Reader, Repairer, ResumesFrom, Store, Writer};
+use larkspur_store::{Ids, Reader, Repairer, Store, Writer};
 
-use super::{DiskError, header_tree::HeaderTree};
-use crate::{Archive, poster::Source as _};
+use super::{
+    CommitPoint, DiskError,
+    header_tree::HeaderTree,
+    mirror::{FRAME_BYTES, Mirror},
+};
+use crate::{Archive, Rejection, poster::Source as _};
 
+/// A record of `headers`. They are all of one size, so a height gives the offset.
+pub(super) const HEADER_BYTES: u64 = FRAME_BYTES + 253;
 /// Rebuilding the tree reads every header, so failed look-ups may not set it off more often.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Reads posted batches. Ask only for what has been synced: its absence counts as damage.
 #[derive(Clone)]
 pub(crate) struct Batches {
+    headers: Arc<Mirror>,
     reader: Reader,
     ids: Ids,
     pub(crate) repairer: Repairer,
+    /// The store loses its newest batches only at a start, so it has all that came after this.
+    posted_at_start: Height,
     pub(super) tree: Arc<HeaderTree>,
     /// When a look-up last had the tree rebuilt.
     tree_rebuilt: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Batches {
-    pub(super) fn newest(&self) -> Height {
+    /// The height of the last header.
+    pub(super) fn posted(&self) -> Height {
+        Height(self.headers.end() / HEADER_BYTES)
+    }
+
+    /// The height of the store's last batch. Does not block.
+    pub(crate) fn stored(&self) -> Height {
         self.reader.newest()
+    }
+
+    /// How many of the last posted batches the store has lost. Does not block.
+    pub(crate) fn lost(&self) -> u64 {
+        self.posted_at_start.0.saturating_sub(self.stored().0)
+    }
+
+    pub(crate) fn is_lost(&self, height: Height) -> bool {
+        height <= self.posted_at_start && height > self.stored()
+    }
+
+    /// Whether a batch after `height` is known to be lost or damaged. Does not block.
+    pub(crate) fn lacks_any_after(&self, height: Height) -> bool {
+        let damaged = self.repairer.wanted(Height(u64::MAX), 1);
+        damaged.is_some_and(|(newest, _)| newest > height)
+            || (self.lost() > 0 && self.posted_at_start > height)
+    }
+
+    /// Passes on what a search of the store finds. Finding nothing proves nothing while the store
+    /// has lost batches.
+    fn search<T>(
+        &self,
+        search: impl FnOnce() -> Result<Option<T>, larkspur_store::Error>,
+    ) -> Result<Option<T>, DiskError> {
+        // Counted first, so that the last batch cannot return between the search and the count.
+        match (self.lost(), search()?) {
+            (lost @ 1.., None) => Err(DiskError::Damaged(format!("{lost} batches await repair"))),
+            (_, found) => Ok(found),
+        }
     }
 
     pub(crate) fn batch(&self, height: Height) -> Result<Batch, DiskError> {
@@ -50,7 +94,7 @@ impl Batches {
     }
 
     pub(crate) fn header(&self, height: Height) -> Result<Header, DiskError> {
-        present(self.reader.header(height)?, height)
+        header_in(&self.headers, height)
     }
 
     /// The batch and the entry that give `id` its position, among the batches up to `last`.
@@ -59,7 +103,9 @@ impl Batches {
         id: &TxId,
         last: &Header,
     ) -> Result<Option<(Batch, u32)>, DiskError> {
-        let Some(index) = self.ids.get(id)?.filter(|&index| index < last.end_index()) else {
+        let Some(index) =
+            self.search(|| self.ids.get(id))?.filter(|&index| index < last.end_index())
+        else {
             return Ok(None);
         };
         let batch = self.batch(present(self.reader.height_of_index(index)?, last.height)?)?;
@@ -76,7 +122,8 @@ impl Batches {
         position: Position,
         last: &Header,
     ) -> Result<Option<(Batch, u32)>, DiskError> {
-        let height = self.reader.height_of_position(position)?.filter(|&at| at <= last.height);
+        let height = self.search(|| self.reader.height_of_position(position))?;
+        let height = height.filter(|&at| at <= last.height);
         let batch = height.map(|height| self.batch(height)).transpose()?;
         Ok(batch.map(|batch| {
             let entry = position.offset - batch.header().first.offset;
@@ -121,13 +168,10 @@ impl Batches {
         Ok(path)
     }
 
-    /// Writes the tree again from height `from` on. Where a header is damaged too, the tree stays.
+    /// Writes the tree again from height `from` on.
     pub(super) fn rebuild_tree(&self, from: Height) -> Result<(), DiskError> {
-        for height in (from.0..=self.newest().0).map(Height) {
-            match self.header(height) {
-                Err(DiskError::Store(larkspur_store::Error::Damaged(_))) => {}
-                header => self.tree.put(&header?)?,
-            }
+        for height in (from.0..=self.posted().0).map(Height) {
+            self.tree.put(&self.header(height)?)?;
         }
         self.tree.sync()
     }
@@ -135,6 +179,11 @@ impl Batches {
     pub(crate) fn free_bytes(&self) -> Result<u64, DiskError> {
         Ok(self.reader.free_bytes()?)
     }
+}
+
+pub(super) fn header_in(headers: &Mirror, height: Height) -> Result<Header, DiskError> {
+    let before = present(height.0.checked_sub(1), height)?;
+    Ok(Header::from_bytes(headers.read(before * HEADER_BYTES)?)?)
 }
 
 fn present<T>(found: Option<T>, height: Height) -> Result<T, DiskError> {
@@ -146,60 +195,77 @@ pub(crate) struct BatchWriter {
     writer: Writer,
     batches: Batches,
     unsynced: Vec<Batch>,
-    /// A round that is known to be on disk. Every commit saves it as the store's safety state, so
-    /// that a start notices if the file of rounds has lost it (G13).
-    pub(super) durable_round: Round,
     /// An append failed halfway, so the index of ids no longer matches the batches.
     failure: Option<IndexFailure>,
 }
 
 impl BatchWriter {
-    pub(super) fn open(dir: &Path, committee: &Arc<Committee>) -> Result<Self, DiskError> {
-        // The newest batch may be settled, so it must be repaired rather than dropped.
-        let options = Options { resumes_from: ResumesFrom::Header, ..Options::default() };
-        let Store { writer, reader, ids, recovered } =
-            Store::open(dir.join("batches"), committee.clone(), options)?;
-        let tree = Arc::new(HeaderTree::open(&dir.join("header-tree"))?);
+    /// `headers` must have been resumed, and must name every batch in `store`.
+    pub(super) fn new(store: Store, headers: Arc<Mirror>, tree: HeaderTree) -> Self {
+        let Store { writer, reader, ids, .. } = store;
         let batches = Batches {
+            posted_at_start: Height(headers.end() / HEADER_BYTES),
+            headers,
             reader,
             ids,
             repairer: writer.repairer(),
-            tree,
+            tree: Arc::new(tree),
             tree_rebuilt: Arc::default(),
         };
-        let saved = recovered.safety_state.filter(|state| !state.is_empty());
-        let durable_round = saved.map_or(Ok(Round(0)), Round::from_bytes)?;
-        Ok(Self { writer, batches, unsynced: Vec::new(), durable_round, failure: None })
+        Self { writer, batches, unsynced: Vec::new(), failure: None }
     }
 
     pub(crate) fn reader(&self) -> &Batches {
         &self.batches
     }
 
-    pub(super) fn sync(&mut self) -> Result<(), DiskError> {
+    /// Repair (G17): takes back a posted batch if the store has lost it, and says whether it has.
+    /// The caller has checked that its header is the posted one.
+    pub(crate) fn restore(&mut self, batch: &Batch) -> Result<bool, Rejection> {
+        let (found, posted) = (batch.header().height, self.appended());
+        if found <= posted {
+            return Ok(false);
+        }
+        if found > posted.next() {
+            return Err(Rejection::Gap { found, posted });
+        }
+        if !self.batches.ids.is_complete() {
+            return Err(unreadable("an earlier batch must be repaired first").into());
+        }
+        self.append(batch)?;
+        Ok(true)
+    }
+
+    /// Syncs the new headers, and then the batches, so that the store is never ahead of the headers.
+    pub(super) fn sync(&mut self, committed: &CommitPoint) -> Result<(), DiskError> {
         self.failure.clone().map_or(Ok(()), Err)?;
+        let posted = self.batches.posted();
+        let new = self.unsynced.iter().map(Batch::header).filter(|header| header.height > posted);
+        let new: Vec<_> = new.cloned().collect();
+        self.batches.headers.append(&new)?;
+        for header in &new {
+            assert_eq!(FRAME_BYTES + header.to_bytes().len() as u64, HEADER_BYTES);
+            self.batches.tree.put(header).or_else(|_| self.batches.rebuild_tree(Height(1)))?;
+        }
         let mut records = Vec::new();
         for Batch { certified, checkpoint, entries } in self.unsynced.drain(..) {
-            self.batches.tree.put(&certified.header)?;
             let batch = UncertifiedBatch { header: certified.header.clone(), checkpoint, entries };
             records.extend([Record::Batch(batch, Source::Inline), Record::Certificate(certified)]);
         }
-        if !records.is_empty() {
-            self.commit(records)?;
-        }
-        Ok(())
+        if records.is_empty() { Ok(()) } else { self.commit(records, committed) }
     }
 
-    /// Makes the batches ready to be settled. The empty commit has the store record where its log
-    /// ends, so that it never takes damage to the last of them for an interrupted write.
-    pub(super) fn sync_for_settlement(&mut self) -> Result<(), DiskError> {
-        self.commit(Vec::new())?;
-        self.batches.tree.sync()
+    pub(super) fn commit(
+        &mut self,
+        records: Vec<Record>,
+        point: &CommitPoint,
+    ) -> Result<(), DiskError> {
+        Ok(self.writer.commit(&Write { records, safety_state: point.to_bytes().into() })?)
     }
 
-    fn commit(&mut self, records: Vec<Record>) -> Result<(), DiskError> {
-        let safety_state = self.durable_round.to_bytes().into();
-        Ok(self.writer.commit(&Write { records, safety_state })?)
+    /// The height of the last batch that the store has, or will have after the next sync.
+    fn appended(&self) -> Height {
+        self.batches.stored().plus(self.unsynced.len() as u64)
     }
 
     fn claim_ids(&mut self, batch: &Batch) -> Result<(), IndexFailure> {
@@ -221,7 +287,7 @@ fn unreadable(error: impl std::fmt::Display) -> IndexFailure {
 
 impl Archive for BatchWriter {
     fn index_of(&self, id: &TxId) -> Result<Option<u64>, IndexFailure> {
-        self.batches.ids.get(id).map_err(unreadable)
+        self.batches.search(|| self.batches.ids.get(id)).map_err(unreadable)
     }
 
     fn digest_at(&self, height: Height) -> Result<Digest, IndexFailure> {
@@ -232,6 +298,9 @@ impl Archive for BatchWriter {
     }
 
     fn append(&mut self, batch: &Batch) -> Result<(), IndexFailure> {
+        if batch.header().height != self.appended().next() {
+            return Err(unreadable("the batches before this one must be posted again first"));
+        }
         self.claim_ids(batch).inspect_err(|failure| self.failure = Some(failure.clone()))?;
         self.unsynced.push(batch.clone());
         Ok(())

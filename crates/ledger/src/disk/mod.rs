@@ -1,18 +1,25 @@
 //! The ledger's directory: everything in it is appended, and nothing is ever dropped.
 //!
-//! | name | holds | synced |
+//! | name | holds | if it is damaged |
 //! |---|---|---|
-//! | `batches/` | posted batches, and the index of their ids | before a post is answered |
-//! | `forced` | forced transactions | before a receipt leaves |
-//! | `header-tree` | the Merkle tree of posted headers | before a round settles them |
-//! | `rounds` | final rounds | before a round is published, and after everything that it settles |
-//! | `forced.end`, `rounds.end` | how much of that file is synced; overwritten in place | never |
+//! | `headers.0`, `.1` | the header of every posted batch | the other copy has it |
+//! | `forced.0`, `.1` | forced transactions | the other copy has it |
+//! | `rounds.0`, `.1` | final rounds | the other copy has it |
+//! | `batches/` | posted batches, the index of their ids, and the commit point | posters have the batches |
+//! | `header-tree` | the Merkle tree of posted headers | it is rebuilt from the headers |
+//!
+//! `docs/spec/ledger.md` has the argument that nothing acknowledged is lost. To audit it, read
+//! [`Disk::sync`], `mirror.rs` and `open.rs`.
 
 mod batches;
+mod commit_point;
 mod header_tree;
-mod records;
+mod label;
+mod mirror;
+mod open;
 mod recovery;
 mod rounds;
+mod scrub;
 
 use std::{
     fs::File,
@@ -22,14 +29,13 @@ use std::{
 };
 
 use larkspur_chain::IndexFailure;
-use larkspur_proof::{Committee, FinalRound, Round, Transaction};
+use larkspur_proof::{FinalRound, Round, Transaction};
 
-use self::rounds::RoundWriter;
 pub(crate) use self::{
     batches::{BatchWriter, Batches},
     rounds::Rounds,
 };
-use crate::LedgerState;
+use self::{commit_point::CommitPoint, scrub::Scrubber};
 
 /// Why the ledger cannot start, or has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +55,9 @@ pub enum DiskError {
     /// Synced data is corrupt or missing. To continue could contradict something that was signed.
     #[error("the ledger's data is damaged: {0}")]
     Damaged(String),
+    /// The file or directory is intact, but does not belong under this name.
+    #[error("{0} belongs elsewhere, to another ledger or to another version: move it away")]
+    Misplaced(PathBuf),
 }
 
 impl From<larkspur_proof::Error> for DiskError {
@@ -59,40 +68,25 @@ impl From<larkspur_proof::Error> for DiskError {
 
 /// The writing side of the directory.
 pub(crate) struct Disk {
+    /// It comes first, so that it stops before the store releases the directory's lock.
+    _scrubber: Scrubber,
     pub(crate) batches: BatchWriter,
-    rounds: RoundWriter,
+    rounds: Arc<Rounds>,
+    /// Where the open round's transactions start in `forced`.
+    open_start: u64,
     unsynced_forced: Vec<Transaction>,
+    /// As it is on disk.
+    committed: CommitPoint,
 }
 
 impl Disk {
-    /// Opens or creates the directory, and rebuilds the ledger state as it stood at the last sync.
-    pub(crate) fn open(
-        dir: &Path,
-        committee: &Arc<Committee>,
-    ) -> Result<(Self, LedgerState), DiskError> {
-        // The store is opened first: it creates `dir` durably, and its lock guards the other files.
-        let mut batches = BatchWriter::open(dir, committee)?;
-        let rounds = RoundWriter::open(dir)?;
-        if rounds.last < batches.durable_round {
-            let what = format!("round {} was closed, but is missing", batches.durable_round);
-            return Err(DiskError::Damaged(what));
-        }
-        batches.durable_round = rounds.last;
-        let disk = Self { batches, rounds, unsynced_forced: Vec::new() };
-        for dir in [dir, &dir.join("..")] {
-            File::open(dir).and_then(|dir| dir.sync_all()).at(dir)?;
-        }
-        let state = recovery::state(&disk, committee)?;
-        Ok((disk, state))
-    }
-
     pub(crate) fn rounds(&self) -> &Arc<Rounds> {
-        &self.rounds.files
+        &self.rounds
     }
 
     pub(crate) fn last_round(&self) -> Result<Option<FinalRound>, DiskError> {
-        let last = self.rounds.last;
-        (last > Round(0)).then(|| self.rounds().get(last)).transpose()
+        let last = self.rounds.last();
+        (last > Round(0)).then(|| self.rounds.get(last)).transpose()
     }
 
     /// Adds a transaction to the open round. It is written with the next sync.
@@ -100,21 +94,33 @@ impl Disk {
         self.unsynced_forced.push(transaction);
     }
 
-    /// Makes every batch and forced transaction so far durable.
+    /// Sync before answering (G12): makes every batch and forced transaction so far durable, and
+    /// only then moves the commit point past them.
     pub(crate) fn sync(&mut self) -> Result<(), DiskError> {
         if !self.unsynced_forced.is_empty() {
-            self.rounds.force(std::mem::take(&mut self.unsynced_forced))?;
+            self.rounds.forced.append(&[std::mem::take(&mut self.unsynced_forced)])?;
         }
-        self.batches.sync()
+        self.batches.sync(&self.committed)?;
+        let reached = CommitPoint {
+            ledger: self.committed.ledger,
+            posted: self.batches.reader().posted(),
+            round: self.rounds.last(),
+            forced_end: self.rounds.forced.end(),
+        };
+        if reached != self.committed {
+            self.batches.commit(Vec::new(), &reached)?;
+            self.committed = reached;
+        }
+        Ok(())
     }
 
-    /// Sync before answering (G12): makes a round durable, but first all that it covers.
+    /// Makes a round durable, but first all that it covers.
     pub(crate) fn close(&mut self, round: FinalRound) -> Result<(), DiskError> {
         self.sync()?;
-        self.batches.sync_for_settlement()?;
-        self.rounds.close(round)?;
-        self.batches.durable_round = self.rounds.last;
-        Ok(())
+        self.batches.reader().tree.sync()?;
+        self.rounds.close(round, self.open_start)?;
+        self.open_start = self.rounds.forced.end();
+        self.sync()
     }
 }
 
@@ -133,6 +139,13 @@ fn first_where(
 
 fn open_file(path: &Path) -> Result<File, DiskError> {
     File::options().read(true).write(true).create(true).truncate(false).open(path).at(path)
+}
+
+/// Makes a directory's entries durable, and its own entry too.
+fn sync_with_parent(dir: &Path) -> Result<(), DiskError> {
+    [dir, &dir.join("..")]
+        .iter()
+        .try_for_each(|it| File::open(it).and_then(|it| it.sync_all()).at(it))
 }
 
 /// Names the file in an I/O error.

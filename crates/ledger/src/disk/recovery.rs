@@ -10,31 +10,27 @@ use crate::LedgerState;
 
 pub(super) fn state(disk: &Disk, committee: &Arc<Committee>) -> Result<LedgerState, DiskError> {
     let last = disk.last_round()?;
-    // This refuses a directory that belongs to another network or another key.
-    last.iter().try_for_each(|round| round.verify(committee))?;
     let last = last.map(|round| round.header);
     let batches = disk.batches.reader();
     let settled_height = last.as_ref().map(|round| round.settled_height).unwrap_or_default();
     let (posted, history) = posted_log(batches, committee, settled_height)?;
-    let settled_entries = match &last {
-        Some(round) if settled_height > Height(0) => settled_header(batches, round)?.end_index(),
-        _ => 0,
+    let settled = match settled_height {
+        Height(0) => Header::genesis(committee),
+        height => batches.header(height)?,
     };
-    let mut state = LedgerState::with_batches(committee.clone(), posted, history, settled_entries);
+    let mut state = LedgerState::with_batches(committee.clone(), posted, history);
     if let Some(last) = &last {
+        if settled.digest() != last.settled_digest {
+            let what = format!("round {} settled another batch {settled_height}", last.round);
+            return Err(DiskError::Damaged(what));
+        }
+        state.settle(settled, last.settled_root);
         replay_rounds(&mut state, disk, last, committee.parameters().max_lifetime_ms.into())?;
     }
-    for transaction in disk.rounds.open_transactions()? {
+    for transaction in disk.rounds.transactions(disk.open_start, disk.rounds.forced.end())? {
         state.add_forced(transaction);
     }
     Ok(state)
-}
-
-/// The last header that `round` settled.
-fn settled_header(batches: &Batches, round: &RoundHeader) -> Result<Header, DiskError> {
-    let header = batches.header(round.settled_height)?;
-    batches.header_path(&header, round)?;
-    Ok(header)
 }
 
 /// The newest header, and the tree of all headers. That header commits to the tree before it.
@@ -43,22 +39,23 @@ fn posted_log(
     committee: &Committee,
     settled_height: Height,
 ) -> Result<(Header, History), DiskError> {
-    if batches.newest() == Height(0) {
+    if batches.posted() == Height(0) {
         return Ok((Header::genesis(committee), History::default()));
     }
-    let newest = batches.header(batches.newest())?;
+    let newest = batches.header(batches.posted())?;
     // The tree is synced only when a round closes, so its unsettled part is always written again.
     // If it is still wrong after that, it is damaged, and all of it is written again.
-    for from in [settled_height.next(), Height(1)] {
-        let before = Height(newest.height.0 - 1);
-        let rebuilt = batches.rebuild_tree(from).and_then(|()| batches.tree.history(before));
-        if let Some(mut history) = rebuilt.ok().filter(|it| it.root() == newest.history_root) {
-            batches.tree.put(&newest)?;
-            history.push(&newest.digest());
-            return Ok((newest, history));
+    let rebuilt_from = |from| {
+        batches.rebuild_tree(from)?;
+        let history = batches.tree.history(Height(newest.height.0 - 1))?;
+        if history.root() != newest.history_root {
+            return Err(DiskError::Damaged("the posted headers do not form a chain".into()));
         }
-    }
-    Err(DiskError::Damaged("the tree of headers is wrong, and cannot be rebuilt".into()))
+        Ok(history)
+    };
+    let mut history = rebuilt_from(settled_height.next()).or_else(|_| rebuilt_from(Height(1)))?;
+    history.push(&newest.digest());
+    Ok((newest, history))
 }
 
 /// Replays the rounds that are ahead of the settled head, or hold transactions not yet expired.

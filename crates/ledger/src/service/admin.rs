@@ -66,6 +66,7 @@ async fn metrics(State(ledger): State<Arc<Ledger>>) -> Result<impl IntoResponse,
     ] {
         registry.register(name, help, counter.clone());
     }
+    let damaged = ledger.batches.repairer.missing_batches() + ledger.batches.lost();
     let closed_ms = tip.final_round.as_ref().map_or(0, |round| round.header.closed_ms);
     for (name, help, value) in [
         ("round", "The last final round", tip.round().0),
@@ -76,7 +77,7 @@ async fn metrics(State(ledger): State<Arc<Ledger>>) -> Result<impl IntoResponse,
         ("settled_ahead_transactions", "Forced, final, and ahead of the head", tip.settled_ahead),
         ("stalled", "1 while the operator has stalled the ledger", tip.stalled.into()),
         ("free_disk_bytes", "Free space on the data disk", ledger.batches.free_bytes()?),
-        ("damaged_batches", "Batches that await repair", ledger.batches.repairer.missing_batches()),
+        ("damaged_batches", "Batches that await repair", damaged),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

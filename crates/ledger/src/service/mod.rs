@@ -90,7 +90,7 @@ impl Service {
         }
         let (disk, state) = Disk::open(&data, &committee)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
-        let queued = watch::Sender::new(state.posted().height);
+        let queued = watch::Sender::new(batches.stored());
         let writer = Writer::new(state, disk, key.clone())?;
         let (sender, commands) = mpsc::channel(writer::QUEUE_LEN);
         let options = capacity::server_options(&committee, tls);

@@ -47,12 +47,12 @@ impl Ledger {
             if expected.replace(height.next()).is_some_and(|expected| height != expected) {
                 return Err(Refusal::new(Code::Gap, "the post's heights are not consecutive"));
             }
-            // Consecutive heights (G2): a repeat costs one read, and no hashing. A read that fails
-            // makes the batch wanted.
+            // Consecutive heights (G2): a repeat costs one read, and no hashing.
             let stored =
                 (Height(1)..=posted).contains(&height).then(|| self.batches.header(height));
             let is_wanted = self.batches.repairer.wants(height);
-            if !is_wanted && stored.transpose()?.is_some_and(|it| it == certified.header) {
+            let is_held = !is_wanted && !self.batches.is_lost(height);
+            if is_held && stored.transpose()?.is_some_and(|it| it == certified.header) {
                 continue;
             }
             certified.verify(&self.committee)?;

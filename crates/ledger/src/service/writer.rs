@@ -115,7 +115,8 @@ impl Writer {
     fn post(&mut self, batches: &[Batch]) -> Result<u32, Rejection> {
         batches.iter().try_fold(0, |repeats, batch| {
             let accepted = self.state.accept(batch, &mut self.disk.batches)?;
-            Ok(repeats + u32::from(accepted == Accepted::Repeat))
+            let is_repeat = accepted == Accepted::Repeat && !self.disk.batches.restore(batch)?;
+            Ok(repeats + u32::from(is_repeat))
         })
     }
 
@@ -133,7 +134,12 @@ impl Writer {
         if self.tip.borrow().stalled {
             return Ok(());
         }
-        let round = self.state.close(now_ms(), &self.key).round;
+        // Repair (G17): members may prune what is settled, so only what the ledger holds is settled.
+        let settled = self.tip.borrow().settled_height();
+        let round = match self.disk.batches.reader().lacks_any_after(settled) {
+            true => self.state.close_without_settling(now_ms(), &self.key).round,
+            false => self.state.close(now_ms(), &self.key).round,
+        };
         self.disk.close(round.clone())?;
         self.shares = InboxShares::new(&self.state);
         let (forced, head) = (round.header.forced, round.header.settled_head);

@@ -8,4 +8,6 @@ mod posters;
 mod posting;
 mod repair;
 mod restart;
+mod snapshot;
 mod support;
+mod sweep;

@@ -97,6 +97,56 @@ async fn a_damaged_batch_is_not_replaced_by_a_rival_with_a_valid_certificate() {
     assert_all_settle(&ledger, &batches).await;
 }
 
+/// Zeroes the blocks from the one that holds `part` to the end of the store's log.
+fn lose_from(ledger: &TestLedger, part: &[u8]) {
+    edit(ledger, LOG_FILE, |bytes| {
+        let at = bytes.windows(part.len()).position(|window| window == part).unwrap();
+        bytes[at / 4096 * 4096..].fill(0);
+    });
+}
+
+#[tokio::test]
+async fn settled_batches_that_the_store_has_lost_are_posted_again() {
+    for first_lost in [0, 2] {
+        let (mut ledger, batches) = settled().await;
+        ledger.stop();
+        lose_from(&ledger, transaction(&batches[first_lost]).bytes());
+        ledger.start().unwrap();
+        assert_eq!(ledger.metric("damaged_batches").await, 3 - first_lost as u64);
+        assert_eq!(ledger.inclusion(transaction(&batches[2])).await, Err(Code::Internal));
+        assert_eq!(ledger.inclusion_at(at(0, 2)).await, Err(Code::Internal));
+        assert_eq!(ledger.force(transaction(&batches[2])).await, Err(Code::Internal));
+        let rival = ledger.fixture.log().append(1, ledger.transactions::<1>().into());
+        assert_eq!(ledger.post(&[&rival]).await, Err(Code::Fork));
+        assert_eq!(ledger.close().await.round.header.settled_height, Height(3));
+
+        let held = Held(batches[..3].to_vec());
+        let poster = tokio::spawn(poster::run(ledger.base(), held, Role::Member(MemberId(0))));
+        eventually("it is repaired", async || ledger.metric("damaged_batches").await == 0).await;
+        poster.abort();
+        ledger.restart();
+        assert_all_settle(&ledger, &batches).await;
+    }
+}
+
+/// Members may prune a batch once it is settled, and theirs would be the only copies.
+#[tokio::test]
+async fn a_posted_batch_does_not_settle_while_it_is_lost_or_damaged() {
+    for damage in [lose_from, flip_in] {
+        let (mut ledger, batches) = settled().await;
+        ledger.post(&[&batches[3]]).await.unwrap();
+        ledger.stop();
+        damage(&ledger, transaction(&batches[3]).bytes());
+        ledger.start().unwrap();
+        assert_eq!(ledger.status().await.posted_height, 4);
+        assert_eq!(ledger.close().await.round.header.settled_height, Height(3));
+        ledger.restart();
+        ledger.post(&[&batches[3]]).await.unwrap();
+        assert_eq!(ledger.close().await.round.header.settled_height, Height(4));
+        assert_eq!(ledger.inclusion(transaction(&batches[3])).await, Ok(Settled(at(0, 3))));
+    }
+}
+
 #[tokio::test]
 async fn a_damaged_tree_of_headers_is_rebuilt() {
     let damages: [fn(&mut Vec<u8>); 3] =

@@ -6,12 +6,22 @@ use larkspur_api::Code;
 use larkspur_ledger::{DiskError, ServiceError};
 use larkspur_proof::*;
 
-use crate::support::{Proven::*, *};
+use crate::{
+    snapshot::Snapshot,
+    support::{Proven::*, *},
+};
+
+/// The records of the ledger's own files start after this.
+const LABEL_BYTES: usize = 26;
 
 pub fn edit(ledger: &TestLedger, file: &str, change: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(ledger.file(file)).unwrap();
     change(&mut bytes);
     fs::write(ledger.file(file), bytes).unwrap();
+}
+
+fn edit_both(ledger: &TestLedger, file: &str, change: impl Fn(&mut Vec<u8>)) {
+    [0, 1].into_iter().for_each(|copy| edit(ledger, &format!("{file}.{copy}"), &change));
 }
 
 /// What may be left of a write that was never synced.
@@ -24,10 +34,22 @@ fn tears(record: &[u8]) -> Vec<Vec<u8>> {
     tears
 }
 
-/// Each tear, with each thing that may be left of the note of the file's end, which is never synced.
-fn tears_and_notes(record: &[u8], noted: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
-    let notes = [noted.to_vec(), vec![], vec![0; noted.len()], vec![0xff; noted.len()]];
-    tears(record).into_iter().flat_map(|it| notes.clone().map(|note| (it.clone(), note))).collect()
+/// The directory as it was `before` the last write to `file`, with each tear of that write in one
+/// copy, and the same tear, nothing, zeros or garbage in the other.
+fn torn_writes(ledger: &TestLedger, before: &Snapshot, file: &str) -> Vec<Snapshot> {
+    let names = [0, 1].map(|copy| format!("{file}.{copy}"));
+    let whole = fs::read(ledger.file(&names[0])).unwrap();
+    let (synced, record) = whole.split_at(before.0[&names[0]].len);
+    let mut directories = Vec::new();
+    for (turn, tear) in tears(record).into_iter().enumerate() {
+        for other in [tear.clone(), vec![], vec![0; record.len()], vec![0xff; record.len()]] {
+            let mut files = before.clone();
+            files.0.insert(names[turn % 2].clone(), [synced, &tear].concat().into());
+            files.0.insert(names[1 - turn % 2].clone(), [synced, &other].concat().into());
+            directories.push(files);
+        }
+    }
+    directories
 }
 
 #[tokio::test]
@@ -86,14 +108,12 @@ async fn a_torn_forced_record_is_dropped_and_its_slot_goes_to_the_next() {
     let mut ledger = TestLedger::new();
     let [answered, torn, next] = ledger.transactions();
     ledger.force(&answered).await.unwrap();
-    let [synced, noted] = ["forced", "forced.end"].map(|it| fs::read(ledger.file(it)).unwrap());
+    let before = Snapshot::of(&ledger);
     ledger.force(&torn).await.unwrap();
-    let whole = fs::read(ledger.file("forced")).unwrap();
-    for (tear, note) in tears_and_notes(&whole[synced.len()..], &noted) {
-        ledger.stop();
-        fs::write(ledger.file("forced"), [&synced[..], &tear].concat()).unwrap();
-        fs::write(ledger.file("forced.end"), note).unwrap();
+    for files in torn_writes(&ledger, &before, "forced") {
+        files.put_back(&mut ledger);
         ledger.start().unwrap();
+        assert!(fs::read_dir(ledger.file("set-aside")).unwrap().next().is_some());
         assert_eq!(ledger.inclusion(&torn).await, Err(Code::NotFound));
         assert_eq!(ledger.force(&next).await, Ok(Receipt(at(1, 1))));
     }
@@ -104,14 +124,11 @@ async fn a_torn_forced_record_is_dropped_and_its_slot_goes_to_the_next() {
 async fn a_torn_round_is_closed_again_with_every_receipt_kept() {
     let mut ledger = TestLedger::new();
     let (first, [forced]) = (ledger.close().await, ledger.transactions());
-    let [synced, noted] = ["rounds", "rounds.end"].map(|it| fs::read(ledger.file(it)).unwrap());
     ledger.force(&forced).await.unwrap();
+    let before = Snapshot::of(&ledger);
     ledger.close().await;
-    let whole = fs::read(ledger.file("rounds")).unwrap();
-    for (tear, note) in tears_and_notes(&whole[synced.len()..], &noted) {
-        ledger.stop();
-        fs::write(ledger.file("rounds"), [&synced[..], &tear].concat()).unwrap();
-        fs::write(ledger.file("rounds.end"), note).unwrap();
+    for files in torn_writes(&ledger, &before, "rounds") {
+        files.put_back(&mut ledger);
         ledger.start().unwrap();
         assert_eq!(ledger.base().status().await.unwrap().final_round.as_ref(), Some(&first.round));
         ledger.close().await;
@@ -121,11 +138,12 @@ async fn a_torn_round_is_closed_again_with_every_receipt_kept() {
 
 #[tokio::test]
 async fn damage_to_what_was_answered_for_stops_the_start() {
-    let damages: [fn(&TestLedger); 5] = [
-        |ledger| edit(ledger, "forced", |bytes| bytes[20] ^= 1),
-        |ledger| edit(ledger, "forced", |bytes| *bytes.iter_mut().nth_back(200).unwrap() ^= 1),
-        |ledger| edit(ledger, "forced", Vec::clear),
-        |ledger| edit(ledger, "rounds", |bytes| bytes[20] ^= 1),
+    let damages: [fn(&TestLedger); 6] = [
+        |ledger| edit_both(ledger, "forced", |bytes| bytes[LABEL_BYTES + 20] ^= 1),
+        |ledger| edit_both(ledger, "forced", |bytes| *bytes.iter_mut().nth_back(200).unwrap() ^= 1),
+        |ledger| edit_both(ledger, "forced", Vec::clear),
+        |ledger| edit_both(ledger, "rounds", |bytes| bytes[LABEL_BYTES + 20] ^= 1),
+        |ledger| edit_both(ledger, "headers", |bytes| bytes[LABEL_BYTES + 20] ^= 1),
         |ledger| fs::remove_dir_all(ledger.file("batches")).unwrap(),
     ];
     for damage in damages {
@@ -147,7 +165,7 @@ async fn damage_to_what_was_answered_for_stops_the_start() {
 #[tokio::test]
 async fn damage_at_the_end_of_a_file_is_not_taken_for_a_torn_write() {
     let damages: [fn(&mut Vec<u8>); 3] =
-        [|bytes| *bytes.last_mut().unwrap() ^= 1, |bytes| bytes[1] ^= 1, Vec::clear];
+        [|bytes| *bytes.last_mut().unwrap() ^= 1, |bytes| bytes[LABEL_BYTES + 1] ^= 1, Vec::clear];
     for (file, damage) in ["forced", "rounds"].into_iter().flat_map(|f| damages.map(|it| (f, it))) {
         let mut ledger = TestLedger::new();
         ledger.close().await;
@@ -155,14 +173,14 @@ async fn damage_at_the_end_of_a_file_is_not_taken_for_a_torn_write() {
             ledger.force(&transaction).await.unwrap();
         }
         ledger.stop();
-        edit(&ledger, file, damage);
+        edit_both(&ledger, file, damage);
         assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::Damaged(_)))), "{file}");
     }
 }
 
 /// It would otherwise sign those rounds again, and could call dead what they had made final.
 #[tokio::test]
-async fn rounds_that_are_lost_with_their_end_note_stop_the_start() {
+async fn rounds_that_are_lost_from_both_copies_stop_the_start() {
     for closes_again in [false, true] {
         let mut ledger = TestLedger::new();
         let first = ledger.close().await;
@@ -172,8 +190,21 @@ async fn rounds_that_are_lost_with_their_end_note_stop_the_start() {
             ledger.post(&[&ledger.fixture.log().absorb(1, &first, vec![])]).await.unwrap();
         }
         ledger.stop();
-        ["rounds", "rounds.end"].into_iter().for_each(|file| edit(&ledger, file, Vec::clear));
+        edit_both(&ledger, "rounds", Vec::clear);
         assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::Damaged(_)))));
+    }
+}
+
+#[test]
+fn a_file_or_a_store_of_another_ledger_stops_the_start_and_is_named() {
+    for name in ["headers.0", "forced.1", "rounds.0", "batches"] {
+        let [mut ledger, mut other] = [(); 2].map(|()| TestLedger::new());
+        ledger.stop();
+        other.stop();
+        fs::rename(ledger.file(name), other.file("swapped")).unwrap();
+        fs::rename(other.file(name), ledger.file(name)).unwrap();
+        let Err(ServiceError::Disk(DiskError::Misplaced(path))) = ledger.start() else { panic!() };
+        assert_eq!(path, ledger.file(name));
     }
 }
 

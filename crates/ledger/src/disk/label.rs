@@ -1,0 +1,95 @@
+//! The first bytes of each of the ledger's own files, which say where the file belongs (G19).
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
+
+use larkspur_proof::codec_of_fields;
+
+use super::{At, DiskError, mirror};
+
+const MAGIC: &[u8; 4] = b"LKLG";
+/// Every version keeps the label's layout, so that another version can be told from damage.
+const VERSION: u8 = 1;
+/// The magic, the version, the kind, the ledger's id, and a checksum of those.
+pub(super) const LABEL_BYTES: usize = 4 + 1 + 1 + 16 + 4;
+
+/// Drawn at random for each new directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct LedgerId {
+    pub(super) random: [u8; 16],
+}
+
+codec_of_fields!(LedgerId { random });
+
+/// What a file's records are.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Kind {
+    Headers = 1,
+    Forced = 2,
+    Rounds = 3,
+}
+
+impl Kind {
+    pub(super) const ALL: [Self; 3] = [Self::Headers, Self::Forced, Self::Rounds];
+
+    pub(super) fn name(self) -> &'static str {
+        match self {
+            Self::Headers => "headers",
+            Self::Forced => "forced",
+            Self::Rounds => "rounds",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Label {
+    pub(super) ledger: LedgerId,
+    pub(super) kind: Kind,
+}
+
+impl Label {
+    pub(super) fn encode(self) -> [u8; LABEL_BYTES] {
+        let fields = [&MAGIC[..], &[VERSION, self.kind as u8], &self.ledger.random].concat();
+        let sum = crc32fast::hash(&fields).to_be_bytes();
+        [fields, sum.into()].concat().try_into().expect("the fields have fixed sizes")
+    }
+}
+
+/// The ledger that the files in `dir` belong to, or `None` if none has an intact label. It fails
+/// if they disagree, and names a file of the minority.
+pub(super) fn identify(dir: &Path) -> Result<Option<LedgerId>, DiskError> {
+    let mut claims = Vec::new();
+    for kind in Kind::ALL {
+        for path in mirror::paths(dir, kind) {
+            claims.extend(claimed_ledger(&path, kind)?.map(|ledger| (ledger, path)));
+        }
+    }
+    let votes = |ledger: &LedgerId| claims.iter().filter(|(it, _)| it == ledger).count();
+    let ledger = claims.iter().map(|&(ledger, _)| ledger).max_by_key(votes);
+    match claims.into_iter().find(|&(it, _)| Some(it) != ledger) {
+        Some((_, path)) => Err(DiskError::Misplaced(path)),
+        None => Ok(ledger),
+    }
+}
+
+fn claimed_ledger(path: &Path, kind: Kind) -> Result<Option<LedgerId>, DiskError> {
+    let mut label = [0; LABEL_BYTES];
+    match File::open(path).and_then(|mut file| file.read_exact(&mut label)) {
+        Err(error) if is_absence(&error) => return Ok(None),
+        result => result.at(path)?,
+    }
+    let (fields, sum) = label.split_at(LABEL_BYTES - size_of::<u32>());
+    if !fields.starts_with(MAGIC) || sum != crc32fast::hash(fields).to_be_bytes() {
+        return Ok(None);
+    }
+    let ledger = LedgerId { random: *fields.last_chunk().expect("the id is the last field") };
+    let fits = Label { ledger, kind }.encode() == label;
+    if fits { Ok(Some(ledger)) } else { Err(DiskError::Misplaced(path.into())) }
+}
+
+fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+}

@@ -1,0 +1,282 @@
+//! An append-only file of checksummed records, kept in two copies (G19).
+//!
+//! A record is synced to both copies before anything rests on it. A read takes it from either, and
+//! writes it again where it is corrupt or missing.
+
+use std::{
+    fs::{self, File},
+    io::{self, Seek, SeekFrom},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread,
+};
+
+use bytes::Bytes;
+use larkspur_proof::{
+    Inbox,
+    codec::{Codec, length},
+};
+
+use super::{
+    At, DiskError,
+    label::{Kind, LABEL_BYTES, Label},
+};
+
+/// A record starts with its payload's length and a checksum, of four bytes each.
+pub(super) const FRAME_BYTES: u64 = 8;
+/// The largest record is a round's forced transactions, and their count.
+const MAX_PAYLOAD_BYTES: usize = Inbox::MAX_BYTES + 4;
+
+/// Both copies. Offsets count from the end of the label.
+#[derive(Debug)]
+pub(super) struct Mirror {
+    copies: [CopyFile; 2],
+    label: [u8; LABEL_BYTES],
+    /// The records before this offset were synced. It is 0 until [`Self::resume_at`].
+    end: AtomicU64,
+}
+
+impl Mirror {
+    /// Opens the files, or creates them empty.
+    pub(super) fn open(dir: &Path, label: Label) -> Result<Self, DiskError> {
+        let [first, second] = paths(dir, label.kind).map(CopyFile::open);
+        Ok(Self { copies: [first?, second?], label: label.encode(), end: AtomicU64::new(0) })
+    }
+
+    pub(super) fn end(&self) -> u64 {
+        self.end.load(SeqCst)
+    }
+
+    /// The payload of a record that was synced.
+    pub(super) fn read(&self, offset: u64) -> Result<Bytes, DiskError> {
+        self.read_if_intact(offset)?.ok_or_else(|| self.damaged(offset, "neither is intact"))
+    }
+
+    /// Where the run of intact records from `offset` ends, which must not be before `at_least`.
+    pub(super) fn find_end(&self, mut offset: u64, at_least: u64) -> Result<u64, DiskError> {
+        while let Some(payload) = self.read_if_intact(offset)? {
+            offset += FRAME_BYTES + payload.len() as u64;
+        }
+        if offset < at_least { Err(self.damaged(offset, "neither is intact")) } else { Ok(offset) }
+    }
+
+    /// Makes both copies end at `end`, durably. What this removes is first set aside.
+    pub(super) fn resume_at(&self, end: u64) -> Result<(), DiskError> {
+        for copy in &self.copies {
+            copy.restore_label(&self.label)?;
+            copy.set_aside_from(LABEL_BYTES as u64 + end)?;
+            let cut = copy.file.set_len(LABEL_BYTES as u64 + end);
+            cut.and_then(|()| copy.file.sync_all()).at(&copy.path)?;
+        }
+        self.end.store(end, SeqCst);
+        Ok(())
+    }
+
+    /// Appends records, and syncs both copies at the same time. Only one thread may call it.
+    pub(super) fn append<T: Codec>(&self, values: &[T]) -> Result<(), DiskError> {
+        if values.is_empty() {
+            return Ok(());
+        }
+        let (start, mut records) = (self.end(), Vec::new());
+        for value in values {
+            records.extend(self.record(start + records.len() as u64, &value.to_bytes()));
+        }
+        let write = |copy: &CopyFile| {
+            copy.write(start, &records).and_then(|()| copy.file.sync_data()).at(&copy.path)
+        };
+        thread::scope(|scope| {
+            let second = scope.spawn(|| write(&self.copies[1]));
+            write(&self.copies[0]).and(second.join().expect("writing does not panic"))
+        })?;
+        self.end.store(start + records.len() as u64, SeqCst);
+        Ok(())
+    }
+
+    /// `None` only if both copies were read, and neither has an intact record here. A copy that
+    /// cannot be read is neither believed nor changed (G20).
+    fn read_if_intact(&self, offset: u64) -> Result<Option<Bytes>, DiskError> {
+        let [first, second] = &self.copies;
+        let (payload, other, outcome) =
+            match (self.read_copy(first, offset), self.read_copy(second, offset)) {
+                (Ok(Some(payload)), outcome) => (payload, second, outcome),
+                (outcome, Ok(Some(payload))) => (payload, first, outcome),
+                (in_first, in_second) => return in_first.and(in_second),
+            };
+        match outcome {
+            Ok(Some(same)) if same == payload => {}
+            Ok(Some(_)) => return Err(self.damaged(offset, "both are intact, but they differ")),
+            Ok(None) => other.repair(offset, &self.record(offset, &payload)),
+            Err(error) => tracing::warn!(%error, "reading the other copy instead"),
+        }
+        Ok(Some(payload))
+    }
+
+    fn read_copy(&self, copy: &CopyFile, offset: u64) -> Result<Option<Bytes>, DiskError> {
+        let start = offset.saturating_add(LABEL_BYTES as u64);
+        let Some(mut frame) = copy.read(start, FRAME_BYTES as usize)? else { return Ok(None) };
+        let (len, sum) = (u32::read(&mut frame)? as usize, u32::read(&mut frame)?);
+        if !(1..=MAX_PAYLOAD_BYTES).contains(&len) {
+            return Ok(None);
+        }
+        let payload = copy.read(start + FRAME_BYTES, len)?;
+        Ok(payload.filter(|payload| self.checksum(offset, payload) == sum))
+    }
+
+    fn record(&self, offset: u64, payload: &[u8]) -> Vec<u8> {
+        assert!((1..=MAX_PAYLOAD_BYTES).contains(&payload.len()), "it could not be read back");
+        let (len, sum) = (length(payload.len()), self.checksum(offset, payload));
+        [&len.to_be_bytes()[..], &sum.to_be_bytes(), payload].concat()
+    }
+
+    /// Covers the label and the offset, so that a record is intact only where it was written. The
+    /// label's own checksum is left out, because a CRC over a message and its CRC is a constant.
+    fn checksum(&self, offset: u64, payload: &[u8]) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&self.label[..LABEL_BYTES - size_of::<u32>()]);
+        hasher.update(&offset.to_be_bytes());
+        hasher.update(payload);
+        hasher.finalize()
+    }
+
+    fn damaged(&self, offset: u64, what: &str) -> DiskError {
+        let [first, second] = self.copies.each_ref().map(|copy| copy.path.display());
+        let byte = offset.saturating_add(LABEL_BYTES as u64);
+        DiskError::Damaged(format!("of the records at byte {byte} of {first} and {second}, {what}"))
+    }
+}
+
+pub(super) fn paths(dir: &Path, kind: Kind) -> [PathBuf; 2] {
+    [0, 1].map(|copy| dir.join(format!("{}.{copy}", kind.name())))
+}
+
+#[derive(Debug)]
+struct CopyFile {
+    file: File,
+    path: PathBuf,
+    repairs: AtomicU64,
+}
+
+impl CopyFile {
+    fn open(path: PathBuf) -> Result<Self, DiskError> {
+        Ok(Self { file: super::open_file(&path)?, path, repairs: AtomicU64::new(0) })
+    }
+
+    /// `None` if the file ends sooner.
+    fn read(&self, start: u64, len: usize) -> Result<Option<Bytes>, DiskError> {
+        let mut bytes = vec![0; len];
+        match self.file.read_exact_at(&mut bytes, start) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            result => result.map(|()| Some(bytes.into())).at(&self.path),
+        }
+    }
+
+    fn write(&self, offset: u64, records: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(records, LABEL_BYTES as u64 + offset)
+    }
+
+    /// It is not synced: if a power loss undoes it, the next read repeats it.
+    fn repair(&self, offset: u64, record: &[u8]) {
+        let (outcome, repairs) =
+            (self.write(offset, record), self.repairs.fetch_add(1, SeqCst) + 1);
+        // A lost file takes a repair for each record, which must not flood the log.
+        if repairs.is_power_of_two() {
+            let path = self.path.display();
+            tracing::warn!(%path, repairs, ?outcome, "rewriting records from the other copy");
+        }
+    }
+
+    /// A file without its label may be someone else's, so all of it is set aside.
+    fn restore_label(&self, label: &[u8]) -> Result<(), DiskError> {
+        if self.read(0, label.len())?.is_some_and(|found| found == label) {
+            return Ok(());
+        }
+        self.set_aside_from(0)?;
+        self.file.write_all_at(label, 0).at(&self.path)
+    }
+
+    /// Saves the bytes from `start` on, if there are any, under a name that was never used.
+    fn set_aside_from(&self, start: u64) -> Result<(), DiskError> {
+        if self.file.metadata().at(&self.path)?.len() <= start {
+            return Ok(());
+        }
+        let dir = self.path.with_file_name("set-aside");
+        let name = self.path.file_name().unwrap_or_default().display();
+        let path = dir.join(format!("{name}-from-{start}-{:016x}", rand::random::<u64>()));
+        fs::create_dir_all(&dir).at(&dir)?;
+        let (mut from, mut to) = (&self.file, File::create_new(&path).at(&path)?);
+        from.seek(SeekFrom::Start(start))
+            .and_then(|_| io::copy(&mut from, &mut to))
+            .at(&self.path)?;
+        to.sync_all().at(&path)?;
+        tracing::warn!(path = %path.display(), "set aside an interrupted write, or damage");
+        super::sync_with_parent(&dir)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::label::LedgerId, *};
+
+    fn mirror(dir: &Path, ledger: u8, kind: Kind) -> Mirror {
+        Mirror::open(dir, Label { ledger: LedgerId { random: [ledger; 16] }, kind }).unwrap()
+    }
+
+    /// A mirror with the records 1 and 2, of 9 bytes each.
+    fn written(dir: &Path) -> Mirror {
+        let mirror = mirror(dir, 0, Kind::Forced);
+        mirror.resume_at(0).unwrap();
+        mirror.append(&[1u8, 2]).unwrap();
+        mirror
+    }
+
+    /// Reads through the new descriptor fail, and writes succeed.
+    fn fail_reads(copy: &mut CopyFile) {
+        copy.file = File::options().write(true).open(&copy.path).unwrap();
+    }
+
+    #[test]
+    fn offsets_beyond_the_file_are_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let mirror = written(dir.path());
+        assert_eq!(mirror.read(0).unwrap(), [1][..]);
+        assert!(matches!(mirror.read(1 << 60), Err(DiskError::Damaged(_))));
+    }
+
+    #[test]
+    fn a_read_error_is_neither_damage_nor_the_end_of_the_file() {
+        for failing in [0, 1] {
+            let dir = tempfile::tempdir().unwrap();
+            let mut mirror = written(dir.path());
+            let intact = fs::read(&mirror.copies[failing].path).unwrap();
+            mirror.copies[1 - failing].file.set_len(LABEL_BYTES as u64 + 9).unwrap();
+            fail_reads(&mut mirror.copies[failing]);
+
+            assert_eq!(mirror.read(0).unwrap(), [1][..]);
+            assert!(matches!(mirror.read(9), Err(DiskError::Io(..))));
+            assert!(matches!(mirror.find_end(0, 0), Err(DiskError::Io(..))));
+            assert!(matches!(mirror.resume_at(18), Err(DiskError::Io(..))));
+            assert_eq!(fs::read(&mirror.copies[failing].path).unwrap(), intact);
+        }
+    }
+
+    #[test]
+    fn a_record_is_intact_only_in_its_own_ledger_and_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let written = written(dir.path());
+        fs::copy(&written.copies[0].path, dir.path().join("rounds.0")).unwrap();
+        for (ledger, kind, end) in
+            [(0, Kind::Forced, 18), (1, Kind::Forced, 0), (0, Kind::Rounds, 0)]
+        {
+            assert_eq!(mirror(dir.path(), ledger, kind).find_end(0, 0).unwrap(), end);
+        }
+    }
+
+    #[test]
+    fn it_does_not_choose_between_two_intact_records() {
+        let dir = tempfile::tempdir().unwrap();
+        let mirror = written(dir.path());
+        mirror.copies[0].write(9, &mirror.record(9, &[3])).unwrap();
+        assert!(matches!(mirror.find_end(0, 0), Err(DiskError::Damaged(_))));
+    }
+}

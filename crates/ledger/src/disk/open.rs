@@ -1,0 +1,113 @@
+//! Opening the directory (G13). It first decides where each file ends, and only then cuts any.
+
+use std::{path::Path, sync::Arc};
+
+use larkspur_proof::{Committee, Height, Round, codec::Codec};
+use larkspur_store::{Options, ResumesFrom, Store};
+
+use super::{
+    At, BatchWriter, CommitPoint, Disk, DiskError, Rounds, Scrubber,
+    batches::{HEADER_BYTES, header_in},
+    header_tree::HeaderTree,
+    label::{self, Kind, Label, LedgerId},
+    mirror::Mirror,
+    recovery,
+    rounds::ROUND_BYTES,
+};
+use crate::{LedgerState, poster::Source as _};
+
+const STORE: &str = "batches";
+
+impl Disk {
+    /// Opens or creates the directory, and rebuilds the ledger state as it stood at the last sync.
+    pub(crate) fn open(
+        dir: &Path,
+        committee: &Arc<Committee>,
+    ) -> Result<(Self, LedgerState), DiskError> {
+        let labelled = label::identify(dir)?;
+        let store = open_store(dir, committee, labelled.is_some())?;
+        let saved = saved_commit_point(dir, &store, labelled)?;
+        let ledger = labelled.or(saved.map(|point| point.ledger));
+        let ledger = ledger.unwrap_or_else(|| LedgerId { random: rand::random() });
+        let open = |kind| Mirror::open(dir, Label { ledger, kind }).map(Arc::new);
+        let headers = open(Kind::Headers)?;
+        let rounds = Arc::new(Rounds { rounds: open(Kind::Rounds)?, forced: open(Kind::Forced)? });
+
+        // Every intact round and forced transaction is kept, whatever the commit point says.
+        let committed_rounds = saved.map_or(0, |point| point.round.0) * ROUND_BYTES;
+        let last_committed = committed_rounds.saturating_sub(ROUND_BYTES);
+        let round = Round(rounds.rounds.find_end(last_committed, committed_rounds)? / ROUND_BYTES);
+        let last = (round > Round(0)).then(|| rounds.record(round)).transpose()?;
+        last.iter().try_for_each(|last| last.round.verify(committee))?;
+        let (open_start, settled) =
+            last.map(|it| (it.forced_end, it.round.header.settled_height)).unwrap_or_default();
+        let forced_end = rounds.forced.find_end(open_start, saved.map_or(0, |it| it.forced_end))?;
+        let posted = posted_height(dir, &headers, &store, settled, saved)?;
+
+        rounds.rounds.resume_at(round.0 * ROUND_BYTES)?;
+        rounds.forced.resume_at(forced_end)?;
+        headers.resume_at(posted.0 * HEADER_BYTES)?;
+        let tree = HeaderTree::open(&dir.join("header-tree"))?;
+        super::sync_with_parent(dir)?;
+        let mut batches = BatchWriter::new(store, headers.clone(), tree);
+        let committed = CommitPoint { ledger, posted, round, forced_end };
+        batches.commit(Vec::new(), &committed)?;
+        if let lost @ 1.. = batches.reader().lost() {
+            tracing::warn!(lost, %posted, "the newest batches are lost, and must be posted again");
+        }
+
+        let _scrubber =
+            Scrubber::spawn([rounds.rounds.clone(), rounds.forced.clone(), headers]).at(dir)?;
+        let unsynced_forced = Vec::new();
+        let disk = Self { _scrubber, batches, rounds, open_start, unsynced_forced, committed };
+        let state = recovery::state(&disk, committee)?;
+        Ok((disk, state))
+    }
+}
+
+/// The store creates `dir` durably, and its lock guards the other files.
+fn open_store(dir: &Path, committee: &Arc<Committee>, is_used: bool) -> Result<Store, DiskError> {
+    let path = dir.join(STORE);
+    // A volume that is not mounted is likelier than a lost one, and members have pruned old batches.
+    if is_used && !path.try_exists().at(&path)? {
+        let advice = "put it back, or create it empty to have members post what they still hold";
+        return Err(DiskError::Damaged(format!("{} is missing: {advice}", path.display())));
+    }
+    // A damaged newest batch is repaired in place, as long as its header is intact.
+    let options = Options { resumes_from: ResumesFrom::Header, ..Options::default() };
+    Ok(Store::open(path, committee.clone(), options)?)
+}
+
+/// `None` if the store is new, or has lost its safety state.
+fn saved_commit_point(
+    dir: &Path,
+    store: &Store,
+    labelled: Option<LedgerId>,
+) -> Result<Option<CommitPoint>, DiskError> {
+    let Some(bytes) = store.recovered.safety_state.clone() else { return Ok(None) };
+    let point = CommitPoint::from_bytes(bytes).ok();
+    let point = point.filter(|point| labelled.is_none_or(|ledger| ledger == point.ledger));
+    point.map(Some).ok_or_else(|| DiskError::Misplaced(dir.join(STORE)))
+}
+
+/// The last header to keep. Headers are written before their batches, so those beyond both the
+/// commit point and the store are of a post that was interrupted.
+fn posted_height(
+    dir: &Path,
+    headers: &Mirror,
+    store: &Store,
+    settled: Height,
+    saved: Option<CommitPoint>,
+) -> Result<Height, DiskError> {
+    let stored = store.reader.newest();
+    let needed = settled.max(stored).max(saved.map(|point| point.posted).unwrap_or_default());
+    let intact = headers.find_end(settled.0 * HEADER_BYTES, needed.0 * HEADER_BYTES)?;
+    // Each header names the one before, so the newest vouches for the whole store.
+    if let Some(heights) = store.reader.heights()
+        && (*heights.start() > Height(1)
+            || store.reader.header(stored)? != Some(header_in(headers, stored)?))
+    {
+        return Err(DiskError::Misplaced(dir.join(STORE)));
+    }
+    Ok(if saved.is_some() { needed } else { Height(intact / HEADER_BYTES) })
+}

@@ -1,0 +1,67 @@
+//! A ledger's whole directory, held in memory, so that a test can change it and put it back.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{Read, Write},
+    path::Path,
+};
+
+use crate::support::TestLedger;
+
+/// A file. The store reserves much room, so the zeros at its end are only counted.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Contents {
+    pub bytes: Vec<u8>,
+    pub len: usize,
+}
+
+impl Contents {
+    /// No test writes a MiB to one file, so the rest is not read.
+    fn read(path: &Path) -> Self {
+        let (file, mut bytes) = (File::open(path).unwrap(), Vec::new());
+        let len = file.metadata().unwrap().len() as usize;
+        file.take(1 << 20).read_to_end(&mut bytes).unwrap();
+        Self { len, ..bytes.into() }
+    }
+}
+
+impl From<Vec<u8>> for Contents {
+    fn from(mut bytes: Vec<u8>) -> Self {
+        let len = bytes.len();
+        let used = bytes.chunks(4096).rposition(|block| block != &[0; 4096][..block.len()]);
+        bytes.truncate(used.map_or(0, |block| (block + 1) * 4096));
+        Self { bytes, len }
+    }
+}
+
+/// Files by their path in the directory. What has been set aside is left out.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Snapshot(pub BTreeMap<String, Contents>);
+
+impl Snapshot {
+    pub fn of(ledger: &TestLedger) -> Self {
+        let mut files = BTreeMap::new();
+        for dir in ["", "batches"] {
+            for entry in fs::read_dir(ledger.file(dir)).unwrap().map(Result::unwrap) {
+                if entry.path().is_file() {
+                    let name = Path::new(dir).join(entry.file_name()).display().to_string();
+                    files.insert(name, Contents::read(&entry.path()));
+                }
+            }
+        }
+        Self(files)
+    }
+
+    /// Stops the ledger, and replaces its directory.
+    pub fn put_back(&self, ledger: &mut TestLedger) {
+        ledger.stop();
+        fs::remove_dir_all(ledger.file("")).unwrap();
+        fs::create_dir_all(ledger.file("batches")).unwrap();
+        for (name, contents) in &self.0 {
+            let mut file = File::create(ledger.file(name)).unwrap();
+            file.write_all(&contents.bytes).unwrap();
+            file.set_len(contents.len as u64).unwrap();
+        }
+    }
+}
