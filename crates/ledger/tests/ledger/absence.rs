@@ -78,3 +78,27 @@ async fn a_forced_transaction_is_never_absent_even_after_its_expiry_and_a_restar
     ledger.close().await;
     assert_eq!(absence(&ledger, &forced).await, Err(Code::AlreadySequenced));
 }
+
+#[tokio::test]
+async fn another_ledgers_index_of_ids_does_not_make_a_settled_transaction_absent() {
+    let [mut ledger, mut other] = [(); 2].map(|()| TestLedger::new());
+    let (expiry_ms, mut log) = (now_ms() - 60_000, ledger.fixture.log());
+    let payment = ledger.fixture.transaction(0, expiry_ms);
+    let mut batches = vec![log.append(expiry_ms, vec![payment.clone()])];
+    // Expired ids go to a file after this many batches.
+    batches.extend((1..=4_096).map(|step| log.append(expiry_ms + step, vec![])));
+    for post in Vec::from_iter(&batches).chunks(256) {
+        assert_eq!(tokio::join!(ledger.post(post), other.post(post)), (Ok(0), Ok(0)));
+    }
+    ledger.close().await;
+    let run = |ledger: &TestLedger| {
+        let files = std::fs::read_dir(ledger.file("batches")).unwrap();
+        files.map(|it| it.unwrap().path()).find(|it| it.extension().is_some_and(|it| it == "ids"))
+    };
+    eventually("both have a run", async || run(&ledger).and(run(&other)).is_some()).await;
+    ledger.stop();
+    other.stop();
+    std::fs::copy(run(&other).unwrap(), run(&ledger).unwrap()).unwrap();
+    ledger.start().unwrap();
+    assert_eq!(absence(&ledger, &payment).await, Err(Code::AlreadySequenced));
+}

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use larkspur_api::Code;
 use larkspur_ledger::poster::{self, Role, Source};
 use larkspur_proof::{codec::Codec, *};
+use larkspur_store::fixtures::FailingReads;
 
 use crate::{
     restart::edit,
@@ -145,6 +146,19 @@ async fn a_posted_batch_does_not_settle_while_it_is_lost_or_damaged() {
         assert_eq!(ledger.close().await.round.header.settled_height, Height(4));
         assert_eq!(ledger.inclusion(transaction(&batches[3])).await, Ok(Settled(at(0, 3))));
     }
+}
+
+#[tokio::test]
+async fn reads_that_fail_for_a_while_cost_no_batch() {
+    let (mut ledger, batches) = settled().await;
+    let failing = FailingReads::of(ledger.file(LOG_FILE), 0..u64::MAX);
+    assert_eq!(ledger.inclusion(transaction(&batches[0])).await, Err(Code::Internal));
+    ledger.stop();
+    assert!(ledger.start().is_err());
+    drop(failing);
+    ledger.start().unwrap();
+    assert_eq!(ledger.metric("damaged_batches").await, 0);
+    assert_all_settle(&ledger, &batches).await;
 }
 
 #[tokio::test]

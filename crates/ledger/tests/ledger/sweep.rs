@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, fs};
 
 use larkspur_api::Code;
 use larkspur_proof::{fixtures::Log, *};
+use larkspur_store::fixtures::FailingReads;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
@@ -154,7 +155,11 @@ impl Fault {
     /// Nothing else may stop it.
     fn start(self, ledger: &mut TestLedger, name: &str, files: &Snapshot) {
         let (path, away) = (ledger.file(name), ledger.file("away"));
-        if self == Self::Unreadable {
+        if self == Self::Unreadable && name.starts_with("batches/") {
+            let _failing = FailingReads::of(&path, 0..u64::MAX);
+            _ = ledger.start();
+            ledger.stop();
+        } else if self == Self::Unreadable {
             fs::rename(&path, &away).unwrap();
             fs::create_dir(&path).unwrap();
             _ = ledger.start();
@@ -270,7 +275,8 @@ async fn sweep(fault: Fault) {
 
 macro_rules! sweeps {
     ($($name:ident: $fault:ident,)*) => {$(
-        #[tokio::test]
+        // The clients must run while the ledger stops, or it waits for their connections.
+        #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
         async fn $name() {
             sweep(Fault::$fault).await;
         }
