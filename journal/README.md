@@ -68,6 +68,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [017](017-posters-look-in-rotation-and-yield.md) Members take turns to post batches to the ledger, with no coordination.
 - [018](018-pipeline-posts-into-one-writer.md) The ledger checks posts in parallel, and writes them from one thread.
 - [019](019-check-every-position-and-keep-rounds-on-disk.md) The ledger checks every position itself, and keeps its rounds on disk.
+- [144](144-keep-the-ledgers-own-records-twice.md) The ledger keeps rounds, forced transactions and headers in two copies, and can fetch any batch again.
 
 ## SDKs
 

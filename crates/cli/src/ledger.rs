@@ -47,7 +47,7 @@ pub async fn run(args: Args) -> Result {
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,
     })
-    .advise("check the flags. Never start an existing network's ledger on an empty directory")?;
+    .advise("check the flags and the disk. Never start an existing network's ledger on an empty directory")?;
     reserve_descriptors(service.max_connections())?;
     let api = bind(args.listen).await?;
     let admin = match args.admin_listen {

@@ -183,7 +183,8 @@ impl Batches {
 
 pub(super) fn header_in(headers: &Mirror, height: Height) -> Result<Header, DiskError> {
     let before = present(height.0.checked_sub(1), height)?;
-    Ok(Header::from_bytes(headers.read(before * HEADER_BYTES)?)?)
+    let header = Header::from_bytes(headers.read(before * HEADER_BYTES)?)?;
+    present(Some(header).filter(|header| header.height == height), height)
 }
 
 fn present<T>(found: Option<T>, height: Height) -> Result<T, DiskError> {

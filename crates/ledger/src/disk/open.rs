@@ -34,7 +34,7 @@ impl Disk {
         let rounds = Arc::new(Rounds { rounds: open(Kind::Rounds)?, forced: open(Kind::Forced)? });
 
         // Every intact round and forced transaction is kept, whatever the commit point says.
-        let committed_rounds = saved.map_or(0, |point| point.round.0) * ROUND_BYTES;
+        let committed_rounds = saved.map_or(0, |point| point.round.0.saturating_mul(ROUND_BYTES));
         let last_committed = committed_rounds.saturating_sub(ROUND_BYTES);
         let round = Round(rounds.rounds.find_end(last_committed, committed_rounds)? / ROUND_BYTES);
         let last = (round > Round(0)).then(|| rounds.record(round)).transpose()?;
@@ -101,7 +101,8 @@ fn posted_height(
 ) -> Result<Height, DiskError> {
     let stored = store.reader.newest();
     let needed = settled.max(stored).max(saved.map(|point| point.posted).unwrap_or_default());
-    let intact = headers.find_end(settled.0 * HEADER_BYTES, needed.0 * HEADER_BYTES)?;
+    let end_of = |height: Height| height.0.saturating_mul(HEADER_BYTES);
+    let intact = headers.find_end(end_of(settled), end_of(needed))?;
     // Each header names the one before, so the newest vouches for the whole store.
     if let Some(heights) = store.reader.heights()
         && (*heights.start() > Height(1)
