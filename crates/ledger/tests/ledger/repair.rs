@@ -52,6 +52,13 @@ fn flip_in(ledger: &TestLedger, part: &[u8]) {
     });
 }
 
+async fn run_poster_until_repaired(ledger: &TestLedger, held: &[Batch]) {
+    let role = Role::Member(MemberId(0));
+    let poster = tokio::spawn(poster::run(ledger.base(), Held(held.to_vec()), role));
+    eventually("it is repaired", async || ledger.metric("damaged_batches").await == 0).await;
+    poster.abort();
+}
+
 async fn assert_all_settle(ledger: &TestLedger, batches: &[Batch]) {
     assert_eq!(ledger.post(&[&batches[3]]).await, Ok(0));
     ledger.close().await;
@@ -78,10 +85,7 @@ async fn a_bad_bit_in_any_part_of_a_settled_batch_is_repaired_by_a_poster() {
         assert_eq!(ledger.close().await.round.header.settled_height, Height(3));
         assert_eq!(ledger.metric("damaged_batches").await, 1);
 
-        let held = Held(batches[..3].to_vec());
-        let poster = tokio::spawn(poster::run(ledger.base(), held, Role::Member(MemberId(0))));
-        eventually("it is repaired", async || ledger.metric("damaged_batches").await == 0).await;
-        poster.abort();
+        run_poster_until_repaired(&ledger, &batches[..3]).await;
         ledger.restart();
         assert_all_settle(&ledger, &batches).await;
     }
@@ -121,10 +125,7 @@ async fn settled_batches_that_the_store_has_lost_are_posted_again() {
         assert_eq!(ledger.post(&[&rival]).await, Err(Code::Fork));
         assert_eq!(ledger.close().await.round.header.settled_height, Height(3));
 
-        let held = Held(batches[..3].to_vec());
-        let poster = tokio::spawn(poster::run(ledger.base(), held, Role::Member(MemberId(0))));
-        eventually("it is repaired", async || ledger.metric("damaged_batches").await == 0).await;
-        poster.abort();
+        run_poster_until_repaired(&ledger, &batches[..3]).await;
         ledger.restart();
         assert_all_settle(&ledger, &batches).await;
     }
