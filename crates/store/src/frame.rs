@@ -36,9 +36,9 @@ pub type LogId = [u8; 16];
 #[derive(Clone, Copy, Debug)]
 pub struct Extent {
     pub file: u64,
-    offset: u64,
+    pub offset: u64,
     pub len: u32,
-    checksum: u32,
+    pub checksum: u32,
 }
 
 codec_of_fields!(Extent { file, offset, len, checksum });

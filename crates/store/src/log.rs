@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use larkspur_proof::{Batch, CertifiedHeader, Header, Height, codec::Codec};
+use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Transaction, codec::Codec};
 
 use crate::{
     block_file::BlockFile,
@@ -247,13 +247,38 @@ impl Log {
         written.ok_or_else(|| self.damaged("a batch reaches outside its body"))
     }
 
+    /// A damaged list of ids is recomputed from the transactions (W12). The batch is still marked
+    /// for repair, because the damage stays on the disk.
+    fn metadata(&self, batch: &BatchRef) -> Result<BatchMetadata, Error> {
+        match self.value(batch.metadata) {
+            Err(damage @ Error::Damaged(_)) => {
+                let Some(metadata) = self.with_ids_recomputed(batch)? else { return Err(damage) };
+                self.mark_missing(batch.info.height, &damage);
+                Ok(metadata)
+            }
+            result => result,
+        }
+    }
+
+    /// `None` unless the result has the checksum of the metadata that was written.
+    fn with_ids_recomputed(&self, batch: &BatchRef) -> Result<Option<BatchMetadata>, Error> {
+        let Extent { file, offset, len, checksum } = batch.metadata;
+        let unchecked = self.open(file)?.read(offset, len as usize)?;
+        let Ok(mut metadata) = BatchMetadata::from_bytes(unchecked) else { return Ok(None) };
+        let mut list = batch.info.count.to_bytes();
+        self.transactions(batch, &metadata, &mut list)?;
+        let Ok(transactions) = Vec::<Transaction>::from_bytes(list) else { return Ok(None) };
+        metadata.ids = transactions.iter().map(|tx| ShortId::of(tx.id())).collect();
+        Ok((crc32fast::hash(&metadata.to_bytes()) == checksum).then_some(metadata))
+    }
+
     /// The encoding of a batch, put together without hashing.
     pub fn batch_bytes(&self, stored: &Stored) -> Result<Bytes, Error> {
         let CertifiedRef { batch, certificate } = match stored {
             Stored::InLog(certified) => certified,
             Stored::Replaced(batch) => return self.replacement_bytes(batch.height),
         };
-        let metadata: BatchMetadata = self.value(batch.metadata)?;
+        let metadata = self.metadata(batch)?;
         let mut out = self.blob(*certificate)?.to_vec();
         metadata.checkpoint.write(&mut out);
         metadata.voids.write(&mut out);
@@ -292,7 +317,7 @@ impl Log {
     /// Each id that has its position in a batch, with its running index.
     pub fn ids(&self, stored: &Stored) -> Result<Vec<(ShortId, u64)>, Error> {
         if let Stored::InLog(certified) = stored {
-            return Ok(self.value::<BatchMetadata>(certified.batch.metadata)?.live_ids().collect());
+            return Ok(self.metadata(&certified.batch)?.live_ids().collect());
         }
         let batch = self.batch(stored)?;
         Ok(record::live_ids(batch.header(), &batch.entries).collect())

@@ -72,7 +72,7 @@ async fn a_bad_bit_in_any_part_of_a_settled_batch_is_repaired_by_a_poster() {
     let parts: [fn(&Batch) -> Vec<u8>; 3] = [
         |batch| transaction(batch).bytes().to_vec(),
         |batch| batch.certified.to_bytes(),
-        |batch| transaction(batch).id().hash().0[..16].to_vec(),
+        |batch| [batch.header().to_bytes(), batch.checkpoint.to_bytes()].concat(),
     ];
     for (part, victim) in parts.into_iter().flat_map(|part| [(part, 0), (part, 2)]) {
         let (mut ledger, batches) = settled().await;
@@ -87,6 +87,17 @@ async fn a_bad_bit_in_any_part_of_a_settled_batch_is_repaired_by_a_poster() {
 
         run_poster_until_repaired(&ledger, &batches[..3]).await;
         ledger.restart();
+        assert_all_settle(&ledger, &batches).await;
+    }
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_a_list_of_ids_needs_no_poster() {
+    for victim in [0, 2] {
+        let (mut ledger, batches) = settled().await;
+        ledger.stop();
+        flip_in(&ledger, &transaction(&batches[victim]).id().hash().0[..16]);
+        ledger.start().unwrap();
         assert_all_settle(&ledger, &batches).await;
     }
 }

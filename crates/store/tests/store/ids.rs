@@ -179,6 +179,8 @@ fn a_run_whose_batch_is_damaged_too_denies_no_id_and_waits_for_the_repair() {
     let id = *transaction(5, 1005).id();
     damage_runs(&disk);
     disk.flip_in(&id.hash().0[..16]);
+    // Without its transactions, the list of ids cannot be recomputed.
+    disk.flip_in(transaction(5, 1005).bytes());
     assert!(disk.open().ids.claim(&id, 2000).is_err());
 
     let mut store = disk.open();
@@ -196,6 +198,8 @@ fn a_batch_whose_unexpired_ids_are_damaged_denies_no_id_and_waits_for_the_repair
     batches.extend(idle(&mut log, 10));
     let (disk, id) = (Disk::with(&batches), *transaction(1, 99_000).id());
     disk.flip_in(&id.hash().0[..16]);
+    // Without its transactions, the list of ids cannot be recomputed.
+    disk.flip_in(transaction(1, 99_000).bytes());
 
     let mut store = disk.open();
     assert!(!store.ids.is_complete());
