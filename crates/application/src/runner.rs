@@ -35,6 +35,9 @@ pub struct Heads {
     pub executed: Head,
     /// The newest certified batch that the runner has heard of.
     pub certified: Head,
+    /// The log time of the last executed batch, or 0 before the first. Give it to
+    /// [`Client::staleness`] to learn how far behind the application is.
+    pub executed_log_time_ms: u64,
 }
 
 /// Why a runner has stopped.
@@ -135,6 +138,7 @@ impl Runner {
         self.heads.send_modify(|heads| {
             (heads.settled, heads.executed) = (cursor.settled, cursor.executed());
             heads.certified = longer(heads.certified, heads.executed);
+            heads.executed_log_time_ms = cursor.last.log_time_ms;
         });
     }
 

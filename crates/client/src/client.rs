@@ -45,8 +45,15 @@ impl Client {
         let shared = options.certificates.clone();
         let certificates = shared.unwrap_or_else(|| Certificates::new(committee.clone()));
         assert!(certificates.are_of(&committee), "the shared certificates are another committee's");
-        let network =
-            Arc::new(Network { committee, options, certificates, members, feed_sources, ledger });
+        let network = Arc::new(Network {
+            committee,
+            options,
+            certificates,
+            members,
+            feed_sources,
+            ledger,
+            newest_seen: Default::default(),
+        });
         Ok(Self { network, driver: Arc::default(), runtime: Handle::current() })
     }
 

@@ -14,7 +14,7 @@ use larkspur_proof::{
 };
 use tokio::time::{Instant, timeout};
 
-use crate::{Client, Error, Key, error::answer, network::now_ms};
+use crate::{Client, Error, Key, error::answer, feed::NewestSeen, network::now_ms};
 
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -67,6 +67,10 @@ impl Client {
             Some(claimed) => Some(self.network.certificates.adopt(claimed).await?),
             None => None,
         };
+        if let Some(CertifiedHeader { header, .. }) = certified.as_deref() {
+            let shown = NewestSeen { height: header.height, log_time_ms: header.log_time_ms };
+            self.network.newest_seen.send_modify(|newest| *newest = shown.max(*newest));
+        }
         let is_connected = |member: &MemberId| status.connected.contains(&member.0.into());
         Ok(MemberStatus {
             answered_in,

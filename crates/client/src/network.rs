@@ -11,8 +11,9 @@ use larkspur_api::{
     v1::{ledger_client::LedgerClient, member_client::MemberClient},
 };
 use larkspur_proof::{Committee, MemberId};
+use tokio::sync::watch;
 
-use crate::{Certificates, Token};
+use crate::{Certificates, Token, feed::NewestSeen};
 
 /// How a [`Client`](crate::Client) behaves. The defaults suit a committee on one continent.
 #[derive(Clone, Debug)]
@@ -71,6 +72,7 @@ pub(crate) struct Network {
     /// Whom feeds read from: the followers if any are given, and otherwise the members.
     pub feed_sources: Vec<MemberClient<Channel>>,
     pub ledger: LedgerClient<Channel>,
+    pub newest_seen: watch::Sender<NewestSeen>,
 }
 
 /// This machine's clock, in Unix milliseconds.

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use axum::{
@@ -21,6 +21,7 @@ use larkspur_api::{
         member_server::{Member, MemberServer},
     },
 };
+use larkspur_client::IN_SYNC_WITHIN;
 use larkspur_logserver::{Host, grpc, http, log::Log};
 use larkspur_proof::{Committee, FinalRound, codec::Codec};
 use serde::Serialize;
@@ -28,10 +29,6 @@ use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use utoipa::{OpenApi, ToSchema};
 
 use crate::{alarms::Alarm, config::Upstream, shared::Shared};
-
-/// A follower is in sync while its newest batch is at most this old. An idle committee certifies
-/// an empty batch every second.
-const IN_SYNC_WITHIN: Duration = Duration::from_millis(2_500);
 
 #[derive(OpenApi)]
 #[openapi(
@@ -74,9 +71,7 @@ impl Host for Shared {
 
     /// A source could withhold batches while it claims to be in sync, so only log time counts.
     fn behind(&self) -> Option<Code> {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        if now.saturating_sub(Duration::from_millis(self.log.head().log_time_ms)) <= IN_SYNC_WITHIN
-        {
+        if self.staleness() <= IN_SYNC_WITHIN {
             return None;
         }
         let advances = self.published_at.lock().is_some_and(|at| at.elapsed() <= IN_SYNC_WITHIN);
@@ -108,6 +103,11 @@ impl Host for Shared {
 }
 
 impl Shared {
+    /// How far behind the newest batch that it serves is.
+    pub(crate) fn staleness(&self) -> Duration {
+        self.client.staleness(self.log.head().log_time_ms)
+    }
+
     /// Why a reader should prefer another server.
     pub(crate) fn trouble(&self) -> Option<Refusal> {
         self.check_serving().err().or_else(|| self.behind().map(Refusal::from))
@@ -133,6 +133,8 @@ struct FollowerStatus {
     height: u64,
     /// The log time of that batch, in Unix milliseconds.
     log_time_ms: u64,
+    /// How far its log is behind its clock, or behind a source's certified header if that is later.
+    staleness_ms: u64,
     /// The last round of the ledger that it has checked in full.
     checked_round: u64,
     /// The URLs of the members or followers that it reads from, and that answer.
@@ -165,6 +167,7 @@ async fn status(State(shared): State<Arc<Shared>>) -> Json<FollowerStatus> {
         oldest_height: shared.log.oldest_height().0,
         height: tip.height.0,
         log_time_ms: tip.log_time_ms,
+        staleness_ms: shared.staleness().as_millis() as u64,
         checked_round: shared.checked_round.load(Relaxed),
         sources_answering: answering.iter().map(|&source| urls[source].to_owned()).collect(),
         members_answering: (shared.config.upstream == Upstream::Members).then_some(answering),

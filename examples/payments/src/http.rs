@@ -13,7 +13,10 @@ use axum::{
 use larkspur_api::{Code, Refusal, json::malformed};
 use larkspur_application::{
     BoxError, Head, Heads,
-    client::proof::{Height, PublicKey, TxId},
+    client::{
+        Client, IN_SYNC_WITHIN,
+        proof::{Height, PublicKey, TxId},
+    },
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -29,21 +32,27 @@ const MAX_WAIT_MS: u64 = 30_000;
 
 struct Api {
     database: Database,
+    client: Client,
     heads: watch::Receiver<Heads>,
 }
 
 type Answer = Result<Json<Value>, Refusal>;
 
-pub fn router(database: Database, heads: watch::Receiver<Heads>) -> Router {
+pub fn router(database: Database, client: Client, heads: watch::Receiver<Heads>) -> Router {
     Router::new()
         .route("/v1/results/{id}", get(result))
         .route("/v1/accounts/{account}", get(account))
         .route("/v1/state-hashes/{height}", get(state_hash))
         .route("/v1/status", get(status))
-        .with_state(Arc::new(Api { database, heads }))
+        .with_state(Arc::new(Api { database, client, heads }))
 }
 
 impl Api {
+    /// Call it before a read, which can only find a state that is as new or newer.
+    fn staleness(&self) -> Duration {
+        self.client.staleness(self.heads.borrow().executed_log_time_ms)
+    }
+
     async fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce(Snapshot) -> Result<T, BoxError> + Send + 'static,
@@ -98,9 +107,15 @@ async fn account(
     account: Result<Path<PublicKey>, PathRejection>,
 ) -> Answer {
     let Path(account) = account.map_err(malformed)?;
+    let staleness_ms = api.staleness().as_millis();
     let read = api.read(move |state| {
         let height = state.cursor()?.map_or(Height(0), |cursor| cursor.executed().height);
-        Ok(json!({ "account": account, "cents": state.balance(&account)?, "height": height }))
+        Ok(json!({
+            "account": account,
+            "cents": state.balance(&account)?,
+            "height": height,
+            "staleness_ms": staleness_ms,
+        }))
     });
     read.await.map(Json)
 }
@@ -118,10 +133,13 @@ async fn state_hash(
 
 async fn status(State(api): State<Arc<Api>>) -> Answer {
     let Heads { settled, certified, .. } = *api.heads.borrow();
+    let staleness = api.staleness();
     let head = |Head { height, position }| json!({ "height": height, "position": position });
     let read = api.read(move |state| {
         let (cursor, summary) = (state.cursor()?, state.summary()?);
         Ok(json!({
+            "in_sync": staleness <= IN_SYNC_WITHIN,
+            "staleness_ms": staleness.as_millis(),
             "settled": head(settled),
             "executed": head(cursor.map(|cursor| cursor.executed()).unwrap_or_default()),
             "certified": head(certified),

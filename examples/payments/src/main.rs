@@ -97,7 +97,7 @@ async fn run(args: Run) -> Result<()> {
     let options = Options { follower_urls: args.follower, ..Options::default() };
     let client = Client::new(Arc::new(Committee::from_json(&committee)?), options)?;
     let finality = if args.settled_only { Finality::Settled } else { Finality::Certified };
-    let runner = Runner::new(client, finality);
+    let runner = Runner::new(client.clone(), finality);
 
     rayon::ThreadPoolBuilder::new().num_threads(EXECUTION_THREADS).build_global()?;
     let database = open(&args.data)?;
@@ -106,7 +106,7 @@ async fn run(args: Run) -> Result<()> {
     let listener =
         listener.with_context(|| format!("cannot use {}: pass --listen", args.listen))?;
     println!("{}", json!({ "url": format!("http://{}", listener.local_addr()?) }));
-    let router = http::router(database, runner.heads());
+    let router = http::router(database, client, runner.heads());
     tokio::spawn(server::serve(listener, router, server::Options::default(), pending()));
     let Err(error) = runner.run(payments).await;
     Err(error.into())

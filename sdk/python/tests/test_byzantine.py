@@ -492,6 +492,44 @@ async def test_a_member_cannot_hold_the_feed_by_dripping_batches(connect):
     assert asked.is_set()
 
 
+def shows(header):
+    return answers("Status", member_pb2.MemberStatus(certified_header=header))
+
+
+NEWEST = VERIFIER.batch(LOG[3]).certified
+
+
+@pytest.mark.parametrize("is_certified", [True, False])
+async def test_a_member_is_left_only_when_another_proves_that_it_is_ahead(connect, is_certified):
+    asked = asyncio.Event()
+
+    async def note(request, context):
+        asked.set()
+
+    claim = NEWEST.encoded if is_certified else NEWEST.encoded[:-48] + OTHER.certified.signature
+    next_member = {"Follow": grpc.unary_stream_rpc_method_handler(note)} | shows(claim)
+    replays = feeds(LOG, every_s=2) | shows(claim)
+    client = await connect(replays, next_member, feeds(LOG), DOWN, silence_s=7)
+    async with aclosing(client.follow(1)) as feed:
+        assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
+    assert asked.is_set() == is_certified
+
+
+async def test_a_member_cannot_start_a_feed_of_the_newest_at_an_old_batch(connect, monkeypatch):
+    starts_old = feeds({0: LOG[1]}) | shows(VERIFIER.batch(LOG[1]).certified.encoded)
+    client = await connect(starts_old, feeds(LOG) | shows(NEWEST.encoded), DOWN, DOWN, silence_s=1)
+    async with aclosing(client.follow()) as feed:
+        assert (await anext(feed)).certified == NEWEST
+
+    # With the clock stopped at 0, only the certified header tells the time.
+    log_time_ms = NEWEST.header.log_time_ms
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: 0)
+        assert client.staleness_s(log_time_ms - 7_000) == 7
+        patch.setattr(time, "time", lambda: log_time_ms / 1000 + 9)
+        assert client.staleness_s(log_time_ms) == pytest.approx(9, abs=0.01)
+
+
 async def test_a_feed_that_all_have_pruned_says_so(connect):
     client = await connect(DOWN, *[feeds({3: LOG[3]})] * 3)
     with pytest.raises(Refusal, match="pruned"):

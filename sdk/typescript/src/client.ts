@@ -3,6 +3,7 @@ import { openStream } from "#runtime";
 import { Feed, type FeedEvent, type FollowOptions } from "./feed.js";
 import { about, binary, type Key, open, pathOf, readJson } from "./http.js";
 import { type Answer, Members } from "./members.js";
+import { Newest } from "./newest.js";
 import type { Committee } from "./proof/committee.js";
 import type { Preconfirmation } from "./proof/preconfirmation.js";
 import type { Transaction } from "./proof/transaction.js";
@@ -51,6 +52,7 @@ export type Outcome =
 export class Client {
   readonly #members: Members;
   readonly #verifier: Verifier;
+  readonly #newest: Newest;
   readonly #token: Token | undefined;
   readonly #submitters = new Map<string, Submitter>();
   readonly #slots: Slots;
@@ -62,6 +64,7 @@ export class Client {
     const urls = options.memberUrls ?? shuffled(committee.members.map(({ url }) => url));
     this.#members = new Members(urls, committee.maxFaulty, options.hedgeAfterMs ?? 500);
     this.#verifier = new Verifier(committee);
+    this.#newest = new Newest(this.#verifier, this.#members);
     this.#token = options.token;
     this.#slots = new Slots(options.maxInFlight ?? 10_000);
     for (const url of urls) {
@@ -118,7 +121,17 @@ export class Client {
    * itself. It throws only a `ForkError`, `SettledElsewhere`, or the refusal `pruned`.
    */
   follow(options: FollowOptions = {}): AsyncGenerator<FeedEvent, void> {
-    return new Feed(this.#verifier, this.#members, options).events();
+    return new Feed(this.#verifier, this.#members, this.#newest, options).events();
+  }
+
+  /**
+   * How far behind a reader is whose last batch has this log time. It is measured against this
+   * machine's clock, or against the newest header that a member has proved to be certified if that
+   * is later. So no member can make it smaller.
+   */
+  stalenessMs(logTimeMs: bigint): number {
+    const presentMs = Math.max(Date.now(), Number(this.#newest.header?.logTimeMs ?? 0n));
+    return Math.max(presentMs - Number(logTimeMs), 0);
   }
 
   /** Closes the gRPC connections now. Idle ones do not keep Node running, so this is optional. */

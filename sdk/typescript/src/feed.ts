@@ -4,6 +4,7 @@ import { DEFAULT_CHECK_EVERY_MS } from "#runtime";
 
 import { binary, type Json, open, parseJson, readLines } from "./http.js";
 import type { Members } from "./members.js";
+import type { Newest } from "./newest.js";
 import type { Batch, Entry } from "./proof/batch.js";
 import { decode } from "./proof/codec.js";
 import { findEvidence } from "./proof/evidence.js";
@@ -21,13 +22,14 @@ const MAX_RUN_CHARS = 4 << 20;
 const PAUSE_MS = 500;
 
 export interface FollowOptions {
-  /** The first height to give: to resume, your last plus one. By default, a member's newest. */
+  /** The first height to give: to resume, your last plus one. By default, the newest. */
   fromHeight?: bigint;
   /** Leaves `entries` empty, and the batches' data unsent. */
   headersOnly?: boolean;
   /**
    * How long a member may send no batch, or how far it may fall behind log time while we wait for
-   * it, before another is tried. By default 5 s.
+   * it, before another is tried. By default 5 s. It has a quarter of this to deliver a batch that
+   * another member has proved to be certified.
    */
   silenceMs?: number;
   /**
@@ -67,16 +69,29 @@ interface Line {
 
 export class Feed {
   #last: Batch | undefined;
+  #firstHeight: bigint | undefined;
   #round = 0n;
   readonly #settlement = new Settlement();
 
   constructor(
     readonly verifier: Verifier,
     readonly members: Members,
+    readonly newest: Newest,
     readonly options: FollowOptions,
   ) {}
 
   async *events(): AsyncGenerator<FeedEvent, void> {
+    const scope = new Scope(this.options.signal);
+    try {
+      this.#firstHeight = this.options.fromHeight ?? (await this.newest.survey(scope.signal));
+      this.newest.poll(scope.signal);
+      yield* this.#fromAnyMember();
+    } finally {
+      scope.close();
+    }
+  }
+
+  async *#fromAnyMember(): AsyncGenerator<FeedEvent, void> {
     const { signal, onFailover } = this.options;
     while (!signal?.aborted) {
       const before = this.#last;
@@ -95,7 +110,7 @@ export class Feed {
 
   get #nextHeight(): bigint | undefined {
     if (this.#last) return this.#last.certified.header.height + 1n;
-    return this.options.fromHeight === 0n ? 1n : this.options.fromHeight;
+    return this.#firstHeight === 0n ? 1n : this.#firstHeight;
   }
 
   /** Gives what one member has, and returns why that ended. */
@@ -110,18 +125,20 @@ export class Feed {
     const scope = new Scope(signal);
     try {
       const opening = open(url, `/v1/feed?headers_only=${headersOnly}${from}`, scope.signal);
-      const response = await within(silenceMs, opening);
+      const lag = new Lag(silenceMs);
+      const wait = <T>(work: (timeoutMs: number) => Promise<T>) =>
+        lag.wait(this.#nextHeight, this.newest.header?.height ?? 0n, work);
+      const response = await wait((timeoutMs) => within(timeoutMs, opening));
       const source = response && new Source(this.#parse(response), checkEveryMs);
-      // Time spent getting lines puts a member behind, and only log time makes up for it.
-      for (let behindMs = 0; source && behindMs < silenceMs;) {
-        const [start, before] = [performance.now(), this.#last];
-        const lines = await source.take(silenceMs - behindMs);
-        behindMs += performance.now() - start;
+      while (source) {
+        const before = this.#last;
+        const lines = await wait((timeoutMs) => source.take(timeoutMs));
+        if (!lines) break;
         for await (const event of this.#verify(lines)) {
           scope.signal.throwIfAborted();
           yield event;
         }
-        behindMs = Math.max(behindMs - this.#logMsSince(before), 0);
+        lag.credit(this.#logMsSince(before));
       }
       return new Refusal("stalled", "The feed is silent, or falls behind.");
     } catch (error) {
@@ -212,6 +229,44 @@ export class Feed {
     if (evidence) return new ForkError(evidence);
     const { height } = batch.certified.header;
     return new Refusal("gap", `The feed gave height ${height} in place of ${this.#nextHeight}.`);
+  }
+}
+
+/**
+ * How long to wait for one member. It must keep pace with log time, and soon deliver any batch that
+ * another has proved to be certified. Only waiting counts, so a slow reader is not held against it.
+ */
+class Lag {
+  #paceLeftMs: number;
+  /** A certified height that the feed lacks, and the time left to deliver it. */
+  #target: { height: bigint; leftMs: number } | undefined;
+
+  constructor(readonly limitMs: number) {
+    this.#paceLeftMs = limitMs;
+  }
+
+  /** Runs `work` with the time that is left, or gives `undefined` if none is. */
+  async wait<T>(
+    next: bigint | undefined,
+    certified: bigint,
+    work: (timeoutMs: number) => Promise<T>,
+  ): Promise<T | undefined> {
+    if (next !== undefined && next > (this.#target?.height ?? 0n)) {
+      const leftMs = this.limitMs / 4;
+      this.#target = next <= certified ? { height: certified, leftMs } : undefined;
+    }
+    const leftMs = Math.min(this.#paceLeftMs, this.#target?.leftMs ?? Infinity);
+    if (leftMs <= 0) return undefined;
+    const start = performance.now();
+    const result = await work(leftMs);
+    const waitedMs = performance.now() - start;
+    this.#paceLeftMs -= waitedMs;
+    if (this.#target) this.#target.leftMs -= waitedMs;
+    return result;
+  }
+
+  credit(logMs: number): void {
+    this.#paceLeftMs = Math.min(this.#paceLeftMs + logMs, this.limitMs);
   }
 }
 

@@ -2,10 +2,32 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { Client, ForkError, verifyEvidence, verifyPreconfirmation } from "@larkspur/sdk";
+import {
+  Client,
+  ForkError,
+  verifyBatch,
+  verifyEvidence,
+  verifyPreconfirmation,
+} from "@larkspur/sdk";
 
-import { base64, floods, freezes, refuses, repeats, serve } from "./fakes.js";
+import {
+  answers,
+  base64,
+  floods,
+  freezes,
+  refuses,
+  nonsense,
+  repeats,
+  serve as serveAll,
+} from "./fakes.js";
 import { committees, vector } from "./vectors.js";
+
+/** A request for a member's status goes to its behaviour's `status`, if it has one. */
+function serve(t, ...behaviours) {
+  const routed = (behave) => (response, url) =>
+    (url.pathname === "/v1/status" ? (behave.status ?? nonsense) : behave)(response, url);
+  return serveAll(t, ...behaviours.map(routed));
+}
 
 const committee = committees.of_4;
 const NAMES = ["five entries", "empty", "vouched for", "forced entries and a void slot"];
@@ -91,6 +113,49 @@ test("a member cannot hold the feed by sending each batch just before its silenc
   };
   const { heights, failovers } = await follow(t, [drips, honest], { silenceMs: 1_000 });
   assert.deepEqual([heights, failovers[0]], [[1, 2, 3, 4], "stalled"]);
+});
+
+const headerOf = (batch) => verifyBatch(committee, batch).certified;
+/** `behaviour`, with this certified header in its status. */
+const showing = (bytes, behaviour) =>
+  Object.assign((...call) => behaviour(...call), {
+    status: answers({ certified: { certified_header: base64(bytes) } }),
+  });
+/** It sends the log a batch a second, which is within a `silenceMs` of 5 s. */
+const replays = (response) => {
+  const left = [...log];
+  const timer = setInterval(() => sendsBatches(...left.splice(0, 1))(response), 1_000);
+  response.on("close", () => clearInterval(timer));
+};
+
+test("a member is left when another proves that it is ahead", async (t) => {
+  const ahead = showing(headerOf(log[3]).bytes, honest);
+  const { heights, failovers } = await follow(t, [replays, ahead], { silenceMs: 5_000 });
+  assert.deepEqual({ heights, failovers }, { heights: [1, 2, 3, 4], failovers: ["stalled"] });
+});
+
+test("a claim to be ahead without a certificate moves no feed", async (t) => {
+  const { bytes } = headerOf(log[3]);
+  const boasts = showing(bytes.with(32, bytes[32] + 1), honest);
+  const { heights, failovers } = await follow(t, [replays, boasts], { silenceMs: 5_000 });
+  assert.deepEqual({ heights, failovers }, { heights: [1, 2, 3, 4], failovers: [] });
+});
+
+test("a member cannot start a feed of the newest at an old batch", async (t) => {
+  const startsOld = showing(headerOf(log[0]).bytes, sendsBatches(...log));
+  const { urls } = await serve(t, startsOld, showing(headerOf(log[2]).bytes, honest));
+  const client = new Client(committee, { memberUrls: urls });
+  const feed = client.follow();
+  const { header } = (await feed.next()).value;
+  await feed.return();
+  assert.equal(header.height, 3n);
+
+  // With the clock stopped at 0, only the certified header tells the time.
+  let nowMs = 0;
+  t.mock.method(Date, "now", () => nowMs);
+  assert.equal(client.stalenessMs(header.logTimeMs - 7n), 7);
+  nowMs = Number(header.logTimeMs) + 9;
+  assert.equal(client.stalenessMs(header.logTimeMs), 9);
 });
 
 test("a reader's own pauses are not held against the member", async (t) => {

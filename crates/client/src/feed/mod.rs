@@ -1,17 +1,23 @@
-//! Following the log. `reader` finds a source and leaves it when it fails; `cursor` decides what
+//! Following the log. `reader` finds a source and leaves it when it fails; `lag` decides how
+//! long to wait for it; `staleness` learns how far the other sources have got; `cursor` decides what
 //! may come next; `settlement` compares the ledger's rounds with what was given.
 
 mod cursor;
+mod lag;
 mod reader;
 mod settlement;
+mod staleness;
 
-use std::sync::Arc;
+use std::{future::pending, sync::Arc};
 
+use futures::FutureExt;
 use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Position};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::reader::{Extent, Item, Reader};
+pub use self::staleness::IN_SYNC_WITHIN;
+pub(crate) use self::staleness::NewestSeen;
 use crate::{Client, Error};
 
 /// How many updates are read ahead of the caller. Beyond it, the source is made to wait.
@@ -20,7 +26,7 @@ const READ_AHEAD: usize = 4;
 /// Where a feed starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
-    /// At the newest batch that the first source has.
+    /// At the newest batch that any of f+1 sources has.
     Newest,
     /// At this height. To resume, give the one after the last that you handled.
     Height(Height),
@@ -75,7 +81,20 @@ impl Client {
 
     fn feed<T: Item>(&self, start: Start, extent: Extent) -> Feed<T> {
         let (sender, updates) = mpsc::channel(READ_AHEAD);
-        let reader = self.runtime.spawn(Reader::new(self.clone(), start, extent, sender).run());
+        let client = self.clone();
+        let reader = self.runtime.spawn(async move {
+            if extent == Extent::Settled {
+                return Reader::new(client, start, extent, sender).run().await;
+            }
+            let start = match start {
+                Start::Newest => client.survey_newest().await.map_or(start, Start::Height),
+                _ => start,
+            };
+            tokio::select! {
+                () = Reader::new(client.clone(), start, extent, sender).run() => {}
+                () = client.poll_sources().then(|()| pending()) => {}
+            }
+        });
         Feed { updates, failure: None, _reader: AbortOnDropHandle::new(reader) }
     }
 }

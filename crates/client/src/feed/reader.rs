@@ -12,18 +12,18 @@ use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
 };
-use tonic::Streaming;
+use tonic::{Response, Streaming};
 
 use super::{
-    Start, Update,
+    IN_SYNC_WITHIN, Start, Update,
     cursor::{Cursor, Step},
+    lag::Lag,
     settlement::Settlement,
 };
-use crate::{Client, Error, certificates::off_thread, error::answer};
+use crate::{Client, Error, certificates::off_thread};
 
-/// How far a source may fall behind log time while we wait for it. An idle committee still
-/// certifies a batch every second, so this detects both a stalled source and a deliberately slow one.
-const LAG_LIMIT: Duration = Duration::from_millis(2_500);
+/// How far a source may fall behind log time while we wait for it.
+const LAG_LIMIT: Duration = IN_SYNC_WITHIN;
 /// The limit doubles, up to this, after each pass over the sources that ends in a timeout and no
 /// batch, in case the slow link is our own.
 const MAX_LAG_LIMIT: Duration = Duration::from_secs(40);
@@ -79,6 +79,8 @@ pub struct Reader<T> {
     /// The last failure of a server since the feed advanced, for the warning.
     server_failure: Option<Error>,
     lag_limit: Duration,
+    /// Whether it has warned that others are ahead, since it was last in sync.
+    has_warned_stale: bool,
 }
 
 impl<T: Item> Reader<T> {
@@ -99,11 +101,13 @@ impl<T: Item> Reader<T> {
             failed,
             server_failure: None,
             lag_limit: LAG_LIMIT,
+            has_warned_stale: false,
         }
     }
 
     pub async fn run(mut self) {
         let (mut pruned, mut timed_out, mut has_warned) = (false, false, false);
+        let mut pass_began_at = self.cursor.log_time_ms();
         loop {
             let wants_server = self.extent == Extent::Certified && !pruned;
             let server = if wants_server { self.nearest_server().await } else { None };
@@ -125,7 +129,8 @@ impl<T: Item> Reader<T> {
             if let Some(server) = server {
                 self.failed.insert(server);
                 self.server_failure = Some(error);
-            } else if advanced {
+            } else if self.cursor.log_time_ms() != pass_began_at {
+                pass_began_at = self.cursor.log_time_ms();
                 self.failed.clear();
             } else if wants_server || self.extent == Extent::Settled {
                 if !std::mem::replace(&mut has_warned, true) {
@@ -181,15 +186,15 @@ impl<T: Item> Reader<T> {
 
     /// Reads until the source fails, or until the cursor asks to go back to a height.
     async fn read(&mut self, source: Source, from: Option<From>) -> Result<Height, Error> {
-        let mut call = self.call(source, from).await?;
-        let (mut lag_left, mut round_sent) = (self.lag_limit, Round(0));
+        let (mut lag, mut round_sent) = (Lag::new(self.lag_limit), Round(0));
+        let opening = Self::call(self.client.clone(), source, from);
+        let mut call = self.wait(source, &mut lag, opening).await??.into_inner();
         loop {
-            // The settled log stands still for a whole round.
-            let limit = if self.extent == Extent::Settled { Duration::MAX } else { lag_left };
-            let asked_at = Instant::now();
-            let response =
-                timeout(limit, call.message()).await.map_err(|_| Error::timed_out())??;
-            lag_left = lag_left.saturating_sub(asked_at.elapsed());
+            let response = match self.extent {
+                Extent::Certified => self.wait(source, &mut lag, call.message()).await??,
+                // The settled log stands still for a whole round.
+                Extent::Settled => call.message().await?,
+            };
             let before = self.cursor.log_time_ms();
             match response.and_then(|response| response.item).ok_or_else(Error::stream_ended)? {
                 follow_response::Item::FinalRound(bytes) => {
@@ -205,33 +210,53 @@ impl<T: Item> Reader<T> {
                 }
             }
             if let Some(after) = self.cursor.log_time_ms() {
-                let gained =
-                    before.map_or(LAG_LIMIT, |before| Duration::from_millis(after - before));
-                lag_left = self.lag_limit.min(lag_left.saturating_add(gained));
+                lag.credit(before.map_or(LAG_LIMIT, |it| Duration::from_millis(after - it)));
+                self.has_warned_stale &= self.client.staleness(after) > IN_SYNC_WITHIN;
             }
             // The ledger is up to a round behind the members, so it only fills in for them.
             let has_all_settled = self.cursor.next_height() > Some(self.settled.1);
             if source == Source::Ledger && self.extent == Extent::Certified && has_all_settled {
                 return Err(Refusal::new(Code::NotFound, "the next batch is not settled").into());
             }
-            if lag_left.is_zero() && self.extent == Extent::Certified {
-                return Err(Error::timed_out());
-            }
         }
     }
 
+    /// Waits for a source for as long as `lag` allows, and charges it that time.
+    async fn wait<R>(
+        &mut self,
+        source: Source,
+        lag: &mut Lag,
+        answer: impl Future<Output = R>,
+    ) -> Result<R, Error> {
+        let certified = self.client.network.newest_seen.borrow().height;
+        let has_rivals = source != Source::Ledger && self.client.network.feed_sources.len() > 1;
+        if has_rivals && let Some(next) = self.cursor.next_height() {
+            lag.update_target(next, certified);
+        }
+        if !lag.left().is_zero() {
+            let asked_at = Instant::now();
+            let answer = timeout(lag.left(), answer).await;
+            lag.charge(asked_at.elapsed());
+            if let Ok(answer) = answer {
+                return Ok(answer);
+            }
+        }
+        if lag.has_missed_target() && !std::mem::replace(&mut self.has_warned_stale, true) {
+            let staleness = self.cursor.log_time_ms().map(|it| self.client.staleness(it));
+            tracing::warn!(?source, ?staleness, %certified, "others are ahead; trying another source");
+        }
+        Err(Error::timed_out())
+    }
+
     async fn call(
-        &self,
+        client: Client,
         source: Source,
         from: Option<From>,
-    ) -> Result<Streaming<v1::FollowResponse>, Error> {
-        let (network, limit) = (&self.client.network, self.lag_limit);
+    ) -> tonic::Result<Response<Streaming<v1::FollowResponse>>> {
         let request = v1::FollowRequest { from, headers_only: T::HEADERS_ONLY };
         match source {
-            Source::Server(server) => {
-                answer(limit, network.feed_sources[server].clone().follow(request)).await
-            }
-            Source::Ledger => answer(limit, network.ledger.clone().follow(request)).await,
+            Source::Server(it) => client.network.feed_sources[it].clone().follow(request).await,
+            Source::Ledger => client.network.ledger.clone().follow(request).await,
         }
     }
 

@@ -1,4 +1,8 @@
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::atomic::Ordering,
+    time::{Duration, SystemTime},
+};
 
 use larkspur_client::{Contradiction, Error, Feed, Start, Update};
 use larkspur_proof::{Batch, Entries, Height, Position, Round};
@@ -59,6 +63,52 @@ async fn a_member_cannot_hold_the_feed_by_starting_long_before_the_position() {
     grow(&stage, &stage.chain, 0..70);
     let start = Start::Position(Position::default().plus(139));
     assert_eq!(heights(&mut stage.client().await.follow(start), 1).await, Ok(vec![70]));
+}
+
+/// At the replayers' pace, the last batch would come after 100 s.
+#[tokio::test]
+async fn the_feed_leaves_members_that_replay_the_true_log_late() {
+    let stage = Stage::new(&[Replayer, Replayer, Honest, Honest]).await;
+    grow(&stage, &stage.chain, 0..100);
+    let mut feed = stage.client().await.follow(Start::Height(Height(1)));
+    assert_eq!(eventually(heights(&mut feed, 100)).await, Ok((1..=100).collect()));
+}
+
+#[tokio::test]
+async fn a_member_cannot_start_a_feed_of_the_newest_at_an_old_batch() {
+    let stage = Stage::new(&[Replayer, Honest, Honest, Honest]).await;
+    grow(&stage, &stage.chain, 0..10);
+    assert_eq!(heights(&mut stage.client().await.follow(Start::Newest), 1).await, Ok(vec![10]));
+}
+
+/// The feed lasts for long enough to poll every member twice.
+#[tokio::test]
+async fn a_claim_to_be_ahead_without_a_certificate_moves_no_feed() {
+    let stage = Stage::new(&[Boaster, Honest, Honest, Honest]).await;
+    stage.chain.certify(&[]);
+    let client = stage.client().await;
+    assert!(client.source_status(0).await.is_err());
+    let mut feed = client.follow(Start::Height(Height(1)));
+    for height in 1..=8 {
+        assert_eq!(heights(&mut feed, 1).await, Ok(vec![height]));
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        stage.chain.certify_after(2_500, &[]);
+    }
+    let opened = stage.members[1..].iter().map(|it| it.feeds_opened.load(Ordering::SeqCst));
+    assert_eq!(opened.sum::<usize>(), 1);
+}
+
+#[tokio::test]
+async fn staleness_goes_by_the_clock_or_by_a_later_certified_header() {
+    let stage = Stage::new(&[Boaster, Honest, Honest, Honest]).await;
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let (client, hour) = (stage.client().await, Duration::from_secs(3_600));
+    assert!(client.staleness(now_ms - 3_600_000) >= hour);
+
+    stage.chain.set_log_time(now_ms + 3_600_000 - 1);
+    stage.chain.certify(&[]);
+    assert!(client.source_status(0).await.is_err() && client.staleness(now_ms) < hour);
+    assert!(client.source_status(1).await.is_ok() && client.staleness(now_ms) == hour);
 }
 
 #[tokio::test]

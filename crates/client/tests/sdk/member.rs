@@ -17,7 +17,7 @@ use larkspur_api::{
     v1::{self, follow_response::Item},
 };
 use larkspur_proof::{
-    Batch, Digest, FinalRound, Position, Transaction, codec::Codec, fixtures::Fixture,
+    Batch, Digest, FinalRound, Height, Position, Transaction, codec::Codec, fixtures::Fixture,
 };
 use tokio::time::sleep;
 use tonic::{Request, Response, Result, Status, Streaming};
@@ -53,6 +53,10 @@ pub enum Behaviour {
     Lax,
     /// Its feed starts at height 1, whatever was asked, and goes at the pace of log time.
     Dawdler,
+    /// Its feed goes at the pace of log time, and its status has the first batch as its newest.
+    Replayer,
+    /// Its status has a far higher header, which no quorum signed. It refuses feeds.
+    Boaster,
     /// Its feed is one true round, over and over.
     Repeater,
     /// Answers with a refusal of no transaction.
@@ -64,6 +68,7 @@ pub enum Behaviour {
 #[derive(Clone)]
 pub struct Member {
     pub received: Arc<AtomicUsize>,
+    pub feeds_opened: Arc<AtomicUsize>,
     fixture: Arc<Fixture>,
     chain: Arc<Chain>,
     behaviour: Behaviour,
@@ -72,7 +77,7 @@ pub struct Member {
 impl Member {
     pub fn new(fixture: &Fixture, chain: &Arc<Chain>, behaviour: Behaviour) -> Self {
         let (fixture, chain) = (Arc::new(fixture.clone()), chain.clone());
-        Self { received: Arc::default(), fixture, chain, behaviour }
+        Self { received: Arc::default(), feeds_opened: Arc::default(), fixture, chain, behaviour }
     }
 
     fn answer(&self, first: u64, request: v1::SubmitRequest) -> Result<v1::SubmitResponse> {
@@ -189,6 +194,7 @@ impl v1::member_server::Member for Member {
     ) -> Result<Response<Self::FollowStream>> {
         let (request, chain) = (request.into_inner(), self.chain.clone());
         let start = chain.start(&request);
+        self.feeds_opened.fetch_add(1, Ordering::SeqCst);
         let heights = match self.behaviour {
             Behaviour::Pruner if start < 4 => return Err(Code::Pruned.into()),
             Behaviour::Mute => stream::iter(start..start + 2).chain(stream::pending()).boxed(),
@@ -198,6 +204,11 @@ impl v1::member_server::Member for Member {
                 let wait = |height| sleep(Duration::from_secs(1)).map(move |()| height);
                 stream::iter(1..).then(wait).boxed()
             }
+            Behaviour::Replayer => {
+                let wait = |height| sleep(Duration::from_secs(1)).map(move |()| height);
+                stream::iter(if request.from.is_some() { start } else { 1 }..).then(wait).boxed()
+            }
+            Behaviour::Boaster => return Err(Code::Stalled.into()),
             Behaviour::Repeater => {
                 let round = Ledger::new(&self.fixture).round();
                 return Ok(repeat(Item::FinalRound(round.to_bytes().into())));
@@ -233,6 +244,15 @@ impl v1::member_server::Member for Member {
         match self.behaviour {
             Behaviour::Forger if !self.chain.batches.borrow().is_empty() => {
                 status.certified_header = self.forged_batch().certified.to_bytes().into();
+            }
+            Behaviour::Replayer => {
+                status.certified_header =
+                    self.chain.batches.borrow()[0].certified.to_bytes().into();
+            }
+            Behaviour::Boaster => {
+                let mut forged = (*self.chain.batches.borrow()[0].certified).clone();
+                (forged.header.height, forged.header.log_time_ms) = (Height(1 << 20), 1 << 50);
+                status.certified_header = forged.to_bytes().into();
             }
             Behaviour::RoundForger => status.final_round = self.forged_round().to_bytes().into(),
             Behaviour::Stranger => status.fingerprint = Digest::ZERO.to_bytes().into(),

@@ -66,6 +66,26 @@ async fn it_serves_its_log_again_after_a_restart_and_takes_no_transactions() {
     assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["code"], "read_only");
 }
 
+/// Its newest batch is ahead of its clock, as if that were slow.
+#[tokio::test]
+async fn it_is_not_in_sync_while_a_source_proves_that_it_is_behind() {
+    let (mut stage, mut ours) = follower_stage().await;
+    ours.log.last.log_time_ms = now_ms() + 3_600_000;
+    stage.serve(0..4, ours.add(0..0));
+    stage.start();
+    stage.until_status("refusing", Value::Null).await;
+    for _ in 0..10 {
+        ours.add(0..0);
+    }
+    // A feed that is already open would bring it the batches.
+    stage.until_height(Height(1)).await;
+    stage.stop();
+    stage.show(0..4, &ours);
+    stage.start();
+    stage.until_status("staleness_ms", 10_000.into()).await;
+    assert_eq!(stage.http("GET /readyz", b"").await.0, 503);
+}
+
 #[tokio::test]
 async fn a_follower_follows_a_follower() {
     let (mut stage, mut ours) = follower_stage().await;

@@ -26,6 +26,7 @@ from ._ledger import (
     SettlementProof,
 )
 from ._members import Members, Options
+from ._newest import Newest
 from ._rpc import Server, as_refusal
 from ._submit import Outcome, Submission
 from ._transaction import Transaction
@@ -53,6 +54,7 @@ class Client:
         ledger_url = options.ledger_url or committee.ledger_url
         self._ledger = Server(ledger_url, "Ledger", options.root_certificates)
         self._members = Members(self.verifier, options)
+        self._newest = Newest(self._members)
         self._has_room = asyncio.Event()
         self._turn_to_wait = asyncio.Lock()
         self._in_flight: dict[Submission | BulkSubmission, int] = {}
@@ -68,6 +70,7 @@ class Client:
         """Cancels what is still in flight. Those transactions may yet be sequenced."""
         for submission in self._in_flight:
             submission.outcome.cancel()
+        self._newest.close()
         await self._members.close()
         await self._ledger.channel.close()
 
@@ -165,13 +168,23 @@ class Client:
         Raises `SafetyViolation` at a fork, or if a round of the ledger settles another log. Raises
         `Refusal` if the start is pruned, or no member serves anything for `deadline_s`.
         """
-        return Feed(self._members, self.verifier.batch, False, start).items()
+        return Feed(self._members, self._newest, self.verifier.batch, False, start).items()
 
     def follow_headers(
         self, start: int | CertifiedHeader | None = None
     ) -> AsyncGenerator[CertifiedHeader, None]:
         """Like `follow`, without the transactions."""
-        return Feed(self._members, self.verifier.certified_header, True, start).items()
+        verify = self.verifier.certified_header
+        return Feed(self._members, self._newest, verify, True, start).items()
+
+    def staleness_s(self, log_time_ms: int) -> float:
+        """How far behind a reader is whose last batch has this log time.
+
+        It is measured against this machine's clock, or against the newest header that a member has
+        proved to be certified if that is later. So no member can make it smaller.
+        """
+        present_ms = max(time.time() * 1000, self._newest.log_time_ms)
+        return max(present_ms - log_time_ms, 0) / 1000
 
     async def force(self, transaction: Transaction) -> ForcedReceipt | SettlementProof:
         """Sends a transaction past the committee. Raises `Refusal`; to call it again is safe."""

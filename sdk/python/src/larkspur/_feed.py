@@ -13,6 +13,7 @@ from ._chain import Batch, CertifiedHeader
 from ._errors import Refusal, SafetyViolation
 from ._evidence import Claim, Evidence
 from ._members import Members
+from ._newest import Newest
 from ._rpc import as_refusal
 from ._settlement import Settlement
 from .v1.common_pb2 import FollowRequest, FollowResponse
@@ -27,11 +28,13 @@ class Feed(Generic[Item]):
     def __init__(
         self,
         members: Members,
+        newest: Newest,
         verify: Callable[[bytes], Item],
         headers_only: bool,
         start: int | CertifiedHeader | None,
     ) -> None:
         self._members = members
+        self._newest = newest
         self._verify: Callable[[bytes], Item] = verify
         self._headers_only = headers_only
         self._last = start if isinstance(start, CertifiedHeader) else None
@@ -43,6 +46,13 @@ class Feed(Generic[Item]):
             self._settlement.add_header(self._last)
 
     async def items(self) -> AsyncGenerator[Item, None]:
+        self._height = self._height or await self._newest.survey()
+        with self._newest.polling():
+            async with aclosing(self._from_any_member()) as items:
+                async for item in items:
+                    yield item
+
+    async def _from_any_member(self) -> AsyncGenerator[Item, None]:
         members = self._members
         served_at = time.monotonic()
         while True:
@@ -71,14 +81,20 @@ class Feed(Generic[Item]):
         call = follow(request.SerializeToString())
         # Waiting puts a member behind, and only log time makes up for it. So neither rounds nor a
         # drip of batches can fill a silence.
-        behind_s = 0.0
+        behind_s, limit_s = 0.0, self._members.options.silence_s
+        # A height that another member has proved to be certified, and the time left to deliver it.
+        target, target_left_s = 0, math.inf
         try:
             while True:
+                if self._height and self._height > target:
+                    target = self._newest.height
+                    target_left_s = limit_s / 4 if self._height <= target else math.inf
                 with as_refusal():
                     asked_at = time.monotonic()
-                    async with asyncio.timeout(self._members.options.silence_s - behind_s):
+                    async with asyncio.timeout(min(limit_s - behind_s, target_left_s)):
                         data = await self._next_batch(call)
-                    behind_s += time.monotonic() - asked_at
+                    waited_s = time.monotonic() - asked_at
+                    behind_s, target_left_s = behind_s + waited_s, target_left_s - waited_s
                     item = self._verify(data)
                 certified = item if isinstance(item, CertifiedHeader) else item.certified
                 behind_s = max(behind_s - self._log_s_until(certified), 0)
