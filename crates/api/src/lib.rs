@@ -29,6 +29,11 @@ pub const MAX_SUBMIT_BYTES: usize = 1 << 20;
 /// The largest of all other messages: the largest batch, with room to spare for its framing.
 pub const MAX_MESSAGE_BYTES: usize = Batch::MAX_BYTES + (1 << 20);
 
+/// A `Submit` call with this key in its metadata gets heartbeats while it is owed an answer.
+pub const HEARTBEATS_HEADER: &str = "larkspur-heartbeats";
+/// A heartbeat comes this long after the response before it, and never sooner.
+pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(40);
+
 impl v1::SubmitRequest {
     /// A request that submits these transactions, and leaves the stream's token as it is.
     pub fn of(transactions: Vec<prost::bytes::Bytes>) -> Self {

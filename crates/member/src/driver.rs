@@ -178,6 +178,9 @@ impl<E: Engine> Driver<E> {
         for input in inputs {
             if let Some(event) = self.background.intercept(input.event) {
                 self.gateway.stages().note_event(self.me, &event, began.into_std());
+                if let Event::Message(peer, _) = event {
+                    self.gateway.heard_from(peer, began);
+                }
                 self.replica.handle(event, now);
             }
         }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use larkspur_api::Refusal;
+use larkspur_api::{HEARTBEAT_INTERVAL, Refusal};
 use larkspur_proof::{MemberId, Transaction};
 
 use super::pending::Ticket;
@@ -20,11 +20,11 @@ const MIN_WINDOW: usize = 64;
 const MIN_REST: Duration = Duration::from_millis(100);
 /// A member cannot talk us into leaving it alone for longer.
 const MAX_REST: Duration = Duration::from_secs(1);
-/// Both double with each strike.
+/// Both double with each failure.
 const REOPEN_AFTER: Duration = Duration::from_millis(50);
 const BAN_FOR: Duration = Duration::from_millis(500);
-const MAX_STRIKES: u32 = 5;
-/// Strikes are forgotten after this long without one.
+const MAX_BACKOFF: u32 = 32;
+/// Failures are forgotten after this long without one.
 const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,18 +43,26 @@ pub enum State {
 pub struct Attempt {
     pub ticket: Ticket,
     pub sent_at: Instant,
-    /// A second copy, sent to learn something. If it fails, nothing is sent in its place.
-    pub spare: bool,
+    pub role: Role,
 }
 
-/// How things stood when a trial began, and when it ends.
-pub struct Trial {
-    /// The number of the member's oldest unanswered attempt.
-    pub oldest: u64,
-    /// How many transactions each member had confirmed.
-    pub confirmed: Vec<u64>,
-    /// On the watchdog's clock.
-    pub deadline: Duration,
+/// Why a member has a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The submission relies on it. If it fails, the transaction is sent elsewhere.
+    Primary,
+    /// It was the primary, until its member came under suspicion. Its answer still counts.
+    Hedged,
+    /// A copy that tests the member. Its answer counts too.
+    Probe,
+}
+
+/// What the rules of `hedging` say of a member now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Good,
+    Silent,
+    Late,
 }
 
 pub struct Link {
@@ -67,7 +75,14 @@ pub struct Link {
     /// By their numbers in the session.
     pub attempts: BTreeMap<u64, Attempt>,
     pub round_trip: Duration,
-    pub trial: Option<Trial>,
+    pub health: Health,
+    /// When the session last had an answer or a heartbeat.
+    pub heard_at: Option<Instant>,
+    pub confirmed_at: Option<Instant>,
+    /// Since when it has held a transaction that a much newer one has overtaken.
+    pub overtaken_at: Option<Instant>,
+    /// No attempt with a lower number is a primary that anyone waits for.
+    pub hedged_below: u64,
     next_number: u64,
     /// The most attempts at once. Beyond it, transactions go elsewhere or wait.
     window: usize,
@@ -76,8 +91,9 @@ pub struct Link {
     resting_until: Instant,
     /// From then on it is probed, and its next confirmation restores our trust.
     banned_until: Option<Instant>,
-    strikes: u32,
-    struck_at: Instant,
+    /// What [`REOPEN_AFTER`] and [`BAN_FOR`] were last multiplied by.
+    backoff: u32,
+    failed_at: Option<Instant>,
 }
 
 impl Link {
@@ -89,14 +105,18 @@ impl Link {
             outbox: Vec::new(),
             attempts: BTreeMap::new(),
             round_trip: Duration::ZERO,
-            trial: None,
+            health: Health::Good,
+            heard_at: None,
+            confirmed_at: None,
+            overtaken_at: None,
+            hedged_below: 0,
             next_number: 0,
             window: QUORUM_HOLDS / quorum,
             max_window: QUORUM_HOLDS / quorum,
             resting_until: now,
             banned_until: None,
-            strikes: 0,
-            struck_at: now,
+            backoff: 1,
+            failed_at: None,
         }
     }
 
@@ -107,6 +127,30 @@ impl Link {
 
     pub fn is_banned(&self) -> bool {
         self.banned_until.is_some()
+    }
+
+    /// Whether nothing speaks against it.
+    pub fn is_trusted(&self) -> bool {
+        self.state == State::Open && self.health == Health::Good && !self.is_banned()
+    }
+
+    /// Whether it is trusted, and has not missed a heartbeat. An idle one soon stops being so.
+    pub fn is_responsive(&self, now: Instant) -> bool {
+        self.is_trusted() && self.heard_at.is_some_and(|at| now - at <= HEARTBEAT_INTERVAL * 5 / 4)
+    }
+
+    pub fn oldest_sent_at(&self) -> Option<Instant> {
+        self.attempts.first_key_value().map(|(_, oldest)| oldest.sent_at)
+    }
+
+    /// A member that turns late is banned at once, or it could escape by answering after the copies.
+    pub fn set_health(&mut self, health: Health, now: Instant) {
+        if mem::replace(&mut self.health, health) != health {
+            tracing::debug!(member = %self.member, ?health, held = self.attempts.len());
+            if health == Health::Late {
+                self.ban(now);
+            }
+        }
     }
 
     /// Whether it has neither answered nor failed yet.
@@ -154,6 +198,7 @@ impl Link {
     /// The member confirmed `count` transactions. The window doubles in one wait.
     pub fn confirmed(&mut self, count: usize, now: Instant) {
         self.window = self.max_window.min(self.window + count);
+        self.confirmed_at = Some(now);
         if self.banned_until.take_if(|until| now >= *until).is_some() {
             tracing::debug!(member = %self.member, "the member confirms again");
         }
@@ -172,18 +217,23 @@ impl Link {
 
     /// Ends the session, bans the member for a while, and returns what it had not answered.
     pub fn close(&mut self, now: Instant) -> BTreeMap<u64, Attempt> {
-        if now > self.struck_at + FORGIVE_AFTER {
-            self.strikes = 0;
+        if self.health != Health::Late {
+            self.ban(now);
         }
-        let backoff = 1 << self.strikes;
-        // A member that was merely unreachable is probed as soon as it is back.
-        let ban_for = if self.state == State::Open { BAN_FOR * backoff } else { Duration::ZERO };
-        self.banned_until = self.banned_until.max(Some(now + ban_for));
-        self.state = State::Closed { until: now + REOPEN_AFTER * backoff };
-        (self.strikes, self.struck_at) = (MAX_STRIKES.min(self.strikes + 1), now);
-        (self.next_number, self.trial) = (0, None);
+        self.state = State::Closed { until: now + REOPEN_AFTER * self.backoff };
+        (self.next_number, self.hedged_below) = (0, 0);
+        (self.health, self.heard_at, self.overtaken_at) = (Health::Good, None, None);
         self.outbox.clear();
         mem::take(&mut self.attempts)
+    }
+
+    fn ban(&mut self, now: Instant) {
+        let is_repeat = self.failed_at.replace(now).is_some_and(|at| now - at <= FORGIVE_AFTER);
+        self.backoff = if is_repeat { MAX_BACKOFF.min(self.backoff * 2) } else { 1 };
+        // A member that was merely unreachable is probed as soon as it is back.
+        let ban_for =
+            if self.state == State::Open { BAN_FOR * self.backoff } else { Duration::ZERO };
+        self.banned_until = self.banned_until.max(Some(now + ban_for));
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! A `session` is one stream to one member, and verifies all that the member says on it. The
 //! `router` decides where each transaction goes and when it has ended; it keeps a `link` for each
-//! member, and `watchdog` holds its rules for noticing a member that has stopped confirming. Those
-//! three do no I/O and read no clock. The `driver` is the task that joins them to the sessions.
+//! member. Those two do no I/O and read no clock. The `driver` is the task that joins them to the
+//! sessions.
 
 mod driver;
 mod link;
@@ -12,7 +12,6 @@ mod router;
 mod session;
 mod submission;
 mod submitter;
-mod watchdog;
 
 pub(crate) use self::driver::Driver;
 pub use self::{

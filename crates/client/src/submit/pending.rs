@@ -19,10 +19,8 @@ pub struct Pending<T> {
     pub transaction: Transaction,
     pub route: Route,
     pub submitted_at: Instant,
-    /// When it was last sent, not counting spares.
-    pub placed_at: Instant,
     /// Since when it has been looking for a member that takes it.
-    pub homeless_since: Option<Instant>,
+    pub unplaced_since: Option<Instant>,
     /// The members that have it and have not answered.
     pub holders: MemberSet,
     /// The members that refused it in this pass over the committee.
@@ -31,7 +29,7 @@ pub struct Pending<T> {
     pub in_doubt: bool,
     pub last_refusal: Option<Code>,
     /// Who has said that it can never be taken, and why: at most one item for each member.
-    verdicts: Vec<(MemberId, Refusal)>,
+    final_refusals: Vec<(MemberId, Refusal)>,
 }
 
 impl<T> Pending<T> {
@@ -41,13 +39,12 @@ impl<T> Pending<T> {
             transaction,
             route,
             submitted_at: now,
-            placed_at: now,
-            homeless_since: None,
+            unplaced_since: None,
             holders: MemberSet::default(),
             refusers: MemberSet::default(),
             in_doubt: false,
             last_refusal: None,
-            verdicts: Vec::new(),
+            final_refusals: Vec::new(),
         }
     }
 
@@ -65,23 +62,24 @@ impl<T> Pending<T> {
     }
 
     /// Records a member's word that it can never be taken.
-    pub fn condemn(&mut self, member: MemberId, refusal: &Refusal) {
-        if !self.verdicts.iter().any(|&(earlier, _)| earlier == member) {
+    pub fn record_final_refusal(&mut self, member: MemberId, refusal: &Refusal) {
+        if !self.final_refusals.iter().any(|&(earlier, _)| earlier == member) {
             let is_short = refusal.message.len() <= MAX_MESSAGE_BYTES;
-            self.verdicts
+            self.final_refusals
                 .push((member, if is_short { refusal.clone() } else { refusal.code.into() }));
         }
     }
 
     /// The members whose answer a confirmation would contradict.
-    pub fn condemners(&self) -> impl Iterator<Item = MemberId> {
-        let denials = self.verdicts.iter().filter(|(_, it)| it.code != Code::AlreadySequenced);
+    pub fn final_refusers(&self) -> impl Iterator<Item = MemberId> {
+        let denials =
+            self.final_refusals.iter().filter(|(_, it)| it.code != Code::AlreadySequenced);
         denials.map(|&(member, _)| member)
     }
 
     /// The permanent refusal that more than `max_faulty` members agree on, and so an honest one.
     pub fn verdict(&self, max_faulty: usize) -> Option<Code> {
-        let codes = || self.verdicts.iter().map(|(_, refusal)| refusal.code);
+        let codes = || self.final_refusals.iter().map(|(_, refusal)| refusal.code);
         codes().find(|&code| codes().filter(|&other| other == code).count() > max_faulty)
     }
 
@@ -98,7 +96,7 @@ impl<T> Pending<T> {
     /// The members' own message is passed on only if all who gave `code` agree on it. It is then
     /// as true as the code is.
     fn explained(&self, code: Code) -> Refusal {
-        let said = self.verdicts.iter().map(|(_, it)| it).filter(|it| it.code == code);
+        let said = self.final_refusals.iter().map(|(_, it)| it).filter(|it| it.code == code);
         let mut messages = said.map(|refusal| &refusal.message);
         let agreed = messages.next().filter(|&first| messages.all(|other| other == first));
         agreed.map_or_else(|| code.into(), |message| Refusal::new(code, message.clone()))
@@ -122,7 +120,10 @@ mod tests {
         ] {
             let mut pending = Pending::new(transaction.clone(), Route::Nearest, (), Instant::now());
             for (member, message) in (0..).zip(messages) {
-                pending.condemn(MemberId(member), &Refusal::new(code, message.to_owned()));
+                pending.record_final_refusal(
+                    MemberId(member),
+                    &Refusal::new(code, message.to_owned()),
+                );
             }
             assert_eq!(
                 pending.given_up(code),

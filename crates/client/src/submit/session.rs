@@ -8,7 +8,7 @@ use std::{
 
 use hashbrown::HashMap;
 use larkspur_api::{
-    Channel, Code, MAX_SUBMIT_BYTES, Refusal,
+    Channel, Code, HEARTBEAT_INTERVAL, HEARTBEATS_HEADER, MAX_SUBMIT_BYTES, Refusal,
     v1::{self, member_client::MemberClient},
 };
 use larkspur_proof::{
@@ -16,6 +16,7 @@ use larkspur_proof::{
 };
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
+use tonic::metadata::MetadataValue;
 
 use crate::{Token, network::Network};
 
@@ -34,6 +35,8 @@ const PINGS_KEPT: usize = 16;
 pub enum Event {
     /// The member answered a ping. No transaction is sent before the first of these.
     Pong { round_trip: Duration, refusing: Option<Refusal> },
+    /// The member says that it is still at work on what it holds.
+    Heartbeat,
     /// Verified pre-confirmations, all of one batch.
     Confirmed(Vec<(u64, Preconfirmation)>),
     /// The member's word that it did not take these.
@@ -99,6 +102,7 @@ impl Session {
         self.ping(&mut round_trips).await?;
         let (requests, stream) = mpsc::channel(16);
         let mut call = tonic::Request::new(ReceiverStream::new(stream));
+        call.metadata_mut().insert(HEARTBEATS_HEADER, MetadataValue::from_static("1"));
         // A token that is not fit for a header goes in the first request, and is refused there.
         let shown = self.token().and_then(|token| {
             call.metadata_mut().insert("authorization", format!("Bearer {token}").parse().ok()?);
@@ -170,8 +174,17 @@ impl Session {
         call: tonic::Request<ReceiverStream<v1::SubmitRequest>>,
     ) -> Result<Infallible, Fault> {
         let mut member = self.member.clone().max_decoding_message_size(MAX_RESPONSE_BYTES);
+        let mut next_heartbeat_at = Instant::now();
         let mut responses = member.submit(call).await?.into_inner();
         while let Some(response) = responses.message().await? {
+            if response.confirmed.is_empty() && response.refused.is_empty() {
+                // Otherwise a member could keep the driver busy without end. The margin is for clocks.
+                if next_heartbeat_at > Instant::now() {
+                    return Err(Fault::Misbehaved("sent too many heartbeats"));
+                }
+                next_heartbeat_at += HEARTBEAT_INTERVAL / 2;
+                self.report(Event::Heartbeat).await;
+            }
             for batch in response.confirmed {
                 self.confirmed(batch).await?;
             }

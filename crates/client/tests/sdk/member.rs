@@ -61,6 +61,8 @@ pub enum Behaviour {
     Repeater,
     /// Answers with a refusal of no transaction.
     Babbler,
+    /// Answers with heartbeats, without pause.
+    Drummer,
     /// Refuses with a message of 4 MiB.
     Bloater,
 }
@@ -162,6 +164,10 @@ impl v1::member_server::Member for Member {
         &self,
         request: Request<Streaming<v1::SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStream>> {
+        if self.behaviour == Behaviour::Drummer {
+            let endless = stream::repeat(v1::SubmitResponse::default());
+            return Ok(Response::new(endless.map(Ok).boxed()));
+        }
         let (member, mut next) = (self.clone(), 0);
         let answers = request.into_inner().and_then(move |request| {
             let first = next;

@@ -200,7 +200,7 @@ async fn a_bad_signature_is_left_out_of_the_preconfirmation_of_its_id() {
 
 #[tokio::test]
 async fn an_empty_or_bloated_answer_ends_the_stream() {
-    for attacker in [Babbler, Bloater] {
+    for attacker in [Babbler, Bloater, Drummer] {
         let mut stage = Stage::new(&[attacker, Honest, Honest, Honest]).await;
         stage.options.deadline = Duration::from_secs(3_600);
         let client = stage.client().await;

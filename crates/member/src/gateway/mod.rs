@@ -7,7 +7,8 @@
 //! ```
 //!
 //! `credentials` says who a client is. `intake` runs `larkspur_protocol::admission`, which makes
-//! every decision about whom to refuse and whom to serve next.
+//! every decision about whom to refuse and whom to serve next. `heartbeats` says when a waiting client
+//! is told that this member still works.
 //! Look-ups, feeds and the explorer come from `larkspur_logserver`, which followers use too.
 
 mod admin;
@@ -15,6 +16,7 @@ mod answers;
 mod checker;
 mod credentials;
 mod grpc;
+mod heartbeats;
 mod http;
 mod intake;
 mod json;
@@ -49,7 +51,8 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::http::openapi_json;
 use self::{
-    credentials::Policy, intake::Intake, metrics::Metrics, shared::Shared, waiters::Waiters,
+    credentials::Policy, heartbeats::Contact, intake::Intake, metrics::Metrics, shared::Shared,
+    waiters::Waiters,
 };
 use crate::{Config, Status, stages::Stages};
 
@@ -122,6 +125,7 @@ impl Gateway {
             shares: Arc::new(Shares::new(config.limits.max_feeds)),
             intake: Arc::new(Intake::new(Load::lane_limit(&committee))),
             policy: Policy::new(committee.network(), &config.clients),
+            contact: Contact::new(&committee),
             waiters: Waiters::new(log.head()),
             metrics: Arc::new(Metrics::new(&mut registry)),
             runtime: runtime.handle().clone(),
@@ -157,6 +161,11 @@ impl Gateway {
 
     pub(crate) fn stages(&self) -> &Stages {
         &self.shared.metrics.stages
+    }
+
+    /// Says that the replica has handled a message from this peer, which heartbeats vouch for.
+    pub fn heard_from(&self, peer: MemberId, at: tokio::time::Instant) {
+        self.shared.contact.heard_from(peer, at);
     }
 
     /// Hands over the next certified batch. It does not wait for the answers to be made.

@@ -9,7 +9,8 @@ use tokio::{runtime::Handle, sync::watch};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    answers::Submission, credentials::Policy, intake::Intake, metrics::Metrics, waiters::Waiters,
+    answers::Submission, credentials::Policy, heartbeats::Contact, intake::Intake,
+    metrics::Metrics, waiters::Waiters,
 };
 use crate::Status;
 
@@ -22,6 +23,7 @@ pub(super) struct Shared {
     pub(super) shares: Arc<Shares>,
     pub(super) intake: Arc<Intake<Submission>>,
     pub(super) policy: Policy,
+    pub(super) contact: Contact,
     pub(super) waiters: Waiters,
     pub(super) log: Arc<Log>,
     pub(super) metrics: Arc<Metrics>,

@@ -26,13 +26,25 @@ pub(super) struct Stream {
     flow: Option<Flow>,
     received: u64,
     answered: u64,
+    /// When the next heartbeat is due, if the client has asked for them.
+    heartbeat_at: Option<tokio::time::Instant>,
 }
 
 impl Stream {
     pub(super) fn new(shared: Arc<Shared>, client: Arc<Client>, headers: &HeaderMap) -> Self {
         let answers = AnswerQueue::new(client, shared.intake.clone(), shared.metrics.clone());
         let credential = Credential::default();
-        let mut stream = Self { shared, answers, credential, flow: None, received: 0, answered: 0 };
+        let heartbeat_at =
+            headers.contains_key(larkspur_api::HEARTBEATS_HEADER).then(tokio::time::Instant::now);
+        let mut stream = Self {
+            shared,
+            answers,
+            credential,
+            flow: None,
+            received: 0,
+            answered: 0,
+            heartbeat_at,
+        };
         if let Some(token) = headers.get(AUTHORIZATION).and_then(|it| token::bearer(it.as_bytes()))
         {
             stream.show_token(token);
@@ -98,13 +110,32 @@ impl Stream {
         self.answered == self.received
     }
 
-    /// Waits for at least one answer. It may be cancelled without losing any.
+    /// Waits for at least one answer, or for a heartbeat, which is a response with none. It may be
+    /// cancelled without losing any.
     pub(super) async fn answers(&mut self) -> v1::SubmitResponse {
-        let response = self.answers.next().await;
+        let response = loop {
+            let Some(due) = self.heartbeat_at.filter(|_| !self.is_answered()) else {
+                break self.answers.next().await;
+            };
+            if let Ok(response) = tokio::time::timeout_at(due, self.answers.next()).await {
+                break response;
+            }
+            if self.shared.contact.is_in_touch(tokio::time::Instant::now()) {
+                break v1::SubmitResponse::default();
+            }
+            self.put_off_heartbeat();
+        };
+        self.put_off_heartbeat();
         let confirmed = response.confirmed.iter().map(|group| group.entries.len());
         let refused = response.refused.iter().map(|group| group.numbers.len());
         self.answered += confirmed.chain(refused).sum::<usize>() as u64;
         response
+    }
+
+    fn put_off_heartbeat(&mut self) {
+        if let Some(due) = &mut self.heartbeat_at {
+            *due = tokio::time::Instant::now() + larkspur_api::HEARTBEAT_INTERVAL;
+        }
     }
 }
 

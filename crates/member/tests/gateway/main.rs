@@ -3,6 +3,7 @@
 
 mod abuse;
 mod credentials;
+mod heartbeats;
 mod http;
 mod read;
 mod rig;

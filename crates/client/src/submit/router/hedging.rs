@@ -1,102 +1,244 @@
-//! Deals with members that say nothing, at the cost of few extra transactions.
+//! Hedging: sending a second copy of what a silent or late member holds.
+//!
+//! - A member is *silent* if it holds a transaction, and neither answers nor sends a heartbeat.
+//! - It is *late* if it still holds a transaction after a much newer one has been confirmed.
+//! - A *probe* is a copy of one transaction, sent to an idle member to see how that one does.
+//!
+//! The first copy is not withdrawn. So if the suspicion was wrong, and every other member is full,
+//! the first member's answer still ends the submission.
+//!
+//! What f Byzantine members can do. One that keeps a transaction back is silent or late, whatever it
+//! sends, so each can delay it only once: by about two confirmation times, and is then banned. They
+//! cannot make an honest member look late unless they really confirm twice as fast, since only
+//! verified confirmations count. They cannot hide behind a slow committee, or switch hedging off,
+//! since either takes f+1 members. A leader that starves a lane makes that lane's member late.
+//!
+//! Why overload is not multiplied. In a stall nothing newer is confirmed, and in a backlog more than
+//! f members are slow, so nobody is late. Where that misjudges, two token buckets bound the copies.
 
 use std::time::{Duration, Instant};
 
+use larkspur_api::HEARTBEAT_INTERVAL;
+use larkspur_proof::{Committee, Height};
+
 use super::state::Router;
 use crate::submit::{
-    link::{Attempt, Link},
+    link::{Attempt, Health, Link, Role},
     pending::Ticket,
     session::Fault,
 };
 
-/// The least pause between scouts. It doubles with each member that has the same transaction.
-const SCOUT_EVERY: Duration = Duration::from_millis(10);
-const MAX_SCOUT_DOUBLINGS: usize = 6;
-/// The most spares that go with one scout.
-const PACE_SPARES: usize = 32;
+/// Beyond its round trip, how much later than another a member may send answers from the same batch.
+const GRACE: Duration = HEARTBEAT_INTERVAL;
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+/// Three seconds of peak load: all that f members can hold of it when they fail.
+const MAX_HEDGE_BURST: f64 = 120_000.0;
+/// These rates keep a client going that gets no confirmations.
+const HEDGES_PER_S: f64 = 1_000.0;
+const PROBES_PER_S: f64 = 1.0;
+/// What each confirmation adds to each bucket.
+const COPIES_PER_CONFIRMATION: f64 = 0.1;
+
+pub struct Hedging {
+    hedge_after: Duration,
+    /// The highest batch that has confirmed anything of ours.
+    height: Height,
+    /// The latest time at which something was sent that has been confirmed.
+    confirmed_up_to: Option<Instant>,
+    /// Whatever was sent before this has taken twice as long as a newer transaction did.
+    overtaken_before: Option<Instant>,
+    hedges: TokenBucket,
+    probes: TokenBucket,
+    probed_at: Instant,
+    refilled_at: Instant,
+}
+
+impl Hedging {
+    pub fn new(committee: &Committee, hedge_after: Duration, now: Instant) -> Self {
+        Self {
+            hedge_after,
+            height: Height(0),
+            confirmed_up_to: None,
+            overtaken_before: None,
+            hedges: TokenBucket::full(MAX_HEDGE_BURST),
+            probes: TokenBucket::full(committee.size() as f64),
+            probed_at: now,
+            refilled_at: now,
+        }
+    }
+
+    /// Takes a confirmation from the batch at `height`, of a copy that was sent at `sent_at`.
+    ///
+    /// It shows how fast the committee is only if this copy was what got sequenced. That is not so if
+    /// it was answered from an old batch, or may have been overtaken by an `earlier_copy`.
+    pub fn confirmed(
+        &mut self,
+        height: Height,
+        sent_at: Instant,
+        earlier_copy: bool,
+        now: Instant,
+    ) {
+        self.hedges.add(COPIES_PER_CONFIRMATION);
+        self.probes.add(COPIES_PER_CONFIRMATION);
+        self.height = self.height.max(height);
+        if height == self.height && !earlier_copy {
+            self.confirmed_up_to = self.confirmed_up_to.max(Some(sent_at));
+            self.overtaken_before = self.overtaken_before.max(sent_at.checked_sub(now - sent_at));
+        }
+    }
+
+    /// `backlog` is how long an honest member is known to be taking.
+    fn judge(&self, link: &mut Link, backlog: Duration, now: Instant) -> Health {
+        let sent_at = link.oldest_sent_at();
+        let is_overtaken = sent_at.is_some_and(|sent_at| {
+            now - sent_at >= self.hedge_after
+                && Some(sent_at) < self.overtaken_before
+                && Some(sent_at + backlog) < self.confirmed_up_to
+        });
+        link.overtaken_at = is_overtaken.then(|| link.overtaken_at.unwrap_or(now));
+        let silence_limit = (self.hedge_after / 3).max(HEARTBEAT_INTERVAL * 2) + link.round_trip;
+        if link.overtaken_at.is_some_and(|at| now - at >= GRACE + link.round_trip) {
+            Health::Late
+        } else if sent_at
+            .is_some_and(|at| now - at.max(link.heard_at.unwrap_or(at)) >= silence_limit)
+        {
+            Health::Silent
+        } else {
+            Health::Good
+        }
+    }
+}
 
 impl<T> Router<T> {
     pub(super) fn hedge(&mut self, now: Instant) {
-        // The time with earlier members counts, or moving all that is late would hide a backlog.
-        let oldest = self.routed().iter().filter_map(|link| self.live_attempts(link).next());
-        let delays = oldest.map(|attempt| now - self.pending[&attempt.ticket].submitted_at);
-        self.watchdog.note_delays(delays.collect(), self.max_faulty);
-        for index in 0..self.links.len() {
-            let link = &mut self.links[index];
-            let oldest = link.attempts.values().next();
-            let forgotten = oldest.is_some_and(|attempt| now - attempt.sent_at >= self.deadline);
-            if forgotten || (index < self.size && self.watchdog.convicts(link, now)) {
+        let elapsed_s = (now - self.hedging.refilled_at).as_secs_f64();
+        self.hedging.refilled_at = now;
+        self.hedging.hedges.add(elapsed_s * HEDGES_PER_S);
+        self.hedging.probes.add(elapsed_s * PROBES_PER_S);
+
+        let mut sent_at: Vec<_> = self.routed().iter().filter_map(Link::oldest_sent_at).collect();
+        sent_at.sort_unstable();
+        let backlog = sent_at.get(self.max_faulty).map_or(Duration::ZERO, |&at| now - at);
+        for link in &mut self.links[..self.size] {
+            let health = self.hedging.judge(link, backlog, now);
+            link.set_health(health, now);
+        }
+
+        // Whoever gets the copies must have just been heard, as it may have failed with the others.
+        let has_refuge = self.routed().iter().any(|link| link.is_responsive(now));
+        // If more than f are silent, the cause is our own link, or an overload.
+        let silent = self.routed().iter().filter(|link| link.health == Health::Silent).count();
+        let leaves_silent = has_refuge && silent <= self.max_faulty;
+        for index in 0..self.size {
+            let link = &self.links[index];
+            if link.health == Health::Late && !self.is_awaited(link) {
                 self.close(index, &Fault::Silent, now);
+            } else if link.health == Health::Late
+                || (link.health == Health::Silent && leaves_silent)
+            {
+                self.send_copies(index);
             }
         }
-        self.scout(now);
-        self.probe(now);
+
+        self.probe_banned(now);
+        // Among more than f that hold something, one is honest, and shows all that a probe could.
+        if sent_at.len() <= self.max_faulty && now - self.hedging.probed_at >= PROBE_INTERVAL {
+            self.probe_idle(has_refuge, now);
+        }
     }
 
-    /// While an answer is late, sends single spares to the other members in turn. If all the
-    /// members that we use are silent, only this can show that the committee is not.
-    fn scout(&mut self, now: Instant) {
-        let mut oldest = self.routed().iter().filter_map(|link| self.live_attempts(link).next());
-        if !oldest.any(|attempt| now - attempt.sent_at >= self.hedge_after) {
+    /// Queues what only this link holds to be sent again, oldest first, as far as the bucket allows.
+    fn send_copies(&mut self, index: usize) {
+        let link = &mut self.links[index];
+        for (&number, attempt) in link.attempts.range_mut(link.hedged_below..) {
+            if attempt.role == Role::Primary && self.pending.contains_key(&attempt.ticket) {
+                if !self.hedging.hedges.take() {
+                    return;
+                }
+                attempt.role = Role::Hedged;
+                self.waiting.insert(attempt.ticket);
+            }
+            link.hedged_below = number + 1;
+        }
+    }
+
+    /// If every member that we use has failed, only a probe can show that the committee has not.
+    fn probe_idle(&mut self, has_refuge: bool, now: Instant) {
+        let primaries =
+            || self.routed().iter().filter_map(|it| Some((it, self.primaries(it).next()?)));
+        let needs_refuge =
+            !has_refuge && primaries().any(|(link, _)| link.health == Health::Silent);
+        let is_slow = primaries().any(|(_, it)| now - it.sent_at >= self.hedging.hedge_after);
+        if !needs_refuge && !is_slow {
             return;
         }
         let Some(ticket) = self.newest() else { return };
-        let pending = &self.pending[&ticket];
-        let doublings = pending.holders.len().min(MAX_SCOUT_DOUBLINGS);
-        if now - self.scouted_at < SCOUT_EVERY * (1 << doublings) {
-            return;
-        }
-        let untried =
-            |link: &&Link| link.is_available(now) && !pending.tried().contains(link.member);
-        let best = self.in_turn().filter(untried).min_by_key(|link| {
-            // One that owes us nothing is the likeliest to be working, and the nearest of those
-            // are where the backlog would go: a silent one among them should be found out first.
-            (link.is_banned(), !link.attempts.is_empty(), link.round_trip)
+        let tried = self.pending[&ticket].tried();
+        let idle = self.in_turn().filter(|link| {
+            link.attempts.is_empty() && link.is_available(now) && !tried.contains(link.member)
         });
-        if let Some(link) = best.map(|link| link.member.index()) {
-            (self.turn, self.scouted_at) = (link, now);
-            let idle = self.links[link].attempts.is_empty();
-            self.send(link, ticket, true, now);
-            if idle {
-                self.set_pace(link, now);
-            }
+        let nearest = idle.min_by_key(|link| (link.is_banned(), link.round_trip));
+        if let Some(index) = nearest.map(|link| link.member.index())
+            && (needs_refuge || self.hedging.probes.take())
+        {
+            self.hedging.probed_at = now;
+            self.send(index, ticket, Role::Probe, now);
         }
     }
 
-    /// Gives an idle member spares of the longest backlog on trial. With no other load, a member
-    /// that drips would otherwise be the fastest, and be judged against itself.
-    fn set_pace(&mut self, idle: usize, now: Instant) {
-        let on_trial = self.routed().iter().filter(|link| link.trial.is_some());
-        let Some(behind) = on_trial.max_by_key(|link| link.attempts.len()) else { return };
-        let tickets = self.live_attempts(behind).rev().map(|attempt| attempt.ticket);
-        let single = tickets.filter(|ticket| self.pending[ticket].tried().len() == 1);
-        for ticket in single.take(PACE_SPARES).collect::<Vec<_>>() {
-            self.send(idle, ticket, true, now);
-        }
-    }
-
-    /// Gives each banned member whose time is up one spare, on which nobody waits.
-    fn probe(&mut self, now: Instant) {
+    /// A ban ends when the member confirms a probe, on which nobody waits.
+    fn probe_banned(&mut self, now: Instant) {
         for index in 0..self.size {
             if self.links[index].wants_probe(now)
                 && let Some(ticket) = self.newest()
                 && !self.pending[&ticket].tried().contains(self.links[index].member)
             {
-                self.send(index, ticket, true, now);
+                self.send(index, ticket, Role::Probe, now);
             }
         }
     }
 
-    /// The transaction that was sent last. Its confirmation would overtake all the others.
+    /// The transaction that was sent last, and so is the least likely to be sequenced already.
     fn newest(&self) -> Option<Ticket> {
-        let last = self.routed().iter().filter_map(|link| self.live_attempts(link).next_back());
+        let last = self.routed().iter().filter_map(|link| self.primaries(link).next_back());
         last.max_by_key(|attempt| attempt.sent_at).map(|attempt| attempt.ticket)
     }
 
-    /// The attempts that somebody is waiting for, oldest first.
-    fn live_attempts<'a>(&'a self, link: &'a Link) -> impl DoubleEndedIterator<Item = &'a Attempt> {
-        let live =
-            |attempt: &&Attempt| !attempt.spare && self.pending.contains_key(&attempt.ticket);
-        link.attempts.values().filter(live)
+    /// The attempts that submissions rely on, oldest first.
+    fn primaries<'a>(&'a self, link: &'a Link) -> impl DoubleEndedIterator<Item = &'a Attempt> {
+        let attempts = link.attempts.range(link.hedged_below..).map(|(_, attempt)| attempt);
+        attempts.filter(|it| it.role == Role::Primary && self.pending.contains_key(&it.ticket))
+    }
+
+    /// Whether closing the link would leave some submission in doubt.
+    fn is_awaited(&self, link: &Link) -> bool {
+        link.attempts.values().rev().any(|attempt| self.pending.contains_key(&attempt.ticket))
+    }
+
+    /// Orders the members for a second copy: those that are seen to work come first.
+    pub(super) fn lack_of_evidence(&self, link: &Link, now: Instant) -> (bool, bool) {
+        let confirms = link.confirmed_at.is_some_and(|at| now - at < self.hedging.hedge_after);
+        (!confirms, !link.is_responsive(now))
+    }
+}
+
+struct TokenBucket {
+    tokens: f64,
+    capacity: f64,
+}
+
+impl TokenBucket {
+    fn full(capacity: f64) -> Self {
+        Self { tokens: capacity, capacity }
+    }
+
+    fn add(&mut self, tokens: f64) {
+        self.tokens = self.capacity.min(self.tokens + tokens);
+    }
+
+    fn take(&mut self) -> bool {
+        let has_one = self.tokens >= 1.0;
+        self.tokens -= f64::from(u8::from(has_one));
+        has_one
     }
 }

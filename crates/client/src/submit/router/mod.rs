@@ -1,9 +1,9 @@
 //! Decides where each transaction goes, and when its submission has ended.
 //!
-//! Every pending transaction is in exactly one place: with one member (and perhaps, as a spare,
-//! with others), in `waiting`, or in `parked`. Only one that f+1 have refused for good is in none:
-//! it waits for its spares' answers, or its deadline. `state` takes in what members say;
-//! `placing` chooses members; `hedging` deals with those that say nothing.
+//! Every pending transaction is in exactly one place: with its primary member, in `waiting`, or in
+//! `parked`. Other members may have copies. Only one that f+1 have refused for good is in none: it
+//! waits for its copies' answers, or its deadline. `state` takes in what members say; `placing`
+//! chooses members; `hedging` deals with those that are silent or late.
 
 mod hedging;
 #[cfg(test)]
@@ -18,7 +18,7 @@ use std::time::Instant;
 use larkspur_proof::Transaction;
 
 pub use self::state::Router;
-use super::{pending::Pending, submission::Route};
+use super::{link::Role, pending::Pending, session::Fault, submission::Route};
 
 impl<T> Router<T> {
     /// Takes a submission. It is sent by the next [`Self::place`] at the latest.
@@ -29,7 +29,7 @@ impl<T> Router<T> {
         match route {
             Route::Pinned(member) => self.place_pinned(ticket, member, now),
             Route::First(member) if self.is_usable(member, now) => {
-                self.send(member.index(), ticket, false, now);
+                self.send(member.index(), ticket, Role::Primary, now);
             }
             Route::First(_) | Route::Nearest => _ = self.waiting.insert(ticket),
         }
@@ -44,6 +44,11 @@ impl<T> Router<T> {
         }
         while let Some((_, ticket)) = self.parked.pop_front_if(|(until, _)| now >= *until) {
             self.waiting.insert(ticket);
+        }
+        for index in 0..self.links.len() {
+            if self.links[index].oldest_sent_at().is_some_and(|at| now - at >= self.deadline) {
+                self.close(index, &Fault::Silent, now);
+            }
         }
         self.links[..self.size].iter_mut().for_each(|link| link.reopen(now));
         self.hedge(now);

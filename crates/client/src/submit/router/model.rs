@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use larkspur_api::Code;
+use larkspur_api::{Code, HEARTBEAT_INTERVAL};
 use larkspur_proof::{
     CertifiedHeader, Height, Preconfirmation, Signature, TransactionDraft, TxId, Via,
     fixtures::Fixture,
@@ -25,8 +25,6 @@ pub const MEMBERS: usize = 31;
 /// From the client's region to each region. Member `m` is in region `m % 4`.
 const ROUND_TRIP_MS: [u64; 4] = [1, 20, 60, 70];
 const BATCH_EVERY_MS: u64 = 20;
-/// From a member's taking a transaction until a batch can confirm it.
-const CONSENSUS_MS: u64 = 140;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
@@ -34,7 +32,9 @@ pub enum Conduct {
     Killed,
     /// Its connection stays open, and nothing comes back.
     Frozen,
-    /// It answers pings, takes transactions, and never confirms one.
+    /// It answers pings, takes transactions, and says nothing more.
+    CutOff,
+    /// The same, but it sends heartbeats.
     Mute,
     /// It confirms one transaction in each batch.
     Dripping,
@@ -56,6 +56,10 @@ pub struct Model {
     pub lanes_take_turns: bool,
     /// A member that holds this many refuses more.
     pub lane_limit: usize,
+    /// From a member's taking a transaction until a batch can confirm it.
+    pub consensus_ms: u64,
+    /// These members do nothing for now, and lose nothing.
+    pub paused: Vec<usize>,
     /// How many transactions each member has been sent.
     pub sent: [usize; MEMBERS],
     /// When each submission was made, how long it took, and its code unless it was confirmed.
@@ -70,6 +74,8 @@ pub struct Model {
     next_lane: usize,
     /// Each link's session, and the next number on it.
     sessions: [(u64, u64); MEMBERS],
+    /// When each member last sent anything but a pong.
+    responded_ms: [u64; MEMBERS],
     positions: HashMap<TxId, Arc<CertifiedHeader>>,
     /// Events on their way to the client, by when they arrive.
     network: BTreeMap<u64, Vec<(usize, u64, Event)>>,
@@ -84,6 +90,8 @@ impl Model {
             batch_limit: 65_536,
             lanes_take_turns: false,
             lane_limit: usize::MAX,
+            consensus_ms: 140,
+            paused: Vec::new(),
             sent: [0; MEMBERS],
             ended: Vec::new(),
             submitted: 0,
@@ -95,6 +103,7 @@ impl Model {
             lanes: Default::default(),
             next_lane: 0,
             sessions: Default::default(),
+            responded_ms: [0; MEMBERS],
             positions: HashMap::new(),
             network: BTreeMap::new(),
         };
@@ -178,6 +187,9 @@ impl Model {
     }
 
     fn member_turn(&mut self, member: usize) {
+        if self.paused.contains(&member) {
+            return;
+        }
         let (link, conduct) = (&mut self.router.links[member], self.conduct[member]);
         let session = link.session;
         if link.state == State::Opening && self.sessions[member].0 != session {
@@ -197,7 +209,7 @@ impl Model {
             self.sessions[member].1 += 1;
             self.sent[member] += 1;
             match conduct {
-                Conduct::Killed | Conduct::Frozen | Conduct::Mute => {}
+                Conduct::Killed | Conduct::Frozen | Conduct::CutOff | Conduct::Mute => {}
                 Conduct::Refusing(_) => refused.push(taken.number),
                 _ if self.positions.contains_key(&taken.id) => self.confirm(member, &taken),
                 _ if self.lanes[member].len() >= self.lane_limit => refused.push(taken.number),
@@ -208,17 +220,26 @@ impl Model {
             let code = if let Conduct::Refusing(code) = conduct { code } else { Code::Overloaded };
             self.tell(member, session, Event::Refused { numbers: refused, refusal: code.into() });
         }
+        let is_due = at_ms - self.responded_ms[member] >= HEARTBEAT_INTERVAL.as_millis() as u64;
+        let is_in_touch = !matches!(conduct, Conduct::Killed | Conduct::Frozen | Conduct::CutOff);
+        let owes_answers = self.lanes[member].iter().any(|it| it.session == session)
+            || (conduct == Conduct::Mute && self.sessions[member].1 > 0);
+        if is_due && is_in_touch && owes_answers {
+            self.tell(member, session, Event::Heartbeat);
+        }
     }
 
     /// Makes one batch, taking from the lanes in turn.
     fn certify(&mut self) {
         let mut certified = (*self.template).clone();
         certified.header.height = Height(self.now_ms);
-        let (certified, ripe_ms) = (Arc::new(certified), self.now_ms.saturating_sub(CONSENSUS_MS));
+        let (certified, ripe_ms) =
+            (Arc::new(certified), self.now_ms.saturating_sub(self.consensus_ms));
         let (mut room, mut members) = (self.batch_limit, (0..MEMBERS).collect::<VecDeque<_>>());
         if self.lanes_take_turns {
             members.rotate_left(self.next_lane);
         }
+        members.retain(|member| !self.paused.contains(member));
         while room > 0
             && let Some(member) = members.pop_front()
         {
@@ -244,6 +265,9 @@ impl Model {
     }
 
     fn tell(&mut self, member: usize, session: u64, event: Event) {
+        if !matches!(event, Event::Pong { .. }) {
+            self.responded_ms[member] = self.now_ms;
+        }
         let arrives_ms = self.now_ms + ROUND_TRIP_MS[member % 4];
         self.network.entry(arrives_ms).or_default().push((member, session, event));
     }

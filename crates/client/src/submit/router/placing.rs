@@ -7,7 +7,7 @@ use larkspur_proof::{MemberId, MemberSet};
 
 use super::state::Router;
 use crate::submit::{
-    link::{Link, State},
+    link::{Health, Link, Role, State},
     pending::Ticket,
 };
 
@@ -32,17 +32,21 @@ impl<T> Router<T> {
                 self.waiting.pop_first();
                 continue;
             };
-            let tried = pending.tried();
+            let (tried, is_copy) = (pending.tried(), pending.may_be_sequenced());
             // More than f, so that Byzantine members alone cannot use up its time.
-            let hopeless = pending.refusers.len() > self.max_faulty && self.is_spent(ticket, now);
-            if run_left == 0 || !self.suits(&self.links[link], tried, now) {
-                (link, run_left) = self.choose(tried, now).map_or((0, 0), |link| (link, RUN));
+            let hopeless =
+                pending.refusers.len() > self.max_faulty && self.may_be_refused(ticket, now);
+            if run_left == 0
+                || !self.links[link].is_available(now)
+                || tried.contains(self.links[link].member)
+            {
+                (link, run_left) = self.choose(tried, is_copy, now).map_or((0, 0), |it| (it, RUN));
             }
             if run_left > 0 && !hopeless {
                 self.waiting.pop_first();
-                self.send(link, ticket, false, now);
+                self.send(link, ticket, Role::Primary, now);
                 run_left -= 1;
-            } else if self.is_spent(ticket, now) {
+            } else if self.may_be_refused(ticket, now) {
                 self.waiting.pop_first();
                 self.give_up(ticket);
             } else if !self.set_aside(ticket, now) {
@@ -63,40 +67,48 @@ impl<T> Router<T> {
         });
         match refusal {
             Some(code) => self.end(ticket, |pending| pending.given_up(code)),
-            None => self.send(index, ticket, false, now),
+            None => self.send(index, ticket, Role::Primary, now),
         }
     }
 
     /// Whether a caller's choice of this member can be honoured.
     pub(super) fn is_usable(&self, member: MemberId, now: Instant) -> bool {
         let link = self.routed().get(member.index());
-        link.is_some_and(|link| !link.is_banned() && link.has_room(now))
+        link.is_some_and(|link| {
+            !link.is_banned() && link.health == Health::Good && link.has_room(now)
+        })
     }
 
-    fn suits(&self, link: &Link, tried: MemberSet, now: Instant) -> bool {
-        link.is_available(now) && !tried.contains(link.member)
+    /// The members with room. Those that are not trusted count only if there are more than f of
+    /// them: a transaction that a faulty member has taken can never be refused.
+    fn candidates(&self, now: Instant) -> impl Iterator<Item = &Link> + Clone {
+        let untrusted = self.routed().iter().filter(|link| !link.is_trusted()).count();
+        let takes_any = untrusted > self.max_faulty;
+        self.in_turn()
+            .filter(move |link| link.is_available(now) && (takes_any || link.is_trusted()))
     }
 
-    /// The link of the best member with room. One on trial, and then a banned one, is the last
-    /// resort.
-    fn choose(&mut self, tried: MemberSet, now: Instant) -> Option<usize> {
-        let suitable = || self.in_turn().filter(|link| self.suits(link, tried, now));
-        let trusted = suitable().filter(|link| !link.is_banned());
+    /// The link of the best member with room.
+    fn choose(&mut self, tried: MemberSet, is_copy: bool, now: Instant) -> Option<usize> {
+        let suitable = self.candidates(now).filter(|link| !tried.contains(link.member));
+        let trusted = suitable.clone().filter(|link| link.is_trusted());
         let nearest = trusted.map(|link| link.round_trip).min().unwrap_or_default();
         let distance = |link: &Link| {
             let backlog = DISTANCE_PER_TRANSACTION * link.attempts.len() as u32;
             link.round_trip.saturating_sub(nearest + EQUALLY_NEAR) + backlog
         };
-        let best = suitable()
-            .min_by_key(|link| (link.is_banned(), link.trial.is_some(), distance(link)))?;
+        let best = suitable.min_by_key(|link| {
+            let lack_of_evidence = is_copy.then(|| self.lack_of_evidence(link, now));
+            (link.health != Health::Good, link.is_banned(), lack_of_evidence, distance(link))
+        })?;
         self.turn = best.member.index();
         Some(self.turn)
     }
 
     /// Whether a transaction has looked for a member for long enough, and can safely be refused.
-    fn is_spent(&self, ticket: Ticket, now: Instant) -> bool {
+    fn may_be_refused(&self, ticket: Ticket, now: Instant) -> bool {
         let pending = &self.pending[&ticket];
-        let since = pending.homeless_since.unwrap_or(pending.submitted_at);
+        let since = pending.unplaced_since.unwrap_or(pending.submitted_at);
         let is_confirming = self.confirmed_at.is_some_and(|at| now - at < self.refuse_after);
         let is_bearable = self.waiting.len() <= MAX_WAITING_FOR_CATCH_UP;
         let has_waited = match self.shortage {
@@ -118,7 +130,7 @@ impl<T> Router<T> {
     /// Parks the front transaction, which has no member to go to, if it would hold up the others:
     /// they may have a member, or be due a refusal that it cannot be given.
     fn set_aside(&mut self, ticket: Ticket, now: Instant) -> bool {
-        let room_for_others = self.routed().iter().any(|link| link.is_available(now));
+        let room_for_others = self.candidates(now).next().is_some();
         let Some(pending) = self.pending.get_mut(&ticket) else { return false };
         let in_the_way = room_for_others || pending.may_be_sequenced();
         if in_the_way {

@@ -8,13 +8,13 @@ use std::{
 use larkspur_api::{Code, Refusal};
 use larkspur_proof::{Committee, MemberId, MemberSet, Preconfirmation, TxId};
 
+use super::hedging::Hedging;
 use crate::Options;
 use crate::submit::{
-    link::{Attempt, Link, State},
+    link::{Attempt, Link, Role, State},
     pending::{Pending, Ticket},
     session::{Event, Fault},
     submission::Outcome,
-    watchdog::Watchdog,
 };
 
 /// `T` is the caller's tag on a submission.
@@ -28,7 +28,6 @@ pub struct Router<T> {
     pub(super) max_faulty: usize,
     pub(super) deadline: Duration,
     pub(super) refuse_after: Duration,
-    pub(super) hedge_after: Duration,
     /// Bounded by the submitters' `max_in_flight`.
     pub(super) pending: BTreeMap<Ticket, Pending<T>>,
     pub(super) next_ticket: Ticket,
@@ -39,8 +38,7 @@ pub struct Router<T> {
     /// The latest reason that any member gave for taking nothing.
     pub(super) shortage: Option<Code>,
     pub(super) confirmed_at: Option<Instant>,
-    pub(super) watchdog: Watchdog,
-    pub(super) scouted_at: Instant,
+    pub(super) hedging: Hedging,
     /// Goes round the members, so that equals get equal shares.
     pub(super) turn: usize,
 }
@@ -59,15 +57,13 @@ impl<T> Router<T> {
             max_faulty: committee.max_faulty(),
             deadline: options.deadline,
             refuse_after: options.refuse_after,
-            hedge_after: options.hedge_after,
             pending: BTreeMap::new(),
             next_ticket: 0,
             waiting: BTreeSet::new(),
             parked: VecDeque::new(),
             shortage: None,
             confirmed_at: None,
-            watchdog: Watchdog::new(committee.size(), options.hedge_after, now),
-            scouted_at: now,
+            hedging: Hedging::new(committee, options.hedge_after, now),
             turn: first_turn,
         }
     }
@@ -78,7 +74,7 @@ impl<T> Router<T> {
     }
 
     /// Every routed link, starting after the one last chosen.
-    pub(super) fn in_turn(&self) -> impl Iterator<Item = &Link> {
+    pub(super) fn in_turn(&self) -> impl Iterator<Item = &Link> + Clone {
         let (before, after) = self.routed().split_at((self.turn + 1) % self.size);
         after.iter().chain(before)
     }
@@ -89,7 +85,12 @@ impl<T> Router<T> {
 
     /// Takes in what the current session of link number `link` reports.
     pub fn handle(&mut self, link: usize, event: Event, now: Instant) {
+        // A ping is answered even by a member that is cut off from the committee.
+        if !matches!(event, Event::Pong { .. }) {
+            self.links[link].heard_at = Some(now);
+        }
         match event {
+            Event::Heartbeat => {}
             Event::Pong { round_trip, refusing } => {
                 (self.links[link].state, self.links[link].round_trip) = (State::Open, round_trip);
                 if let Some(refusal) = refusing.filter(|it| !it.code.retry().is_final()) {
@@ -115,10 +116,11 @@ impl<T> Router<T> {
         for (number, preconfirmation) in confirmed {
             let Some(attempt) = self.links[link].attempts.remove(&number) else { continue };
             let Some(pending) = self.pending.remove(&attempt.ticket) else { continue };
-            let (member, height) =
-                (self.links[link].member, preconfirmation.certified.header.height);
-            self.watchdog.confirmed(member, height, pending.placed_at, now);
-            pending.condemners().for_each(|member| _ = culprits.insert(member));
+            let height = preconfirmation.certified.header.height;
+            let has_copies = pending.in_doubt || pending.holders.len() > 1;
+            let earlier_copy = has_copies && attempt.role != Role::Probe;
+            self.hedging.confirmed(height, attempt.sent_at, earlier_copy, now);
+            pending.final_refusers().for_each(|member| _ = culprits.insert(member));
             self.ended.push((pending.tag, preconfirmation.id, Outcome::Confirmed(preconfirmation)));
         }
         for culprit in culprits.iter().map(MemberId::index) {
@@ -157,15 +159,15 @@ impl<T> Router<T> {
             matches!(code, Code::ShuttingDown | Code::Internal | Code::Unreachable | Code::Pending);
         pending.in_doubt |= code == Code::AlreadySequenced;
         if code.retry().is_final() {
-            pending.condemn(member, refusal);
+            pending.record_final_refusal(member, refusal);
         }
         let verdict = pending.verdict(self.max_faulty);
         if pending.is_pinned() || (verdict.is_some() && pending.holders.is_empty()) {
             self.end(attempt.ticket, |pending| pending.given_up(verdict.unwrap_or(code)));
-        } else if !attempt.spare && verdict.is_none() {
+        } else if attempt.role == Role::Primary && verdict.is_none() {
             // The time that its first member took is not counted, or a slow Byzantine member could
             // use it up.
-            pending.homeless_since.get_or_insert(pending.submitted_at + (now - attempt.sent_at));
+            pending.unplaced_since.get_or_insert(pending.submitted_at + (now - attempt.sent_at));
             self.waiting.insert(attempt.ticket);
         }
     }
@@ -186,19 +188,16 @@ impl<T> Router<T> {
             pending.in_doubt |= sent;
             if pending.is_pinned() {
                 self.end(attempt.ticket, |pending| pending.given_up(Code::Unreachable));
-            } else if !attempt.spare {
+            } else if attempt.role == Role::Primary {
                 self.waiting.insert(attempt.ticket);
             }
         }
     }
 
-    pub(super) fn send(&mut self, link: usize, ticket: Ticket, spare: bool, now: Instant) {
+    pub(super) fn send(&mut self, link: usize, ticket: Ticket, role: Role, now: Instant) {
         let Some(pending) = self.pending.get_mut(&ticket) else { return };
         pending.holders.insert(self.links[link].member);
-        if !spare {
-            pending.placed_at = now;
-        }
-        self.links[link].send(pending.transaction.clone(), Attempt { ticket, sent_at: now, spare });
+        self.links[link].send(pending.transaction.clone(), Attempt { ticket, sent_at: now, role });
         if self.links[link].holds_the_most() {
             self.shortage = Some(Code::Overloaded);
         }

@@ -62,6 +62,65 @@ fn losing_the_ten_nearest_members_and_the_leader_stays_within_the_promise() {
     }
 }
 
+/// The nearest honest members confirm in 180 ms at most, so leaving takes the rest.
+#[test]
+fn members_that_freeze_or_are_cut_off_are_left_within_170_ms() {
+    for conduct in [Conduct::Frozen, Conduct::CutOff] {
+        let (model, from_ms) = lose_ten(conduct, 0);
+        report(&format!("{conduct:?}"), &model, from_ms);
+        // The model loses what a member took in the 160 ms before, so that waits for longer.
+        assert!(model.wait_ms(from_ms + 200, 1.0) <= 170 + 180);
+        assert!(model.copies() < 1.1);
+    }
+}
+
+#[test]
+fn frozen_members_are_left_during_a_change_of_leader() {
+    let (model, from_ms) = lose_ten(Conduct::Frozen, 400);
+    report("frozen, stall 400", &model, from_ms);
+    assert!(model.wait_ms(from_ms + 200, 1.0) < 400 + 100);
+}
+
+#[test]
+fn a_lone_transaction_gets_past_ten_faulty_members_within_the_promise() {
+    for (conduct, limit_ms) in [(Conduct::Frozen, 500), (Conduct::Mute, 750)] {
+        let mut model = Model::new();
+        model.set(WORST_TEN, conduct);
+        model.run(1, 1);
+        model.finish();
+        report(&format!("lone, {conduct:?}"), &model, 0);
+        assert!(model.wait_ms(0, 1.0) < limit_ms);
+    }
+}
+
+/// A wrong suspicion must not lose the answers that the suspects go on to give.
+#[test]
+fn an_overload_with_members_that_pause_leaves_no_outcome_unknown() {
+    let mut model = Model::new();
+    model.run(500, PER_MS);
+    model.paused = WORST_TEN.to_vec();
+    model.run(100, PER_MS);
+    model.lane_limit = 1;
+    model.run(2_000, PER_MS);
+    model.conduct.fill(Conduct::Refusing(Code::Overloaded));
+    model.paused.clear();
+    model.finish();
+    let unknown = model.ended.iter().filter(|(.., code)| *code == Some(Code::Unreachable));
+    assert_eq!(unknown.count(), 0);
+}
+
+#[test]
+fn a_light_client_of_a_slow_committee_sends_few_copies() {
+    let mut model = Model::new();
+    model.consensus_ms = 600;
+    for _ in 0..200 {
+        model.run(1, 1);
+        model.finish();
+    }
+    report("light and slow", &model, 0);
+    assert!(model.copies() < 2.0);
+}
+
 #[test]
 fn byzantine_members_that_drip_or_refuse_cost_little_time() {
     for conduct in
