@@ -205,6 +205,29 @@ async def test_a_stream_of_answers_to_nothing_is_ended(connect, answer):
     await asyncio.wait_for(hung_up.wait(), 20)
 
 
+@also_in_bulk
+async def test_a_member_that_falls_silent_is_left_long_before_hedge_after(connect):
+    client = await connect(silent(), confirms(), DOWN, DOWN, hedge_after_s=10, deadline_s=9)
+    assert isinstance(await client.submit(TRANSACTION), Confirmed)
+
+
+async def test_a_member_that_sends_heartbeats_is_waited_for(connect):
+    async def beats_then_confirms(requests, context):
+        if "larkspur-heartbeats" not in dict(context.invocation_metadata()):
+            await asyncio.Future()
+        for _ in range(30):
+            await asyncio.sleep(0.1)
+            yield b""
+        async for response in confirms()["Submit"].stream_stream(requests, context):
+            yield response
+
+    asked = []
+    slow = {"Submit": grpc.stream_stream_rpc_method_handler(beats_then_confirms)}
+    client = await connect(slow, submits(asked.append), DOWN, DOWN, hedge_after_s=10, deadline_s=9)
+    assert isinstance(await client.submit(TRANSACTION), Confirmed)
+    assert not asked
+
+
 async def test_a_bloated_answer_ends_the_stream(connect):
     refusal = STALLED | {"message": "a" * (4 << 20)}
     bloats = submits(

@@ -15,7 +15,10 @@ import { Verifier } from "./verifier.js";
 export interface ClientOptions {
   /** The members to ask, nearest first. By default all those of the committee file, shuffled. */
   memberUrls?: readonly string[];
-  /** How long to wait for one member before also asking the next. By default 500 ms. */
+  /**
+   * How long to wait for one member before also asking the next. By default 500 ms. Over gRPC, it is
+   * a fifth of this and a round trip if the member sends no heartbeats either.
+   */
   hedgeAfterMs?: number;
   /** Submissions at once. More wait their turn, before their timeout starts. By default 10,000. */
   maxInFlight?: number;
@@ -67,10 +70,13 @@ export class Client {
     this.#newest = new Newest(this.#verifier, this.#members);
     this.#token = options.token;
     this.#slots = new Slots(options.maxInFlight ?? 10_000);
+    const silenceMs = this.#members.hedgeAfterMs / 5;
     for (const url of urls) {
       // gRPC has no way to put a prefix before its paths.
       const streams = !options.httpOnly && /^https?:\/\/[^/]+\/?$/.test(url);
-      const stream = streams ? openStream?.(url, this.#verifier, this.#token) : undefined;
+      const stream = streams
+        ? openStream?.(url, this.#verifier, this.#token, silenceMs)
+        : undefined;
       if (stream) this.#submitters.set(url, stream);
     }
   }
@@ -84,8 +90,8 @@ export class Client {
   async submit(transaction: Transaction, options: CallOptions = {}): Promise<Outcome> {
     if (!this.#slots.tryAcquire()) await this.#slots.acquire(options.signal);
     try {
-      const call = (url: string) =>
-        this.#submitters.get(url)?.submit(transaction) ??
+      const call = (url: string, onSilence: () => void) =>
+        this.#submitters.get(url)?.submit(transaction, onSilence) ??
         this.#request(url, "/v1/transactions", transaction.id, transaction);
       const answer = await this.#ask(call, [], options);
       if (answer.status !== "answered") return answer;
@@ -148,7 +154,7 @@ export class Client {
   }
 
   #ask(
-    call: (url: string) => Call<Preconfirmation>,
+    call: (url: string, onSilence: () => void) => Call<Preconfirmation>,
     alsoFinal: readonly Code[],
     { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: CallOptions,
   ): Promise<Answer<Preconfirmation>> {

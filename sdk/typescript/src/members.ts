@@ -25,8 +25,8 @@ export type Answer<T> =
   | { readonly status: "refused" | "unknown"; readonly refusal: Refusal };
 
 export interface Request<T> {
-  /** Asks one member. It must verify what it returns. */
-  call(url: string): Call<T>;
+  /** Asks one member. It must verify what it returns. It may report the member silent. */
+  call(url: string, onSilence: () => void): Call<T>;
   /** Whether this refusal ends the matter, once an honest member is known to have given it. */
   isFinal(refusal: Refusal): boolean;
   timeoutMs: number;
@@ -115,7 +115,7 @@ class HedgedRequest<T> {
     clearTimeout(this.#timer);
     this.#timer = setTimeout(() => this.step(), Math.min(waitMs, this.#deadlineMs - nowMs));
     if (url === undefined) return;
-    const call = this.request.call(url);
+    const call = this.request.call(url, () => this.#onSilence(url));
     this.#open.set(url, call);
     // A call that is no longer open belongs to a request that has ended.
     call.result.then(
@@ -139,6 +139,12 @@ class HedgedRequest<T> {
     for (const slower of this.#open.keys()) this.members.demote(slower);
     this.members.promote(url);
     this.#end({ status: "answered", value });
+  }
+
+  #onSilence(url: string): void {
+    if (!this.#open.has(url)) return;
+    this.members.demote(url);
+    this.step();
   }
 
   #onRefusal(url: string, refusal: Refusal, call: Call<T>): void {

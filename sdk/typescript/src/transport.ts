@@ -34,9 +34,15 @@ export function authorization(token: string): { authorization?: string } {
 
 /** Submits transactions to one member. */
 export interface Submitter {
-  submit(transaction: Transaction): Call<Preconfirmation>;
+  /** `onSilence` is called once, if the member stops sending answers and heartbeats meanwhile. */
+  submit(transaction: Transaction, onSilence: () => void): Call<Preconfirmation>;
   /** Closes the connection. A later `submit` opens another. */
   close(): void;
 }
 
-export type OpenStream = (url: string, verifier: Verifier, token: Token | undefined) => Submitter;
+export type OpenStream = (
+  url: string,
+  verifier: Verifier,
+  token: Token | undefined,
+  silenceMs: number,
+) => Submitter;

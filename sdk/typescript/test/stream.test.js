@@ -3,11 +3,12 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { Client, Sender, verifyPreconfirmation } from "@larkspur/sdk";
 
-import { confirms, group, inTurn, refuses, repeats, serve, signal } from "./fakes-grpc.js";
+import { confirms, freezes, group, inTurn, refuses, repeats, serve, signal } from "./fakes-grpc.js";
 import { committees, vector, vectors } from "./vectors.js";
 
 const committee = committees.of_4;
@@ -48,6 +49,30 @@ for (const [name, response] of Object.entries(EMPTY_ANSWERS)) {
     await cancelled.promise;
   });
 }
+
+test("a member that falls silent is left long before hedgeAfterMs", async (t) => {
+  const behaviours = [inTurn(confirms(good), freezes), confirms(good)];
+  const { client, calls } = await clientOf(t, behaviours, { hedgeAfterMs: 10_000 });
+  await client.submit(good.transaction);
+  assert.equal((await client.submit(good.transaction, { timeoutMs: 9_000 })).status, "confirmed");
+  assert.deepEqual(calls, [0, 0, 1]);
+});
+
+test("a member that sends heartbeats is waited for", async (t) => {
+  const beatsThenConfirms = async (call, number) => {
+    if (call.metadata.get("larkspur-heartbeats").length === 0) return;
+    for (let beat = 0; beat < 30; beat++) {
+      await setTimeout(100);
+      call.write({});
+    }
+    confirms(good)(call, number);
+  };
+  const behaviours = [inTurn(confirms(good), beatsThenConfirms), confirms(good)];
+  const { client, calls } = await clientOf(t, behaviours, { hedgeAfterMs: 10_000 });
+  await client.submit(good.transaction);
+  assert.equal((await client.submit(good.transaction)).status, "confirmed");
+  assert.deepEqual(calls, [0, 0]);
+});
 
 test("one false proof in a group confirms none of it", async (t) => {
   const both = (call, number) => number === 1 && call.write({ confirmed: [group(good, 0, 1)] });

@@ -78,6 +78,7 @@ pub struct Link {
     pub health: Health,
     /// When the session last had an answer or a heartbeat.
     pub heard_at: Option<Instant>,
+    /// When it last confirmed something while it was trusted.
     pub confirmed_at: Option<Instant>,
     /// Since when it has held a transaction that a much newer one has overtaken.
     pub overtaken_at: Option<Instant>,
@@ -198,7 +199,8 @@ impl Link {
     /// The member confirmed `count` transactions. The window doubles in one wait.
     pub fn confirmed(&mut self, count: usize, now: Instant) {
         self.window = self.max_window.min(self.window + count);
-        self.confirmed_at = Some(now);
+        // What a banned member confirms are copies, which others may have had sequenced.
+        self.confirmed_at = self.is_trusted().then_some(now);
         if self.banned_until.take_if(|until| now >= *until).is_some() {
             tracing::debug!(member = %self.member, "the member confirms again");
         }

@@ -28,7 +28,9 @@ class BulkSubmission:
         self._on_end = on_end
         self._start = loop.time()
         self._stream = members.streams[member]
-        self._indexes = {Attempt(tx, member, answer): k for k, tx in enumerate(transactions)}
+        on_silence = self._on_silence
+        attempts = (Attempt(tx, member, answer, on_silence) for tx in transactions)
+        self._indexes = {attempt: k for k, attempt in enumerate(attempts)}
         self._handed_over: list[Submission] = []
         self._outcomes: list[Any] = [None] * len(transactions)
         self._left = len(transactions)
@@ -46,6 +48,13 @@ class BulkSubmission:
         elif not self.outcome.done():
             self._hand_over(attempt)
             attempt.answer(attempt, answer)
+
+    def _on_silence(self, attempt: Attempt) -> None:
+        if not self.outcome.done():
+            self._hand_over(attempt)
+            on_silence, attempt.on_silence = attempt.on_silence, None
+            if on_silence:
+                on_silence(attempt)
 
     def _on_timer(self) -> None:
         for attempt in list(self._indexes):

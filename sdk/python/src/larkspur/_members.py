@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from ._errors import Refusal
 from ._rpc import Server
-from ._stream import Stream, Token
+from ._stream import HEARTBEAT_S, Stream, Token
 from ._timers import Timers
 from ._verifier import Verifier
 from .v1.member_pb2 import MemberStatus, StatusRequest
@@ -28,7 +28,10 @@ class Options:
     deadline_s: float = 30.0
     """When a submission ends as `Unknown`, and a feed that nobody serves gives up."""
     hedge_after_s: float = 0.5
-    """How long a member may be silent before the same bytes go to one more."""
+    """How long to wait for a member before the same bytes go to one more.
+
+    It is a fifth of this and a round trip if the member sends no heartbeats either.
+    """
     refuse_after_s: float = 1.0
     """How long to keep trying while every member refuses for a transient reason."""
     silence_s: float = 5.0
@@ -124,6 +127,8 @@ class Members:
         # Measured once: a change of member would reorder what is in flight.
         if self._round_trip_s[member] == math.inf:
             self._round_trip_s[member] = time.monotonic() - start
+            limit_s = max(self.options.hedge_after_s / 5, 2 * HEARTBEAT_S)
+            self.streams[member].silence_limit_s = limit_s + self._round_trip_s[member]
             self._sort()
             self._answered.set()
         return True

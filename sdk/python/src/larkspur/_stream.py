@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -26,6 +28,10 @@ Token = str | Callable[[str], str | Awaitable[str]]
 _REQUEST_BYTES = 512 << 10
 # Honest responses stay below it. One made of empty items takes many times its size to decode.
 _MAX_RESPONSE_BYTES = 4 << 20
+# A member sends a heartbeat this long after the response before it, and never sooner.
+HEARTBEAT_S = 0.04
+# Silence is counted in ticks, so a blocked event loop is not held against the member.
+_TICK_S = 0.02
 
 
 @dataclass(eq=False, slots=True)
@@ -35,6 +41,8 @@ class Attempt:
     transaction: Transaction
     member: int
     answer: Callable[["Attempt", Preconfirmation | Refusal], None]
+    on_silence: Callable[["Attempt"], None] | None
+    """Called once, if the member stops sending answers and heartbeats."""
     number: int | None = None
     """Its number in the stream. None while the member cannot have seen it."""
 
@@ -54,12 +62,18 @@ class Stream:
         # How many answers the member still owes on this call, with those of withdrawn attempts.
         self._owed = 0
         self._wake = asyncio.Event()
+        self.silence_limit_s = math.inf
+        self._silent_s = 0.0
+        self._tick: asyncio.TimerHandle | None = None
         self._task: asyncio.Task[None] | None = None
 
     def send(self, *attempts: Attempt) -> None:
         for attempt in attempts:
             self._queued[attempt] = None
         self._wake.set()
+        if self._tick is None:
+            self._silent_s = 0
+            self._tick = asyncio.get_running_loop().call_later(_TICK_S, self._on_tick)
         if self._task is None:
             self._task = asyncio.create_task(self._run())
 
@@ -73,18 +87,38 @@ class Stream:
             self._task.cancel()
             await asyncio.wait([self._task])
 
+    def _on_tick(self) -> None:
+        self._silent_s += _TICK_S
+        if self._silent_s > self.silence_limit_s:
+            for attempt in [*self._sent.values(), *self._queued]:
+                on_silence, attempt.on_silence = attempt.on_silence, None
+                if on_silence:
+                    on_silence(attempt)
+        self._tick = None
+        if self._sent or self._queued:
+            self._tick = asyncio.get_running_loop().call_later(_TICK_S, self._on_tick)
+
     async def _run(self) -> None:
         why = Refusal("unreachable", "the stream ended")
         try:
             with as_refusal(), ExitStack() as stack:
                 token = await self._current_token()
                 submit: Any = self._server.channel.stream_stream(self._server.path("Submit"))
-                call = submit(metadata=[("authorization", f"Bearer {token}")] if token else None)
+                credential = [("authorization", f"Bearer {token}")] if token else []
+                next_heartbeat_at = time.monotonic()
+                call = submit(metadata=[("larkspur-heartbeats", "1"), *credential])
                 stack.callback(call.cancel)
                 stack.callback(asyncio.create_task(self._write(call, token)).cancel)
                 while (response := await call.read()) is not grpc.aio.EOF:
                     require(len(response) <= _MAX_RESPONSE_BYTES, "malformed", "it is too long")
-                    await self._read(SubmitResponse.FromString(response))
+                    self._silent_s = 0
+                    if response:
+                        await self._read(SubmitResponse.FromString(response))
+                    else:
+                        # Otherwise a member could keep us busy. The margin is for clocks.
+                        is_due = next_heartbeat_at <= time.monotonic()
+                        require(is_due, "malformed", "it sends too many heartbeats")
+                        next_heartbeat_at += HEARTBEAT_S / 2
         except Refusal as refusal:
             # It says nothing of any one transaction: the member may have taken some.
             why = Refusal("unreachable", f"the stream broke: {refusal}")

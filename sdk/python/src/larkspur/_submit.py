@@ -82,6 +82,7 @@ class Submission:
         if adopted:
             attempt, self._start = adopted
             self._open[attempt.member], attempt.answer = attempt, self._answer
+            attempt.on_silence = self._on_silence
         else:
             self._ask(members.first())
         wait_s = min(members.options.hedge_after_s, members.options.deadline_s)
@@ -114,6 +115,10 @@ class Submission:
             self._members.failed(member)
         self._step()
 
+    def _on_silence(self, attempt: Attempt) -> None:
+        self._members.failed(attempt.member)
+        self._step()
+
     def _step(self) -> None:
         """Ends the submission, or asks one more member and sets the timer."""
         if self.outcome.done():
@@ -143,7 +148,8 @@ class Submission:
         return False
 
     def _ask(self, member: int) -> None:
-        self._open[member] = attempt = Attempt(self._transaction, member, self._answer)
+        attempt = Attempt(self._transaction, member, self._answer, self._on_silence)
+        self._open[member] = attempt
         self._members.streams[member].send(attempt)
 
     def _accepted_refusal(self, now: float) -> Refusal | None:

@@ -7,5 +7,5 @@ export { runnerFor } from "./pool.js";
 
 export const DEFAULT_CHECK_EVERY_MS: number = 0;
 
-export const openStream: OpenStream | undefined = (url, verifier, token) =>
-  new GrpcSubmitter(url, verifier, token);
+export const openStream: OpenStream | undefined = (url, verifier, token, silenceMs) =>
+  new GrpcSubmitter(url, verifier, token, silenceMs);

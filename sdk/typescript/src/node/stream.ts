@@ -18,6 +18,7 @@ import {
   type Token,
 } from "../transport.js";
 import type { Verifier } from "../verifier.js";
+import { SilenceDetector, TICK_MS } from "./silence.js";
 import { type Confirmed, decodeResponse, encodeRequest } from "./wire.js";
 
 /** Half of what a member allows, which leaves room for the last transaction and the framing. */
@@ -48,19 +49,23 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
 export class GrpcSubmitter implements Submitter {
   #channel: grpc.Client | undefined;
   #stream: Stream | undefined;
+  readonly #silence: SilenceDetector;
 
   constructor(
     readonly url: string,
     readonly verifier: Verifier,
     readonly token: Token | undefined,
-  ) {}
+    silenceMs: number,
+  ) {
+    this.#silence = new SilenceDetector(silenceMs);
+  }
 
-  submit(transaction: Transaction): Call<Preconfirmation> {
+  submit(transaction: Transaction, onSilence: () => void): Call<Preconfirmation> {
     if (!this.#stream || this.#stream.ended) {
       const token = () => currentToken(this.token, this.url);
-      this.#stream = new Stream(this.verifier, token, (first) => this.#open(first));
+      this.#stream = new Stream(this.verifier, this.#silence, token, (first) => this.#open(first));
     }
-    return this.#stream.submit(transaction);
+    return this.#stream.submit(transaction, onSilence);
   }
 
   close(): void {
@@ -78,6 +83,7 @@ export class GrpcSubmitter implements Submitter {
       CHANNEL_OPTIONS,
     ));
     const metadata = grpc.Metadata.fromHttp2Headers(authorization(token));
+    metadata.set("larkspur-heartbeats", "1");
     const same = (bytes: Uint8Array) => bytes as Buffer;
     return channel.makeBidiStreamRequest("/larkspur.v1.Member/Submit", same, same, metadata);
   }
@@ -90,6 +96,7 @@ interface Attempt {
   readonly transaction: Transaction;
   /** Its number in the stream, once it is sent. */
   number: number;
+  onSilence: (() => void) | undefined;
   resolve(answer: Preconfirmation | Promise<Preconfirmation>): void;
   reject(refusal: Refusal): void;
 }
@@ -107,25 +114,34 @@ class Stream {
   readonly #sent = new Map<number, Attempt>();
   readonly #checks: Promise<void>[] = [];
   readonly #idleTimer = setTimeout(() => this.#endIfIdle(), IDLE_MS);
+  readonly #silence: SilenceDetector;
+  readonly #silenceTimer = setInterval(() => this.#checkSilence(), TICK_MS);
   #duplex: Duplex | undefined;
   #writing = false;
   #nextNumber = 0;
   /** How many answers the member still owes, including those of cancelled attempts. */
   #owed = 0;
 
-  constructor(verifier: Verifier, token: () => Promise<string>, open: (token: string) => Duplex) {
+  constructor(
+    verifier: Verifier,
+    silence: SilenceDetector,
+    token: () => Promise<string>,
+    open: (token: string) => Duplex,
+  ) {
     this.#currentToken = token;
     this.#verifier = verifier;
+    this.#silence = silence;
+    silence.opened();
     this.#run(open).then(
       () => this.end(new Refusal("unreachable", "The stream ended.")),
       (error) => this.end(asRefusal(error)),
     );
   }
 
-  submit(transaction: Transaction): Call<Preconfirmation> {
+  submit(transaction: Transaction, onSilence: () => void): Call<Preconfirmation> {
     let attempt: Attempt;
     const result = new Promise<Preconfirmation>((resolve, reject) => {
-      this.#queued.add((attempt = { transaction, number: -1, resolve, reject }));
+      this.#queued.add((attempt = { transaction, number: -1, onSilence, resolve, reject }));
     });
     this.#startWriting();
     return {
@@ -138,6 +154,7 @@ class Stream {
   end(why: Refusal): void {
     this.ended = true;
     clearTimeout(this.#idleTimer);
+    clearInterval(this.#silenceTimer);
     this.#duplex?.cancel();
     for (const attempt of [...this.#sent.values(), ...this.#queued]) attempt.reject(why);
     this.#sent.clear();
@@ -147,6 +164,16 @@ class Stream {
   #endIfIdle(): void {
     if (this.#queued.size + this.#sent.size + this.#checks.length > 0) this.#idleTimer.refresh();
     else this.end(new Refusal("unreachable", "The stream was idle."));
+  }
+
+  #checkSilence(): void {
+    const isReading = this.#checks.length < MAX_CHECKS;
+    if (this.#owed === 0 || !isReading || !this.#silence.tick()) return;
+    for (const attempt of [...this.#sent.values(), ...this.#queued]) {
+      const { onSilence } = attempt;
+      attempt.onSilence = undefined;
+      onSilence?.();
+    }
   }
 
   async #run(open: (token: string) => Duplex): Promise<void> {
@@ -192,6 +219,7 @@ class Stream {
       this.#queued.delete(attempt);
       this.#sent.set((attempt.number = this.#nextNumber++), attempt);
     }
+    if (this.#owed === 0) this.#silence.asked();
     this.#owed += transactions.length;
     return transactions;
   }
@@ -199,6 +227,7 @@ class Stream {
   async #read(message: Uint8Array): Promise<void> {
     const { confirmed, refused, answers } = decodeResponse(message, this.#owed);
     this.#owed -= answers;
+    this.#silence.heard(answers === 0);
     for (const { numbers, refusal } of refused) {
       for (const number of numbers) this.#take(number)?.reject(refusal);
     }

@@ -20,7 +20,7 @@ export interface ConfirmedInBatch {
 export interface SubmitResponse {
   confirmed: ConfirmedInBatch[];
   refused: { numbers: number[]; refusal: Refusal }[];
-  /** How many transactions it answers. */
+  /** How many transactions it answers. An empty response is a heartbeat. */
   answers: number;
 }
 
@@ -48,7 +48,7 @@ export function decodeResponse(bytes: Uint8Array, owed: number): SubmitResponse 
     if (tag === delimited(1)) response.confirmed.push(readConfirmed(reader.bytes(), countAnswer));
     else if (tag === delimited(2)) response.refused.push(readRefused(reader.bytes(), countAnswer));
   });
-  ensure(response.answers > 0, "malformed", "it answers nothing");
+  ensure(response.answers > 0 || bytes.length === 0, "malformed", "it answers nothing");
   return response;
 }
 

@@ -164,22 +164,22 @@ impl<T> Router<T> {
 
     /// If every member that we use has failed, only a probe can show that the committee has not.
     fn probe_idle(&mut self, has_refuge: bool, now: Instant) {
-        let primaries =
-            || self.routed().iter().filter_map(|it| Some((it, self.primaries(it).next()?)));
-        let needs_refuge =
-            !has_refuge && primaries().any(|(link, _)| link.health == Health::Silent);
-        let is_slow = primaries().any(|(_, it)| now - it.sent_at >= self.hedging.hedge_after);
-        if !needs_refuge && !is_slow {
-            return;
-        }
-        let Some(ticket) = self.newest() else { return };
+        let needs_refuge = |link: &Link| !has_refuge && link.health == Health::Silent;
+        let is_slow = |link: &Link| {
+            let oldest = self.primaries(link).next();
+            oldest.is_some_and(|it| now - it.sent_at >= self.hedging.hedge_after)
+        };
+        // Any member can confirm a copy of what a working member has had sequenced.
+        let doubtful = self.routed().iter().filter(|link| needs_refuge(link) || is_slow(link));
+        let Some(ticket) = self.newest(doubtful) else { return };
+        let is_free = self.routed().iter().any(needs_refuge);
         let tried = self.pending[&ticket].tried();
         let idle = self.in_turn().filter(|link| {
             link.attempts.is_empty() && link.is_available(now) && !tried.contains(link.member)
         });
         let nearest = idle.min_by_key(|link| (link.is_banned(), link.round_trip));
         if let Some(index) = nearest.map(|link| link.member.index())
-            && (needs_refuge || self.hedging.probes.take())
+            && (is_free || self.hedging.probes.take())
         {
             self.hedging.probed_at = now;
             self.send(index, ticket, Role::Probe, now);
@@ -190,7 +190,7 @@ impl<T> Router<T> {
     fn probe_banned(&mut self, now: Instant) {
         for index in 0..self.size {
             if self.links[index].wants_probe(now)
-                && let Some(ticket) = self.newest()
+                && let Some(ticket) = self.newest(self.routed().iter())
                 && !self.pending[&ticket].tried().contains(self.links[index].member)
             {
                 self.send(index, ticket, Role::Probe, now);
@@ -198,9 +198,9 @@ impl<T> Router<T> {
         }
     }
 
-    /// The transaction that was sent last, and so is the least likely to be sequenced already.
-    fn newest(&self) -> Option<Ticket> {
-        let last = self.routed().iter().filter_map(|link| self.primaries(link).next_back());
+    /// The transaction that these were sent last, and so the least likely to be sequenced already.
+    fn newest<'a>(&'a self, links: impl Iterator<Item = &'a Link>) -> Option<Ticket> {
+        let last = links.filter_map(|link| self.primaries(link).next_back());
         last.max_by_key(|attempt| attempt.sent_at).map(|attempt| attempt.ticket)
     }
 
