@@ -33,8 +33,8 @@ pub struct Options {
     /// It is half of this while members are overloaded. While they are only behind, and
     /// confirmations keep coming, it is tried for longer, unless 120,000 are waiting so.
     pub refuse_after: Duration,
-    /// No member is doubted, and nothing is sent twice, before an answer is this late. Keep it
-    /// above the usual wait.
+    /// A member that sends heartbeats is not doubted before its answer is this late. One that sends
+    /// none is left after a third of this and a round trip. Keep it above the usual wait.
     pub hedge_after: Duration,
     /// The most submissions of one [`Submitter`](crate::Submitter) that may be unanswered, or
     /// answered and unread. Beyond it, submitting waits.

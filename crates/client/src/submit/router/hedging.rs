@@ -30,6 +30,8 @@ use crate::submit::{
 
 /// Beyond its round trip, how much later than another a member may send answers from the same batch.
 const GRACE: Duration = HEARTBEAT_INTERVAL;
+/// Under overload, one honest member's queue was measured at up to three times the others'.
+const BACKLOG_SPREAD: u32 = 4;
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Three seconds of peak load: all that f members can hold of it when they fail.
 const MAX_HEDGE_BURST: f64 = 120_000.0;
@@ -90,6 +92,7 @@ impl Hedging {
     /// `backlog` is how long an honest member is known to be taking.
     fn judge(&self, link: &mut Link, backlog: Duration, now: Instant) -> Health {
         let sent_at = link.oldest_sent_at();
+        let backlog = if backlog < self.hedge_after { backlog } else { backlog * BACKLOG_SPREAD };
         let is_overtaken = sent_at.is_some_and(|sent_at| {
             now - sent_at >= self.hedge_after
                 && Some(sent_at) < self.overtaken_before

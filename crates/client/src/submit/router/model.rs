@@ -58,6 +58,8 @@ pub struct Model {
     pub lane_limit: usize,
     /// From a member's taking a transaction until a batch can confirm it.
     pub consensus_ms: u64,
+    /// These members' transactions take this many times as long.
+    pub slower: (Vec<usize>, u64),
     /// These members do nothing for now, and lose nothing.
     pub paused: Vec<usize>,
     /// How many transactions each member has been sent.
@@ -91,6 +93,7 @@ impl Model {
             lanes_take_turns: false,
             lane_limit: usize::MAX,
             consensus_ms: 140,
+            slower: (Vec::new(), 1),
             paused: Vec::new(),
             sent: [0; MEMBERS],
             ended: Vec::new(),
@@ -233,8 +236,7 @@ impl Model {
     fn certify(&mut self) {
         let mut certified = (*self.template).clone();
         certified.header.height = Height(self.now_ms);
-        let (certified, ripe_ms) =
-            (Arc::new(certified), self.now_ms.saturating_sub(self.consensus_ms));
+        let certified = Arc::new(certified);
         let (mut room, mut members) = (self.batch_limit, (0..MEMBERS).collect::<VecDeque<_>>());
         if self.lanes_take_turns {
             members.rotate_left(self.next_lane);
@@ -243,6 +245,8 @@ impl Model {
         while room > 0
             && let Some(member) = members.pop_front()
         {
+            let times = if self.slower.0.contains(&member) { self.slower.1 } else { 1 };
+            let ripe_ms = self.now_ms.saturating_sub(self.consensus_ms * times);
             let Some(taken) = self.lanes[member].pop_front_if(|it| it.at_ms <= ripe_ms) else {
                 continue;
             };

@@ -110,6 +110,26 @@ fn an_overload_with_members_that_pause_leaves_no_outcome_unknown() {
 }
 
 #[test]
+fn uneven_queues_in_a_backlog_are_not_sent_twice() {
+    let mut model = Model::new();
+    (model.consensus_ms, model.slower) = (400, (vec![0, 4, 8], 3));
+    model.run(3_000, 50);
+    // Once the load has ended and the other queues are empty, copies are in order.
+    assert!(model.copies() < 1.01, "{}", model.copies());
+}
+
+#[test]
+fn members_whose_lanes_a_leader_starves_are_left_within_the_promise() {
+    let mut model = Model::new();
+    model.run(2_000, PER_MS);
+    model.slower = (WORST_TEN.to_vec(), 20);
+    model.run(4_800, PER_MS);
+    model.finish();
+    report("starved", &model, 1_900);
+    assert!(model.wait_ms(1_900, 0.99) < 750);
+}
+
+#[test]
 fn a_light_client_of_a_slow_committee_sends_few_copies() {
     let mut model = Model::new();
     model.consensus_ms = 600;
