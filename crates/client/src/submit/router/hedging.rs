@@ -43,7 +43,7 @@ const COPIES_PER_CONFIRMATION: f64 = 0.1;
 
 pub struct Hedging {
     hedge_after: Duration,
-    /// The highest batch that has confirmed anything of ours.
+    /// The highest batch that has been measured.
     height: Height,
     /// The latest time at which something was sent that has been confirmed.
     confirmed_up_to: Option<Instant>,
@@ -69,21 +69,17 @@ impl Hedging {
         }
     }
 
-    /// Takes a confirmation from the batch at `height`, of a copy that was sent at `sent_at`.
-    ///
-    /// It shows how fast the committee is only if this copy was what got sequenced. That is not so if
-    /// it was answered from an old batch, or may have been overtaken by an `earlier_copy`.
-    pub fn confirmed(
-        &mut self,
-        height: Height,
-        sent_at: Instant,
-        earlier_copy: bool,
-        now: Instant,
-    ) {
+    /// A submission has been confirmed.
+    pub fn earn(&mut self) {
         self.hedges.add(COPIES_PER_CONFIRMATION);
         self.probes.add(COPIES_PER_CONFIRMATION);
-        self.height = self.height.max(height);
-        if height == self.height && !earlier_copy {
+    }
+
+    /// Learns how fast the committee is, from a transaction that was sent at `sent_at` and is in the
+    /// batch at `height`. An old batch shows nothing: it answers a resubmission even in a stall.
+    pub fn measure(&mut self, height: Height, sent_at: Instant, now: Instant) {
+        if height >= self.height {
+            self.height = height;
             self.confirmed_up_to = self.confirmed_up_to.max(Some(sent_at));
             self.overtaken_before = self.overtaken_before.max(sent_at.checked_sub(now - sent_at));
         }

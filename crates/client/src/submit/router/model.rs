@@ -36,6 +36,8 @@ pub enum Conduct {
     CutOff,
     /// The same, but it sends heartbeats.
     Mute,
+    /// It sequences nothing, but confirms whatever it holds that others have had sequenced.
+    Ignoring,
     /// It confirms one transaction in each batch.
     Dripping,
     Refusing(Code),
@@ -241,7 +243,9 @@ impl Model {
         if self.lanes_take_turns {
             members.rotate_left(self.next_lane);
         }
-        members.retain(|member| !self.paused.contains(member));
+        let ignoring = members.iter().filter(|&&it| self.conduct[it] == Conduct::Ignoring);
+        let ignoring: Vec<_> = ignoring.copied().collect();
+        members.retain(|member| !self.paused.contains(member) && !ignoring.contains(member));
         while room > 0
             && let Some(member) = members.pop_front()
         {
@@ -258,6 +262,14 @@ impl Model {
                 self.next_lane = (member + 1) % MEMBERS;
             } else if self.conduct[member] != Conduct::Dripping {
                 members.push_back(member);
+            }
+        }
+        for member in ignoring {
+            for taken in std::mem::take(&mut self.lanes[member]) {
+                match self.positions.contains_key(&taken.id) {
+                    true => self.confirm(member, &taken),
+                    false => self.lanes[member].push_back(taken),
+                }
             }
         }
     }

@@ -115,11 +115,15 @@ impl<T> Router<T> {
         let mut culprits = MemberSet::default();
         for (number, preconfirmation) in confirmed {
             let Some(attempt) = self.links[link].attempts.remove(&number) else { continue };
-            let Some(pending) = self.pending.remove(&attempt.ticket) else { continue };
-            let height = preconfirmation.certified.header.height;
-            let has_copies = pending.in_doubt || pending.holders.len() > 1;
-            let earlier_copy = has_copies && attempt.role != Role::Probe;
-            self.hedging.confirmed(height, attempt.sent_at, earlier_copy, now);
+            let pending = self.pending.remove(&attempt.ticket);
+            // A probe counts even if the suspect, being nearer, has passed its confirmation on first.
+            let is_only_copy =
+                pending.as_ref().is_some_and(|it| !it.in_doubt && it.holders.len() == 1);
+            if is_only_copy || attempt.role == Role::Probe {
+                self.hedging.measure(preconfirmation.certified.header.height, attempt.sent_at, now);
+            }
+            let Some(pending) = pending else { continue };
+            self.hedging.earn();
             pending.final_refusers().for_each(|member| _ = culprits.insert(member));
             self.ended.push((pending.tag, preconfirmation.id, Outcome::Confirmed(preconfirmation)));
         }

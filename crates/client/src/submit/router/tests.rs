@@ -129,6 +129,14 @@ fn members_whose_lanes_a_leader_starves_are_left_within_the_promise() {
     assert!(model.wait_ms(1_900, 0.99) < 750);
 }
 
+/// They are nearer than whoever gets a probe, and so are the first to confirm that transaction.
+#[test]
+fn members_that_confirm_only_what_others_sequence_are_left_within_the_promise() {
+    let (model, from_ms) = lose_ten(Conduct::Ignoring, 0);
+    report("ignoring", &model, from_ms);
+    assert!(model.wait_ms(from_ms, 0.99) < 750);
+}
+
 #[test]
 fn a_light_client_of_a_slow_committee_sends_few_copies() {
     let mut model = Model::new();
