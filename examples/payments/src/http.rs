@@ -150,3 +150,28 @@ async fn status(State(api): State<Arc<Api>>) -> Answer {
     });
     read.await.map(Json)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use larkspur_application::client::{Options, proof::fixtures::Fixture};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_that_has_executed_all_that_it_has_heard_of_may_still_be_stale() {
+        let dir = tempfile::tempdir().unwrap();
+        let client = Client::new(Fixture::new(4).committee, Options::default()).unwrap();
+        let (sender, heads) = watch::channel(Heads::default());
+        let api = Arc::new(Api { database: Database::open(dir.path()).unwrap(), client, heads });
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        for (log_time_ms, in_sync) in [(now_ms - 60_000, false), (now_ms + 60_000, true)] {
+            sender.send_modify(|heads| heads.executed_log_time_ms = log_time_ms);
+            let Json(status) = status(State(api.clone())).await.unwrap();
+            assert_eq!(status["executed"], status["certified"]);
+            assert_eq!(status["in_sync"], in_sync);
+            assert_eq!(status["staleness_ms"].as_u64() >= Some(60_000), !in_sync);
+        }
+    }
+}

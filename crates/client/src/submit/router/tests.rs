@@ -119,6 +119,18 @@ fn uneven_queues_in_a_backlog_are_not_sent_twice() {
 }
 
 #[test]
+fn a_backlog_that_is_gone_stops_protecting_members_that_are_late() {
+    let mut model = Model::new();
+    model.set(WORST_TEN, Conduct::Mute);
+    model.consensus_ms = 10_000;
+    model.run(1_000, 50);
+    model.consensus_ms = 140;
+    model.finish();
+    report("backlog gone", &model, 0);
+    assert!(model.now_ms < 100 + 1_000 + 750, "it ended at {} ms", model.now_ms);
+}
+
+#[test]
 fn members_whose_lanes_a_leader_starves_are_left_within_the_promise() {
     let mut model = Model::new();
     model.run(2_000, PER_MS);
