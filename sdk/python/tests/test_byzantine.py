@@ -205,6 +205,29 @@ async def test_a_stream_of_answers_to_nothing_is_ended(connect, answer):
     await asyncio.wait_for(hung_up.wait(), 20)
 
 
+@also_in_bulk
+async def test_a_member_that_falls_silent_is_left_long_before_hedge_after(connect):
+    client = await connect(silent(), confirms(), DOWN, DOWN, hedge_after_s=10, deadline_s=9)
+    assert isinstance(await client.submit(TRANSACTION), Confirmed)
+
+
+async def test_a_member_that_sends_heartbeats_is_waited_for(connect):
+    async def beats_then_confirms(requests, context):
+        if "larkspur-heartbeats" not in dict(context.invocation_metadata()):
+            await asyncio.Future()
+        for _ in range(30):
+            await asyncio.sleep(0.1)
+            yield b""
+        async for response in confirms()["Submit"].stream_stream(requests, context):
+            yield response
+
+    asked = []
+    slow = {"Submit": grpc.stream_stream_rpc_method_handler(beats_then_confirms)}
+    client = await connect(slow, submits(asked.append), DOWN, DOWN, hedge_after_s=10, deadline_s=9)
+    assert isinstance(await client.submit(TRANSACTION), Confirmed)
+    assert not asked
+
+
 async def test_a_bloated_answer_ends_the_stream(connect):
     refusal = STALLED | {"message": "a" * (4 << 20)}
     bloats = submits(
@@ -490,6 +513,44 @@ async def test_a_member_cannot_hold_the_feed_by_dripping_batches(connect):
     async with aclosing(client.follow(1)) as feed:
         assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
     assert asked.is_set()
+
+
+def shows(header):
+    return answers("Status", member_pb2.MemberStatus(certified_header=header))
+
+
+NEWEST = VERIFIER.batch(LOG[3]).certified
+
+
+@pytest.mark.parametrize("is_certified", [True, False])
+async def test_a_member_is_left_only_when_another_proves_that_it_is_ahead(connect, is_certified):
+    asked = asyncio.Event()
+
+    async def note(request, context):
+        asked.set()
+
+    claim = NEWEST.encoded if is_certified else NEWEST.encoded[:-48] + OTHER.certified.signature
+    next_member = {"Follow": grpc.unary_stream_rpc_method_handler(note)} | shows(claim)
+    replays = feeds(LOG, every_s=2) | shows(claim)
+    client = await connect(replays, next_member, feeds(LOG), DOWN, silence_s=7)
+    async with aclosing(client.follow(1)) as feed:
+        assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
+    assert asked.is_set() == is_certified
+
+
+async def test_a_member_cannot_start_a_feed_of_the_newest_at_an_old_batch(connect, monkeypatch):
+    starts_old = feeds({0: LOG[1]}) | shows(VERIFIER.batch(LOG[1]).certified.encoded)
+    client = await connect(starts_old, feeds(LOG) | shows(NEWEST.encoded), DOWN, DOWN, silence_s=1)
+    async with aclosing(client.follow()) as feed:
+        assert (await anext(feed)).certified == NEWEST
+
+    # With the clock stopped at 0, only the certified header tells the time.
+    log_time_ms = NEWEST.header.log_time_ms
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: 0)
+        assert client.staleness_s(log_time_ms - 7_000) == 7
+        patch.setattr(time, "time", lambda: log_time_ms / 1000 + 9)
+        assert client.staleness_s(log_time_ms) == pytest.approx(9, abs=0.01)
 
 
 async def test_a_feed_that_all_have_pruned_says_so(connect):

@@ -3,6 +3,7 @@ import { openStream } from "#runtime";
 import { Feed, type FeedEvent, type FollowOptions } from "./feed.js";
 import { about, binary, type Key, open, pathOf, readJson } from "./http.js";
 import { type Answer, Members } from "./members.js";
+import { Newest } from "./newest.js";
 import type { Committee } from "./proof/committee.js";
 import type { Preconfirmation } from "./proof/preconfirmation.js";
 import type { Transaction } from "./proof/transaction.js";
@@ -14,7 +15,10 @@ import { Verifier } from "./verifier.js";
 export interface ClientOptions {
   /** The members to ask, nearest first. By default all those of the committee file, shuffled. */
   memberUrls?: readonly string[];
-  /** How long to wait for one member before also asking the next. By default 500 ms. */
+  /**
+   * How long to wait for one member before also asking the next. By default 500 ms. Over gRPC, it is
+   * a fifth of this and a round trip if the member sends no heartbeats either.
+   */
   hedgeAfterMs?: number;
   /** Submissions at once. More wait their turn, before their timeout starts. By default 10,000. */
   maxInFlight?: number;
@@ -51,6 +55,7 @@ export type Outcome =
 export class Client {
   readonly #members: Members;
   readonly #verifier: Verifier;
+  readonly #newest: Newest;
   readonly #token: Token | undefined;
   readonly #submitters = new Map<string, Submitter>();
   readonly #slots: Slots;
@@ -62,12 +67,16 @@ export class Client {
     const urls = options.memberUrls ?? shuffled(committee.members.map(({ url }) => url));
     this.#members = new Members(urls, committee.maxFaulty, options.hedgeAfterMs ?? 500);
     this.#verifier = new Verifier(committee);
+    this.#newest = new Newest(this.#verifier, this.#members);
     this.#token = options.token;
     this.#slots = new Slots(options.maxInFlight ?? 10_000);
+    const silenceMs = this.#members.hedgeAfterMs / 5;
     for (const url of urls) {
       // gRPC has no way to put a prefix before its paths.
       const streams = !options.httpOnly && /^https?:\/\/[^/]+\/?$/.test(url);
-      const stream = streams ? openStream?.(url, this.#verifier, this.#token) : undefined;
+      const stream = streams
+        ? openStream?.(url, this.#verifier, this.#token, silenceMs)
+        : undefined;
       if (stream) this.#submitters.set(url, stream);
     }
   }
@@ -81,8 +90,8 @@ export class Client {
   async submit(transaction: Transaction, options: CallOptions = {}): Promise<Outcome> {
     if (!this.#slots.tryAcquire()) await this.#slots.acquire(options.signal);
     try {
-      const call = (url: string) =>
-        this.#submitters.get(url)?.submit(transaction) ??
+      const call = (url: string, onSilence: () => void) =>
+        this.#submitters.get(url)?.submit(transaction, onSilence) ??
         this.#request(url, "/v1/transactions", transaction.id, transaction);
       const answer = await this.#ask(call, [], options);
       if (answer.status !== "answered") return answer;
@@ -118,7 +127,17 @@ export class Client {
    * itself. It throws only a `ForkError`, `SettledElsewhere`, or the refusal `pruned`.
    */
   follow(options: FollowOptions = {}): AsyncGenerator<FeedEvent, void> {
-    return new Feed(this.#verifier, this.#members, options).events();
+    return new Feed(this.#verifier, this.#members, this.#newest, options).events();
+  }
+
+  /**
+   * How far behind a reader is whose last batch has this log time. It is measured against this
+   * machine's clock, or against the newest header that a member has proved to be certified if that
+   * is later. So no member can make it smaller.
+   */
+  stalenessMs(logTimeMs: bigint): number {
+    const presentMs = Math.max(Date.now(), Number(this.#newest.header?.logTimeMs ?? 0n));
+    return Math.max(presentMs - Number(logTimeMs), 0);
   }
 
   /** Closes the gRPC connections now. Idle ones do not keep Node running, so this is optional. */
@@ -135,7 +154,7 @@ export class Client {
   }
 
   #ask(
-    call: (url: string) => Call<Preconfirmation>,
+    call: (url: string, onSilence: () => void) => Call<Preconfirmation>,
     alsoFinal: readonly Code[],
     { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: CallOptions,
   ): Promise<Answer<Preconfirmation>> {

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use larkspur_api::Code;
+use larkspur_api::{Code, HEARTBEAT_INTERVAL};
 use larkspur_proof::{
     CertifiedHeader, Height, Preconfirmation, Signature, TransactionDraft, TxId, Via,
     fixtures::Fixture,
@@ -25,8 +25,6 @@ pub const MEMBERS: usize = 31;
 /// From the client's region to each region. Member `m` is in region `m % 4`.
 const ROUND_TRIP_MS: [u64; 4] = [1, 20, 60, 70];
 const BATCH_EVERY_MS: u64 = 20;
-/// From a member's taking a transaction until a batch can confirm it.
-const CONSENSUS_MS: u64 = 140;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
@@ -34,8 +32,12 @@ pub enum Conduct {
     Killed,
     /// Its connection stays open, and nothing comes back.
     Frozen,
-    /// It answers pings, takes transactions, and never confirms one.
+    /// It answers pings, takes transactions, and says nothing more.
+    CutOff,
+    /// The same, but it sends heartbeats.
     Mute,
+    /// It sequences nothing, but confirms whatever it holds that others have had sequenced.
+    Ignoring,
     /// It confirms one transaction in each batch.
     Dripping,
     Refusing(Code),
@@ -56,6 +58,12 @@ pub struct Model {
     pub lanes_take_turns: bool,
     /// A member that holds this many refuses more.
     pub lane_limit: usize,
+    /// From a member's taking a transaction until a batch can confirm it.
+    pub consensus_ms: u64,
+    /// These members' transactions take this many times as long.
+    pub slower: (Vec<usize>, u64),
+    /// These members do nothing for now, and lose nothing.
+    pub paused: Vec<usize>,
     /// How many transactions each member has been sent.
     pub sent: [usize; MEMBERS],
     /// When each submission was made, how long it took, and its code unless it was confirmed.
@@ -70,6 +78,8 @@ pub struct Model {
     next_lane: usize,
     /// Each link's session, and the next number on it.
     sessions: [(u64, u64); MEMBERS],
+    /// When each member last sent anything but a pong.
+    responded_ms: [u64; MEMBERS],
     positions: HashMap<TxId, Arc<CertifiedHeader>>,
     /// Events on their way to the client, by when they arrive.
     network: BTreeMap<u64, Vec<(usize, u64, Event)>>,
@@ -84,6 +94,9 @@ impl Model {
             batch_limit: 65_536,
             lanes_take_turns: false,
             lane_limit: usize::MAX,
+            consensus_ms: 140,
+            slower: (Vec::new(), 1),
+            paused: Vec::new(),
             sent: [0; MEMBERS],
             ended: Vec::new(),
             submitted: 0,
@@ -95,6 +108,7 @@ impl Model {
             lanes: Default::default(),
             next_lane: 0,
             sessions: Default::default(),
+            responded_ms: [0; MEMBERS],
             positions: HashMap::new(),
             network: BTreeMap::new(),
         };
@@ -178,6 +192,9 @@ impl Model {
     }
 
     fn member_turn(&mut self, member: usize) {
+        if self.paused.contains(&member) {
+            return;
+        }
         let (link, conduct) = (&mut self.router.links[member], self.conduct[member]);
         let session = link.session;
         if link.state == State::Opening && self.sessions[member].0 != session {
@@ -197,7 +214,7 @@ impl Model {
             self.sessions[member].1 += 1;
             self.sent[member] += 1;
             match conduct {
-                Conduct::Killed | Conduct::Frozen | Conduct::Mute => {}
+                Conduct::Killed | Conduct::Frozen | Conduct::CutOff | Conduct::Mute => {}
                 Conduct::Refusing(_) => refused.push(taken.number),
                 _ if self.positions.contains_key(&taken.id) => self.confirm(member, &taken),
                 _ if self.lanes[member].len() >= self.lane_limit => refused.push(taken.number),
@@ -208,20 +225,32 @@ impl Model {
             let code = if let Conduct::Refusing(code) = conduct { code } else { Code::Overloaded };
             self.tell(member, session, Event::Refused { numbers: refused, refusal: code.into() });
         }
+        let is_due = at_ms - self.responded_ms[member] >= HEARTBEAT_INTERVAL.as_millis() as u64;
+        let is_in_touch = !matches!(conduct, Conduct::Killed | Conduct::Frozen | Conduct::CutOff);
+        let owes_answers = self.lanes[member].iter().any(|it| it.session == session)
+            || (conduct == Conduct::Mute && self.sessions[member].1 > 0);
+        if is_due && is_in_touch && owes_answers {
+            self.tell(member, session, Event::Heartbeat);
+        }
     }
 
     /// Makes one batch, taking from the lanes in turn.
     fn certify(&mut self) {
         let mut certified = (*self.template).clone();
         certified.header.height = Height(self.now_ms);
-        let (certified, ripe_ms) = (Arc::new(certified), self.now_ms.saturating_sub(CONSENSUS_MS));
+        let certified = Arc::new(certified);
         let (mut room, mut members) = (self.batch_limit, (0..MEMBERS).collect::<VecDeque<_>>());
         if self.lanes_take_turns {
             members.rotate_left(self.next_lane);
         }
+        let ignoring = members.iter().filter(|&&it| self.conduct[it] == Conduct::Ignoring);
+        let ignoring: Vec<_> = ignoring.copied().collect();
+        members.retain(|member| !self.paused.contains(member) && !ignoring.contains(member));
         while room > 0
             && let Some(member) = members.pop_front()
         {
+            let times = if self.slower.0.contains(&member) { self.slower.1 } else { 1 };
+            let ripe_ms = self.now_ms.saturating_sub(self.consensus_ms * times);
             let Some(taken) = self.lanes[member].pop_front_if(|it| it.at_ms <= ripe_ms) else {
                 continue;
             };
@@ -235,6 +264,14 @@ impl Model {
                 members.push_back(member);
             }
         }
+        for member in ignoring {
+            for taken in std::mem::take(&mut self.lanes[member]) {
+                match self.positions.contains_key(&taken.id) {
+                    true => self.confirm(member, &taken),
+                    false => self.lanes[member].push_back(taken),
+                }
+            }
+        }
     }
 
     fn confirm(&mut self, member: usize, &Taken { session, number, id, .. }: &Taken) {
@@ -244,6 +281,9 @@ impl Model {
     }
 
     fn tell(&mut self, member: usize, session: u64, event: Event) {
+        if !matches!(event, Event::Pong { .. }) {
+            self.responded_ms[member] = self.now_ms;
+        }
         let arrives_ms = self.now_ms + ROUND_TRIP_MS[member % 4];
         self.network.entry(arrives_ms).or_default().push((member, session, event));
     }
