@@ -142,7 +142,8 @@ impl Codec for History {
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
         let len = u64::read(input)?;
-        if len == u64::MAX {
+        // The upper half of the range is left free, so that no number of pushes overflows.
+        if len > u64::MAX / 2 {
             return Err(Error::Malformed("a history that cannot grow"));
         }
         let peaks = (0..len.count_ones()).map(|_| Digest::read(input)).collect::<Result<_, _>>()?;

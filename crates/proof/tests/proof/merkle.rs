@@ -81,3 +81,14 @@ fn a_history_matches_the_tree_of_all_its_headers() {
         history.push(header);
     }
 }
+
+/// A Byzantine quorum chooses the history of the checkpoint that a member with no log starts from.
+#[test]
+fn a_history_that_decodes_has_room_to_grow() {
+    for len in [u64::MAX / 2, u64::MAX - 2, u64::MAX - 1, u64::MAX] {
+        let peaks = vec![0; 32 * len.count_ones() as usize];
+        if let Ok(mut history) = History::from_bytes([len.to_bytes(), peaks].concat()) {
+            (0..4).for_each(|_| history.push(&Digest::ZERO));
+        }
+    }
+}
