@@ -114,12 +114,59 @@ impl Certifier {
             }
             // Checking one by one is twenty times the work, so a member that sent a bad share is
             // banned.
+            let before = self.shares.at(height).count();
             for (member, share) in members.into_iter().zip(shares) {
                 if authenticator.sum([member].into_iter().collect(), &digest, &[share]).is_none() {
                     self.shares.forget(member);
                     self.bad_signers.insert(member);
                 }
             }
+            // Good shares have no good sum if a Byzantine quorum chose keys that add up to zero.
+            if self.shares.at(height).count() == before {
+                return Ok(None);
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{MultiSignature, Signature, fixtures::Fixture};
+
+    use super::*;
+    use crate::Verify;
+
+    /// Accepts each share alone and no sum of several. It panics rather than be asked for ever.
+    struct CancellingKeys {
+        checks_left: u8,
+    }
+
+    impl Verify for CancellingKeys {
+        fn signatures(&mut self, _: &[(MemberId, Digest, Signature)]) -> bool {
+            false
+        }
+
+        fn sum(&mut self, _: &[Share]) -> Option<MultiSignature> {
+            Some(MultiSignature([0; _]))
+        }
+
+        fn signed(&mut self, signers: MemberSet, _: &Digest, _: &MultiSignature) -> bool {
+            self.checks_left = self.checks_left.checked_sub(1).expect("the checks must end");
+            signers.len() == 1
+        }
+    }
+
+    #[test]
+    fn good_shares_with_a_bad_sum_do_not_hang_the_member() {
+        let fixture = Fixture::new(4);
+        let header = fixture.log().append(1, Vec::new()).header().clone();
+        let mut certifier = Certifier::new(&fixture.committee, Height(0));
+        for member in (1..4).map(MemberId) {
+            certifier.add_share(member, header.height, header.digest(), Share([0; _]));
+        }
+        let verify = Box::new(CancellingKeys { checks_left: 100 });
+        let mut authenticator = Authenticator::new(fixture.committee, verify);
+        assert_eq!(certifier.certificate_of(&mut authenticator, &header), Ok(None));
+        assert!(certifier.take_bad_signers().is_empty());
     }
 }

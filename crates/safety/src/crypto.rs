@@ -159,9 +159,14 @@ impl Authenticator {
             })
     }
 
-    /// The batch, if its certificate is good. Decoding has already matched it to its header.
+    /// The batch, if its certificate is good and its header names its ids and its checkpoint.
+    /// Decoding checks those too, but a batch can also be put together from its fields.
     pub fn batch(&mut self, batch: Batch) -> Option<Verified<Batch>> {
-        self.certified(&batch.certified).then(|| Verified(Arc::new(batch)))
+        let header = batch.header();
+        let is_whole = batch.entries.tree().root() == header.entries_root
+            && batch.entries.transactions().len() == header.count as usize
+            && Batch::checkpoint_digest(&batch.checkpoint) == header.checkpoint;
+        (is_whole && self.certified(&batch.certified)).then(|| Verified(Arc::new(batch)))
     }
 
     fn is_quorum(&self, signers: MemberSet, signatures: usize) -> bool {

@@ -6,8 +6,11 @@
 //! crate has no clock, no settings and no opinion of peers: those live in `larkspur-protocol`,
 //! which it cannot import.
 //!
-//! It does trust the caller to say truly who sent each message, to sync what it is asked to, and to
-//! verify the signatures of clients and of the ledger. `docs/architecture.md` lists where that is done.
+//! It does trust the caller to say truly who sent each message, and to verify the signatures of
+//! clients and of the ledger. It trusts the store to sync what it is asked to, to return the newest
+//! safety state, and to know which ids have a position. `docs/architecture.md` has the whole list.
+//! The `hostile_caller` target in `testing/fuzz` tests the claim against a caller that does
+//! anything else.
 //!
 //! Rule numbers are those of `docs/spec/protocol.md`. Read the files in this order:
 //!

@@ -59,6 +59,11 @@ pub struct Appended {
 }
 
 /// One member's keys, blocks and log, behind the safety rules.
+///
+/// # Panics
+///
+/// A method that takes a [`MemberId`] panics if it is not in the committee. The few that have other
+/// preconditions say so. Nothing that peers send can cause a panic, however many are Byzantine.
 pub struct Safety {
     committee: Arc<Committee>,
     me: MemberId,
@@ -75,6 +80,8 @@ pub struct Safety {
     /// Joining (R5): false until the member has heard from a quorum, and so had the chance to
     /// notice an old disk.
     has_joined: bool,
+    /// Why the member has stopped, if it has.
+    halt: Option<Halt>,
 }
 
 /// Starting, and reading the state.
@@ -106,6 +113,7 @@ impl Safety {
             certifier: Certifier::new(&committee, log.certified_height()),
             recovery: Recovery::new(me, rng),
             has_joined: false,
+            halt: None,
             committee,
             me,
             authenticator,
@@ -209,7 +217,8 @@ impl Safety {
 
 /// Consensus: votes, QCs, timeouts and TCs.
 impl Safety {
-    /// Signs the next bundle of this member's lane.
+    /// Signs the next bundle of this member's lane. It panics if they do not fit in one. No rule
+    /// depends on the cursor: two bundles at one cursor are two that a leader may choose from.
     pub fn sign_bundle(&self, cursor: Cursor, transactions: &[Transaction]) -> Bundle {
         self.signer.bundle(self.me, cursor, transactions)
     }
@@ -242,6 +251,7 @@ impl Safety {
     pub fn time_out(&mut self) {
         if self.has_joined {
             let (view, tc) = (self.views.view_to_give_up(), self.progress().tc);
+            assert!(view >= self.view(), "a timeout covers the current view (T3)");
             self.writes.hold(self.signer.time_out(view, tc));
         }
     }
@@ -313,8 +323,21 @@ impl Safety {
     /// Commits all that the order votes allow (V8).
     /// `on_missing` is told of each block that must be fetched first.
     pub fn commit(&mut self, on_missing: impl FnMut(BlockId)) -> Result<(), Halt> {
-        let ballots = self.views.qcs().rev().map(|qc| qc.ballot);
-        self.commits.commit(&mut self.tree, ballots, on_missing)
+        self.unless_halted(|Self { views, commits, tree, .. }| {
+            commits.commit(tree, views.qcs().rev().map(|qc| qc.ballot), on_missing)
+        })
+    }
+
+    /// A halt is final (C5). A step that fails can leave the log, the index of ids and the signer
+    /// at odds with each other, so every later step fails too, and nothing more is released.
+    fn unless_halted<T>(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<T, Halt>,
+    ) -> Result<T, Halt> {
+        if let Some(halt) = &self.halt {
+            return Err(halt.clone());
+        }
+        step(self).inspect_err(|halt| self.halt = Some(halt.clone()))
     }
 
     fn add_qc(&mut self, qc: Verified<Qc>) -> Advance {
@@ -362,6 +385,7 @@ impl Safety {
 impl Safety {
     /// Notes which lanes of a block a member says that it found good (K2).
     pub fn on_claim(&mut self, from: MemberId, block: BlockId, lanes: MemberSet) {
+        assert!(self.committee.member(from).is_some(), "only a member can be a witness");
         self.verdicts.add_claim(from, block, lanes);
     }
 
@@ -380,6 +404,7 @@ impl Safety {
     }
 
     /// The lanes of a linked block whose clients' signatures are not known to be good or bad.
+    /// It may panic for any other block.
     pub fn undecided_lanes(&self, id: BlockId) -> MemberSet {
         self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is linked"))
     }
@@ -387,6 +412,10 @@ impl Safety {
     /// Turns the oldest committed block into a batch and signs its header, if all its contents are
     /// here and checked. A member that started midway derives nothing up to its floor (R4).
     pub fn sequence(&mut self) -> Result<Option<Appended>, Halt> {
+        self.unless_halted(Self::sequence_oldest)
+    }
+
+    fn sequence_oldest(&mut self) -> Result<Option<Appended>, Halt> {
         let Some(&id) = self.committed().front() else { return Ok(None) };
         let node = self.tree.get(&id).expect("a committed block is kept");
         let may_derive =
@@ -394,9 +423,14 @@ impl Safety {
         let Some(good) = self.verdicts.good_lanes(id, node).filter(|_| may_derive) else {
             return Ok(None);
         };
-        let state = self.tree.state(&id).expect("a committed block is linked").clone();
+        let Some(state) = self.tree.state_after_root(&id).cloned() else {
+            let rival = self.log.certified().cloned();
+            return Err(Halt::Forked { height: self.tree.height(), rival });
+        };
+        let previous = self.log.last().clone();
         let Derived { batch, source, checkpoint } =
             self.log.derive(node.contents(), state, good)?;
+        assert!(batch.header.follows(&previous), "a derived header follows the last (C1)");
         self.signer.extend(&batch.header)?;
         self.write_body(id);
         self.writes.hold(self.signer.shares([&batch.header].into_iter()));
@@ -411,6 +445,7 @@ impl Safety {
 
     /// Counts a member's signature share.
     pub fn on_share(&mut self, from: MemberId, height: Height, header: Digest, share: Share) {
+        assert!(self.committee.member(from).is_some(), "only a member has a share");
         self.certifier.add_share(from, height, header, share);
     }
 
@@ -420,9 +455,10 @@ impl Safety {
         &mut self,
         may_vouch: impl FnOnce(Height) -> bool,
     ) -> Result<Option<Batch>, Halt> {
-        let certified =
-            self.certifier.certify_oldest(&mut self.authenticator, &self.log, may_vouch)?;
-        let batch = certified.map(|it| self.log.certify(Arc::new(it))).transpose()?;
+        let batch = self.unless_halted(|Self { certifier, authenticator, log, .. }| {
+            let certified = certifier.certify_oldest(authenticator, log, may_vouch)?;
+            certified.map(|it| log.certify(Arc::new(it))).transpose()
+        })?;
         Ok(batch.inspect(|batch| self.on_certified(batch)))
     }
 
@@ -444,18 +480,23 @@ impl Safety {
 
     /// Takes that batch from elsewhere (C5). It returns the batch as this member now holds it, and
     /// what was appended unless the member had already derived the batch itself.
+    /// It panics unless the batch has [`Self::next_height`], and [`Self::may_adopt`] is true.
     pub fn adopt(&mut self, batch: Verified<Batch>) -> Result<(Batch, Option<Appended>), Halt> {
         assert!(self.may_adopt() && batch.header().height == self.next_height());
+        self.unless_halted(|safety| safety.adopt_next(&batch))
+    }
+
+    fn adopt_next(&mut self, batch: &Batch) -> Result<(Batch, Option<Appended>), Halt> {
         if !self.log.uncertified().is_empty() {
             let own = self.log.certify(batch.certified.clone())?;
             self.on_certified(&own);
             return Ok((own, None));
         }
-        let checkpoint = self.log.adopt(&batch)?;
+        let checkpoint = self.log.adopt(batch)?;
         self.signer.extend(batch.header())?;
-        let appended = self.append(UncertifiedBatch::of(&batch), Source::Inline, checkpoint)?;
-        self.on_certified(&batch);
-        Ok((Batch::clone(&batch), Some(appended)))
+        let appended = self.append(UncertifiedBatch::of(batch), Source::Inline, checkpoint)?;
+        self.on_certified(batch);
+        Ok((batch.clone(), Some(appended)))
     }
 
     fn append(
@@ -465,6 +506,8 @@ impl Safety {
         checkpoint: Checkpoint,
     ) -> Result<Appended, Halt> {
         let (block, entries) = (checkpoint.state.ballot.block, batch.entries.clone());
+        assert!(block.height == batch.header.height, "a batch has its block's height");
+        assert!(block.height <= self.signer.tip_height(), "the signer has taken the header (C1)");
         if !self.commits.pass(block) {
             return Err(Halt::Forked {
                 height: block.height,
@@ -489,14 +532,32 @@ impl Safety {
 
 /// Syncing, restarting and recovering.
 impl Safety {
-    /// Hands over a write for the disk. The [`WriteBuffer`] must be ready for one of this kind.
+    /// Hands over a write for the disk. It panics unless the [`WriteBuffer`] is ready for one of
+    /// this kind.
     pub fn begin_sync(&mut self, kind: SyncKind) -> PendingSync {
+        if self.halt.is_none() {
+            self.assert_parts_agree();
+        }
         self.writes.begin_sync(kind, self.signer.safety_state())
     }
 
-    /// Releases the messages that waited for a sync (D1).
+    /// Every signed message waits for a sync, so this runs before any of them can leave.
+    fn assert_parts_agree(&self) {
+        let (height, committed) = (self.log.last().height, self.committed());
+        assert!(self.tree.height() == height, "the tree grows from the end of the log");
+        assert!(self.log.certified_height() <= height, "only a batch in the log is certified");
+        assert!(self.view() >= self.signer.high_qc().view_after(), "a QC moves the view on (T1)");
+        assert!(
+            committed.iter().zip(1..).all(|(block, nth)| block.height == height.plus(nth)),
+            "the committed blocks follow the log with no gap (V8)"
+        );
+    }
+
+    /// Releases the messages that waited for a sync (D1). It releases none after a halt, or for a
+    /// sync that began before a restart.
     pub fn finish_sync(&mut self, synced: Synced) -> Vec<Durable> {
-        self.writes.finish_sync(synced)
+        let released = self.writes.finish_sync(synced);
+        if self.halt.is_none() { released } else { Vec::new() }
     }
 
     /// Whether [`Self::join`] has been called.
@@ -566,8 +627,10 @@ impl Safety {
     }
 
     /// Where an empty log starts (R4): if the member has lost its log, begins the search for where
-    /// its log starts. `goal` is the highest certified height that a quorum showed.
+    /// its log starts. `goal` is the highest certified height that a quorum showed. The search
+    /// never aims below the floor, up to which the index of ids may be ahead of the log (R9).
     pub fn search_for_start(&mut self, goal: Height) {
+        let goal = goal.max(self.signer.floor());
         if self.has_lost_its_log() && goal > Height(0) && !self.has_joined {
             self.signer.set_floor(goal);
             self.recovery.begin_search(goal);
@@ -579,7 +642,7 @@ impl Safety {
         self.recovery.wanted_probe()
     }
 
-    /// Gives the search that batch.
+    /// Gives the search that batch. It panics for a batch of any other height.
     pub fn probe(&mut self, batch: &Verified<Batch>) {
         // A member that remembers its last header must reach it, so it starts no later (R4).
         let tip = self.signer.tip_height();

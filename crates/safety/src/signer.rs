@@ -129,6 +129,7 @@ impl Signer {
     }
 
     pub(crate) fn set_floor(&mut self, floor: Height) {
+        assert!(floor >= self.floor, "the floor never falls while the member runs");
         self.floor = floor;
     }
 
@@ -143,7 +144,7 @@ impl Signer {
         self.may_sign
             && rank > self.voted.rank()
             && rank.view > self.timed_out
-            && rank.view >= self.voted.view_after()
+            && !(self.voted.is_last && rank.view == self.voted.view)
     }
 
     /// One chain (V2): vote for a block only if its parent is the block last voted for in the same
@@ -244,13 +245,13 @@ impl Signer {
     }
 
     /// Whether a vote of this member's, at `rank`, is one that it has no record of.
-    pub fn has_forgotten(&self, rank: Rank) -> bool {
+    pub(crate) fn has_forgotten(&self, rank: Rank) -> bool {
         rank > self.voted.rank() && rank.view > self.timed_out
     }
 
     /// Old disk (R2): a member that has been shown a signature of its own that is newer than its
     /// disk signs nothing more until it has recovered.
-    pub fn begin_recovery(&mut self) {
+    pub(crate) fn begin_recovery(&mut self) {
         self.may_sign = false;
     }
 

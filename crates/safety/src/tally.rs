@@ -69,6 +69,7 @@ impl<T> ByHeight<T> {
     }
 
     pub fn raise_floor(&mut self, floor: Height) {
+        assert!(floor > self.floor, "the window only moves up");
         self.floor = floor;
         self.heights = self.heights.split_off(&floor.next());
     }

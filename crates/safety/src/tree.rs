@@ -25,6 +25,8 @@ pub struct Node {
     contents: Contents,
     /// Known once the block is linked to the log, and only if it is valid.
     state: Option<Arc<ChainState>>,
+    /// The parent's state, from which `state` was worked out.
+    state_before: Option<Arc<ChainState>>,
     /// Bundles that other members relayed, whose authors' signatures have yet to be verified.
     unverified: Vec<Arc<Bundle>>,
     /// One of those signatures was bad.
@@ -40,7 +42,17 @@ pub struct Node {
 impl Node {
     fn new(contents: Contents, is_written: bool) -> Self {
         let (state, unverified, is_forged, good_lanes, bad_lanes) = Default::default();
-        Self { contents, state, unverified, is_forged, is_written, good_lanes, bad_lanes }
+        let state_before = None;
+        Self {
+            contents,
+            state,
+            state_before,
+            unverified,
+            is_forged,
+            is_written,
+            good_lanes,
+            bad_lanes,
+        }
     }
 
     /// The block.
@@ -178,6 +190,7 @@ impl BlockTree {
             let node = self.nodes.get_mut(id).expect("it was just found");
             if node.state.is_none() {
                 node.state = parent.after(&self.committee, node.block()).map(Arc::new);
+                node.state_before = Some(parent);
             }
             parent = node.state.clone().ok_or(Gap::Conflict)?;
         }
@@ -203,6 +216,15 @@ impl BlockTree {
             && is_parent_durable
     }
 
+    /// The state after a child of the root, if the child was validated against the root's state.
+    /// The root may since have come from a checkpoint, in which a Byzantine quorum can lie (C5).
+    pub(crate) fn state_after_root(&self, child: &BlockId) -> Option<&Arc<ChainState>> {
+        self.get(child)
+            .filter(|node| node.state_before.as_ref() == Some(&self.root))?
+            .state
+            .as_ref()
+    }
+
     /// A complete block's body, unless it has been taken for the disk before.
     pub(crate) fn take_unwritten(&mut self, id: BlockId) -> Option<Body> {
         let node = self.nodes.get_mut(&id).expect("it is complete");
@@ -214,6 +236,7 @@ impl BlockTree {
     }
 
     pub(crate) fn set_root(&mut self, root: Arc<ChainState>) {
+        assert!(root.ballot.block.height > self.height(), "the log only grows");
         self.root = root;
     }
 

@@ -84,6 +84,7 @@ impl Views {
 
     pub fn add_tc(&mut self, tc: Verified<Tc>) {
         self.current = self.current.max(tc.view().next());
+        assert!(tc.view().next() == self.current, "the TC that is kept opens the current view");
         self.tc = Some(tc);
     }
 
@@ -157,6 +158,7 @@ impl Views {
             let quorum = || self.timeouts.find(|timeout| timeout.view >= view);
             let signers = quorum().map(|(member, _)| member).collect();
             let tc = Tc { signers, timeouts: quorum().map(|(_, &timeout)| timeout).collect() };
+            assert!(tc.view() == view, "a TC is for the lowest view among its timeouts (T2)");
             authenticator.tc(Arc::new(tc)).expect("each timeout was verified")
         }))
     }

@@ -4,6 +4,8 @@
 //! Two syncs can be under way at once (D2). One appends to the log, and can be large. The other
 //! saves only the safety state, which is all that order votes and timeouts need.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use larkspur_chain::{Rank, Record, Write};
 use larkspur_proof::{Digest, Height, Share};
@@ -61,6 +63,7 @@ pub struct PendingSync {
     write: Write,
     kind: SyncKind,
     number: u64,
+    issuer: Issuer,
 }
 
 impl PendingSync {
@@ -78,7 +81,7 @@ impl PendingSync {
     /// Has `commit` make the write durable, and only then gives the proof that releases messages.
     pub fn sync<E>(self, commit: impl FnOnce(Write) -> Result<(), E>) -> Result<Synced, E> {
         commit(self.write)?;
-        Ok(Synced { kind: self.kind, number: self.number })
+        Ok(Synced { kind: self.kind, number: self.number, issuer: self.issuer })
     }
 }
 
@@ -87,6 +90,7 @@ impl PendingSync {
 pub struct Synced {
     kind: SyncKind,
     number: u64,
+    issuer: Issuer,
 }
 
 impl Synced {
@@ -95,6 +99,11 @@ impl Synced {
         self.kind
     }
 }
+
+/// Tells buffers apart by the address of an allocation. Each start numbers its syncs from 1, so a
+/// number alone would let a sync from before a restart release a message signed after it.
+#[derive(Clone, Debug, Default)]
+struct Issuer(Arc<()>);
 
 struct Held {
     message: VotingMessage,
@@ -112,6 +121,7 @@ impl Held {
 /// The records and messages that wait for a sync.
 #[derive(Default)]
 pub struct WriteBuffer {
+    issuer: Issuer,
     records: Vec<Record>,
     /// In the order in which they were signed.
     held: Vec<Held>,
@@ -216,29 +226,39 @@ impl WriteBuffer {
         } else {
             self.is_syncing_state = true;
         }
-        PendingSync { write: Write { records, safety_state }, kind, number: self.begun }
+        let (write, issuer) = (Write { records, safety_state }, self.issuer.clone());
+        PendingSync { write, kind, number: self.begun, issuer }
     }
 
     /// Releases every message that is now safe to send, in the order in which they were signed.
-    pub(crate) fn finish_sync(&mut self, Synced { kind, number }: Synced) -> Vec<Durable> {
+    pub(crate) fn finish_sync(&mut self, Synced { kind, number, issuer }: Synced) -> Vec<Durable> {
+        if !Arc::ptr_eq(&issuer.0, &self.issuer.0) {
+            return Vec::new();
+        }
         self.synced = self.synced.max(number);
         let mut released = Vec::new();
         if kind == SyncKind::Log {
+            assert!(
+                self.is_syncing_log && number == self.begun_log,
+                "the log has one sync at a time"
+            );
             self.is_syncing_log = false;
             released.extend(self.held.extract_if(.., |held| held.needs <= number));
         } else {
+            assert!(self.is_syncing_state && number <= self.begun, "a sync finishes only once");
             self.is_syncing_state = false;
         }
         // These are the first of the messages that do not need the log, since `needs` only rises.
         let count = self.free_to_overtake().filter(|held| held.needs <= self.synced).count();
         released.extend(self.held.extract_if(.., |held| !held.needs_the_log()).take(count));
+        assert!(released.iter().all(|held| held.needs <= self.synced), "sync, then send (D1)");
         released.into_iter().map(|held| Durable(held.message)).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{convert::Infallible, sync::Arc};
+    use std::convert::Infallible;
 
     use larkspur_chain::{Ballot, Body, View};
     use larkspur_proof::Signature;
@@ -300,6 +320,14 @@ mod tests {
         assert_eq!(buffer.finish(state), [order_vote(1)]);
         assert_eq!(buffer.finish(log), [vote(), timeout(), order_vote(2)]);
         assert!(!buffer.is_log_ready() && !buffer.is_safety_state_ready());
+    }
+
+    #[test]
+    fn a_sync_from_before_a_restart_releases_nothing() {
+        let (_, before) = WriteBuffer::writing_a_block();
+        let (mut restarted, own) = WriteBuffer::writing_a_block();
+        assert_eq!(restarted.finish(before), []);
+        assert_eq!(restarted.finish(own), [vote()]);
     }
 
     #[test]
