@@ -62,13 +62,14 @@ rust: (install "cargo-nextest" "0.9.143")
     {{ nextest }} -E '{{ byzantine }}'
     cargo test --locked --workspace --doc --quiet
 
-# A campaign of the simulator, and then the bugs that are planted to test it
+# A campaign of the simulator, and then the bugs that are planted to test it and the fuzzer
 [group("checks")]
 simulate:
     cargo build --locked --release --package larkspur-sim
     nice target/release/larkspur-sim campaign --seeds 5500
     nice target/release/larkspur-sim search --runs 1000
     nice testing/sim/plant-bugs
+    nice testing/fuzz/plant-bugs
 
 # The README's demo
 [group("checks")]

@@ -1,4 +1,4 @@
-//! A fuzz target for every decoder of outside bytes.
+//! A fuzz target for every decoder of outside bytes, and one for the safety rules.
 //!
 //! The targets are plain functions. `testing/fuzz/run` gives them to libFuzzer, and `cargo test`
 //! runs each on its seeds and on random changes to them.
@@ -7,6 +7,7 @@ mod checker;
 mod committee;
 mod files;
 mod formats;
+mod hostile_caller;
 mod ledger_state;
 mod sample;
 mod servers;
@@ -52,6 +53,7 @@ pub const TARGETS: &[Target] = &[
     committee::MESSAGE,
     committee::BYZANTINE,
     committee::RESTART,
+    hostile_caller::HOSTILE_CALLER,
     ledger_state::LEDGER_STATE,
     files::STORE_FILES,
     files::LEDGER_FILES,

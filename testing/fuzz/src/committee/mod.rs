@@ -1,7 +1,7 @@
 //! Fuzzes the messages that a member reads from its peers, and the state that it reads from its
 //! disk.
 
-mod keys;
+pub mod keys;
 mod world;
 
 use std::{collections::BTreeMap, sync::Arc};

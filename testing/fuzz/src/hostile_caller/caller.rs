@@ -1,0 +1,466 @@
+//! Turns choices into calls. Rounds of ordinary consensus take the member deep into its rules, and
+//! single calls with odd arguments come in between.
+
+use std::{convert::Infallible, sync::Arc};
+
+use larkspur_chain::{Ballot, BlockId, Cursor, Halt, Rank, View};
+use larkspur_proof::{Height, MemberId, MemberSet, Share, Signature};
+use larkspur_safety::{
+    Advance, Authenticator, Check, PendingSync, Safety, SafetySetup, Signer, SyncKind, Synced,
+    Timeout, Vote, VotingMessage, initial_safety_state,
+};
+use parking_lot::Mutex;
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+
+use super::{
+    Choices, ME,
+    disk::{Disk, IndexFaults},
+    oracle::Oracle,
+    peers::{self, OTHERS, Peers, Proposal, SIGNED},
+};
+use crate::{committee::keys::FakeSignatures, sample::committee};
+
+type Call = fn(&mut Caller, &mut Choices) -> Option<()>;
+
+/// Each call, and how often it is chosen.
+const CALLS: &[(u8, Call)] = &[
+    (12, Caller::run_round),
+    (8, Caller::propose_and_vote),
+    (2, Caller::handle_block),
+    (2, Caller::show_vote),
+    (4, Caller::show_qc),
+    (3, Caller::show_tc),
+    (2, Caller::show_timeouts),
+    (3, Caller::time_out),
+    (2, Caller::commit),
+    (3, Caller::sequence),
+    (3, Caller::certify),
+    (4, Caller::adopt),
+    (2, Caller::show_own_signatures),
+    (3, Caller::come_back),
+    (5, Caller::begin_sync),
+    (4, Caller::write),
+    (4, Caller::finish_sync),
+    (4, Caller::sync_all),
+    (3, Caller::crash),
+    (1, Caller::break_index),
+    (1, Caller::read),
+];
+
+pub struct Caller {
+    safety: Safety,
+    signatures: FakeSignatures,
+    starts: u64,
+    disk: Disk,
+    index_faults: Arc<Mutex<IndexFaults>>,
+    oracle: Oracle,
+    /// A copy of the disk to roll back to, and what had been released by then.
+    backup: Option<(Disk, Oracle)>,
+    peers: Peers,
+    pending: Vec<PendingSync>,
+    /// These outlive a crash, as they would if a replica were restarted within its process.
+    synced: Vec<Synced>,
+    released: Vec<VotingMessage>,
+}
+
+/// Starting, syncing and crashing.
+impl Caller {
+    pub fn new() -> Self {
+        let (mut disk, signatures) = (Disk::default(), FakeSignatures::new(OTHERS));
+        disk.safety_state = Some(initial_safety_state());
+        let (safety, index_faults) = start(&mut disk, &signatures, 0).expect("the disk is new");
+        let (starts, backup, peers, pending, synced, released) = Default::default();
+        let oracle = Oracle::new();
+        Self {
+            safety,
+            signatures,
+            starts,
+            disk,
+            index_faults,
+            oracle,
+            backup,
+            peers,
+            pending,
+            synced,
+            released,
+        }
+    }
+
+    pub fn step(&mut self, choices: &mut Choices) {
+        let mut calls = CALLS.iter().flat_map(|(times, call)| (0..*times).map(move |_| call));
+        let chosen = choices.below(CALLS.iter().map(|(times, _)| times).sum());
+        calls.nth(chosen.into()).expect("it is below their number")(self, choices);
+    }
+
+    pub fn has_released_a_share(&self) -> bool {
+        self.released.iter().any(|message| matches!(message, VotingMessage::Share(..)))
+    }
+
+    fn begin_sync(&mut self, _: &mut Choices) -> Option<()> {
+        if self.safety.writes().is_safety_state_ready() {
+            self.pending.push(self.safety.begin_sync(SyncKind::SafetyState));
+        }
+        if self.safety.writes().is_log_ready() {
+            self.pending.push(self.safety.begin_sync(SyncKind::Log));
+        }
+        Some(())
+    }
+
+    fn write(&mut self, choices: &mut Choices) -> Option<()> {
+        let pending = choices.take(&mut self.pending)?;
+        let number = pending.number();
+        let Ok(synced) = pending.sync(|write| {
+            self.disk.commit(number, write);
+            Ok::<_, Infallible>(())
+        });
+        self.synced.push(synced);
+        Some(())
+    }
+
+    fn finish_sync(&mut self, choices: &mut Choices) -> Option<()> {
+        let released = self.safety.finish_sync(choices.take(&mut self.synced)?);
+        let on_disk = self.signer_on_disk();
+        for message in released.into_iter().map(|durable| durable.into_message()) {
+            self.oracle.judge(&message, &on_disk, &self.disk, &self.peers);
+            self.released.push(message);
+        }
+        Some(())
+    }
+
+    fn sync_all(&mut self, choices: &mut Choices) -> Option<()> {
+        for _ in 0..2 {
+            while self.write(choices).is_some() {}
+            while self.finish_sync(choices).is_some() {}
+            self.begin_sync(choices);
+        }
+        Some(())
+    }
+
+    fn crash(&mut self, choices: &mut Choices) -> Option<()> {
+        // A torn write keeps its safety state, and loses its records.
+        for pending in std::mem::take(&mut self.pending).into_iter().filter(|_| choices.one_in(2)) {
+            let number = pending.number();
+            _ = pending.sync(|mut write| {
+                write.records.clear();
+                self.disk.commit(number, write);
+                Err(())
+            });
+        }
+        if choices.one_in(2) {
+            self.disk.raise_floor();
+        }
+        match choices.below(24) {
+            14 | 15 => self.disk.cut_log(0),
+            16 | 17 => self.backup = Some((self.disk.clone(), self.oracle.clone())),
+            18 | 19 => self.roll_back(),
+            20 => self.disk.cut_log(choices.below(4).into()),
+            21 => self.disk.cut_log(self.disk.batches.len().saturating_sub(1)),
+            22 => (self.disk.safety_state, self.oracle) = (None, Oracle::after_loss()),
+            23 => (self.disk, self.oracle) = (Disk::default(), Oracle::after_loss()),
+            _ => {}
+        }
+        self.starts += 1;
+        (self.safety, self.index_faults) = start(&mut self.disk, &self.signatures, self.starts)
+            .expect("R9: a member cannot start from what it wrote");
+        self.oracle.on_start(&self.signer_on_disk(), &self.disk);
+        Some(())
+    }
+
+    fn roll_back(&mut self) {
+        if let Some(backup) = self.backup.clone() {
+            (self.disk, self.oracle) = backup;
+        }
+    }
+
+    fn break_index(&mut self, choices: &mut Choices) -> Option<()> {
+        let fails_after = choices.one_in(2).then(|| choices.below(4));
+        *self.index_faults.lock() = IndexFaults { fails_after, is_incomplete: choices.one_in(4) };
+        Some(())
+    }
+
+    fn signer_on_disk(&self) -> Signer {
+        let verify = Box::new(self.signatures.clone());
+        let mut authenticator = Authenticator::new(committee().clone(), verify);
+        let (keys, state) = (self.signatures.keys(ME), self.disk.safety_state.clone());
+        Signer::new(committee().clone(), keys, state, &mut authenticator).expect("it is intact")
+    }
+}
+
+/// Blocks, votes and timeouts.
+impl Caller {
+    /// Takes a block from its proposal to its certificate, but may leave out any stage.
+    fn run_round(&mut self, choices: &mut Choices) -> Option<()> {
+        let stages: [Call; 8] = [
+            Self::come_back,
+            Self::propose_and_vote,
+            Self::show_qc,
+            Self::commit,
+            Self::sequence,
+            Self::sync_all,
+            Self::certify,
+            Self::begin_sync,
+        ];
+        for stage in stages {
+            if !choices.one_in(8) {
+                stage(self, choices);
+            }
+        }
+        Some(())
+    }
+
+    fn propose_and_vote(&mut self, choices: &mut Choices) -> Option<()> {
+        let signer = self.safety.signer();
+        let parent = match choices.below(12) {
+            0..6 => signer.high_qc().ballot.block,
+            6..9 => signer.voted().block,
+            9 => self.safety.tree().root().ballot.block,
+            10 => self.proposal(choices)?.block.parent,
+            _ => self.proposal(choices)?.id(),
+        };
+        let view = View(choices.near(self.safety.view().0));
+        let proposal = self.peers.propose(parent, view, choices);
+        self.fill(&proposal);
+        _ = self.safety.tree_mut().link(proposal.id());
+        self.safety.vote(proposal.id(), proposal.block.log_time_ms);
+        Some(())
+    }
+
+    fn fill(&mut self, proposal: &Proposal) {
+        let tree = self.safety.tree_mut();
+        tree.insert(proposal.block.clone());
+        // The caller vouches only for bundles that came over a member's link.
+        let linked = proposal.bundles.iter().filter(|it| it.name().lane.index() < 4);
+        let named = |name: &_| linked.clone().find(|bundle| bundle.name() == name);
+        tree.fill(proposal.id(), named, proposal.inbox.as_ref());
+    }
+
+    fn handle_block(&mut self, choices: &mut Choices) -> Option<()> {
+        let (proposal, lanes) = (self.proposal(choices)?, MemberSet(choices.below(16).into()));
+        let (safety, id) = (&mut self.safety, proposal.id());
+        safety.tree_mut().insert(proposal.block.clone());
+        for _ in 0..4 {
+            match choices.below(7) {
+                0 => _ = safety.vote(id, choices.near(proposal.block.log_time_ms)),
+                1 => _ = safety.tree_mut().link(id),
+                2 => _ = safety.tree_mut().fill_relayed(id, &choices.recent(&proposal.bundles)?),
+                3 => _ = safety.authenticate(id),
+                4 => safety.accept_own_lane(id),
+                5 => safety.on_claim(choices.member(), id, lanes),
+                _ => {
+                    let check = Check::new(safety.tree().get(&id)?, id, lanes)?;
+                    safety.on_checked(&check.run(|_| !choices.one_in(2)));
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn show_vote(&mut self, choices: &mut Choices) -> Option<()> {
+        let ballot = self.ballot(choices)?;
+        for from in signers(choices).iter() {
+            let signature = if choices.one_in(16) { Signature([1; _]) } else { SIGNED };
+            if signature == SIGNED {
+                self.peers.note_votes(ballot, [from].into_iter().collect());
+            }
+            _ = self.safety.on_vote(from, Vote { ballot, signature });
+        }
+        Some(())
+    }
+
+    fn show_qc(&mut self, choices: &mut Choices) -> Option<()> {
+        let (ballot, signers) = (self.ballot(choices)?, signers(choices));
+        self.peers.note_votes(ballot, signers);
+        _ = self.safety.on_qc(choices.member(), peers::qc(ballot, signers), !choices.one_in(2));
+        let is_recorded = self.safety.signer().high_qc().ballot.rank() >= ballot.rank();
+        assert!(is_recorded || signers != OTHERS, "V4: a higher QC was not recorded");
+        Some(())
+    }
+
+    fn show_tc(&mut self, choices: &mut Choices) -> Option<()> {
+        let (is_leaders, view) = (choices.one_in(3), self.safety.view().0);
+        let view = View(choices.near(view.saturating_sub(is_leaders.into())));
+        let tc = peers::tc(view, self.named_rank(choices), signers(choices));
+        if tc.signers.len() >= committee().quorum() {
+            self.peers.tcs.push(tc.clone());
+        }
+        match is_leaders {
+            true => _ = self.safety.on_leaders_tc(choices.member(), tc),
+            false => _ = self.safety.on_tc(choices.member(), tc),
+        }
+        Some(())
+    }
+
+    fn show_timeouts(&mut self, choices: &mut Choices) -> Option<()> {
+        for from in signers(choices).iter() {
+            let (view, high) = (View(choices.near(self.safety.view().0)), self.named_rank(choices));
+            let timeout = Timeout { view, high, signature: SIGNED };
+            self.safety.is_new_timeout(from, &timeout);
+            if self.safety.on_timeout(from, timeout) == Ok(Advance::Tc) {
+                self.peers.tcs.extend(self.safety.progress().tc);
+            }
+        }
+        Some(())
+    }
+
+    fn time_out(&mut self, _: &mut Choices) -> Option<()> {
+        self.safety.time_out();
+        Some(())
+    }
+
+    fn proposal(&self, choices: &mut Choices) -> Option<Arc<Proposal>> {
+        if choices.one_in(2) { choices.recent(&self.peers.proposals) } else { None }
+            .or_else(|| self.peers.proposals.last().cloned())
+    }
+
+    /// A proposal's ballot, which may lie about the block.
+    fn ballot(&self, choices: &mut Choices) -> Option<Ballot> {
+        let mut ballot = self.proposal(choices)?.block.ballot();
+        match choices.below(64) {
+            61 => ballot.view = View(choices.near(ballot.view.0)),
+            62 => ballot.block.height = Height(choices.near(ballot.block.height.0)),
+            63 => ballot.is_last ^= true,
+            _ => {}
+        }
+        Some(ballot)
+    }
+
+    /// The rank that a timeout names.
+    fn named_rank(&self, choices: &mut Choices) -> Rank {
+        let other = choices.one_in(3).then(|| self.ballot(choices)).flatten();
+        other.unwrap_or(self.safety.signer().high_qc().ballot).rank()
+    }
+}
+
+/// The log, and coming back.
+impl Caller {
+    fn commit(&mut self, choices: &mut Choices) -> Option<()> {
+        let rank = self.named_rank(choices);
+        signers(choices).iter().for_each(|from| self.safety.on_order_vote(from, rank));
+        for _ in 0..8 {
+            let mut missing = None;
+            _ = self.safety.commit(|block| missing = Some(block));
+            self.fill(&self.peers.block(missing?)?.clone());
+        }
+        Some(())
+    }
+
+    fn sequence(&mut self, choices: &mut Choices) -> Option<()> {
+        while !choices.one_in(16) {
+            let id: BlockId = *self.safety.committed().front()?;
+            self.fill(&self.peers.block(id)?.clone());
+            let lanes = self.safety.undecided_lanes(id);
+            OTHERS.iter().for_each(|from| self.safety.on_claim(from, id, lanes));
+            let appended = self.safety.sequence().ok()??;
+            self.oracle.judge_derived(id.height, &self.disk);
+            self.oracle.on_appended(&appended.checkpoint);
+        }
+        Some(())
+    }
+
+    fn certify(&mut self, choices: &mut Choices) -> Option<()> {
+        if choices.one_in(3) {
+            self.safety.repeat_shares();
+        }
+        let own = Vec::from_iter(self.safety.log().uncertified());
+        let header = choices.recent(&own)?.header.clone();
+        for from in signers(choices).iter() {
+            let share = Share([choices.one_in(16).into(); _]);
+            self.safety.on_share(from, header.height, header.digest(), share);
+        }
+        while let Ok(Some(_)) = self.safety.certify(|_| !choices.one_in(4)) {}
+        self.safety.take_bad_signers();
+        Some(())
+    }
+
+    fn adopt(&mut self, choices: &mut Choices) -> Option<()> {
+        for _ in 0..=choices.below(4) {
+            let probe = self.safety.wanted_probe();
+            let mut batch =
+                self.peers.batch(probe.unwrap_or(self.safety.next_height()), choices)?;
+            // The fields of a batch are public, so the types allow any entries with any header.
+            if choices.one_in(16) {
+                batch.entries = self.proposal(choices)?.log.last()?.entries.clone();
+            }
+            let batch = self.safety.authenticator().batch(batch)?;
+            if probe.is_some() {
+                self.safety.probe(&batch);
+            } else if self.safety.may_adopt()
+                && let Ok((_, Some(appended))) = self.safety.adopt(batch)
+            {
+                self.oracle.on_appended(&appended.checkpoint);
+            }
+        }
+        Some(())
+    }
+
+    /// Shows a certificate, or something that the member released in any of its lives (R2).
+    fn show_own_signatures(&mut self, choices: &mut Choices) -> Option<()> {
+        let from = choices.member();
+        _ = match choices.recent(&self.released)? {
+            VotingMessage::Vote(vote) => self.safety.on_own_signatures(from, Some(vote), None),
+            VotingMessage::Timeout(it, _) => self.safety.on_own_signatures(from, None, Some(it)),
+            VotingMessage::Share(..) | VotingMessage::OrderVote(_) => {
+                let batch = peers::certify(self.proposal(choices)?.log.last()?, signers(choices));
+                self.safety.on_certificate(from, &batch.certified)
+            }
+        };
+        Some(())
+    }
+
+    fn come_back(&mut self, choices: &mut Choices) -> Option<()> {
+        if choices.one_in(3) {
+            let recent = self.proposal(choices).map_or(0, |it| it.block.parent.height.0);
+            let goal = Height(if choices.one_in(3) { 1 } else { choices.near(recent) });
+            self.safety.search_for_start(goal);
+            if self.safety.wanted_probe() == Some(goal) {
+                self.oracle.on_search(goal);
+            }
+        }
+        if !self.safety.has_joined() || choices.one_in(4) {
+            self.safety.join();
+        }
+        let nonce = self.safety.recover()?;
+        self.peers.nonces.push(nonce);
+        self.oracle.on_nonce(nonce);
+        Some(())
+    }
+
+    /// The methods that change nothing must not panic either.
+    fn read(&mut self, choices: &mut Choices) -> Option<()> {
+        let (safety, id) = (&self.safety, self.ballot(choices)?.block);
+        _ = (safety.view_began_by_tc(), safety.progress(), safety.view_to_give_up());
+        _ = (safety.has_qc(id), safety.voters_for(id), safety.holders_of_a_higher_qc());
+        _ = (safety.timed_out(), safety.highest_shown_height(), safety.has_lost_its_log());
+        _ = (safety.newest_signed_by(choices.member()), safety.tree().ancestry(id).count());
+        _ = (safety.writes().backlog(), safety.writes().is_urgent());
+        safety.sign_bundle(Cursor::default(), &[peers::transaction(0, choices)]);
+        Some(())
+    }
+}
+
+/// Usually the three others. Otherwise any set, which may claim the member's own signature.
+fn signers(choices: &mut Choices) -> MemberSet {
+    match choices.one_in(8) {
+        true => (0..4).map(MemberId).filter(|_| !choices.one_in(3)).collect(),
+        false => OTHERS,
+    }
+}
+
+fn start(
+    disk: &mut Disk,
+    signatures: &FakeSignatures,
+    starts: u64,
+) -> Result<(Safety, Arc<Mutex<IndexFaults>>), Halt> {
+    let (recovered, ids) = disk.open();
+    let faults = ids.faults.clone();
+    let setup = SafetySetup {
+        committee: committee().clone(),
+        me: ME,
+        keys: signatures.keys(ME),
+        verify: Box::new(signatures.clone()),
+        ids: Box::new(ids),
+        recovered,
+        rng: ChaCha20Rng::seed_from_u64(starts),
+    };
+    Ok((Safety::new(setup)?, faults))
+}

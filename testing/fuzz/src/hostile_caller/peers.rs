@@ -1,0 +1,176 @@
+//! The other three members. They are a quorum, and sign whatever the input asks for.
+
+use std::sync::Arc;
+
+use larkspur_chain::{
+    Ballot, Block, BlockId, Bundle, ChainState, Contents, Cursor, Log, Rank, RecoveryNonce,
+    UncertifiedBatch, View, interleave,
+};
+use larkspur_proof::{
+    Batch, Certificate, CertifiedHeader, Height, Inbox, MemberId, MemberSet, MultiSignature,
+    PublicKey, Signature, Transaction, TransactionDraft, Via,
+};
+use larkspur_safety::{Qc, Tc, Timeout};
+
+use super::{Choices, ME, disk::Ids};
+use crate::sample::{SAMPLE, committee};
+
+pub const OTHERS: MemberSet = MemberSet(0b1110);
+pub const SIGNED: Signature = Signature([0; _]);
+/// Expiries are multiples of this, so that blocks often repeat a transaction.
+const EXPIRY_STEP_MS: u64 = 2_000;
+
+/// A block, all that it names, and what the peers say that it becomes.
+pub struct Proposal {
+    pub block: Arc<Block>,
+    pub bundles: Vec<Arc<Bundle>>,
+    pub inbox: Option<Arc<Inbox>>,
+    /// `None` if the block is invalid.
+    state: Option<Arc<ChainState>>,
+    /// The log up to and including its batch. Empty if it has none.
+    pub log: Vec<UncertifiedBatch>,
+}
+
+#[derive(Default)]
+pub struct Peers {
+    pub proposals: Vec<Arc<Proposal>>,
+    /// The recovery nonces that the member has asked for, in any of its lives.
+    pub nonces: Vec<u128>,
+    /// The votes and TCs that the member has been shown with good signatures.
+    votes: Vec<(Ballot, MemberSet)>,
+    pub tcs: Vec<Arc<Tc>>,
+}
+
+impl Peers {
+    pub fn block(&self, id: BlockId) -> Option<&Arc<Proposal>> {
+        let is_it = |it: &&Arc<Proposal>| it.block.rank().height == id.height && it.id() == id;
+        self.proposals.iter().rev().find(is_it)
+    }
+
+    /// The ballots for which the member has been shown a quorum's votes.
+    pub fn qcs(&self) -> impl Iterator<Item = Ballot> {
+        let quorums = self.votes.iter().filter(|(_, voters)| voters.len() >= committee().quorum());
+        quorums.map(|(ballot, _)| *ballot).chain([Ballot::GENESIS])
+    }
+
+    pub fn note_votes(&mut self, ballot: Ballot, voters: MemberSet) {
+        match self.votes.iter_mut().find(|(known, _)| *known == ballot) {
+            Some((_, known)) => known.0 |= voters.0,
+            None => self.votes.push((ballot, voters)),
+        }
+    }
+
+    /// Makes a child of `parent`, which is usually valid.
+    pub fn propose(&mut self, parent: BlockId, view: View, choices: &mut Choices) -> Arc<Proposal> {
+        let before = self.block(parent).cloned();
+        let state = before.as_ref().and_then(|it| it.state.clone());
+        let state = state.unwrap_or_else(|| Arc::new(ChainState::genesis(committee())));
+        let later_ms = state.log_time_ms.saturating_add(1 + 400 * u64::from(choices.below(4)));
+        let log_time_ms = if choices.one_in(32) { choices.near(later_ms - 1) } else { later_ms };
+        let bundles = Vec::from_iter((0..choices.below(3)).map(|nth| {
+            let lane = MemberId((nth + choices.below(2) * 2) % 4);
+            bundle(lane, state.cursors[lane.index()], log_time_ms, choices)
+        }));
+        let inbox = choices.one_in(4).then(|| inbox(&state, log_time_ms, choices));
+        let names = Vec::from_iter(bundles.iter().map(|bundle| *bundle.name()));
+        let nonce = choices.recent(&self.nonces).map(|nonce| RecoveryNonce { member: ME, nonce });
+        let block = Arc::new(Block {
+            view,
+            parent,
+            is_last: choices.one_in(5),
+            log_time_ms,
+            round: inbox.as_ref().map(|inbox| inbox.round.header.clone()),
+            bundles: interleave(committee(), parent.height.next(), &names),
+            recovery_nonces: nonce.into_iter().collect(),
+        });
+        let state = state.after(committee(), &block).map(Arc::new);
+        let mut proposal = Proposal { block, bundles, inbox, state, log: Vec::new() };
+        let log = before.map_or_else(Vec::new, |it| it.log.clone());
+        proposal.log = proposal.extend(log, choices).unwrap_or_default();
+        self.proposals.push(Arc::new(proposal));
+        self.proposals.last().expect("it was just added").clone()
+    }
+
+    /// A certified batch of that height, from any branch.
+    pub fn batch(&self, height: Height, choices: &mut Choices) -> Option<Batch> {
+        let all = self.proposals.iter().filter_map(|proposal| proposal.log.last());
+        let batch = choices.recent(&Vec::from_iter(all.filter(|it| it.header.height == height)))?;
+        Some(certify(batch, OTHERS))
+    }
+}
+
+impl Proposal {
+    pub fn id(&self) -> BlockId {
+        self.state.as_ref().map_or_else(|| self.block.id(), |state| state.ballot.block)
+    }
+
+    /// Adds the block's batch to `log`. The batch may repeat transactions, or have a checkpoint
+    /// whose times are not the block's.
+    fn extend(
+        &self,
+        mut log: Vec<UncertifiedBatch>,
+        choices: &mut Choices,
+    ) -> Option<Vec<UncertifiedBatch>> {
+        let (mut state, mut ids) = (self.state.clone()?, Ids::of(&log));
+        match choices.below(16) {
+            14 => ids = Ids::default(),
+            15 => {
+                let state = Arc::make_mut(&mut state);
+                state.log_time_ms = state.log_time_ms.saturating_add(3 * EXPIRY_STEP_MS);
+                state.closed_ms = state.log_time_ms;
+            }
+            _ => {}
+        }
+        let mut contents = Contents::new(self.block.clone())?;
+        for place in contents.empty_places() {
+            self.bundles.iter().for_each(|bundle| _ = contents.fill(place, bundle));
+        }
+        self.inbox.iter().for_each(|inbox| contents.fill_inbox(inbox));
+        let last = log.last().cloned().into_iter().collect();
+        let (mut end, _) = Log::new(committee().clone(), Box::new(ids), None, last).ok()?;
+        log.push(end.derive(&contents, state, MemberSet(u128::MAX)).ok()?.batch);
+        Some(log)
+    }
+}
+
+pub fn transaction(log_time_ms: u64, choices: &mut Choices) -> Transaction {
+    let steps = log_time_ms / EXPIRY_STEP_MS + u64::from(1 + choices.below(2));
+    let draft = TransactionDraft {
+        network: committee().network(),
+        via: Via::Either,
+        expiry_ms: steps.saturating_mul(EXPIRY_STEP_MS),
+        salt: choices.below(3).into(),
+        payload: b"pay",
+    };
+    draft.sign_with(PublicKey([0; _]), |_| SIGNED)
+}
+
+fn bundle(lane: MemberId, at: Cursor, log_time_ms: u64, choices: &mut Choices) -> Arc<Bundle> {
+    let transactions = [(); 2].map(|()| transaction(log_time_ms, choices));
+    let lane = if choices.one_in(128) { MemberId(choices.below(255)) } else { lane };
+    Arc::new(Bundle::new(lane, at, &transactions, |_| SIGNED))
+}
+
+/// The next round, which settles everything before it.
+fn inbox(state: &ChainState, closed_ms: u64, choices: &mut Choices) -> Arc<Inbox> {
+    let forced = (0..choices.below(3)).map(|_| transaction(state.closed_ms, choices)).collect();
+    let mut settled = SAMPLE.fixture.log();
+    settled.last.height = state.ballot.block.height;
+    Arc::new(settled.round(state.round.next(), closed_ms, state.inbox, forced))
+}
+
+pub fn certify(batch: &UncertifiedBatch, signers: MemberSet) -> Batch {
+    let certificate = Certificate { signers, signature: MultiSignature([0; _]) };
+    let certified = CertifiedHeader { header: batch.header.clone(), voucher: None, certificate };
+    let (checkpoint, entries) = (batch.checkpoint.clone(), batch.entries.clone());
+    Batch { certified: Arc::new(certified), checkpoint, entries }
+}
+
+pub fn qc(ballot: Ballot, signers: MemberSet) -> Arc<Qc> {
+    Arc::new(Qc { ballot, signers, signatures: vec![SIGNED; signers.len()] })
+}
+
+pub fn tc(view: View, high: Rank, signers: MemberSet) -> Arc<Tc> {
+    let timeout = Timeout { view, high, signature: SIGNED };
+    Arc::new(Tc { signers, timeouts: vec![timeout; signers.len()] })
+}

@@ -1,0 +1,23 @@
+//! Runs the `hostile_caller` target on random inputs, which reach more than changes to its seeds.
+
+use std::{env, panic};
+
+use larkspur_fuzz::TARGETS;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const RUNS: u64 = 4_000;
+
+#[test]
+fn no_caller_makes_safety_break_a_rule() {
+    let target = TARGETS.iter().find(|it| it.name == "hostile_caller").expect("it is listed");
+    let runs = env::var("LARKSPUR_FUZZ_RUNS").map_or(RUNS, |runs| runs.parse().expect("a number"));
+    let mut with_shares = 0;
+    for seed in 0..runs {
+        let mut input = [0; 2_048];
+        ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut input);
+        let outcome = panic::catch_unwind(|| (target.run)(&input));
+        with_shares += u64::from(outcome.unwrap_or_else(|_| panic!("FAILED seed {seed}")));
+    }
+    assert!(with_shares > runs / 2, "only {with_shares} of {runs} runs released a share");
+}
