@@ -135,6 +135,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [133](133-time-it-against-version-0.1.md) Against version 0.1, latency is unchanged, CPU is 14% higher, and a machine short of CPU is slower.
 - [150](150-leave-a-source-that-others-are-ahead-of.md) A reader leaves a source that a verified certificate shows to be behind, and says how stale it is.
 - [151](151-heartbeats-and-two-rules-for-hedging.md) Heartbeats show a frozen or cut-off member, and two rules replace the SDK's watchdog.
+- [156](156-fuzz-safety-with-a-hostile-caller.md) A hostile caller and a Byzantine quorum found six faults in `Safety`, and the rule that removes each.
 
 ## The repository
 
