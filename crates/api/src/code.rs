@@ -207,6 +207,12 @@ impl Code {
         self.row().retry
     }
 
+    /// Whether the request was garbage: it cannot be decoded, or its token or certificate is false.
+    /// A transaction that is merely invalid is not, as honest clients pass on those of others.
+    pub fn is_garbage(self) -> bool {
+        matches!(self, Self::Malformed | Self::TokenInvalid | Self::BadCertificate | Self::BadData)
+    }
+
     /// What happened, in a sentence.
     pub fn meaning(self) -> &'static str {
         self.row().meaning

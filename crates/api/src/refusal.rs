@@ -3,7 +3,7 @@
 use std::{borrow::Cow, error::Error as _, iter};
 
 use axum::{
-    Json,
+    Extension, Json,
     http::header::RETRY_AFTER,
     response::{IntoResponse, Response},
 };
@@ -13,7 +13,7 @@ use tonic::{Status, metadata::MetadataValue};
 
 use crate::{Code, v1};
 
-const CODE_TRAILER: &str = "larkspur-code";
+pub(crate) const CODE_TRAILER: &str = "larkspur-code";
 const RETRY_AFTER_TRAILER: &str = "larkspur-retry-after-ms";
 
 /// A server did not accept the request. That never proves that a transaction was not sequenced.
@@ -146,6 +146,9 @@ impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let seconds = self.retry_after_ms.div_ceil(1_000);
         let retry_after = (seconds > 0).then_some([(RETRY_AFTER, seconds)]);
-        (self.code.http_status(), retry_after, Json(ErrorBody::from(self))).into_response()
+        // The extension tells the server whether the request was garbage.
+        let code = self.code;
+        (code.http_status(), retry_after, Extension(code), Json(ErrorBody::from(self)))
+            .into_response()
     }
 }

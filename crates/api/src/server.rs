@@ -1,38 +1,49 @@
 //! The server's end of the transport: gRPC and HTTP/JSON on one port.
 //!
-//! The server bounds its connections and its memory for whatever router it is given, and divides
-//! both among clients by the [fair-share policy](crate::fair_share).
+//! One rule holds for whatever router it is given: **time and memory are charged to their source
+//! before they are spent, and a source that sends garbage loses its connection.** What is charged
+//! is divided among clients by the [fair-share policy](crate::fair_share).
+//!
+//! | what | how it is charged |
+//! |---|---|
+//! | Time on the network threads | A connection and all its calls are one task, which runs only in its party's turns (`session`). |
+//! | Time on other threads | [`Connection::work`] |
+//! | Bytes received and not yet read by a handler | `received` |
+//! | Requests, their decoded forms, and responses | `bodies` |
+//! | Whatever else a handler keeps | [`Connection::buffer`] |
 
 mod bodies;
+mod calls;
 mod connection;
 mod feeds;
 mod idle;
+mod received;
 mod session;
 mod standard;
 mod task;
 mod tls;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, pin::pin, sync::Arc, thread, time::Duration};
 
 use axum::Router;
-use hyper_util::{
-    rt::{TokioExecutor, TokioTimer},
-    server::conn::auto::Builder,
-};
+use hyper_util::{rt::TokioTimer, server::conn::auto::Builder};
 use larkspur_proof::Committee;
 use tokio::{
     net::TcpListener,
+    runtime,
+    sync::oneshot,
     task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use self::{
-    connection::Pools,
+    calls::Calls,
+    connection::{Endings, Pools},
     session::{Session, Shared},
 };
 pub use self::{
-    connection::{Buffered, Connection, Limits},
+    connection::{Buffered, Connection, Limits, MAX_PARTY_THREADS},
     feeds::Feeds,
     standard::{health_and_reflection, with_fallbacks},
     task::in_own_task,
@@ -47,6 +58,8 @@ const FRAME_BYTES: u32 = 32 << 10;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// Connections that the kernel may hold before they are accepted.
 const BACKLOG: i32 = 4_096;
+/// Accepting this many connections takes about one [quantum](crate::fair_share::time::QUANTUM).
+const ACCEPTS_PER_TURN: u64 = 32;
 /// How long calls in progress may take to finish once the server is told to stop.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -93,15 +106,19 @@ impl Default for Options {
 }
 
 impl Options {
-    /// For an operator's private port.
-    pub fn admin() -> Self {
-        Self { limits: Limits { connections: 32, buffered_bytes: 16 << 20 }, ..Self::default() }
-    }
-
     /// Half of the connection's, so that one stream that is not read leaves room for the others.
     fn stream_window_bytes(&self) -> u32 {
         self.window_bytes / 2
     }
+}
+
+/// What a server's anonymous clients hold, to compare with its [`Limits`].
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    /// Open connections.
+    pub connections: usize,
+    /// Memory that is charged to them.
+    pub buffered_bytes: usize,
 }
 
 /// A server, which can report its usage while it runs.
@@ -112,7 +129,6 @@ impl Server {
     /// A server that has no connections yet.
     pub fn new(options: Options) -> Self {
         Self(Arc::new(Shared {
-            http: http(&options),
             public: Pools::new(options.limits),
             members: options.members.as_ref().map(|reserved| Pools::new(reserved.limits)),
             overflow: Pool::transient(OVERFLOW_CONNECTIONS),
@@ -122,9 +138,14 @@ impl Server {
     }
 
     /// How much of [`Options::limits`] is in use.
-    pub fn usage(&self) -> Limits {
-        let Pools { connections, buffers } = &self.0.public;
-        Limits { connections: connections.used(), buffered_bytes: buffers.used() }
+    pub fn usage(&self) -> Usage {
+        let Pools { connections, buffers, .. } = &self.0.public;
+        Usage { connections: connections.used(), buffered_bytes: buffers.used() }
+    }
+
+    /// A connection that has no socket, for tests of handlers. `None` if the server is full.
+    pub fn detached_connection(&self, id: u64, address: SocketAddr) -> Option<Connection> {
+        Some(self.0.public.admit(id, address, address.into(), &Endings::default())?.1)
     }
 
     /// Serves `router` until `stop` resolves, and then for at most a second more.
@@ -137,6 +158,9 @@ impl Server {
         stop: impl Future<Output = ()>,
     ) {
         _ = socket2::SockRef::from(&listener).listen(BACKLOG);
+        if let Ok(address) = listener.local_addr() {
+            tracing::info!(%address, paths = paths(&router).join(" "), "serving");
+        }
         let (mut stop, mut tasks, mut next_id) = (pin!(stop), JoinSet::new(), 0);
         loop {
             tokio::select! {
@@ -147,6 +171,10 @@ impl Server {
                         let session = Session::new(self.0.clone(), router.clone(), next_id, address);
                         tasks.spawn(session.run(socket));
                         next_id += 1;
+                        // Until it is accepted a connection has no party, so all share this turn.
+                        if next_id.is_multiple_of(ACCEPTS_PER_TURN) {
+                            tokio::task::yield_now().await;
+                        }
                     }
                     Err(error) => {
                         // Most likely no file descriptor is left, so wait before retrying.
@@ -172,8 +200,50 @@ pub async fn serve(
     Server::new(options).serve(listener, router, stop).await;
 }
 
-fn http(options: &Options) -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
+/// Serves an operator's private port on a thread of its own, so that no load from clients delays a
+/// health check. The thread stops when the returned future is dropped, or soon after `stop`.
+pub async fn serve_admin(listener: TcpListener, router: Router, stop: impl Future<Output = ()>) {
+    if let Err(error) = serve_on_thread(listener, router, stop).await {
+        tracing::error!(%error, "cannot serve the admin port");
+    }
+}
+
+async fn serve_on_thread(
+    listener: TcpListener,
+    router: Router,
+    stop: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let limits = Limits { connections: 32, buffered_bytes: 16 << 20, ..Limits::default() };
+    let (listener, options) = (listener.into_std()?, Options { limits, ..Options::default() });
+    let (stopping, (finished, outcome)) = (CancellationToken::new(), oneshot::channel());
+    let (stopped, guard) = (stopping.clone().cancelled_owned(), stopping.drop_guard());
+    let run = move || {
+        runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            serve(TcpListener::from_std(listener)?, router, options, stopped).await;
+            Ok(())
+        })
+    };
+    thread::Builder::new().name("admin".into()).spawn(move || finished.send(run()))?;
+    let mut outcome = pin!(async { outcome.await.map_err(io::Error::other)? });
+    tokio::select! {
+        failed = &mut outcome => return failed,
+        () = stop => drop(guard),
+    }
+    outcome.await
+}
+
+/// The paths that `router` serves. `axum` shows them only in its `Debug` form, as `(id): "path"`.
+fn paths(router: &Router) -> Vec<String> {
+    let text = format!("{router:?}");
+    let quoted = text.split("): \"").skip(1).filter_map(|rest| rest.split('"').next());
+    let mut paths = Vec::from_iter(quoted.filter(|it| !it.contains("__private")).map(String::from));
+    paths.sort();
+    paths.dedup();
+    paths
+}
+
+fn http(options: &Options, calls: Calls) -> Builder<Calls> {
+    let mut builder = Builder::new(calls);
     builder
         .http1()
         .timer(TokioTimer::new())

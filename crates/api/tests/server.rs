@@ -37,7 +37,7 @@ use tonic_reflection::pb::v1::{
 use tower::ServiceExt;
 
 const SERVICE: &str = "larkspur.v1.Member";
-const TWO_CONNECTIONS: Limits = Limits { connections: 2, buffered_bytes: 1 << 20 };
+const TWO_CONNECTIONS: Limits = Limits { connections: 2, buffered_bytes: 1 << 20, threads: 2 };
 
 async fn start(router: Router, options: Options) -> (Server, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

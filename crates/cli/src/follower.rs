@@ -23,6 +23,9 @@ pub struct Args {
     /// Where to serve gRPC, HTTP/JSON, the explorer and /metrics
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7800")]
     listen: SocketAddr,
+    /// Also serve /livez, /readyz and /metrics here, on a thread that no client shares
+    #[arg(long, value_name = "ADDR")]
+    admin_listen: Option<SocketAddr>,
     /// Read from this follower or member. Repeat it to name more [default: any member]
     #[arg(long, value_name = "URL")]
     source: Vec<String>,
@@ -73,13 +76,14 @@ pub async fn run(args: Args, output: Output) -> Result {
         server,
         ..Config::new(args.committee.load()?, args.data)
     };
-    serve(config, args.listen, args.exit_on_alarm, output).await
+    serve(config, args.listen, args.admin_listen, args.exit_on_alarm, output).await
 }
 
 /// Runs a follower or a watcher until a signal stops it.
 pub async fn serve(
     config: Config,
     listen: SocketAddr,
+    admin_listen: Option<SocketAddr>,
     exit_on_alarm: bool,
     output: Output,
 ) -> Result {
@@ -98,6 +102,9 @@ pub async fn serve(
         opened => opened.advise(format!("give each {role} a --data directory of its own")),
     }?;
     let (listener, stop, mut alarms) = (bind(listen).await?, stop_signal()?, follower.alarms());
+    if let Some(address) = admin_listen {
+        tokio::spawn(follower.serve_admin(bind(address).await?));
+    }
     let url = format!("{scheme}://{}", listener.local_addr()?);
     output
         .print(&json!({ "url": url }), format!("The {role} serves at {url}/. Ctrl-C stops it."))?;

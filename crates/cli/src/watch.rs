@@ -21,6 +21,9 @@ pub struct Args {
     /// Where to take pre-confirmations, and serve /v1/status and /metrics
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7900")]
     listen: SocketAddr,
+    /// Also serve /livez, /readyz and /metrics here, on a thread that no client shares
+    #[arg(long, value_name = "ADDR")]
+    admin_listen: Option<SocketAddr>,
     /// How long to keep batches. Those that are not settled are kept regardless
     #[arg(long, value_name = "SECONDS", default_value_t = 3_600)]
     retention_seconds: u64,
@@ -35,5 +38,5 @@ pub async fn run(args: Args, output: Output) -> Result {
         retention: Duration::from_secs(args.retention_seconds),
         ..Config::watcher(args.committee.load()?, args.data)
     };
-    follower::serve(config, args.listen, args.exit_on_alarm, output).await
+    follower::serve(config, args.listen, args.admin_listen, args.exit_on_alarm, output).await
 }

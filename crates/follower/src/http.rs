@@ -1,60 +1,60 @@
-//! The follower's one port. Nothing on it is secret, and it verifies everything that it receives.
+//! The follower's ports. Nothing on them is secret, and it verifies everything that it receives.
 
 use std::{
+    fs,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use axum::{
-    Json, Router,
-    body::{Body, to_bytes},
+    Extension, Json, Router,
+    body::Bytes,
     extract::{Path, State},
     http::{StatusCode, header::CONTENT_TYPE},
-    middleware,
     response::IntoResponse,
     routing::{get, post},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
-use larkspur_api::{Code, Refusal, server::with_fallbacks};
-use larkspur_logserver::shares;
+use larkspur_api::{
+    Code, Refusal,
+    server::{Connection, with_fallbacks},
+};
 use larkspur_proof::{Preconfirmation, Verifier, codec::Codec};
 use parking_lot::Mutex;
 use prometheus_client::{
     encoding::prometheus_text, metrics::gauge::ConstGauge, registry::Registry,
 };
 use serde_json::{Value, json};
-use tokio::{sync::Semaphore, task::spawn_blocking};
 use tower_http::cors::CorsLayer;
 
 use crate::{claims::Finding, error::Error, reads, shared::Shared};
 
-/// Room for a pre-confirmation with a voucher and the largest transaction of any network.
-const MAX_BODY_BYTES: usize = 136 << 10;
-/// Beyond this many pre-confirmations at once, more are refused as `overloaded`.
-const MAX_IN_PROGRESS: usize = 256;
-
 struct Api {
     shared: Arc<Shared>,
-    in_progress: Arc<Semaphore>,
-    /// One check at a time, so that a flood of false certificates takes one core at most.
+    /// It remembers the certificates that it has checked.
     verifier: Mutex<Verifier>,
 }
 
 pub fn router(shared: &Arc<Shared>) -> Router {
     let verifier = Mutex::new(Verifier::new(shared.config.committee.clone()));
-    let in_progress = Semaphore::new(MAX_IN_PROGRESS).into();
     let routes = Router::new()
         .route("/v1/preconfirmations", post(check_submitted))
         .route("/v1/alarms/{file}", get(alarm_file))
-        .route("/metrics", get(metrics))
-        .route("/livez", get("ok\n"))
-        .route("/readyz", get(readyz))
-        .with_state(Arc::new(Api { shared: shared.clone(), in_progress, verifier }))
+        .with_state(Arc::new(Api { shared: shared.clone(), verifier }))
+        .merge(admin_router(shared))
         .merge(reads::router(shared));
     with_fallbacks(routes)
         // Nothing here depends on who asks, so any page may.
         .layer(CorsLayer::permissive().max_age(Duration::from_secs(3_600)))
-        .layer(middleware::map_request_with_state(shared.shares.clone(), shares::identify))
+}
+
+/// Health checks and metrics, which both ports serve.
+pub fn admin_router(shared: &Arc<Shared>) -> Router {
+    Router::new()
+        .route("/metrics", get(metrics))
+        .route("/livez", get("ok\n"))
+        .route("/readyz", get(readyz))
+        .with_state(shared.clone())
 }
 
 impl From<Error> for Refusal {
@@ -66,19 +66,16 @@ impl From<Error> for Refusal {
 
 async fn check_submitted(
     State(api): State<Arc<Api>>,
-    body: Body,
+    Extension(connection): Extension<Connection>,
+    body: Bytes,
 ) -> Result<(StatusCode, Json<Value>), Refusal> {
-    let in_progress = api.in_progress.clone().try_acquire_owned().map_err(|_| Code::Overloaded)?;
-    let bytes = to_bytes(body, MAX_BODY_BYTES).await;
-    let proof = Preconfirmation::from_bytes(bytes.map_err(|_| Code::Oversized)?)?;
-    // A task of its own, so that a client that hangs up frees no place while its work goes on.
-    let judge = async move {
-        let (shared, _in_progress) = (api.shared.clone(), in_progress);
-        let verify = move || api.verifier.lock().verify(&proof).map(|_| proof);
-        let proof = spawn_blocking(verify).await.map_err(Error::from)??;
-        Ok::<_, Refusal>(shared.check_submitted(proof.into()).await?)
+    let shared = api.shared.clone();
+    let verify = move || {
+        let proof = Preconfirmation::from_bytes(body)?;
+        Ok(api.verifier.lock().verify(&proof).map(|_| proof)?)
     };
-    let (status, answer) = match tokio::spawn(judge).await.map_err(Error::from)?? {
+    let proof = connection.work(verify).await?;
+    let (status, answer) = match shared.check_submitted(proof.into()).await? {
         Finding::Refused(refusal) => return Err(refusal),
         Finding::Consistent => (StatusCode::OK, json!({ "finding": "consistent" })),
         Finding::Ahead => (StatusCode::ACCEPTED, json!({ "finding": "held" })),
@@ -95,8 +92,8 @@ async fn check_submitted(
     Ok((status, Json(answer)))
 }
 
-async fn readyz(State(api): State<Arc<Api>>) -> impl IntoResponse {
-    match api.shared.trouble() {
+async fn readyz(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
+    match shared.trouble() {
         None => (StatusCode::OK, "ok\n".to_owned()),
         Some(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", why.code)),
     }
@@ -105,18 +102,23 @@ async fn readyz(State(api): State<Arc<Api>>) -> impl IntoResponse {
 /// Only a name that an alarm lists is ever opened.
 async fn alarm_file(
     State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Connection>,
     Path(name): Path<String>,
-) -> Result<Vec<u8>, Refusal> {
+) -> Result<Bytes, Refusal> {
     let alarms = &api.shared.alarms;
     if !alarms.all().iter().any(|alarm| alarm.files.contains(&name)) {
         return Err(Refusal::new(Code::NotFound, "no alarm has such a file"));
     }
-    let path = alarms.dir().join(name);
-    Ok(tokio::fs::read(&path).await.map_err(|error| Error::File(path, error))?)
+    let (path, payer) = (alarms.dir().join(name), connection.clone());
+    let read = move || match fs::read(&path) {
+        Ok(file) => Ok(payer.hold(file.into())),
+        Err(error) => Err(Error::File(path, error).into()),
+    };
+    connection.work(read).await
 }
 
-async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Refusal> {
-    let (shared, tip) = (&api.shared, api.shared.tip.borrow().clone());
+async fn metrics(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse, Refusal> {
+    let tip = shared.tip.borrow().clone();
     let mut registry = Registry::with_prefix(format!("larkspur_{}", shared.config.role.name()));
     registry.register("conflicts", "Conflicts seen, repeats included", shared.alarms.seen.clone());
     for (name, help, value) in [
@@ -125,7 +127,7 @@ async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Refus
         ("log_timestamp_seconds", "Log time of the newest batch", tip.log_time_ms / 1_000),
         ("checked_round", "The last round checked in full", shared.checked_round.load(Relaxed)),
         ("ready", "1 while it is in sync and has no alarm", shared.trouble().is_none().into()),
-        ("feeds", "Open feeds", shared.shares.feeds().used() as u64),
+        ("feeds", "Open feeds", shared.feeds.used() as u64),
         ("members_answering", "Sources that answer", shared.answering.lock().len() as u64),
         ("held_preconfirmations", "Handed in, and ahead of the chain", shared.held.len() as u64),
     ] {

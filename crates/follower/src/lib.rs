@@ -67,6 +67,11 @@ impl Follower {
         self.shared.alarms.subscribe()
     }
 
+    /// Serves health checks and metrics on a thread that no client shares, until it is dropped.
+    pub fn serve_admin(&self, listener: TcpListener) -> impl Future<Output = ()> + use<> {
+        server::serve_admin(listener, http::admin_router(&self.shared), future::pending())
+    }
+
     /// Runs until it is dropped, or its disk fails. No member, ledger or client can stop it.
     pub async fn run(self, listener: TcpListener) -> Result<Infallible, Error> {
         let Self { shared, writer, ids, validator } = self;

@@ -15,7 +15,7 @@ use futures::stream::BoxStream;
 use larkspur_api::{
     Code, ErrorBody, Refusal,
     json::{BatchSummary, RoundSummary},
-    server::health_and_reflection,
+    server::{Feeds, health_and_reflection},
     v1::{
         self,
         member_server::{Member, MemberServer},
@@ -63,6 +63,10 @@ impl Host for Shared {
 
     fn log(&self) -> &Arc<Log> {
         &self.log
+    }
+
+    fn feeds(&self) -> &Feeds {
+        &self.feeds
     }
 
     fn final_round(&self) -> Option<FinalRound> {
@@ -171,7 +175,7 @@ async fn status(State(shared): State<Arc<Shared>>) -> Json<FollowerStatus> {
         checked_round: shared.checked_round.load(Relaxed),
         sources_answering: answering.iter().map(|&source| urls[source].to_owned()).collect(),
         members_answering: (shared.config.upstream == Upstream::Members).then_some(answering),
-        feeds: shared.shares.feeds().used(),
+        feeds: shared.feeds.used(),
         held: shared.held.len(),
         alarms: shared.alarms.all(),
     })

@@ -6,9 +6,10 @@ use std::{
     time::Instant,
 };
 
+use larkspur_api::server::Feeds;
 use larkspur_client::Client;
 use larkspur_ledger::BaseLedger;
-use larkspur_logserver::{log::Log, shares::Shares};
+use larkspur_logserver::log::Log;
 use larkspur_proof::{FinalRound, Header};
 use larkspur_store::{Ids, Reader};
 use parking_lot::{Mutex, RwLock};
@@ -32,7 +33,7 @@ pub struct Shared {
     pub reader: Reader,
     /// The log that readers see, which may be a sync ahead of the disk.
     pub log: Arc<Log>,
-    pub shares: Arc<Shares>,
+    pub feeds: Feeds,
     /// The newest header on disk, or the genesis.
     pub tip: watch::Sender<Header>,
     /// When the last batch was published.
@@ -63,7 +64,7 @@ impl Shared {
             archive: Source::ledger(committee)?,
             log: Arc::new(Log::new(reader.clone(), ids).map_err(Error::Read)?),
             reader,
-            shares: Arc::new(Shares::new(config.max_feeds)),
+            feeds: Feeds::new(config.max_feeds),
             tip: watch::Sender::new(tip),
             published_at: Mutex::default(),
             unseen_ids_before_ms: OnceLock::new(),

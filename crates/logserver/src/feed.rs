@@ -7,11 +7,11 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, stream};
-use larkspur_api::{Code, Refusal, server::in_own_task};
+use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{FinalRound, Height, Position, Round};
 use tokio::time::timeout;
 
-use crate::{Host, encoding::Encoding, log::Log, shares::Client};
+use crate::{Host, encoding::Encoding};
 
 /// How often a feed with nothing to send looks at the server's status.
 const STATUS_PERIOD: Duration = Duration::from_millis(250);
@@ -32,7 +32,7 @@ pub enum Item {
 
 struct Feed {
     host: Arc<dyn Host>,
-    client: Arc<Client>,
+    connection: Connection,
     cursor: Cursor,
     encoding: Encoding,
     round_sent: Round,
@@ -41,7 +41,7 @@ struct Feed {
 /// A feed from `from`, or else from the newest batch. Its last item is why it ended.
 pub async fn open(
     host: Arc<dyn Host>,
-    client: Arc<Client>,
+    connection: Connection,
     from: Option<Cursor>,
     encoding: Encoding,
 ) -> Result<impl Stream<Item = Result<Item, Refusal>>, Refusal> {
@@ -49,13 +49,13 @@ pub async fn open(
     if let Some(code) = host.refuses_feeds() {
         return Err(code.into());
     }
-    let (feeds, party) = (client.feeds().clone(), client.connection.party);
+    let (feeds, party) = (host.feeds().clone(), connection.party);
     let cursor = match from.unwrap_or(Cursor::Height(host.log().head().height)) {
         Cursor::Height(height) => Cursor::Height(height.max(Height(1))),
         position => position,
     };
     let round_sent = Round(0);
-    let mut feed = Feed { host, client, cursor, encoding, round_sent };
+    let mut feed = Feed { host, connection, cursor, encoding, round_sent };
     if feed.next_height().await?.is_some_and(|height| height < feed.host.log().oldest_height()) {
         return Err(Code::Pruned.into());
     }
@@ -98,7 +98,7 @@ impl Feed {
                 Ok((height <= self.host.log().head().height).then_some(height))
             }
             Cursor::Position(position) => {
-                self.read_disk(move |log| log.height_from(position)).await
+                self.host.log().read(&self.connection, move |log| log.height_from(position)).await
             }
         }
     }
@@ -106,22 +106,13 @@ impl Feed {
     async fn read(&mut self, height: Height) -> Result<Bytes, Refusal> {
         let encoding = self.encoding;
         if let Some(cached) = self.host.log().cached(height) {
-            // A long run of batches from memory must let other feeds have the thread.
-            tokio::task::consume_budget().await;
             return cached.encoded(encoding).await;
         }
-        let read = self.read_disk(move |log| {
+        let connection = self.connection.clone();
+        let read = self.host.log().read(&self.connection, move |log| {
             let batch = (!encoding.headers_only).then(|| log.batch_bytes(height)).transpose()?;
-            Ok(encoding.encode(&*log.certified(height)?, batch))
+            Ok(connection.hold(encoding.encode(&*log.certified(height)?, batch)))
         });
         read.await
-    }
-
-    async fn read_disk<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(&Log) -> Result<T, Refusal> + Send + 'static,
-    ) -> Result<T, Refusal> {
-        let (log, client) = (self.host.log().clone(), self.client.clone());
-        in_own_task(async move { log.read(&client, read).await }).await
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use larkspur_api::{Code, Refusal, v1};
+use larkspur_api::{Code, Refusal, server::Connection, v1};
 use larkspur_proof::{Height, TxId, codec::Codec};
 use tonic::{Request, Response, Status};
 
@@ -12,7 +12,6 @@ use crate::{
     encoding::Encoding,
     feed::{self, Cursor, Item},
     lookup::{self, Key},
-    shares::Client,
 };
 
 /// Answers `Lookup`.
@@ -20,7 +19,7 @@ pub async fn lookup(
     host: &dyn Host,
     request: Request<v1::LookupRequest>,
 ) -> Result<Response<v1::LookupResponse>, Status> {
-    let client: Arc<Client> = extension(&request)?;
+    let connection = Connection::of(&request)?;
     let key = match request.into_inner().by {
         Some(v1::lookup_request::By::Id(id)) => {
             Key::Id(TxId::from_bytes(id).map_err(Refusal::from)?)
@@ -28,7 +27,7 @@ pub async fn lookup(
         Some(v1::lookup_request::By::Position(position)) => Key::Position(position.into()),
         None => return Err(Refusal::new(Code::Malformed, "Give an id or a position.").into()),
     };
-    let preconfirmation = lookup::lookup(host, &client, key).await?.to_bytes().into();
+    let preconfirmation = lookup::lookup(host, &connection, key).await?.to_bytes().into();
     Ok(Response::new(v1::LookupResponse { preconfirmation }))
 }
 
@@ -37,20 +36,15 @@ pub async fn follow(
     host: Arc<dyn Host>,
     request: Request<v1::FollowRequest>,
 ) -> Result<Response<BoxStream<'static, Result<v1::FollowResponse, Status>>>, Status> {
-    let client = extension(&request)?;
+    let connection = Connection::of(&request)?;
     let v1::FollowRequest { from, headers_only } = request.into_inner();
     let from = from.map(|from| match from {
         v1::follow_request::From::Height(height) => Cursor::Height(Height(height)),
         v1::follow_request::From::Position(position) => Cursor::Position(position.into()),
     });
-    let feed = feed::open(host, client, from, Encoding { json: false, headers_only }).await?;
+    let feed = feed::open(host, connection, from, Encoding { json: false, headers_only }).await?;
     let feed = feed.map_ok(move |item| follow_response(item, headers_only));
     Ok(Response::new(feed.map_err(Status::from).boxed()))
-}
-
-/// Something that `shares::identify` attaches to every request.
-pub fn extension<T: Clone + Send + Sync + 'static, M>(request: &Request<M>) -> Result<T, Code> {
-    request.extensions().get().cloned().ok_or(Code::Internal)
 }
 
 fn follow_response(item: Item, headers_only: bool) -> v1::FollowResponse {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_api::{Code, Refusal};
+use larkspur_api::{Code, Refusal, server::Feeds};
 use larkspur_proof::{Committee, FinalRound};
 
 use crate::log::Log;
@@ -14,6 +14,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// What it has published.
     fn log(&self) -> &Arc<Log>;
+
+    /// The limit on its feeds.
+    fn feeds(&self) -> &Feeds;
 
     /// The newest final round of the ledger that it knows.
     fn final_round(&self) -> Option<FinalRound>;

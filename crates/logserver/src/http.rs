@@ -18,6 +18,7 @@ use futures::StreamExt;
 use larkspur_api::{
     ErrorBody, Refusal,
     json::{FeedLine, FeedQuery, malformed},
+    server::Connection,
 };
 
 use crate::{
@@ -27,11 +28,9 @@ use crate::{
     feed::{self, Cursor, Item},
     json::Confirmation,
     lookup::{self, Key},
-    shares::Client,
 };
 
-/// Look-ups, the feed, the committee file and the explorer. Serve it behind
-/// [`identify`](crate::shares::identify).
+/// Look-ups, the feed, the committee file and the explorer.
 pub fn router<S: Clone + Send + Sync + 'static>(host: Arc<dyn Host>) -> Router<S> {
     Router::new()
         .route("/v1/transactions/{id}", get(by_id))
@@ -53,11 +52,11 @@ pub fn router<S: Clone + Send + Sync + 'static>(host: Arc<dyn Host>) -> Router<S
 )]
 pub async fn by_id(
     State(host): State<Arc<dyn Host>>,
-    Extension(client): Extension<Arc<Client>>,
+    Extension(connection): Extension<Connection>,
     id: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Confirmation>, Refusal> {
     let key = Key::Id(id.map_err(malformed)?.parse()?);
-    Ok(Json(lookup::lookup(&*host, &client, key).await?.into()))
+    Ok(Json(lookup::lookup(&*host, &connection, key).await?.into()))
 }
 
 /// Look a transaction up by its position
@@ -71,11 +70,11 @@ pub async fn by_id(
 )]
 pub async fn by_position(
     State(host): State<Arc<dyn Host>>,
-    Extension(client): Extension<Arc<Client>>,
+    Extension(connection): Extension<Connection>,
     position: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Confirmation>, Refusal> {
     let key = Key::Position(position.map_err(malformed)?.parse()?);
-    Ok(Json(lookup::lookup(&*host, &client, key).await?.into()))
+    Ok(Json(lookup::lookup(&*host, &connection, key).await?.into()))
 }
 
 /// Follow the certified log
@@ -88,12 +87,12 @@ pub async fn by_position(
 ))]
 pub async fn follow(
     State(host): State<Arc<dyn Host>>,
-    Extension(client): Extension<Arc<Client>>,
+    Extension(connection): Extension<Connection>,
     query: Result<Query<FeedQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, Refusal> {
     let Query(query) = query.map_err(malformed)?;
     let (from, headers_only) = (query.start(Cursor::Height, Cursor::Position)?, query.headers_only);
-    let items = feed::open(host, client, from, Encoding { json: true, headers_only }).await?;
+    let items = feed::open(host, connection, from, Encoding { json: true, headers_only }).await?;
     let lines = items.map(|item| {
         Ok::<_, Infallible>(match item {
             Ok(Item::Batch(line)) => line,

@@ -2,7 +2,6 @@
 //! both use it, so a reader gets the same API from either.
 //!
 //! [`log`] holds what has been published. [`grpc`] and [`http`] are the two forms of the API.
-//! [`shares`] shares feeds and turns at the disk among connections.
 
 mod encoding;
 mod explorer;
@@ -13,6 +12,5 @@ pub mod http;
 pub mod json;
 pub mod log;
 pub mod lookup;
-pub mod shares;
 
 pub use host::Host;

@@ -3,20 +3,18 @@
 use std::{collections::VecDeque, fmt::Display, sync::Arc};
 
 use bytes::Bytes;
-use larkspur_api::{Code, Refusal};
+use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Position, Round, TxId, codec::Codec};
 use larkspur_store::{Ids, Reader};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
-use crate::{encoding::Cached, shares::Client};
+use crate::encoding::Cached;
 
 /// Memory keeps no more transactions than this, beside what the store does not have yet. Their
 /// encodings for feeds can take 2.4 times as much again.
 const RECENT_BYTES: usize = 32 << 20;
 const RECENT_MS: u64 = 2_000;
-/// The most threads that read for clients at once.
-const READERS: usize = 2;
 
 /// Where a log ends.
 #[derive(Clone, Copy, Default)]
@@ -51,7 +49,6 @@ pub struct Log {
     recent: Mutex<Recent>,
     /// Resubmissions come in runs, and decoding a batch means hashing all of it.
     last_decoded: Mutex<Option<Batch>>,
-    readers: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -72,7 +69,6 @@ impl Log {
             newest: watch::Sender::new(newest),
             recent: Mutex::default(),
             last_decoded: Mutex::default(),
-            readers: Arc::new(Semaphore::new(READERS)),
         })
     }
 
@@ -243,18 +239,14 @@ impl Log {
 }
 
 impl Log {
-    /// Runs `read` off the async threads, when it is `client`'s turn.
+    /// Runs `read` off the network threads, at `connection`'s expense.
     pub async fn read<T: Send + 'static>(
         self: &Arc<Self>,
-        client: &Client,
+        connection: &Connection,
         read: impl FnOnce(&Log) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let _turn = client.read_turn().await;
-        let permit = self.readers.clone().acquire_owned().await.map_err(failed)?;
         let log = self.clone();
-        // The permit goes along, so that a client cannot free it early by hanging up.
-        let reading = tokio::task::spawn_blocking(move || (read(&log), permit).0);
-        reading.await.map_err(|_| Code::ShuttingDown)?
+        connection.work(move || read(&log)).await
     }
 }
 

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use larkspur_api::{Code, Refusal};
+use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{Batch, Position, Preconfirmation, TxId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Host,
     log::{Head, Log},
-    shares::Client,
 };
 
 /// How long a request may wait for the disk before it is refused.
@@ -25,7 +24,7 @@ pub(crate) enum Key {
 /// The pre-confirmation for `key`, with its transaction.
 pub(crate) async fn lookup(
     host: &dyn Host,
-    client: &Client,
+    connection: &Connection,
     key: Key,
 ) -> Result<Preconfirmation, Refusal> {
     host.check_serving()?;
@@ -35,7 +34,7 @@ pub(crate) async fn lookup(
         Key::Id(id) => by_id(log, head, &id),
         Key::Position(position) => by_position(log, position),
     };
-    let found = timeout_at(Instant::now() + DISK_TIMEOUT, host.log().read(client, find)).await;
+    let found = timeout_at(Instant::now() + DISK_TIMEOUT, host.log().read(connection, find)).await;
     found.map_err(|_| Code::Overloaded)??.ok_or_else(|| match (behind, key) {
         (Some(code), _) => code.into(),
         (None, Key::Id(id)) if id.expiry_ms() < forgotten_before_ms(host) => Refusal::new(

@@ -3,14 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, poll};
-use larkspur_api::{Code, server::Connection, v1};
+use larkspur_api::{
+    Code,
+    server::{self, Feeds},
+    v1,
+};
 use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
-use larkspur_logserver::{Host, grpc, log::Log, shares::Shares};
+use larkspur_logserver::{Host, grpc, log::Log};
 use larkspur_proof::{Batch, Committee, FinalRound, fixtures::Fixture};
 use larkspur_store::Store;
 use tokio::time::timeout;
 
-struct Server(Arc<Committee>, Arc<Log>);
+struct Server(Arc<Committee>, Arc<Log>, Feeds);
 
 impl Host for Server {
     fn committee(&self) -> &Committee {
@@ -19,6 +23,10 @@ impl Host for Server {
 
     fn log(&self) -> &Arc<Log> {
         &self.1
+    }
+
+    fn feeds(&self) -> &Feeds {
+        &self.2
     }
 
     fn final_round(&self) -> Option<FinalRound> {
@@ -48,13 +56,14 @@ async fn one_more_reader_is_served(from_disk: bool) {
     }
     let log = Arc::new(Log::new(store.reader, store.ids).unwrap());
     log.push(batch);
-    let (server, shares) = (Arc::new(Server(fixture.committee, log)), Arc::new(Shares::new(256)));
+    let server = Arc::new(Server(fixture.committee, log, Feeds::new(256)));
+    let port = server::Server::new(Default::default());
 
     let mut feeds = Vec::new();
     for host in 0..=20 {
         let mut request = tonic::Request::new(v1::FollowRequest::default());
-        let connection = Connection::detached(host.into(), ([10, 0, 0, host], 1).into());
-        request.extensions_mut().insert(shares.client(connection));
+        let connection = port.detached_connection(host.into(), ([10, 0, 0, host], 1).into());
+        request.extensions_mut().insert(connection.unwrap());
         feeds.push(grpc::follow(server.clone(), request).await.unwrap().into_inner());
     }
     let mut last = feeds.pop().unwrap();

@@ -7,9 +7,12 @@
 //!
 //! A [`Quota`] applies it to what cannot be taken back, such as a slot in the ledger's inbox. There
 //! the largest holders must give way in advance, so each party's limit falls as the resource fills.
+//!
+//! [`time`] applies it to threads: the party that has just had its turn waits for the others.
 
 mod pool;
 mod quota;
+pub mod time;
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 

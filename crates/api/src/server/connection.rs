@@ -1,15 +1,30 @@
-//! A client's connection, and its leases on the server's connections and buffers.
+//! A client's connection, and its shares of the server's connections, memory and threads.
 
-use std::{fmt, net::SocketAddr, sync::Arc};
+use std::{
+    collections::HashMap,
+    fmt,
+    net::SocketAddr,
+    sync::{Arc, Weak},
+};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::{sync::Semaphore, task::spawn_blocking};
 use tokio_util::sync::CancellationToken;
 
-use crate::fair_share::{Lease, Party, Pool};
+use super::in_own_task;
+use crate::{
+    Code, Refusal,
+    fair_share::{Lease, Party, Pool, time::Account},
+};
 
 /// About what the libraries allocate for one call. Each connection may buffer this much without
 /// charge, so that the limit on connections alone bounds clients that have one idle call each.
 pub(super) const CALL_BYTES: usize = 32 << 10;
+/// A lease changes in steps of this size, so that most charges do not take the pool's lock.
+const LEASE_STEP_BYTES: usize = 4 << 10;
+/// The most threads that one party can keep busy, however many its class has.
+pub const MAX_PARTY_THREADS: usize = 4;
 
 /// How much a class of clients may use of a server, all together.
 #[derive(Clone, Copy, Debug)]
@@ -18,39 +33,83 @@ pub struct Limits {
     pub connections: usize,
     /// Memory for calls in progress: requests being received or handled, and unread responses.
     pub buffered_bytes: usize,
+    /// Threads for [`Connection::work`]. One party can keep at most half of them busy.
+    pub threads: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 512, buffered_bytes: 256 << 20 }
+        Self { connections: 512, buffered_bytes: 256 << 20, threads: 2 }
     }
 }
 
 /// The pools that enforce [`Limits`].
-#[derive(Clone)]
 pub(super) struct Pools {
     pub(super) connections: Pool,
     pub(super) buffers: Pool,
+    threads: Arc<Semaphore>,
+    party_threads: usize,
+    shares: Mutex<HashMap<Party, Weak<Share>>>,
+}
+
+/// What all of one party's connections share.
+pub(super) struct Share {
+    pub(super) time: Account,
+    threads: Arc<Semaphore>,
+}
+
+/// The two ways in which a connection is ended.
+#[derive(Clone, Default)]
+pub(super) struct Endings {
+    /// At once.
+    pub(super) closed: CancellationToken,
+    /// Once its calls in progress are answered, or after a few seconds.
+    pub(super) dismissed: CancellationToken,
 }
 
 impl Pools {
-    pub(super) fn new(limits: Limits) -> Self {
-        let Limits { connections, buffered_bytes } = limits;
-        Self { connections: Pool::new(connections), buffers: Pool::new(buffered_bytes) }
+    pub(super) fn new(Limits { connections, buffered_bytes, threads }: Limits) -> Self {
+        Self {
+            connections: Pool::new(connections),
+            buffers: Pool::new(buffered_bytes),
+            threads: Arc::new(Semaphore::new(threads)),
+            party_threads: (threads / 2).clamp(1, MAX_PARTY_THREADS),
+            shares: Mutex::default(),
+        }
     }
 
-    /// Admits a connection for `party`. Losing either lease cancels `closed`.
+    /// Dead entries are swept out whenever the map would otherwise grow.
+    pub(super) fn share(&self, party: Party) -> Arc<Share> {
+        let mut shares = self.shares.lock();
+        shares.get(&party).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if shares.len() == shares.capacity() {
+                shares.retain(|_, share| share.strong_count() > 0);
+            }
+            let threads = Arc::new(Semaphore::new(self.party_threads));
+            let share = Arc::new(Share { time: Account::default(), threads });
+            shares.insert(party, Arc::downgrade(&share));
+            share
+        })
+    }
+
+    /// Admits a connection for `party`. Losing either lease closes it.
     pub(super) fn admit(
         &self,
         id: u64,
         address: SocketAddr,
         party: Party,
-        closed: &CancellationToken,
+        endings: &Endings,
     ) -> Option<(Lease, Connection)> {
-        let slot = self.connections.lease(party, 1, cancel(closed))?;
-        let lease = self.buffers.lease(party, 0, cancel(closed))?;
-        let buffers = Arc::new(Buffers { lease, bytes: Mutex::new(0) });
-        Some((slot, Connection { id, address, party, closed: closed.clone(), buffers }))
+        let slot = self.connections.lease(party, 1, cancel(&endings.closed))?;
+        let charges = Arc::new(Charges {
+            lease: self.buffers.lease(party, 0, cancel(&endings.closed))?,
+            bytes: Mutex::new(0),
+            share: self.share(party),
+            own_threads: Arc::new(Semaphore::new(self.party_threads)),
+            all_threads: self.threads.clone(),
+            dismissed: endings.dismissed.clone(),
+        });
+        Some((slot, Connection { id, address, party, charges }))
     }
 }
 
@@ -68,22 +127,22 @@ pub struct Connection {
     pub address: SocketAddr,
     /// Whose share the request counts against.
     pub party: Party,
-    /// Cancel it to close the connection at once.
-    pub closed: CancellationToken,
-    buffers: Arc<Buffers>,
+    charges: Arc<Charges>,
 }
 
-struct Buffers {
+struct Charges {
     lease: Lease,
     bytes: Mutex<usize>,
+    share: Arc<Share>,
+    own_threads: Arc<Semaphore>,
+    all_threads: Arc<Semaphore>,
+    dismissed: CancellationToken,
 }
 
 impl Connection {
-    /// A connection that belongs to no server and has no limits, for tests and simulations.
-    pub fn detached(id: u64, address: SocketAddr) -> Self {
-        let pools = Pools::new(Limits { connections: 1, buffered_bytes: usize::MAX });
-        let admitted = pools.admit(id, address, address.into(), &CancellationToken::new());
-        admitted.expect("an empty pool refuses nobody").1
+    /// The connection of a gRPC request. An HTTP handler extracts it as an `Extension`.
+    pub fn of<T>(request: &tonic::Request<T>) -> Result<Self, Code> {
+        request.extensions().get().cloned().ok_or(Code::Internal)
     }
 
     /// The [`origin`](crate::fair_share::origin) of the other end.
@@ -94,9 +153,55 @@ impl Connection {
     /// Charges the connection for `bytes` of memory until the result is dropped. If the server is
     /// then over its limit, it closes the largest connection of the party that buffers the most.
     pub fn buffer(&self, bytes: usize) -> Buffered {
-        let mut buffered = Buffered { buffers: self.buffers.clone(), bytes: 0 };
+        let mut buffered = Buffered { charges: self.charges.clone(), bytes: 0 };
         buffered.resize(bytes);
         buffered
+    }
+
+    /// Charges the connection for `bytes` until the last clone or slice of the result is dropped.
+    pub fn hold(&self, bytes: Bytes) -> Bytes {
+        Bytes::from_owner(Held { _charge: self.buffer(bytes.len()), bytes })
+    }
+
+    /// Runs a job that reads the disk or computes for long, off the network threads.
+    ///
+    /// The semaphores are fair, so threads go round the parties, and a party's go round its
+    /// connections. The job keeps its thread's permits even if the client hangs up. A large result
+    /// must be charged inside the job, as the client decides when it is collected.
+    pub async fn work<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let charges = self.charges.clone();
+        in_own_task(async move {
+            let own = charges.own_threads.clone().acquire_owned().await;
+            let party = charges.share.threads.clone().acquire_owned().await;
+            let thread = charges.all_threads.clone().acquire_owned().await;
+            let done = spawn_blocking(move || (job(), thread, party, own, charges).0).await;
+            done.map_err(|_| Code::ShuttingDown)?
+        })
+        .await
+    }
+
+    /// Ends the connection of a client that has sent [garbage](Code::is_garbage), after a moment in
+    /// which it can read why. The server does this itself if a whole call is refused as garbage.
+    pub fn dismiss(&self) {
+        self.charges.dismissed.cancel();
+    }
+
+    pub(super) fn share(&self) -> &Arc<Share> {
+        &self.charges.share
+    }
+}
+
+struct Held {
+    bytes: Bytes,
+    _charge: Buffered,
+}
+
+impl AsRef<[u8]> for Held {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
@@ -108,7 +213,7 @@ impl fmt::Debug for Connection {
 
 /// Memory that is charged to a [`Connection`].
 pub struct Buffered {
-    buffers: Arc<Buffers>,
+    charges: Arc<Charges>,
     bytes: usize,
 }
 
@@ -120,13 +225,14 @@ impl Buffered {
 
     /// Changes how much is charged.
     pub fn resize(&mut self, bytes: usize) {
-        let mut total = self.buffers.bytes.lock();
-        let before = total.saturating_sub(CALL_BYTES);
+        let mut total = self.charges.bytes.lock();
+        let leased = |total: usize| total.saturating_sub(CALL_BYTES) & !(LEASE_STEP_BYTES - 1);
+        let before = leased(*total);
         *total = *total - self.bytes + bytes;
         self.bytes = bytes;
-        let after = total.saturating_sub(CALL_BYTES);
+        let after = leased(*total);
         if after != before {
-            self.buffers.lease.resize(after);
+            self.charges.lease.resize(after);
         }
     }
 }

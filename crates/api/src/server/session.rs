@@ -1,17 +1,21 @@
 //! One connection from its acceptance to its end: admission, then each of its requests.
 
-use std::{convert::Infallible, io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible, future::poll_fn, io, net::SocketAddr, pin::pin, sync::Arc, task::Poll,
+    time::Duration,
+};
 
 use axum::{
     Router,
-    http::{HeaderMap, HeaderValue, Request, header::ACCESS_CONTROL_ALLOW_ORIGIN},
+    http::{
+        HeaderMap, HeaderValue, Request, Version,
+        header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONNECTION},
+    },
     response::{IntoResponse, Response},
 };
+use futures::{StreamExt, pending, stream::FuturesUnordered};
 use hyper::{body::Incoming, service::service_fn};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto::Builder,
-};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -25,22 +29,24 @@ use tower::ServiceExt;
 use super::{
     Options,
     bodies::Call,
-    connection::{Connection, Pools, cancel},
+    calls::Calls,
+    connection::{Connection, Endings, Pools, Share, cancel},
     idle,
+    received::{Received, RequestBody},
 };
 use crate::{
     Code, Refusal,
     fair_share::{Lease, Party, Pool},
     member_token,
+    refusal::CODE_TRAILER,
 };
 
-/// How long a connection that was not admitted is kept, to be told why or to authenticate.
-const OVERFLOW_TIME: Duration = Duration::from_secs(3);
+/// How long a connection that is not wanted is kept, to be told why or to authenticate.
+const NOTICE: Duration = Duration::from_secs(3);
 
 /// What all of a server's connections share.
 pub(super) struct Shared {
     pub(super) options: Options,
-    pub(super) http: Builder<TokioExecutor>,
     pub(super) public: Pools,
     pub(super) members: Option<Pools>,
     /// Connections that were not admitted.
@@ -53,86 +59,146 @@ pub(super) struct Session {
     router: Router,
     id: u64,
     address: SocketAddr,
-    closed: CancellationToken,
+    endings: Endings,
     /// Cancelled to close the connection once its calls in progress have been answered.
     draining: CancellationToken,
     /// The connection's lease, and the [`Connection`] unless the lease is on the overflow.
     admission: Mutex<(Option<Lease>, Option<Connection>)>,
+    /// Who pays for its time while it is not admitted.
+    address_share: Arc<Share>,
+    received: Arc<Received>,
 }
 
 impl Session {
     pub(super) fn new(shared: Arc<Shared>, router: Router, id: u64, address: SocketAddr) -> Self {
-        let closed = CancellationToken::new();
-        let admission = match shared.public.admit(id, address, address.into(), &closed) {
+        let (endings, party) = (Endings::default(), address.into());
+        let admission = match shared.public.admit(id, address, party, &endings) {
             Some((lease, connection)) => (Some(lease), Some(connection)),
-            None => (shared.overflow.lease(address.into(), 1, cancel(&closed)), None),
+            None => (shared.overflow.lease(party, 1, cancel(&endings.closed)), None),
         };
-        let (draining, admission) = (shared.stopping.child_token(), Mutex::new(admission));
-        Self { shared, router, id, address, closed, draining, admission }
+        let received = Arc::new(Received::default());
+        admission.1.iter().for_each(|connection| received.charge_to(connection));
+        Self {
+            draining: shared.stopping.child_token(),
+            admission: Mutex::new(admission),
+            address_share: shared.public.share(party),
+            shared,
+            router,
+            id,
+            address,
+            endings,
+            received,
+        }
     }
 
     pub(super) async fn run(self, socket: TcpStream) {
         // Tuning fails only for a socket that is already broken, which its first use will show.
         _ = crate::socket::tune(&socket);
-        let session = Arc::new(self);
+        let (session, calls) = (Arc::new(self), Calls::default());
         let (socket, idle) = idle::watch(socket, session.shared.options.idle_timeout);
-        let served = async {
+        let transport = async {
             match &session.shared.options.tls {
                 // Boxed, so that a server without TLS does not pay for its state.
                 Some(tls) => {
                     Box::pin(async {
-                        session.speak_http(tls.acceptor().accept(socket).await?).await
+                        session.speak_http(tls.acceptor().accept(socket).await?, &calls).await
                     })
                     .await
                 }
-                None => Box::pin(session.speak_http(socket)).await,
+                None => Box::pin(session.speak_http(socket, &calls)).await,
             }
         };
         let never_admitted = async {
-            sleep(OVERFLOW_TIME).await;
+            sleep(NOTICE).await;
             session.admission.lock().1.is_none()
+        };
+        let dismissed = async {
+            session.endings.dismissed.cancelled().await;
+            session.draining.cancel();
+            sleep(NOTICE).await;
         };
         tokio::select! {
             biased;
-            () = session.closed.cancelled() => {}
-            ended = served => if let Err(error) = ended {
+            () = session.endings.closed.cancelled() => {}
+            () = dismissed => {}
+            ended = session.take_turns(transport, &calls) => if let Err(error) = ended {
                 tracing::debug!(address = %session.address, %error, "a connection failed");
             },
             true = never_admitted => {}
             () = idle => {}
         }
         *session.admission.lock() = (None, None);
-        session.closed.cancel();
+    }
+
+    /// Polls the transport and then the calls, each time that one of them is woken and the
+    /// connection's party has a turn. Nothing else runs on a network thread for this connection.
+    async fn take_turns<T>(&self, transport: impl Future<Output = T>, calls: &Calls) -> T {
+        let (mut transport, mut running) = (pin!(transport), FuturesUnordered::new());
+        loop {
+            let admitted = self.admission.lock().1.as_ref().map(|it| it.share().clone());
+            let time = &admitted.as_ref().unwrap_or(&self.address_share).time;
+            time.turn().await;
+            let polled = poll_fn(|context| {
+                let polled = time.spend(|| transport.as_mut().poll(context));
+                running.extend(calls.take_new());
+                time.spend(|| while running.poll_next_unpin(context) == Poll::Ready(Some(())) {});
+                Poll::Ready(polled)
+            });
+            if let Poll::Ready(ended) = polled.await {
+                return ended;
+            }
+            self.received.settle();
+            pending!();
+        }
     }
 
     async fn speak_http(
         self: &Arc<Self>,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        calls: &Calls,
     ) -> io::Result<()> {
         let session = self.clone();
-        let service = service_fn(move |request| Box::pin(session.clone().respond(request)));
-        let mut serving = pin!(self.shared.http.serve_connection(TokioIo::new(socket), service));
+        let service = service_fn(move |request: Request<Incoming>| {
+            let request = request.map(|body| session.received.body(body));
+            Box::pin(session.clone().respond(request))
+        });
+        let http = super::http(&self.shared.options, calls.clone());
+        let socket = TokioIo::new(self.received.socket(socket));
+        let mut serving = pin!(http.serve_connection(socket, service));
         tokio::select! {
-            result = &mut serving => return result.map_err(io::Error::other),
+            biased;
             () = self.draining.cancelled() => serving.as_mut().graceful_shutdown(),
+            result = &mut serving => return result.map_err(io::Error::other),
         }
         serving.await.map_err(io::Error::other)
     }
 
-    async fn respond(self: Arc<Self>, request: Request<Incoming>) -> Result<Response, Infallible> {
+    async fn respond(
+        self: Arc<Self>,
+        request: Request<RequestBody>,
+    ) -> Result<Response, Infallible> {
         // By path, as that and not the content type decides whether `tonic` gets the request.
         let path = request.uri().path();
         let is_grpc = path.starts_with("/larkspur.") || path.starts_with("/grpc.");
-        Ok(self.route(request, is_grpc).await.unwrap_or_else(|refusal| {
+        let is_http1 = request.version() < Version::HTTP_2;
+        let mut response = self.route(request, is_grpc).await.unwrap_or_else(|refusal| {
             if is_grpc {
                 return Status::from(refusal).into_http();
             }
             ([(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"))], refusal)
                 .into_response()
-        }))
+        });
+        if is_http1 && self.endings.dismissed.is_cancelled() {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok(response)
     }
 
-    async fn route(&self, request: Request<Incoming>, is_grpc: bool) -> Result<Response, Refusal> {
+    async fn route(
+        &self,
+        request: Request<RequestBody>,
+        is_grpc: bool,
+    ) -> Result<Response, Refusal> {
         let (options, (mut head, body)) = (&self.shared.options, request.into_parts());
         let Some(connection) = self.admit(&head.headers) else {
             self.draining.cancel();
@@ -141,11 +207,14 @@ impl Session {
         };
         let call = Call::new(connection.clone(), (options.max_request_bytes)(head.uri.path()));
         let body = match is_grpc {
-            true => call.read_messages(body, options.stream_window_bytes() as usize),
+            true => call.read_messages(body),
             false => call.read_whole(body).await?,
         };
         head.extensions.insert(connection);
         let Ok(response) = self.router.clone().oneshot(Request::from_parts(head, body)).await;
+        if refuses_garbage(&response) && !call.is_cut_short() {
+            self.endings.dismissed.cancel();
+        }
         Ok(response.map(|body| call.meter_response(body)))
     }
 
@@ -159,9 +228,21 @@ impl Session {
         let (party, pools) = member.unwrap_or((self.address.into(), public));
         let mut admission = self.admission.lock();
         if admission.1.as_ref().is_none_or(|connection| connection.party != party) {
-            let (lease, connection) = pools.admit(self.id, self.address, party, &self.closed)?;
+            let (lease, connection) = pools.admit(self.id, self.address, party, &self.endings)?;
+            self.received.charge_to(&connection);
             *admission = (Some(lease), Some(connection));
         }
         admission.1.clone()
+    }
+}
+
+/// A gRPC call that fails at once has its status among its headers. `tonic` itself refuses a
+/// message that it cannot decode, as `INTERNAL` and without a code of ours.
+fn refuses_garbage(response: &Response) -> bool {
+    let header = |name| response.headers().get(name).map(HeaderValue::as_bytes);
+    let named = || Code::from_name(str::from_utf8(header(CODE_TRAILER)?).ok()?);
+    match response.extensions().get().copied().or_else(named) {
+        Some(code) => code.is_garbage(),
+        None => header("grpc-status").map(tonic::Code::from_bytes) == Some(tonic::Code::Internal),
     }
 }

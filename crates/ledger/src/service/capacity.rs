@@ -1,21 +1,21 @@
 //! What the public may use of the ledger, and what is reserved for members (rule G16).
 
-use std::{num::NonZero, sync::Arc, thread};
+use std::sync::Arc;
 
 use larkspur_api::{
     MAX_MESSAGE_BYTES,
     fair_share::Party,
-    server::{Feeds, Limits, Options, Reserved, Tls},
+    server::{Feeds, Limits, MAX_PARTY_THREADS, Options, Reserved, Tls},
 };
 use larkspur_proof::Committee;
-use tokio::sync::Semaphore;
 
-const PUBLIC: Limits = Limits { connections: 2_000, buffered_bytes: 512 << 20 };
+const PUBLIC: Limits = Limits { connections: 2_000, buffered_bytes: 512 << 20, threads: 4 };
 const PUBLIC_LOG_FEEDS: usize = 128;
 const PUBLIC_ROUND_FEEDS: usize = 512;
 /// What each member is guaranteed, which is more than an honest one uses: 5 connections, 17 feeds,
 /// and 32 MiB of posts in flight with one more on top.
-const EACH_MEMBER: Limits = Limits { connections: 16, buffered_bytes: 64 << 20 };
+const EACH_MEMBER: Limits =
+    Limits { connections: 16, buffered_bytes: 64 << 20, threads: MAX_PARTY_THREADS };
 const EACH_MEMBER_FEEDS: usize = 32;
 
 const POST_PATH: &str = "/larkspur.v1.Ledger/Post";
@@ -28,6 +28,7 @@ pub(super) fn server_options(committee: &Arc<Committee>, tls: Option<Tls>) -> Op
         connections: EACH_MEMBER.connections * committee.size(),
         // Only one honest member posts at a time, so it competes with at most f others.
         buffered_bytes: EACH_MEMBER.buffered_bytes * (committee.max_faulty() + 1),
+        threads: EACH_MEMBER.threads * (committee.max_faulty() + 1),
     };
     Options {
         limits: PUBLIC,
@@ -42,38 +43,28 @@ pub(super) fn server_options(committee: &Arc<Committee>, tls: Option<Tls>) -> Op
     }
 }
 
-/// The feeds and threads that one party draws on. Each kind of work has threads of its own, so
-/// that a flood of one kind cannot starve another.
+/// The feeds that one party draws on.
 pub(super) struct Resources {
     pub(super) log_feeds: Feeds,
     pub(super) round_feeds: Feeds,
-    pub(super) post_threads: Arc<Semaphore>,
-    pub(super) feed_threads: Arc<Semaphore>,
 }
 
 /// One set of [`Resources`] that the public shares, and one for each member.
 pub(super) struct Capacity {
     public: Resources,
     members: Vec<Resources>,
-    /// Members ask for no proofs.
-    pub(super) proof_threads: Arc<Semaphore>,
 }
 
 impl Capacity {
     pub(super) fn new(committee: &Committee) -> Self {
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let threads = || Arc::new(Semaphore::new(cores.min(4)));
         let resources = |log_feeds, round_feeds| Resources {
             log_feeds: Feeds::new(log_feeds),
             round_feeds: Feeds::new(round_feeds),
-            post_threads: threads(),
-            feed_threads: threads(),
         };
         let member = |_| resources(EACH_MEMBER_FEEDS, EACH_MEMBER_FEEDS);
         Self {
             public: resources(PUBLIC_LOG_FEEDS, PUBLIC_ROUND_FEEDS),
             members: committee.ids().map(member).collect(),
-            proof_threads: threads(),
         }
     }
 

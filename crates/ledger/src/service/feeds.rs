@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
-use larkspur_api::{Code, Refusal, fair_share::Party};
+use larkspur_api::{
+    Code, Refusal,
+    server::{Buffered, Connection},
+};
 use larkspur_proof::{CertifiedHeader, FinalRound, Height, Inbox, Position, Round};
 
 use super::{Ledger, writer::Tip};
@@ -40,16 +43,21 @@ impl Ledger {
     /// Every final round from `from` on.
     pub(super) fn inboxes<T: Send + 'static>(
         self: &Arc<Self>,
-        party: Party,
+        connection: Connection,
         from: Round,
         encode: fn(Inbox) -> T,
     ) -> Result<impl Stream<Item = Result<T, Refusal>> + use<T>, Refusal> {
-        let start = (self.clone(), from.max(Round(1)));
-        let rounds = stream::try_unfold(start, move |(ledger, round)| async move {
+        let (party, start) = (connection.party, (self.clone(), connection, from.max(Round(1))));
+        let rounds = stream::try_unfold(start, move |(ledger, connection, round)| async move {
             ledger.tip_when(|tip| tip.round() >= round).await?;
-            let read = move |ledger: &Self| Ok(encode(ledger.rounds.inbox(round)?));
-            let inbox = ledger.blocking(&ledger.capacity.of(party).feed_threads, read).await?;
-            Ok(Some((inbox, (ledger, round.next()))))
+            let payer = connection.clone();
+            let read = move |ledger: &Self| {
+                let inbox = ledger.rounds.inbox(round)?;
+                let bytes = inbox.entries.transactions().iter().map(|it| it.bytes().len()).sum();
+                Ok((payer.buffer(bytes), encode(inbox)))
+            };
+            let (_charge, inbox) = ledger.blocking(&connection, read).await?;
+            Ok(Some((inbox, (ledger, connection, round.next()))))
         });
         self.capacity.of(party).round_feeds.open(party, rounds)
     }
@@ -58,7 +66,7 @@ impl Ledger {
     /// settles it.
     pub(super) fn follow<T: Send + 'static>(
         self: &Arc<Self>,
-        party: Party,
+        connection: Connection,
         start: Option<Start>,
         headers_only: bool,
         encode: fn(Item) -> T,
@@ -68,14 +76,14 @@ impl Ledger {
             start => start,
         };
         let cursor = Cursor { next, round: Round(0), headers_only, encode };
-        let start = (self.clone(), cursor);
-        let chunks = stream::try_unfold(start, move |(ledger, cursor)| async move {
-            let tip = ledger.tip_when(|tip| cursor.has_news(tip)).await?;
-            let read = move |ledger: &Self| cursor.read_chunk(ledger, &tip);
-            let (chunk, cursor) =
-                ledger.blocking(&ledger.capacity.of(party).feed_threads, read).await?;
-            let chunk = stream::iter(chunk.into_iter().map(Ok));
-            Ok::<_, Refusal>(Some((chunk, (ledger, cursor))))
+        let (party, start) = (connection.party, (self.clone(), connection, cursor));
+        let chunks = stream::try_unfold(start, move |(ledger, connection, cursor)| async move {
+            let (tip, payer) =
+                (ledger.tip_when(|tip| cursor.has_news(tip)).await?, connection.clone());
+            let read = move |ledger: &Self| cursor.read_chunk(ledger, &tip, &payer);
+            let (chunk, cursor) = ledger.blocking(&connection, read).await?;
+            let chunk = stream::iter(chunk.into_iter().map(|(item, _charge)| Ok(item)));
+            Ok::<_, Refusal>(Some((chunk, (ledger, connection, cursor))))
         });
         self.capacity.of(party).log_feeds.open(party, chunks.try_flatten())
     }
@@ -83,19 +91,20 @@ impl Ledger {
     /// The encodings of as many of `count` batches as are settled now.
     pub(super) fn read_range(
         self: &Arc<Self>,
-        party: Party,
+        connection: Connection,
         from: Height,
         count: u32,
     ) -> Result<impl Stream<Item = Result<Bytes, Refusal>> + use<>, Refusal> {
         let end = from.plus(count.into()).min(self.tip.borrow().settled_height().next());
-        let start = (self.clone(), from.max(Height(1)));
-        let batches = stream::try_unfold(start, move |(ledger, height)| async move {
+        let (party, start) = (connection.party, (self.clone(), connection, from.max(Height(1))));
+        let batches = stream::try_unfold(start, move |(ledger, connection, height)| async move {
             if height >= end {
                 return Ok(None);
             }
-            let read = move |ledger: &Self| Ok(ledger.batches.batch_bytes(height)?);
-            let batch = ledger.blocking(&ledger.capacity.of(party).feed_threads, read).await?;
-            Ok(Some((batch, (ledger, height.next()))))
+            let payer = connection.clone();
+            let read = move |ledger: &Self| Ok(payer.hold(ledger.batches.batch_bytes(height)?));
+            let batch = ledger.blocking(&connection, read).await?;
+            Ok(Some((batch, (ledger, connection, height.next()))))
         });
         self.capacity.of(party).log_feeds.open(party, batches)
     }
@@ -111,7 +120,13 @@ impl<T> Cursor<T> {
         has_batch || tip.round() > self.round
     }
 
-    fn read_chunk(mut self, ledger: &Ledger, tip: &Tip) -> Result<(Vec<T>, Self), Refusal> {
+    /// Each item is charged to `payer` until the server takes it.
+    fn read_chunk(
+        mut self,
+        ledger: &Ledger,
+        tip: &Tip,
+        payer: &Connection,
+    ) -> Result<(Vec<(T, Buffered)>, Self), Refusal> {
         let (last, mut chunk, mut bytes) = (tip.settled_height(), Vec::new(), 0);
         if let Start::Position(position) = self.next
             && position < tip.settled_head()
@@ -120,7 +135,8 @@ impl<T> Cursor<T> {
         }
         if tip.round() > self.round {
             self.round = tip.round();
-            chunk.extend(tip.final_round.as_ref().map(Item::Round).map(self.encode));
+            let round = tip.final_round.as_ref().map(Item::Round).map(self.encode);
+            chunk.extend(round.map(|round| (round, payer.buffer(size_of::<FinalRound>()))));
         }
         while let Start::Height(height) = self.next
             && height <= last
@@ -129,8 +145,10 @@ impl<T> Cursor<T> {
             let header = ledger.batches.certified_header(height)?;
             let batch =
                 (!self.headers_only).then(|| ledger.batches.batch_bytes(height)).transpose()?;
-            bytes += batch.as_ref().map_or(size_of::<CertifiedHeader>(), Bytes::len);
-            chunk.push((self.encode)(Item::Batch(&header, batch)));
+            let charge =
+                payer.buffer(batch.as_ref().map_or(size_of::<CertifiedHeader>(), Bytes::len));
+            bytes += charge.bytes();
+            chunk.push(((self.encode)(Item::Batch(&header, batch)), charge));
             self.next = Start::Height(height.next());
         }
         Ok((chunk, self))

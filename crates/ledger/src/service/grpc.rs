@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use larkspur_api::{
     Code, MAX_MESSAGE_BYTES, Refusal,
-    fair_share::Party,
     server::{Connection, health_and_reflection},
     v1::{
         self, follow_request, follow_response, force_response::Outcome, ledger_server,
@@ -56,7 +55,7 @@ impl ledger_server::Ledger for Grpc {
     type ReadStream = BoxStream<'static, Result<v1::ReadResponse>>;
 
     async fn post(&self, request: Request<v1::PostRequest>) -> Result<Response<v1::PostResponse>> {
-        let posted = self.0.post(party(&request)?, request.into_inner().batches).await;
+        let posted = self.0.post(&Connection::of(&request)?, request.into_inner().batches).await;
         let repeats = posted.inspect_err(|_| _ = self.0.metrics.refused_posts.inc())?;
         Ok(Response::new(v1::PostResponse { status: Some(self.ledger_status()), repeats }))
     }
@@ -65,10 +64,11 @@ impl ledger_server::Ledger for Grpc {
         &self,
         request: Request<v1::ForceRequest>,
     ) -> Result<Response<v1::ForceResponse>> {
-        let outcome = match self.0.force(party(&request)?, &request.get_ref().transaction).await? {
-            ForceAnswer::Receipt(receipt) => Outcome::Receipt(encode(&receipt)),
-            ForceAnswer::Settled(proof) => Outcome::SettlementProof(encode(&*proof)),
-        };
+        let outcome =
+            match self.0.force(&Connection::of(&request)?, &request.get_ref().transaction).await? {
+                ForceAnswer::Receipt(receipt) => Outcome::Receipt(encode(&receipt)),
+                ForceAnswer::Settled(proof) => Outcome::SettlementProof(encode(&*proof)),
+            };
         Ok(Response::new(v1::ForceResponse { outcome: Some(outcome) }))
     }
 
@@ -77,8 +77,11 @@ impl ledger_server::Ledger for Grpc {
         request: Request<v1::RoundsRequest>,
     ) -> Result<Response<Self::RoundsStream>> {
         let message = |inbox| v1::RoundsResponse { inbox: encode(&inbox) };
-        let rounds =
-            self.0.inboxes(party(&request)?, Round(request.get_ref().from_round), message)?;
+        let rounds = self.0.inboxes(
+            Connection::of(&request)?,
+            Round(request.get_ref().from_round),
+            message,
+        )?;
         Ok(Response::new(rounds.err_into().boxed()))
     }
 
@@ -86,7 +89,7 @@ impl ledger_server::Ledger for Grpc {
         &self,
         request: Request<v1::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>> {
-        let party = party(&request)?;
+        let connection = Connection::of(&request)?;
         let v1::FollowRequest { from, headers_only } = request.into_inner();
         let start = from.map(|from| match from {
             follow_request::From::Height(height) => Start::Height(Height(height)),
@@ -99,21 +102,26 @@ impl ledger_server::Ledger for Grpc {
                 Item::Batch(header, None) => follow_response::Item::CertifiedHeader(encode(header)),
             }),
         };
-        Ok(Response::new(self.0.follow(party, start, headers_only, message)?.err_into().boxed()))
+        Ok(Response::new(
+            self.0.follow(connection, start, headers_only, message)?.err_into().boxed(),
+        ))
     }
 
     async fn read(&self, request: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
         let v1::ReadRequest { from_height, count } = *request.get_ref();
-        let batches = self.0.read_range(party(&request)?, Height(from_height), count)?;
+        let batches = self.0.read_range(Connection::of(&request)?, Height(from_height), count)?;
         Ok(Response::new(batches.map_ok(|batch| v1::ReadResponse { batch }).err_into().boxed()))
     }
 
     async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
+        let connection = &Connection::of(&request)?;
         let inclusion = match request.into_inner().by {
             Some(By::Id(id)) => {
-                self.0.look_up_id(TxId::from_bytes(id).map_err(Refusal::from)?).await
+                self.0.look_up_id(connection, TxId::from_bytes(id).map_err(Refusal::from)?).await
             }
-            Some(By::Position(position)) => self.0.look_up_position(position.into()).await,
+            Some(By::Position(position)) => {
+                self.0.look_up_position(connection, position.into()).await
+            }
             None => Err(Refusal::new(Code::Malformed, "give an id or a position")),
         };
         let proof = match inclusion? {
@@ -129,7 +137,10 @@ impl ledger_server::Ledger for Grpc {
         &self,
         request: Request<v1::AbsenceRequest>,
     ) -> Result<Response<v1::AbsenceResponse>> {
-        let proof = self.0.prove_absence(&request.get_ref().transaction).await?;
+        let proof = self
+            .0
+            .prove_absence(&Connection::of(&request)?, &request.get_ref().transaction)
+            .await?;
         Ok(Response::new(v1::AbsenceResponse { proof: encode(&proof) }))
     }
 
@@ -143,8 +154,4 @@ impl ledger_server::Ledger for Grpc {
 
 fn encode(value: &impl Codec) -> Bytes {
     value.to_bytes().into()
-}
-
-fn party<T>(request: &Request<T>) -> Result<Party> {
-    Ok(request.extensions().get::<Connection>().ok_or(Code::Internal)?.party)
 }

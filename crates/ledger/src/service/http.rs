@@ -72,7 +72,7 @@ async fn force(
     body: Bytes,
 ) -> Result<Json<InclusionBody>, Refusal> {
     let transaction = TransactionBody::decode(&body)?;
-    Ok(Json(ledger.force(connection.party, &transaction).await?.into()))
+    Ok(Json(ledger.force(&connection, &transaction).await?.into()))
 }
 
 /// Look a transaction up by its id
@@ -86,9 +86,10 @@ async fn force(
 )]
 async fn by_id(
     State(ledger): State<Arc<Ledger>>,
+    Extension(connection): Extension<Connection>,
     id: Result<Path<String>, PathRejection>,
 ) -> Result<Json<InclusionBody>, Refusal> {
-    Ok(Json(ledger.look_up_id(id.map_err(malformed)?.parse()?).await?.into()))
+    Ok(Json(ledger.look_up_id(&connection, id.map_err(malformed)?.parse()?).await?.into()))
 }
 
 /// Look a transaction up by its position
@@ -104,9 +105,12 @@ async fn by_id(
 )]
 async fn by_position(
     State(ledger): State<Arc<Ledger>>,
+    Extension(connection): Extension<Connection>,
     position: Result<Path<String>, PathRejection>,
 ) -> Result<Json<InclusionBody>, Refusal> {
-    Ok(Json(ledger.look_up_position(position.map_err(malformed)?.parse()?).await?.into()))
+    Ok(Json(
+        ledger.look_up_position(&connection, position.map_err(malformed)?.parse()?).await?.into(),
+    ))
 }
 
 /// Prove that a transaction is dead
@@ -119,9 +123,10 @@ async fn by_position(
 ))]
 async fn absence(
     State(ledger): State<Arc<Ledger>>,
+    Extension(connection): Extension<Connection>,
     body: Bytes,
 ) -> Result<Json<AbsenceBody>, Refusal> {
-    Ok(Json(ledger.prove_absence(&TransactionBody::decode(&body)?).await?.into()))
+    Ok(Json(ledger.prove_absence(&connection, &TransactionBody::decode(&body)?).await?.into()))
 }
 
 /// A final round, with its forced transactions
@@ -143,7 +148,7 @@ async fn round(
     }
     // As a feed of one, so that an answer of megabytes counts against the limit on feeds.
     let encode = |inbox| serde_json::to_vec(&RoundBody::from(inbox)).expect("it is valid JSON");
-    let body = ledger.inboxes(connection.party, round, encode)?.take(1);
+    let body = ledger.inboxes(connection, round, encode)?.take(1);
     Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(body)))
 }
 
@@ -168,7 +173,7 @@ async fn follow(
             FeedLine::Batch(BatchSummary::new(header, batch.as_deref())).encode()
         }
     };
-    let lines = ledger.follow(connection.party, start, headers_only, encode)?.map(|line| {
+    let lines = ledger.follow(connection, start, headers_only, encode)?.map(|line| {
         Ok::<_, Infallible>(line.unwrap_or_else(|end| FeedLine::Error(end.into()).encode()))
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_api::{Code, Refusal, fair_share::Party};
+use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{
     AbsenceProof, Batch, ForcedProof, ForcedReceipt, Inbox, Position, Preconfirmation, Round,
     SettlementProof, Transaction, TxId,
@@ -33,7 +33,7 @@ pub(super) enum ForceAnswer {
 impl Ledger {
     pub(super) async fn force(
         self: &Arc<Self>,
-        party: Party,
+        connection: &Connection,
         encoding: &[u8],
     ) -> Result<ForceAnswer, Refusal> {
         // A copy, as the ledger state keeps it for a round and must not pin the socket's buffer.
@@ -41,7 +41,7 @@ impl Ledger {
         // Authenticity (G7).
         transaction.verify(&self.committee)?;
         let id = *transaction.id();
-        let slot = match self.ask(|to| Command::Force(party, transaction, to)).await? {
+        let slot = match self.ask(|to| Command::Force(connection.party, transaction, to)).await? {
             Ok(Forced::New(slot)) => {
                 self.metrics.forced.inc();
                 slot
@@ -50,10 +50,7 @@ impl Ledger {
             // At most one slot (G9): the ledger state forgets expired slots, but the answer must
             // not change.
             Ok(Forced::Settled(_)) | Err(Rejection::Expired) => {
-                match self
-                    .blocking(&self.capacity.proof_threads, move |ledger| ledger.of_id(id, None))
-                    .await?
-                {
+                match self.blocking(connection, move |ledger| ledger.of_id(id, None)).await? {
                     Some(Inclusion::Settled(proof)) => return Ok(ForceAnswer::Settled(proof)),
                     Some(Inclusion::SettledAhead(proof)) => slot_of(&proof),
                     _ => return Err(Rejection::Expired.into()),
@@ -64,21 +61,23 @@ impl Ledger {
         Ok(ForceAnswer::Receipt(self.receipt(id, slot)))
     }
 
-    pub(super) async fn look_up_id(self: &Arc<Self>, id: TxId) -> Result<Inclusion, Refusal> {
+    pub(super) async fn look_up_id(
+        self: &Arc<Self>,
+        connection: &Connection,
+        id: TxId,
+    ) -> Result<Inclusion, Refusal> {
         // The slot first: if the writer has forgotten it, the tip that is read next has its round.
         let slot = self.ask(|to| Command::Slot(id, to)).await?;
-        let inclusion = self
-            .blocking(&self.capacity.proof_threads, move |ledger| ledger.of_id(id, slot))
-            .await?;
+        let inclusion = self.blocking(connection, move |ledger| ledger.of_id(id, slot)).await?;
         Ok(inclusion.ok_or(Code::NotFound)?)
     }
 
     pub(super) async fn look_up_position(
         self: &Arc<Self>,
+        connection: &Connection,
         position: Position,
     ) -> Result<Inclusion, Refusal> {
-        let inclusion =
-            self.blocking(&self.capacity.proof_threads, move |ledger| ledger.at(position)).await?;
+        let inclusion = self.blocking(connection, move |ledger| ledger.at(position)).await?;
         Ok(inclusion.ok_or(Code::NotFound)?)
     }
 
@@ -87,6 +86,7 @@ impl Ledger {
     /// the tip decides.
     pub(super) async fn prove_absence(
         self: &Arc<Self>,
+        connection: &Connection,
         encoding: &[u8],
     ) -> Result<AbsenceProof, Refusal> {
         let transaction = Transaction::from_bytes(Bytes::copy_from_slice(encoding))?;
@@ -105,7 +105,7 @@ impl Ledger {
             }
             Ok(AbsenceProof::sign(round, transaction, &ledger.key))
         };
-        self.blocking(&self.capacity.proof_threads, prove).await
+        self.blocking(connection, prove).await
     }
 
     fn of_id(&self, id: TxId, slot: Option<Position>) -> Result<Option<Inclusion>, Refusal> {

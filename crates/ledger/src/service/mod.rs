@@ -16,12 +16,12 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use futures::FutureExt;
 use larkspur_api::{
     Code, Refusal,
-    server::{self, Tls},
+    server::{self, Connection, Tls},
 };
 use larkspur_proof::{Committee, Height, SecretKey};
 use tokio::{
     net::TcpListener,
-    sync::{Semaphore, mpsc, oneshot, watch},
+    sync::{mpsc, oneshot, watch},
     task::{JoinError, spawn_blocking},
     time::{Instant, MissedTickBehavior, interval_at},
 };
@@ -32,10 +32,7 @@ use self::{
     capacity::Capacity,
     writer::{Command, Tip, Writer},
 };
-use crate::{
-    base_ledger::off_thread,
-    disk::{Batches, Disk, DiskError, Rounds},
-};
+use crate::disk::{Batches, Disk, DiskError, Rounds};
 
 /// How a ledger is set up.
 pub struct Config {
@@ -140,8 +137,7 @@ impl Service {
         let api = server::serve(api, router, options, stopped.clone());
         let admin = async {
             let Some(listener) = admin else { return };
-            let options = server::Options::admin();
-            server::serve(listener, admin::router(ledger.clone()), options, stopped).await;
+            server::serve_admin(listener, admin::router(ledger.clone()), stopped).await;
         };
         tokio::join!(api, admin);
         Ok(writer.await??)
@@ -175,18 +171,14 @@ impl Ledger {
         Ok(answer.await.map_err(|_| Code::ShuttingDown)?)
     }
 
-    /// Runs `work` on one of `threads`, which it keeps even if the caller goes away.
+    /// Runs `work` off the network threads, at `connection`'s expense.
     async fn blocking<T: Send + 'static>(
         self: &Arc<Self>,
-        threads: &Arc<Semaphore>,
+        connection: &Connection,
         work: impl FnOnce(&Self) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let (ledger, threads) = (self.clone(), threads.clone());
-        server::in_own_task(async move {
-            let permit = threads.acquire_owned().await;
-            off_thread(move || (work(&ledger), permit).0).await
-        })
-        .await
+        let ledger = self.clone();
+        connection.work(move || work(&ledger)).await
     }
 
     /// A restart must not postpone the open round, or repeated restarts could starve forcing.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use larkspur_api::{Code, Refusal, fair_share::Party};
+use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{
     Batch, CertifiedHeader, Height,
     codec::{Codec, length},
@@ -20,7 +20,7 @@ impl Ledger {
     /// Takes encoded batches from anyone, and says how many it already had.
     pub(super) async fn post(
         self: &Arc<Self>,
-        party: Party,
+        connection: &Connection,
         encodings: Vec<Bytes>,
     ) -> Result<u32, Refusal> {
         if encodings.len() > MAX_POST_BATCHES {
@@ -29,8 +29,7 @@ impl Ledger {
         }
         self.metrics.post_bytes.inc_by(encodings.iter().map(|bytes| bytes.len() as u64).sum());
         let count = encodings.len();
-        let threads = &self.capacity.of(party).post_threads;
-        let batches = self.blocking(threads, |ledger| ledger.check(encodings)).await?;
+        let batches = self.blocking(connection, |ledger| ledger.check(encodings)).await?;
         let repeats = length(count - batches.len()) + self.enqueue(batches).await?;
         self.metrics.repeated_batches.inc_by(repeats.into());
         Ok(repeats)

@@ -87,7 +87,7 @@ impl Collector for Gauges {
             ),
             ("in_flight_bytes", "Size of the transactions in flight", in_flight.bytes as u64),
             ("lane_transactions", "Unsequenced in its lane", status.lane.transactions as u64),
-            ("feeds", "Open feeds", shared.shares.feeds().used() as u64),
+            ("feeds", "Open feeds", shared.feeds.used() as u64),
             ("connections", "Open client connections", shared.server.usage().connections as u64),
             (
                 "buffered_bytes",

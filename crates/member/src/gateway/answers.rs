@@ -3,8 +3,11 @@
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use bytes::Bytes;
-use larkspur_api::{Code, Refusal, server::Buffered, v1};
-use larkspur_logserver::shares::Client;
+use larkspur_api::{
+    Code, Refusal,
+    server::{Buffered, Connection},
+    v1,
+};
 use larkspur_proof::{Batch, Transaction, codec::Codec};
 use larkspur_protocol::{Load, admission::Flow};
 use parking_lot::Mutex;
@@ -19,6 +22,8 @@ use super::{
 /// With these two, a response stays far below the 4 MiB that gRPC clients read by default.
 const MAX_GROUP: usize = 512;
 const FULL_RESPONSE_BYTES: usize = 128 << 10;
+/// About what an answer takes in memory beyond its encoding.
+const ANSWER_OVERHEAD_BYTES: usize = 256;
 
 /// The right to one answer. Its transaction is in flight for as long as it exists.
 pub(super) struct Ticket {
@@ -50,8 +55,8 @@ impl Ticket {
         Arc::ptr_eq(&self.queue, queue)
     }
 
-    pub(super) fn client(&self) -> &Arc<Client> {
-        &self.queue.client
+    pub(super) fn connection(&self) -> &Connection {
+        &self.queue.connection
     }
 }
 
@@ -103,7 +108,7 @@ pub(super) fn refuse(tickets: impl IntoIterator<Item = Ticket>, refusal: impl In
 
 /// Answers that are ready and not yet sent. They count as bytes that the client buffers.
 pub(super) struct AnswerQueue {
-    client: Arc<Client>,
+    connection: Connection,
     intake: Arc<Intake<Submission>>,
     metrics: Arc<Metrics>,
     /// `None` once nobody is left to read them.
@@ -113,16 +118,16 @@ pub(super) struct AnswerQueue {
 
 impl AnswerQueue {
     pub(super) fn new(
-        client: Arc<Client>,
+        connection: Connection,
         intake: Arc<Intake<Submission>>,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         let answers = Mutex::new(Some(VecDeque::new()));
-        Arc::new(Self { client, intake, metrics, answers, ready: Notify::new() })
+        Arc::new(Self { connection, intake, metrics, answers, ready: Notify::new() })
     }
 
-    pub(super) fn client(&self) -> &Client {
-        &self.client
+    pub(super) fn connection(&self) -> &Connection {
+        &self.connection
     }
 
     /// Waits for at least one answer. It may be cancelled without losing any.
@@ -141,7 +146,7 @@ impl AnswerQueue {
     }
 
     fn push(&self, answer: v1::SubmitResponse) {
-        let held = self.client.connection.buffer(answer.encoded_len());
+        let held = self.connection.buffer(ANSWER_OVERHEAD_BYTES + answer.encoded_len());
         if let Some(answers) = &mut *self.answers.lock() {
             answers.push_back((answer, held));
         }
@@ -172,15 +177,13 @@ impl AnswerQueue {
 impl Submission {
     /// A submission whose answer nobody reads.
     pub(super) fn dummy() -> Self {
-        use larkspur_api::server::Connection;
-        let address = ([10, 0, 0, 1], 1).into();
-        let connection = Connection::detached(0, address);
-        let client = Arc::new(larkspur_logserver::shares::Shares::new(0)).client(connection);
+        let server = larkspur_api::server::Server::new(Default::default());
+        let connection = server.detached_connection(0, ([10, 0, 0, 1], 1).into()).unwrap();
         let intake = Arc::new(Intake::new(Load::BUNDLE_LIMIT));
         let route = (Destination::Lane, Flow { client: 0, address: 0, connection: 0 });
         intake.admit(route, Default::default(), [0]);
         let queue =
-            AnswerQueue::new(client, intake, Arc::new(Metrics::new(&mut Default::default())));
+            AnswerQueue::new(connection, intake, Arc::new(Metrics::new(&mut Default::default())));
         let transaction = larkspur_proof::fixtures::Fixture::new(4).transaction(0, 0);
         Self {
             transaction,

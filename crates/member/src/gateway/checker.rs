@@ -80,7 +80,8 @@ fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: &mut [Slice]) {
     let refusing = place.as_ref().err().copied();
     let (expired, mut fresh) = (shared.expired(), Vec::new());
     for slice in slices {
-        let Some(client) = slice.items.first().map(|first| first.ticket.client().clone()) else {
+        let Some(connection) = slice.items.first().map(|first| first.ticket.connection().clone())
+        else {
             continue;
         };
         let submissions = mem::take(&mut slice.items);
@@ -88,7 +89,7 @@ fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: &mut [Slice]) {
             shared.waiters.admit(&shared.log, &shared.committee, submissions, refusing, expired);
         admitted.fresh.iter().for_each(|transaction| slice.handed_over += Load::of(transaction));
         fresh.extend(admitted.fresh);
-        resubmissions::answer_resubmissions(shared, &client, admitted.certified);
+        resubmissions::answer_resubmissions(shared, &connection, admitted.certified);
     }
     if let Ok(place) = place
         && !fresh.is_empty()

@@ -38,9 +38,10 @@ impl Policy {
 }
 
 impl Credential {
-    /// Checks a token, which replaces any earlier one.
-    pub(super) fn show(&mut self, policy: &Policy, token: &[u8], unix_ms: u64) {
+    /// Checks a token, which replaces any earlier one. Returns false if it is invalid.
+    pub(super) fn show(&mut self, policy: &Policy, token: &[u8], unix_ms: u64) -> bool {
         self.token = policy.verifier.as_ref().map(|verifier| verifier.verify(token, unix_ms));
+        !matches!(self.token, Some(Err(_)))
     }
 
     /// The client and its terms. A bad token is refused even where anonymous clients are welcome,

@@ -9,20 +9,17 @@ use futures::{
 };
 use larkspur_api::{
     Code, MAX_SUBMIT_BYTES, Refusal,
-    server::health_and_reflection,
+    server::{Connection, health_and_reflection},
     v1::{
         self,
         member_server::{Member, MemberServer},
     },
 };
-use larkspur_logserver::grpc::{self as reads, extension};
-use larkspur_proof::{Transaction, codec::Codec};
+use larkspur_logserver::grpc as reads;
+use larkspur_proof::codec::Codec;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 
 use super::{shared::Shared, stream::Stream};
-
-/// No request can hold more well-formed transactions.
-const MAX_PER_REQUEST: usize = MAX_SUBMIT_BYTES / Transaction::OVERHEAD_BYTES;
 
 pub(super) fn router(shared: &Arc<Shared>) -> Router {
     let service =
@@ -44,7 +41,11 @@ impl Member for Service {
         request: Request<Streaming<v1::SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStream>, Status> {
         let call = SubmitCall {
-            stream: Stream::new(self.0.clone(), extension(&request)?, request.metadata().as_ref()),
+            stream: Stream::new(
+                self.0.clone(),
+                Connection::of(&request)?,
+                request.metadata().as_ref(),
+            ),
             requests: request.into_inner(),
             shared: self.0.clone(),
             ending: None,
@@ -117,8 +118,6 @@ impl SubmitCall {
                 }
                 return Ok(Some(self.stream.answers().await));
             }
-            // A busy stream must let the other connections have the thread.
-            tokio::task::consume_budget().await;
             tokio::select! {
                 biased;
                 answers = self.stream.answers() => return Ok(Some(answers)),
@@ -135,21 +134,23 @@ impl SubmitCall {
         &mut self,
         request: Result<Option<v1::SubmitRequest>, Status>,
     ) -> Option<Result<(), Refusal>> {
-        let refuse = |code, message: &str| Some(Err(Refusal::new(code, message.to_owned())));
         match request {
-            Ok(Some(request)) if request.transactions.len() <= MAX_PER_REQUEST => {
+            Ok(Some(request)) => {
                 if !request.token.is_empty() {
                     self.stream.show_token(request.token.as_bytes());
                 }
                 self.stream.submit(&request.transactions);
                 None
             }
-            Ok(Some(_)) => refuse(Code::Oversized, "The request has too many transactions."),
             Ok(None) => Some(Ok(())),
-            Err(error) => match Refusal::from(error) {
-                refusal if refusal.code == Code::Oversized => Some(Err(refusal)),
-                refusal => refuse(Code::Malformed, &refusal.message),
-            },
+            Err(error) => Some(Err(match Refusal::from(error) {
+                // It has no code of ours, so `tonic` could not decode the message.
+                refusal if refusal.code == Code::Unreachable => {
+                    self.stream.connection().dismiss();
+                    Refusal::new(Code::Malformed, refusal.message)
+                }
+                refusal => refusal,
+            })),
         }
     }
 }

@@ -12,10 +12,10 @@ use bytes::Bytes;
 use larkspur_api::{
     Code, ErrorBody, Refusal,
     json::{from_base64, malformed},
-    server::with_fallbacks,
+    server::{Connection, with_fallbacks},
     v1,
 };
-use larkspur_logserver::{http as reads, json::Confirmation, shares::Client};
+use larkspur_logserver::{http as reads, json::Confirmation};
 use larkspur_proof::{Preconfirmation, Transaction, codec::Codec};
 use tokio::time::timeout;
 use tower_http::cors::{AllowHeaders, CorsLayer};
@@ -75,13 +75,13 @@ pub(super) fn router(shared: &Arc<Shared>) -> Router {
 ))]
 async fn submit(
     State(shared): State<Arc<Shared>>,
-    Extension(client): Extension<Arc<Client>>,
+    Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<Confirmation>, Refusal> {
     let SubmitBody { transaction } = serde_json::from_slice(&body).map_err(malformed)?;
     let transaction = Bytes::from(from_base64(&transaction)?);
-    let mut stream = Stream::new(shared, client, &headers);
+    let mut stream = Stream::new(shared, connection, &headers);
     stream.submit(slice::from_ref(&transaction));
     let answer = timeout(SUBMIT_TIMEOUT, stream.answers()).await.map_err(|_| Code::Pending)?;
     Ok(Json(preconfirmation(answer, transaction)?.into()))

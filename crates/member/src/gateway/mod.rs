@@ -29,15 +29,11 @@ mod waiters;
 
 use std::{io, net::SocketAddr, sync::Arc, thread, time::Duration};
 
-use axum::middleware;
 use larkspur_api::{
     Code, Refusal,
-    server::{self, Server, Tls, TlsError},
+    server::{self, Feeds, Server, Tls, TlsError},
 };
-use larkspur_logserver::{
-    log::Log,
-    shares::{self, Shares},
-};
+use larkspur_logserver::log::Log;
 use larkspur_proof::{Batch, Committee, MemberId, Transaction, TxId};
 use larkspur_protocol::{Load, admission::Credit};
 use larkspur_store::{Ids, Reader};
@@ -122,7 +118,7 @@ impl Gateway {
             .build()?;
         let shared = Arc::new(Shared {
             server: Server::new(options),
-            shares: Arc::new(Shares::new(config.limits.max_feeds)),
+            feeds: Feeds::new(config.limits.max_feeds),
             intake: Arc::new(Intake::new(Load::lane_limit(&committee))),
             policy: Policy::new(committee.network(), &config.clients),
             contact: Contact::new(&committee),
@@ -230,18 +226,18 @@ impl Servers {
     /// Serves until the gateway is dropped. The checkers stop first, so that no waiter is added
     /// after the last ones have been answered.
     fn run(self, shared: &Arc<Shared>, runtime: Runtime, checkers: Vec<thread::JoinHandle<()>>) {
-        let router = grpc::router(shared)
-            .merge(http::router(shared))
-            .layer(middleware::map_request_with_state(shared.shares.clone(), shares::identify));
+        let router = grpc::router(shared).merge(http::router(shared));
         let stop = || shared.stopping.clone().cancelled_owned();
         let api = runtime.spawn(shared.server.clone().serve(self.api, router, stop()));
-        let admin = admin::router(shared, self.registry);
-        runtime.spawn(server::serve(self.admin, admin, server::Options::admin(), stop()));
+        let admin = server::serve_admin(self.admin, admin::router(shared, self.registry), stop());
+        let admin = runtime.spawn(admin);
         let answering = runtime.spawn(shared::answer_waiters(shared.clone()));
 
         checkers.into_iter().for_each(|checker| _ = checker.join());
         _ = runtime.block_on(answering);
         shared.waiters.refuse_all(Code::ShuttingDown);
         _ = runtime.block_on(api);
+        // Its router holds the store open.
+        _ = runtime.block_on(admin);
     }
 }

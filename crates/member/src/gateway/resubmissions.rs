@@ -2,11 +2,8 @@
 
 use std::sync::Arc;
 
-use larkspur_api::Code;
-use larkspur_logserver::{
-    lookup::{DISK_TIMEOUT, entry_of},
-    shares::Client,
-};
+use larkspur_api::{Code, server::Connection};
+use larkspur_logserver::lookup::{DISK_TIMEOUT, entry_of};
 use larkspur_proof::Batch;
 use tokio::time::{Instant, timeout_at};
 
@@ -18,7 +15,7 @@ use super::{
 /// Answers each ticket with the certified entry that has its index: at once if that is in memory.
 pub(super) fn answer_resubmissions(
     shared: &Arc<Shared>,
-    client: &Arc<Client>,
+    connection: &Connection,
     mut tickets: Vec<(u64, Ticket)>,
 ) {
     tickets.sort_by_key(|&(index, _)| index);
@@ -26,18 +23,18 @@ pub(super) fn answer_resubmissions(
         confirm_last(&batch, &mut tickets);
     }
     if !tickets.is_empty() {
-        shared.runtime.spawn(answer_from_disk(shared.clone(), client.clone(), tickets));
+        shared.runtime.spawn(answer_from_disk(shared.clone(), connection.clone(), tickets));
     }
 }
 
 async fn answer_from_disk(
     shared: Arc<Shared>,
-    client: Arc<Client>,
+    connection: Connection,
     mut tickets: Vec<(u64, Ticket)>,
 ) {
     let deadline = Instant::now() + DISK_TIMEOUT;
     while let Some(&(index, _)) = tickets.last() {
-        let read = shared.log.read(&client, move |log| log.batch_with_index(index));
+        let read = shared.log.read(&connection, move |log| log.batch_with_index(index));
         match timeout_at(deadline, read).await {
             Ok(Ok(batch)) => confirm_last(&batch, &mut tickets),
             // The batch is pruned or unreadable, or the disk is slow. The rest would fare no better.

@@ -2,8 +2,11 @@
 
 use std::{sync::Arc, time::Instant};
 
-use larkspur_api::{Code, server::Server};
-use larkspur_logserver::{Host, log::Log, shares::Shares};
+use larkspur_api::{
+    Code,
+    server::{Feeds, Server},
+};
+use larkspur_logserver::{Host, log::Log};
 use larkspur_proof::{Committee, FinalRound, MemberId};
 use tokio::{runtime::Handle, sync::watch};
 use tokio_util::sync::CancellationToken;
@@ -20,7 +23,7 @@ pub(super) struct Shared {
     pub(super) me: MemberId,
     pub(super) status: watch::Receiver<Status>,
     pub(super) server: Server,
-    pub(super) shares: Arc<Shares>,
+    pub(super) feeds: Feeds,
     pub(super) intake: Arc<Intake<Submission>>,
     pub(super) policy: Policy,
     pub(super) contact: Contact,
@@ -61,6 +64,10 @@ impl Host for Shared {
 
     fn log(&self) -> &Arc<Log> {
         &self.log
+    }
+
+    fn feeds(&self) -> &Feeds {
+        &self.feeds
     }
 
     fn final_round(&self) -> Option<FinalRound> {

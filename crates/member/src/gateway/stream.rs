@@ -4,8 +4,7 @@ use std::{net::IpAddr, sync::Arc, time::Instant};
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use bytes::Bytes;
-use larkspur_api::{Code, Refusal, token, v1};
-use larkspur_logserver::shares::Client;
+use larkspur_api::{Code, Refusal, server::Connection, token, v1};
 use larkspur_proof::{Committee, Transaction, codec::Codec};
 use larkspur_protocol::admission::{Excess, Flow};
 
@@ -31,8 +30,8 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub(super) fn new(shared: Arc<Shared>, client: Arc<Client>, headers: &HeaderMap) -> Self {
-        let answers = AnswerQueue::new(client, shared.intake.clone(), shared.metrics.clone());
+    pub(super) fn new(shared: Arc<Shared>, connection: Connection, headers: &HeaderMap) -> Self {
+        let answers = AnswerQueue::new(connection, shared.intake.clone(), shared.metrics.clone());
         let credential = Credential::default();
         let heartbeat_at =
             headers.contains_key(larkspur_api::HEARTBEATS_HEADER).then(tokio::time::Instant::now);
@@ -52,9 +51,15 @@ impl Stream {
         stream
     }
 
-    /// Replaces the stream's token.
+    /// Replaces the stream's token. A false one is garbage.
     pub(super) fn show_token(&mut self, token: &[u8]) {
-        self.credential.show(&self.shared.policy, token, now_ms());
+        if !self.credential.show(&self.shared.policy, token, now_ms()) {
+            self.connection().dismiss();
+        }
+    }
+
+    pub(super) fn connection(&self) -> &Connection {
+        self.answers.connection()
     }
 
     /// Queues what is admitted, and refuses the rest without having parsed or hashed it.
@@ -71,7 +76,7 @@ impl Stream {
     fn admit(&mut self, transactions: &[Bytes]) -> Result<(usize, Option<Refusal>), Refusal> {
         let Self { shared, answers, credential, received, .. } = self;
         let (client, terms) = credential.terms(&shared.policy, now_ms())?;
-        let connection = &answers.client().connection;
+        let connection = answers.connection();
         let flow = Flow { client, address: bits(connection.origin()), connection: connection.id };
         self.flow = Some(flow);
         let (arrived, refusing) = (Instant::now(), shared.refusing());
@@ -85,7 +90,12 @@ impl Stream {
                 Ok(transaction) => {
                     queued.push((Submission { transaction, ticket, refusing }, bytes.len()));
                 }
-                Err(refusal) => answers::refuse([ticket], refusal),
+                Err(refusal) => {
+                    if refusal.code.is_garbage() {
+                        connection.dismiss();
+                    }
+                    answers::refuse([ticket], refusal);
+                }
             }
         }
         let too_late = shared.intake.enqueue(route, queued).into_iter();
