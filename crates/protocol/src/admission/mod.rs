@@ -173,11 +173,12 @@ impl<T> Admission<T> {
         });
         let (all, held) = (self.scheduler.held, self.scheduler.held_along(flow.path()));
         let allowed = terms.rate.map(|rate| self.rates.thousandths(flow.client, rate, now_ms));
+        let taken = self.rates.taken(flow);
         let (mut offered, mut admitted, mut excess) = (Load::default(), Load::default(), None);
         for bytes in sizes {
             offered += Load { transactions: 1, bytes };
             excess = excess.or_else(|| {
-                if allowed.is_some_and(|allowed| !is_within_rate(allowed, held, offered)) {
+                if allowed.is_some_and(|allowed| !is_within_rate(allowed, taken, held, offered)) {
                     return Some(Excess::Rate);
                 }
                 let has_room =
@@ -190,8 +191,12 @@ impl<T> Admission<T> {
         backlog.note_offered(cost(if is_backlogged { offered } else { admitted }), is_backlogged);
         queue.used_ms = now_ms;
         self.scheduler.hold(&flow.path(), terms.weight.get(), admitted);
+        // A flow that offers more than it may queue is not light, however long it was idle.
+        if is_backlogged {
+            self.scheduler.forfeit_savings(&flow.path());
+        }
         if let Some(rate) = terms.rate {
-            self.rates.take(flow.client, rate, admitted.transactions, now_ms);
+            self.rates.take(flow, rate, admitted.transactions, now_ms);
         }
         (admitted.transactions, excess)
     }
@@ -295,8 +300,8 @@ impl<T> Admission<T> {
         if now_ms < self.swept_ms + PERIOD_MS {
             return;
         }
+        self.rates.forget(now_ms - self.swept_ms, now_ms);
         self.swept_ms = now_ms;
-        self.rates.forget_full_buckets(now_ms);
         let remembered_ms = if self.queues.len() > MAX_REMEMBERED { 0 } else { REMEMBERED_MS };
         self.queues.retain(|&path, queue| {
             let [.., held] = self.scheduler.held_along(path);
@@ -336,8 +341,9 @@ fn is_within_memory(limit: Load, all: Load, held: [Load; 3], more: Load) -> bool
     fits(|load| load.transactions) && fits(|load| load.bytes)
 }
 
-/// By the same idea, a heavy address or connection leaves some of the bucket to the client's others.
-fn is_within_rate(thousandths: u128, [_, address, connection]: [Load; 3], more: Load) -> bool {
-    let held = (address + more).transactions + (connection + more).transactions;
-    (8 * more.transactions + held) as u128 * 1_000 <= 8 * thousandths
+/// By the same idea, a heavy address or connection leaves some of the bucket to the client's others:
+/// an eighth of what the address has lately `taken`, and of what the connection holds. `allowed`
+/// and `taken` are in thousandths.
+fn is_within_rate(allowed: u128, taken: u128, [.., connection]: [Load; 3], more: Load) -> bool {
+    (10 * more.transactions + connection.transactions) as u128 * 1_000 + taken <= 8 * allowed
 }

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::credit::cost;
 use crate::Load;
 
 /// Virtual time advances by this much for one unit of cost at weight 1.
@@ -28,9 +29,8 @@ pub struct Node {
     ready: BTreeSet<(u128, u128)>,
     /// The latest `start` of any child that has been served.
     virtual_time: u128,
-    /// Where a new child starts: after all that has been served. Otherwise a succession of new
-    /// connections could keep an old one waiting for ever.
-    newcomers_start: u128,
+    /// The latest time at which anything that has been served finishes.
+    latest_finish: u128,
 }
 
 impl Node {
@@ -39,7 +39,10 @@ impl Node {
     pub fn hold(&mut self, path: &[u128], weight: u16, load: Load) {
         self.held += load;
         if let [key, rest @ ..] = path {
-            let start = self.newcomers_start;
+            // A newcomer starts after the present, or a succession of them could keep an old child
+            // waiting for ever. But it pays for at most one transaction, at its own weight.
+            let step = u128::from(cost(Load { transactions: 1, bytes: 0 })) * TICKS_PER_COST;
+            let start = self.latest_finish.min(self.virtual_time + step / u128::from(weight));
             let child = self.children.entry(*key).or_insert(Self { start, ..Self::default() });
             child.weight = weight.into();
             child.hold(rest, 1, load);
@@ -97,7 +100,7 @@ impl Node {
             self.ready.remove(&(child.start, *key));
             self.virtual_time = self.virtual_time.max(child.start);
             child.start += u128::from(cost) * TICKS_PER_COST / child.weight;
-            self.newcomers_start = self.newcomers_start.max(child.start);
+            self.latest_finish = self.latest_finish.max(child.start);
             self.ready.insert((child.start, *key));
             child.serve(rest, cost);
         }
@@ -117,6 +120,17 @@ impl Node {
             self.ready.insert((child.start, *key));
         }
         !self.ready.is_empty()
+    }
+
+    /// Takes away what any node along `path` has saved up while it was idle.
+    pub fn forfeit_savings(&mut self, path: &[u128]) {
+        if let [key, rest @ ..] = path {
+            let child = child(&mut self.children, key);
+            if !self.ready.contains(&(child.start, *key)) {
+                child.start = child.start.max(self.virtual_time);
+            }
+            child.forfeit_savings(rest);
+        }
     }
 
     /// Removes a connection that has nothing in flight, and any node that it leaves childless.
