@@ -13,7 +13,7 @@ use futures::{StreamExt, future::join_all};
 use larkspur_api::{Code, Retry, v1};
 use larkspur_client::{Outcome, Route};
 use larkspur_harness::{cluster::Options, faults::Action};
-use larkspur_proof::{MemberId, Transaction, codec::Codec};
+use larkspur_proof::{MemberId, NetworkId, SecretKey, Transaction, TransactionDraft, codec::Codec};
 use rustix::{
     process::Pid,
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
@@ -159,9 +159,12 @@ async fn clients_that_read_nothing_hold_up_nobody() {
         let request = v1::FollowRequest { from, headers_only: false };
         feeds.push(connect().unwrap().follow(request).await.unwrap());
     }
+    // Each of these earns a refusal of its own, and none is garbage, which would end the connection.
+    let draft =
+        TransactionDraft { network: NetworkId([9; 8]), ..stage.client.draft(&[], Duration::ZERO) };
+    let refused = draft.sign(&SecretKey::from_seed(&[1; 32]));
     for _ in 0..8 {
-        // Each of these earns a refusal many times its size.
-        let request = v1::SubmitRequest::of(vec!["junk".into(); 8_000]);
+        let request = v1::SubmitRequest::of(vec![refused.bytes().clone(); 8_000]);
         let endless = futures::stream::repeat(request).boxed();
         streams.push(connect().unwrap().submit(endless).await.unwrap());
     }

@@ -9,6 +9,7 @@ mod committees;
 mod damage;
 mod disks;
 mod flood;
+mod ports;
 mod schedules;
 mod settlement;
 mod stage;

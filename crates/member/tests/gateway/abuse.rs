@@ -114,13 +114,15 @@ async fn clients_that_never_finish_a_request_are_cut_off_and_others_carry_on() {
 async fn a_client_that_does_not_read_its_answers_is_no_longer_read() {
     let mut rig = Rig::new();
     let deaf = rig.stream().await;
-    // Each of these earns a refusal of its own, many times its size.
-    let request = v1::SubmitRequest::of(vec!["junk".into(); 8_000]);
+    // Each of these earns a refusal of its own, and none is garbage, which would end the connection.
+    let other = Fixture::with(4, NetworkId(*b"another1"), Default::default());
+    let foreign = other.transaction(0, rig.log_time_ms).bytes().clone();
+    let request = v1::SubmitRequest::of(vec![foreign; 2_000]);
     until(async || {
         while deaf.requests.try_send(request.clone()).is_ok() {}
-        let before = gauge(&rig, "larkspur_refusals_total{code=\"malformed\"}").await;
+        let before = gauge(&rig, "larkspur_refusals_total{code=\"wrong_network\"}").await;
         rig.pass_ms(0).await;
-        let after = gauge(&rig, "larkspur_refusals_total{code=\"malformed\"}").await;
+        let after = gauge(&rig, "larkspur_refusals_total{code=\"wrong_network\"}").await;
         before == after && after > 100_000 && deaf.requests.capacity() == 0
     })
     .await;

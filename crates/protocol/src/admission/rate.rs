@@ -31,7 +31,13 @@ impl Rates {
         self.taken.get(&(client, address)).copied().unwrap_or(0)
     }
 
-    pub fn take(&mut self, Flow { client, address, .. }: Flow, rate: u32, count: usize, now_ms: u64) {
+    pub fn take(
+        &mut self,
+        Flow { client, address, .. }: Flow,
+        rate: u32,
+        count: usize,
+        now_ms: u64,
+    ) {
         let taken = self.taken.entry((client, address)).or_default();
         *taken = (*taken + count as u128 * 1_000).min(u128::from(rate) * 1_000);
         let full_at_ns = self.full_at_ns.entry(client).or_default();
