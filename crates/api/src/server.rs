@@ -235,8 +235,9 @@ async fn serve_on_thread(
 /// The paths that `router` serves. `axum` shows them only in its `Debug` form, as `(id): "path"`.
 fn paths(router: &Router) -> Vec<String> {
     let text = format!("{router:?}");
-    let quoted = text.split("): \"").skip(1).filter_map(|rest| rest.split('"').next());
-    let mut paths = Vec::from_iter(quoted.filter(|it| !it.contains("__private")).map(String::from));
+    let routes = text.split("fallback_router").next().unwrap_or_default();
+    let quoted = routes.split("): \"").skip(1).filter_map(|rest| rest.split('"').next());
+    let mut paths = Vec::from_iter(quoted.map(String::from));
     paths.sort();
     paths.dedup();
     paths

@@ -5,25 +5,26 @@
 use std::{
     convert::Infallible,
     future,
+    pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use axum::{Router, body::Body, http::Request, routing::get};
+use axum::{Extension, Router, body::Body, http::Request, routing::get};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use larkspur_api::{
     Code, Refusal, member_token,
-    server::{Limits, Options, Reserved, Server, health_and_reflection},
+    server::{Connection, Limits, Options, Reserved, Server, health_and_reflection, serve_admin},
 };
 use larkspur_proof::{MemberId, SecretKey, fixtures::Fixture};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
     time::{sleep, timeout},
 };
 use tonic::transport::{Channel, Endpoint};
@@ -186,4 +187,142 @@ async fn reflection_lists_only_what_is_served_and_describes_it() {
     let [List(list), File(_), File(_)] = &answers[..] else { panic!("{answers:?}") };
     let names = Vec::from_iter(list.service.iter().map(|service| &service.name));
     assert_eq!(names, [SERVICE, "grpc.health.v1.Health"]);
+}
+
+async fn get_from(channel: Channel, path: &str) -> axum::response::Response<tonic::body::Body> {
+    channel.oneshot(Request::get(path).body(Default::default()).unwrap()).await.unwrap()
+}
+
+/// Client and server share this test's one thread, so the order does not depend on the machine.
+#[tokio::test]
+async fn a_light_address_passes_the_calls_of_one_that_has_used_its_time() {
+    const CALLS: usize = 1_000;
+    let (gate, served) = (Arc::new(Semaphore::new(0)), Arc::new(AtomicUsize::new(0)));
+    let (arrived, opened, counted) = (Arc::new(AtomicUsize::new(0)), gate.clone(), served.clone());
+    let waiting = arrived.clone();
+    let dear = async move || {
+        arrived.fetch_add(1, Relaxed);
+        _ = opened.acquire().await;
+        std::thread::sleep(Duration::from_millis(1));
+        counted.fetch_add(1, Relaxed);
+    };
+    let router = Router::new().route("/dear", get(dear)).route("/light", get(""));
+    let (_, address) = start(router, Options::default()).await;
+    for channel in (0..CALLS / 20).map(|_| connect(&address, 1)) {
+        (0..20).for_each(|_| _ = tokio::spawn(get_from(channel.clone(), "/dear")));
+    }
+    until(|| waiting.load(Relaxed) == CALLS).await;
+    gate.close();
+    get_from(connect(&address, 2), "/light").await;
+    assert!(served.load(Relaxed) < CALLS / 10, "{served:?} were served first");
+}
+
+#[tokio::test]
+async fn one_address_cannot_keep_every_thread_busy_even_by_hanging_up() {
+    let server = Server::new(Options::default());
+    let connection =
+        |id, host| server.detached_connection(id, ([10, 0, 0, host], 1).into()).unwrap();
+    let started = Arc::new(AtomicUsize::new(0));
+    let (release, released) = std::sync::mpsc::sync_channel::<()>(0);
+    let released = Arc::new(std::sync::Mutex::new(released));
+    for id in 0..10 {
+        let (started, released) = (started.clone(), released.clone());
+        let job = move || {
+            started.fetch_add(1, Relaxed);
+            Ok(released.lock().unwrap().recv())
+        };
+        _ = timeout(Duration::from_millis(10), connection(id, 1).work(job)).await;
+    }
+    let light = connection(10, 2);
+    timeout(Duration::from_secs(40), light.work(|| Ok(()))).await.unwrap().unwrap();
+    assert!(started.load(Relaxed) <= 1);
+    drop(release);
+}
+
+#[tokio::test]
+async fn a_health_check_is_answered_while_the_clients_thread_is_stuck() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, router) = (listener.local_addr().unwrap(), Router::new().route("/", get("ok")));
+    let mut admin = pin!(serve_admin(listener, router, future::pending()));
+    assert!(futures::poll!(&mut admin).is_pending());
+    // These calls block the only thread of this test's runtime.
+    let mut socket = std::net::TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(40))).unwrap();
+    std::io::Write::write_all(&mut socket, b"GET / HTTP/1.0\r\n\r\n").unwrap();
+    assert!(std::io::read_to_string(socket).unwrap().ends_with("ok"));
+}
+
+#[tokio::test]
+async fn garbage_ends_a_connection_and_another_refusal_does_not() {
+    let refuse = |code| get(async move || Refusal::from(code));
+    let router = Router::new()
+        .route("/missing", refuse(Code::NotFound))
+        .route("/garbage", refuse(Code::Malformed));
+    let mut socket = TcpStream::connect(start(router, Options::default()).await.1).await.unwrap();
+    let requests =
+        ["missing", "missing", "garbage"].map(|it| format!("GET /{it} HTTP/1.1\r\n\r\n"));
+    socket.write_all(requests.concat().as_bytes()).await.unwrap();
+    let mut answers = String::new();
+    timeout(Duration::from_secs(40), socket.read_to_string(&mut answers)).await.unwrap().unwrap();
+    let statuses = Vec::from_iter(answers.split("HTTP/1.1 ").skip(1).map(|it| &it[..3]));
+    assert_eq!(statuses, ["404", "404", "400"]);
+}
+
+#[tokio::test]
+async fn a_call_that_is_cancelled_in_the_middle_of_a_message_is_no_garbage() {
+    let id = async |Extension(connection): Extension<Connection>| [("id", connection.id)];
+    let router = health_and_reflection(SERVICE, || true).route("/id", get(id));
+    let channel = connect(&start(router, Options::default()).await.1, 1);
+    let half = tonic::body::Body::new(Body::from(framed(100)[..50].to_vec()));
+    let request = Request::post("/grpc.health.v1.Health/Check").body(half).unwrap();
+    let answer = channel.clone().oneshot(request).await.unwrap();
+    assert_eq!(answer.headers()["larkspur-code"], "malformed");
+    for _ in 0..10 {
+        assert_eq!(get_from(channel.clone(), "/id").await.headers()["id"], "0");
+    }
+}
+
+#[tokio::test]
+async fn a_message_that_would_decode_to_many_times_its_size_reaches_no_handler() {
+    let (seen, mut outcomes) = mpsc::channel(16);
+    let router = Router::new().fallback(async move |body: Body| {
+        body.into_data_stream().for_each(async |it| _ = seen.send(it.is_ok()).await).await;
+    });
+    let (_, address) = start(router, Options::default()).await;
+    let fields = |bytes: u8| {
+        let message = [&[10, bytes][..], &vec![0; bytes.into()]].concat().repeat(8_000);
+        [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat()
+    };
+    send(&address, stream::iter([fields(126), fields(0)]));
+    assert_eq!([outcomes.recv().await, outcomes.recv().await], [Some(true), Some(false)]);
+}
+
+/// `tonic` keeps the buffer in which it encoded a feed's last message.
+#[tokio::test]
+async fn a_feed_is_charged_for_its_last_message_until_it_has_made_the_next() {
+    let (next, items) = mpsc::channel::<Bytes>(1);
+    let items = Arc::new(std::sync::Mutex::new(Some(items)));
+    let feed = async move || {
+        let mut items = items.lock().unwrap().take().unwrap();
+        Body::from_stream(stream::poll_fn(move |it| items.poll_recv(it)).map(Ok::<_, Infallible>))
+    };
+    let (server, address) = start(Router::new().route("/", get(feed)), Options::default()).await;
+    let mut feed =
+        Body::new(get_from(connect(&address, 1), "/").await.into_body()).into_data_stream();
+    for (bytes, charged) in [(3 << 20, 3 << 20..4 << 20), (1, 0..1 << 20)] {
+        next.send(vec![0; bytes].into()).await.unwrap();
+        let mut read = 0;
+        while read < bytes {
+            read += feed.next().await.unwrap().unwrap().len();
+        }
+        assert!(charged.contains(&server.usage().buffered_bytes));
+    }
+}
+
+#[tokio::test]
+async fn frames_of_one_byte_are_charged_for_their_places_in_the_transport() {
+    let router = Router::new().fallback(async |_unread: Body| future::pending::<()>().await);
+    let (server, address) = start(router, Options::default()).await;
+    send(&address, stream::repeat(vec![0]).take(2_000));
+    until(|| server.usage().buffered_bytes >= 2_000 * 256).await;
 }

@@ -6,7 +6,11 @@ mod attacks;
 mod network;
 mod wire;
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::BTreeSet,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use self::{
     attacks::Flood,
@@ -14,6 +18,8 @@ use self::{
 };
 use crate::stage::{BINARY, seats, within};
 
+/// A light client can be done before an attack has built up.
+const LEAST_ATTACK: Duration = Duration::from_millis(500);
 const PROTOS: [&str; 2] = [
     include_str!("../../../../api/proto/larkspur/v1/member.proto"),
     include_str!("../../../../api/proto/larkspur/v1/ledger.proto"),
@@ -49,8 +55,9 @@ async fn attack_every_endpoint(server: Server) {
     for attack in attacks {
         let what = format!("{} ({}) is {:?}", attack.endpoint, attack.name, attack.kind);
         let (flood, mut visits) = (Flood::start(&attack, network.address(server)), 0);
+        let began = Instant::now();
         let visit = async {
-            while visits < 10 {
+            while visits < 10 || began.elapsed() < LEAST_ATTACK {
                 match network.serve_a_light_client(server).await {
                     Ok(()) => visits += usize::from(flood.has_met_its_fate()),
                     // A busy machine can starve the committee.
