@@ -234,10 +234,14 @@ impl<T> Admission<T> {
     /// [`Self::end_turn`]. Several turns may be under way at once.
     pub fn begin_turn(&mut self, now_ms: u64) -> Vec<Slice<T>> {
         let mut slices = BTreeMap::<Path, Slice<T>>::new();
-        for _ in 0..TURN_TRANSACTIONS {
-            let Some((path, load)) = self.next() else { break };
+        let mut places = 0;
+        while places < TURN_TRANSACTIONS as u64
+            && let Some((path, load)) = self.next()
+        {
             let queue = self.queues.get_mut(&path).expect("it is ready");
             let slice = slices.entry(path).or_insert_with(|| Slice::new(path, queue, now_ms));
+            // A forger's signatures are checked one by one, and the whole turn waits for that.
+            places += if slice.is_suspect { 1 + WASTE_SURCHARGE } else { 1 };
             slice.items.extend(queue.pop());
             slice.taken += load;
             self.handed_over += load;
