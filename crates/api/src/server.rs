@@ -58,8 +58,6 @@ const FRAME_BYTES: u32 = 32 << 10;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// Connections that the kernel may hold before they are accepted.
 const BACKLOG: i32 = 4_096;
-/// Accepting this many connections takes about one [quantum](crate::fair_share::time::QUANTUM).
-const ACCEPTS_PER_TURN: u64 = 32;
 /// How long calls in progress may take to finish once the server is told to stop.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -171,10 +169,6 @@ impl Server {
                         let session = Session::new(self.0.clone(), router.clone(), next_id, address);
                         tasks.spawn(session.run(socket));
                         next_id += 1;
-                        // Until it is accepted a connection has no party, so all share this turn.
-                        if next_id.is_multiple_of(ACCEPTS_PER_TURN) {
-                            tokio::task::yield_now().await;
-                        }
                     }
                     Err(error) => {
                         // Most likely no file descriptor is left, so wait before retrying.

@@ -326,3 +326,13 @@ async fn frames_of_one_byte_are_charged_for_their_places_in_the_transport() {
     send(&address, stream::repeat(vec![0]).take(2_000));
     until(|| server.usage().buffered_bytes >= 2_000 * 256).await;
 }
+
+#[tokio::test]
+async fn a_connection_stays_charged_for_the_most_calls_that_it_has_had_at_once() {
+    let all_there = Arc::new(tokio::sync::Barrier::new(200));
+    let router = Router::new().route("/", get(async move || _ = all_there.wait().await));
+    let (server, address) = start(router, Options::default()).await;
+    let channel = connect(&address, 1);
+    futures::future::join_all((0..200).map(|_| get_from(channel.clone(), "/"))).await;
+    until(|| (200 << 10..1 << 20).contains(&server.usage().buffered_bytes)).await;
+}

@@ -17,7 +17,7 @@ use std::{env, path::PathBuf, process::ExitCode, time::Duration};
 
 use attacks::Flood;
 use futures::future::join_all;
-use network::{Network, Server};
+use network::{Network, STATED_MEMORY_MIB, Server};
 use tokio::time::{Instant, sleep_until, timeout};
 
 const MAX_RISE_MS: f64 = 50.0;
@@ -48,7 +48,7 @@ async fn main() -> ExitCode {
             let [p50, p99] = p50_p99_ms(&network, server).await;
             let (rise, memory_mib) = (p99 - calm_p99, network.peak_memory_mib(server));
             println!("{p50:6.1}  {p99:6.1}  {rise:7.1}  {memory_mib:8}  {name}");
-            if rise > MAX_RISE_MS || memory_mib > server.stated_memory_mib() {
+            if rise > MAX_RISE_MS || memory_mib > STATED_MEMORY_MIB {
                 exit = ExitCode::FAILURE;
             }
         }

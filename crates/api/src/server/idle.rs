@@ -43,6 +43,10 @@ pub(super) struct Watched<S> {
 }
 
 impl<S> Watched<S> {
+    pub(super) fn inner(&self) -> &S {
+        &self.socket
+    }
+
     fn note<T>(&self, poll: Poll<T>) -> Poll<T> {
         if poll.is_ready() {
             self.activity.last_us.store(self.activity.opened.elapsed().as_micros() as u64, Relaxed);

@@ -3,6 +3,8 @@
 //! The transport does not say how much that is. So all that comes from the socket is counted, less
 //! what handlers read. The count returns to zero whenever every request's body has been read to its
 //! present end, which also writes off the headers and pings that no handler ever reads.
+//!
+//! The transport's tables of frames and of calls never shrink, so those are charged at their largest.
 
 use std::{
     io::{self, IoSlice},
@@ -27,8 +29,10 @@ const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 /// An HTTP/2 frame starts with a 24-bit length, a type, flags and a stream's number.
 const FRAME_HEADER_BYTES: usize = 9;
 const DATA_FRAME: u8 = 0;
-/// What the transport allocates for each frame that waits, however short. It never frees that.
+/// What the transport allocates for each frame that waits, however short.
 const FRAME_SLOT_BYTES: usize = 256;
+/// The same for each call.
+const CALL_SLOT_BYTES: usize = 1_536;
 
 /// One connection's unread input.
 #[derive(Default)]
@@ -43,6 +47,7 @@ struct Unread {
     bytes: usize,
     frames: usize,
     most_frames: usize,
+    most_calls: usize,
     /// `None` until the connection is admitted. Until then every request is refused and dropped.
     charge: Option<Buffered>,
 }
@@ -52,13 +57,15 @@ impl Received {
         self.unread.lock().charge = Some(connection.buffer(0));
     }
 
-    /// Brings the charge up to date, at the end of a turn.
-    pub(super) fn settle(&self) {
-        let Unread { bytes, frames, most_frames, charge } = &mut *self.unread.lock();
+    /// Brings the charge up to date, at the end of a turn in which there were this many `calls`.
+    pub(super) fn settle(&self, calls: usize) {
+        let Unread { bytes, frames, most_frames, most_calls, charge } = &mut *self.unread.lock();
         if self.behind.load(Relaxed) == 0 {
             (*bytes, *frames) = (0, 0);
         }
-        charge.iter_mut().for_each(|it| it.resize(*bytes + *most_frames * FRAME_SLOT_BYTES));
+        *most_calls = calls.max(*most_calls);
+        let tables = *most_frames * FRAME_SLOT_BYTES + *most_calls * CALL_SLOT_BYTES;
+        charge.iter_mut().for_each(|it| it.resize(*bytes + tables));
     }
 
     pub(super) fn socket<S>(self: &Arc<Self>, socket: S) -> Socket<S> {

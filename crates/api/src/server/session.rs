@@ -92,11 +92,11 @@ impl Session {
     }
 
     pub(super) async fn run(self, socket: TcpStream) {
-        // Tuning fails only for a socket that is already broken, which its first use will show.
-        _ = crate::socket::tune(&socket);
         let (session, calls) = (Arc::new(self), Calls::default());
         let (socket, idle) = idle::watch(socket, session.shared.options.idle_timeout);
         let transport = async {
+            // Tuning fails only for a socket that is already broken, which its first use will show.
+            _ = crate::socket::tune(socket.inner());
             match &session.shared.options.tls {
                 // Boxed, so that a server without TLS does not pay for its state.
                 Some(tls) => {
@@ -141,13 +141,14 @@ impl Session {
             let polled = poll_fn(|context| {
                 let polled = time.spend(|| transport.as_mut().poll(context));
                 running.extend(calls.take_new());
+                let most_calls = running.len();
                 time.spend(|| while running.poll_next_unpin(context) == Poll::Ready(Some(())) {});
+                self.received.settle(most_calls);
                 Poll::Ready(polled)
             });
             if let Poll::Ready(ended) = polled.await {
                 return ended;
             }
-            self.received.settle();
             pending!();
         }
     }

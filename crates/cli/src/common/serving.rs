@@ -1,10 +1,13 @@
 //! What the commands that run until they are stopped share.
 
-use std::{net::SocketAddr, num::NonZero};
+use std::{io, net::SocketAddr, num::NonZero};
 
 use anyhow::{Context, anyhow};
 use larkspur_api::server::OVERFLOW_CONNECTIONS;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::{
+    io::fcntl_dupfd_cloexec,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -39,7 +42,11 @@ pub fn reserve_descriptors(max_connections: usize) -> Result {
     }
     // `None` is no limit, which not every system accepts for the current one.
     let current = limit.current.map(|current| limit.maximum.unwrap_or(current.max(needed)));
-    Ok(setrlimit(Resource::Nofile, Rlimit { current, ..limit })?)
+    setrlimit(Resource::Nofile, Rlimit { current, ..limit })?;
+    // Linux stalls a thread for tens of milliseconds each time that it grows the table of
+    // descriptors. Opening the highest one makes it do that now, and not when a client chooses.
+    _ = fcntl_dupfd_cloexec(io::stderr(), (needed - 1).try_into().unwrap_or_default());
+    Ok(())
 }
 
 pub async fn bind(address: SocketAddr) -> Result<TcpListener> {

@@ -14,7 +14,7 @@ use std::{
 
 use self::{
     attacks::Flood,
-    network::{Network, Server},
+    network::{Network, STATED_MEMORY_MIB, Server},
 };
 use crate::stage::{BINARY, seats, within};
 
@@ -69,7 +69,7 @@ async fn attack_every_endpoint(server: Server) {
         within(&what, visit).await;
         let memory_mib = network.peak_memory_mib(server);
         eprintln!("{what}: {:?}, {memory_mib} MiB", flood.tally);
-        assert!(memory_mib <= server.stated_memory_mib());
+        assert!(memory_mib <= STATED_MEMORY_MIB);
     }
 }
 

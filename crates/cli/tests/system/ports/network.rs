@@ -23,6 +23,8 @@ use tokio::{
 
 use super::wire::{Link, Request, message};
 
+/// What `docs/threat-model.md` states of each server, with its default limits.
+pub const STATED_MEMORY_MIB: u64 = 2_048;
 const LIGHT_CLIENT: [u8; 4] = [127, 0, 0, 2];
 /// Only something that is stuck takes this long, however busy the machine is.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -35,13 +37,6 @@ pub enum Server {
 }
 
 impl Server {
-    /// What `docs/threat-model.md` states for the default limits.
-    pub fn stated_memory_mib(self) -> u64 {
-        match self {
-            Self::Member | Self::Follower | Self::Ledger => 2_048,
-        }
-    }
-
     pub fn method(self, name: &str) -> String {
         let service = if self == Self::Ledger { "Ledger" } else { "Member" };
         format!("/larkspur.v1.{service}/{name}")
