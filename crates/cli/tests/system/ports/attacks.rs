@@ -161,6 +161,7 @@ fn of_a_member(network: &Network) -> Vec<Attack> {
         Attack::new(Kind::Served, "forgeries", full_of(&forged(network))),
         Attack::new(Kind::Served, "another network's", full_of(&foreign)),
         Attack::new(Kind::Unread, "another network's", full_of(&foreign)),
+        Attack::new(Kind::Served, "repeats of a new one", full_of(&network.sign(0))),
         Attack::new(Kind::Served, "repeats from disk", full_of(settled)),
         Attack::new(Kind::Served, "a repeat from disk", post.clone()),
         Attack::new(Kind::Refused, "a forgery", in_json("/v1/transactions", &forged(network))),
