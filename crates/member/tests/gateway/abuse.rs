@@ -115,9 +115,10 @@ async fn a_client_that_does_not_read_its_answers_is_no_longer_read() {
     let mut rig = Rig::new();
     let deaf = rig.stream().await;
     // Each of these earns a refusal of its own, and none is garbage, which would end the connection.
-    let other = Fixture::with(4, NetworkId(*b"another1"), Default::default());
-    let foreign = other.transaction(0, rig.log_time_ms).bytes().clone();
-    let request = v1::SubmitRequest::of(vec![foreign; 2_000]);
+    let (network, expiry_ms) = (NetworkId([9; 8]), rig.log_time_ms);
+    let draft = TransactionDraft { network, ledger_only: false, expiry_ms, salt: 0, payload: b"" };
+    let foreign = draft.sign(&rig.fixture.sender).bytes().clone();
+    let request = v1::SubmitRequest::of(vec![foreign; 8_000]);
     until(async || {
         while deaf.requests.try_send(request.clone()).is_ok() {}
         let before = gauge(&rig, "larkspur_refusals_total{code=\"wrong_network\"}").await;
