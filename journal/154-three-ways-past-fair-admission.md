@@ -15,7 +15,7 @@ An attack on `99910d6` found two ways for one client to hurt another at admissio
 - An address leaves an eighth of what it has taken in about the last second.
 - A newcomer starts at most one transaction after the present, at its own weight. A succession of newcomers still moves time forward, so none starves an old flow.
 - A flow that is refused for its backlog loses its savings. The test has its bound of 700 ms again.
-- A known forger's transaction takes four places in a turn, as it already cost four in the queue. Every client in a turn waits for all of its checks.
+- A known forger's transaction takes four places in a turn, as it already cost four in the queue. The others in its turn are handed over before its signatures are checked one by one.
 
 ## Options that we did not build
 

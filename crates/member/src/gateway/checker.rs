@@ -34,10 +34,17 @@ type Slice = admission::Slice<Submission>;
 pub(super) fn spawn(shared: Arc<Shared>, replica: Replica) -> io::Result<thread::JoinHandle<()>> {
     thread::Builder::new().name("checker".into()).spawn(move || {
         while let Some((destination, mut slices)) = shared.intake.begin_turn() {
-            let (began, count) = (Instant::now(), slices.iter().map(|it| it.items.len()));
-            let is_full = count.sum::<usize>() == TURN_TRANSACTIONS;
-            check_signatures(&mut slices);
-            hand_over(&shared, &replica, &mut slices);
+            let places = slices.iter().map(|it| it.items.len() * it.places_each());
+            let (began, is_full) = (Instant::now(), places.sum::<usize>() >= TURN_TRANSACTIONS);
+            find_forgers(&mut slices);
+            // The honest go first, as finding which signatures are forged takes several times longer.
+            let (mut forgers, honest): (Vec<_>, _) =
+                slices.iter_mut().partition(|it| it.has_forgery);
+            hand_over(&shared, &replica, honest);
+            if !forgers.is_empty() {
+                forgers.iter_mut().for_each(|slice| refuse_forgeries(slice));
+                hand_over(&shared, &replica, forgers);
+            }
             shared.intake.end_turn(destination, &slices);
             if !is_full {
                 thread::sleep(TURN_GAP.saturating_sub(began.elapsed()));
@@ -46,27 +53,27 @@ pub(super) fn spawn(shared: Arc<Shared>, replica: Replica) -> io::Result<thread:
     })
 }
 
-/// Refuses the wrongly signed, and leaves the rest in their slices, in order. Known forgers are
-/// checked apart, so that they cannot spoil the others' check again.
-fn check_signatures(slices: &mut [Slice]) {
+/// Marks the slices that have a bad signature. Known forgers are checked apart, so that they cannot
+/// spoil the others' check again.
+fn find_forgers(slices: &mut [Slice]) {
     let (forgers, mut others): (Vec<_>, Vec<_>) = slices.iter_mut().partition(|it| it.is_suspect);
     check_together(&mut others);
     forgers.into_iter().for_each(|forger| check_together(&mut [forger]));
 }
 
-/// Checks the slices as one batch. If that fails, then each slice; and within one, each signature.
+/// Checks the slices as one batch. If that fails, then each slice.
 fn check_together(slices: &mut [&mut Slice]) {
     match slices {
         _ if all_signed(slices.iter().flat_map(|slice| &slice.items)) => {}
-        [slice] => refuse_forgeries(slice),
+        [slice] => slice.has_forgery = true,
         _ => slices.chunks_mut(1).for_each(check_together),
     }
 }
 
+/// Refuses the wrongly signed, and leaves the rest in the slice, in order.
 fn refuse_forgeries(slice: &mut Slice) {
     let forged = slice.items.extract_if(.., |submission| !all_signed([&*submission]));
     answers::refuse(forged.map(|submission| submission.ticket), Code::BadSignature);
-    slice.has_forgery = true;
 }
 
 fn all_signed<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> bool {
@@ -75,7 +82,7 @@ fn all_signed<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> bool
 }
 
 /// Gives the replica whatever has no position yet and may get one, and sees to the rest.
-fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: &mut [Slice]) {
+fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: Vec<&mut Slice>) {
     let place = reserve(shared, replica);
     let refusing = place.as_ref().err().copied();
     let (expired, mut fresh) = (shared.expired(), Vec::new());

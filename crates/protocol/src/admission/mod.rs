@@ -235,13 +235,12 @@ impl<T> Admission<T> {
     pub fn begin_turn(&mut self, now_ms: u64) -> Vec<Slice<T>> {
         let mut slices = BTreeMap::<Path, Slice<T>>::new();
         let mut places = 0;
-        while places < TURN_TRANSACTIONS as u64
+        while places < TURN_TRANSACTIONS
             && let Some((path, load)) = self.next()
         {
             let queue = self.queues.get_mut(&path).expect("it is ready");
             let slice = slices.entry(path).or_insert_with(|| Slice::new(path, queue, now_ms));
-            // A forger's signatures are checked one by one, and the whole turn waits for that.
-            places += if slice.is_suspect { 1 + WASTE_SURCHARGE } else { 1 };
+            places += slice.places_each();
             slice.items.extend(queue.pop());
             slice.taken += load;
             self.handed_over += load;
@@ -322,6 +321,12 @@ impl<T> Admission<T> {
 }
 
 impl<T> Slice<T> {
+    /// How many of a turn's [`TURN_TRANSACTIONS`] each item counts as. A forger's signatures are
+    /// checked one by one, and the next turn waits for that.
+    pub fn places_each(&self) -> usize {
+        if self.is_suspect { 1 + WASTE_SURCHARGE as usize } else { 1 }
+    }
+
     fn new(path: Path, queue: &Queue<T>, now_ms: u64) -> Self {
         Self {
             items: Vec::new(),
