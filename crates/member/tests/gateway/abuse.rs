@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, num::NonZero};
 
 use larkspur_api::{Code, v1};
-use larkspur_proof::{Batch, TransactionDraft, Via, codec::Codec};
+use larkspur_proof::{Batch, NetworkId, TransactionDraft, Via, codec::Codec};
 use larkspur_protocol::{
     Load,
     admission::{Credit, cost},
@@ -116,7 +116,7 @@ async fn a_client_that_does_not_read_its_answers_is_no_longer_read() {
     let deaf = rig.stream().await;
     // Each of these earns a refusal of its own, and none is garbage, which would end the connection.
     let (network, expiry_ms) = (NetworkId([9; 8]), rig.log_time_ms);
-    let draft = TransactionDraft { network, ledger_only: false, expiry_ms, salt: 0, payload: b"" };
+    let draft = TransactionDraft { network, via: Via::Either, expiry_ms, salt: 0, payload: b"" };
     let foreign = draft.sign(&rig.fixture.sender).bytes().clone();
     let request = v1::SubmitRequest::of(vec![foreign; 8_000]);
     until(async || {

@@ -195,9 +195,11 @@ fn of_the_ledger(network: &Network) -> Vec<Attack> {
     let read = Request::grpc(&method("Read"), &read);
     let rounds = v1::RoundsRequest { from_round: header.round().0 };
     let rounds = Request::grpc(&method("Rounds"), &rounds);
-    let mut absent = network.small.id;
-    absent.0[..8].copy_from_slice(&header.log_time_ms.saturating_sub(1_000).to_be_bytes());
-    let absence = v1::AbsenceRequest { id: absent.to_bytes().into() };
+    let draft = network.client.draft(&[], Duration::ZERO);
+    let absent =
+        TransactionDraft { expiry_ms: network.small.certified.header.log_time_ms - 1, ..draft };
+    let absent = absent.sign(&SecretKey::from_seed(&[1; 32]));
+    let absence = v1::AbsenceRequest { transaction: absent.bytes().clone() };
     let settled = network.large.transaction.as_ref().unwrap();
     vec![
         Attack::new(Kind::Garbage, "empty batches", empties),
@@ -216,7 +218,7 @@ fn of_the_ledger(network: &Network) -> Vec<Attack> {
         Attack::new(Kind::Unread, "from a large round", rounds),
         Attack::get(Kind::Served, "a large round", "/v1/rounds/{round}", header.round()),
         Attack::new(Kind::Served, "plain", Request::grpc(&method("ProveAbsence"), &absence)),
-        Attack::get(Kind::Served, "plain", "/v1/absences/{id}", absent),
+        Attack::new(Kind::Served, "plain", in_json("/v1/absences", &absent)),
     ]
 }
 
