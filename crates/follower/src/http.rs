@@ -31,7 +31,7 @@ use crate::{claims::Finding, error::Error, reads, shared::Shared};
 
 struct Api {
     shared: Arc<Shared>,
-    /// It remembers the certificates that it has checked.
+    /// It remembers the certificates that it has checked. Nobody waits for it, as an attacker may have it.
     verifier: Mutex<Verifier>,
 }
 
@@ -72,7 +72,11 @@ async fn check_submitted(
     let shared = api.shared.clone();
     let verify = move || {
         let proof = Preconfirmation::from_bytes(body)?;
-        Ok(api.verifier.lock().verify(&proof).map(|_| proof)?)
+        match api.verifier.try_lock() {
+            Some(mut verifier) => verifier.verify(&proof)?,
+            None => proof.verify(&api.shared.config.committee)?,
+        };
+        Ok(proof)
     };
     let proof = connection.work(verify).await?;
     let (status, answer) = match shared.check_submitted(proof.into()).await? {
