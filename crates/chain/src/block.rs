@@ -3,7 +3,7 @@
 use larkspur_proof::{Domain, MemberId, MemberSet, RoundHeader, codec::Codec, codec_of_fields};
 
 use crate::{
-    Ballot, BlockId, BundleRef, Rank, View,
+    Ballot, BlockId, BundleRef, Load, Rank, View,
     rules::{BLOCK_BUNDLES, BLOCK_RECOVERY_NONCES},
 };
 
@@ -57,9 +57,16 @@ impl Block {
         self.bundles.iter().map(|bundle| bundle.lane).collect()
     }
 
-    /// The size limit (B5), as far as it can be judged without the bundles.
+    /// How much its bundles hold.
+    pub fn load(&self) -> Load {
+        self.bundles.iter().map(|bundle| bundle.load).sum()
+    }
+
+    /// The size limit (B5).
     pub fn is_within_limits(&self) -> bool {
-        self.bundles.len() <= BLOCK_BUNDLES && self.recovery_nonces.len() <= BLOCK_RECOVERY_NONCES
+        self.bundles.len() <= BLOCK_BUNDLES
+            && self.recovery_nonces.len() <= BLOCK_RECOVERY_NONCES
+            && self.load().fits(Load::BLOCK_LIMIT)
     }
 
     /// What a vote for it signs.

@@ -37,8 +37,8 @@ impl Cursor {
     }
 }
 
-/// How a block names a bundle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How blocks and acknowledgements name a bundle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BundleRef {
     /// Whose bundle it is.
     pub lane: MemberId,
@@ -46,9 +46,11 @@ pub struct BundleRef {
     pub cursor: Cursor,
     /// Covers all of it, the member's signature too.
     pub digest: Digest,
+    /// How much it holds, which a member thus knows before it fetches the bundle.
+    pub load: Load,
 }
 
-codec_of_fields!(BundleRef { lane, cursor, digest });
+codec_of_fields!(BundleRef { lane, cursor, digest, load });
 
 /// A well-formed bundle within [`Load::BUNDLE_LIMIT`]. None of its signatures is known to be good.
 #[derive(Debug, PartialEq, Eq)]
@@ -94,10 +96,7 @@ impl Bundle {
 
     /// How much it holds.
     pub fn load(&self) -> Load {
-        Load {
-            transactions: self.transactions.len(),
-            bytes: self.bytes.len() - Self::OVERHEAD_BYTES,
-        }
+        self.name.load
     }
 
     /// Its encoding.
@@ -144,7 +143,8 @@ impl Codec for Bundle {
         bytes.truncate(bytes.len() - input.len());
         let contents = contents_digest(lane, cursor, &transactions);
         let digest = DOMAIN.hash(&[&contents.0[..], &signature.0].concat());
-        let name = BundleRef { lane, cursor, digest };
+        let load = Load { transactions: count, bytes: bytes.len() - Self::OVERHEAD_BYTES };
+        let name = BundleRef { lane, cursor, digest, load };
         let bundle = Self { name, contents, signature, transactions, bytes };
         if bundle.load().fits(Load::BUNDLE_LIMIT) { Ok(bundle) } else { Err(TOO_LARGE) }
     }

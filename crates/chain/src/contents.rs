@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_proof::{Error, Inbox, codec::Codec};
 
-use crate::{Block, BlockId, Body, Bundle, Load};
+use crate::{Block, BlockId, Body, Bundle};
 
 /// A block, and as much of what it names as has arrived. Nothing else can be put in.
 #[derive(Debug)]
@@ -14,7 +14,6 @@ pub struct Contents {
     /// One place for each bundle that the block names.
     bundles: Vec<Option<Arc<Bundle>>>,
     missing: usize,
-    load: Load,
     inbox: Option<Arc<Inbox>>,
 }
 
@@ -26,7 +25,6 @@ impl Contents {
             block,
             bundles: vec![None; count],
             missing: count,
-            load: Load::default(),
             inbox: None,
         })
     }
@@ -37,14 +35,10 @@ impl Contents {
     }
 
     /// Puts a bundle in its place, if it is the one named there, and says whether it did.
-    /// A block whose bundles are over the size limit (B5) never becomes complete.
     pub fn fill(&mut self, place: usize, bundle: &Arc<Bundle>) -> bool {
-        let fits = self.block.bundles[place] == *bundle.name()
-            && self.bundles[place].is_none()
-            && (self.load + bundle.load()).fits(Load::BLOCK_LIMIT);
+        let fits = self.block.bundles[place] == *bundle.name() && self.bundles[place].is_none();
         if fits {
             self.bundles[place] = Some(bundle.clone());
-            self.load += bundle.load();
             self.missing -= 1;
         }
         fits
@@ -65,11 +59,6 @@ impl Contents {
     /// The bundles that are here, in order.
     pub fn bundles(&self) -> impl Iterator<Item = &Arc<Bundle>> {
         self.bundles.iter().flatten()
-    }
-
-    /// How much those bundles hold.
-    pub fn load(&self) -> Load {
-        self.load
     }
 
     /// The round that the block absorbs, if it is here.

@@ -36,7 +36,7 @@ pub fn interleave(committee: &Committee, height: Height, bundles: &[BundleRef]) 
 
 #[cfg(test)]
 mod tests {
-    use larkspur_proof::{Digest, MemberSet, fixtures::Fixture};
+    use larkspur_proof::{MemberSet, fixtures::Fixture};
 
     use super::*;
     use crate::{Block, ChainState, Cursor};
@@ -61,7 +61,7 @@ mod tests {
             let name = |(lane, sequence)| BundleRef {
                 lane: MemberId(lane),
                 cursor: Cursor { incarnation: 0, sequence },
-                digest: Digest::ZERO,
+                ..BundleRef::default()
             };
             let block = Block {
                 view: View(1),

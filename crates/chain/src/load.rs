@@ -1,11 +1,19 @@
 //! The measure of how much a bundle, a block or a lane holds.
 
-use std::ops::{Add, AddAssign, SubAssign};
+use std::{
+    iter::Sum,
+    ops::{Add, AddAssign, SubAssign},
+};
 
-use larkspur_proof::{Committee, Transaction};
+use bytes::Bytes;
+use larkspur_proof::{
+    Committee, Error, Transaction,
+    codec::{self, Codec},
+};
 
-/// An amount of transactions. Both numbers are bounded, as either can exhaust a member.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// An amount of transactions. Both numbers are bounded, as either can exhaust a member. Compare
+/// loads with [`Self::fits`]: they are ordered only so that bundles' names can be keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Load {
     /// How many.
     pub transactions: usize,
@@ -28,6 +36,23 @@ impl Load {
     /// Whether both numbers are within `limit`'s.
     pub fn fits(self, limit: Self) -> bool {
         self.transactions <= limit.transactions && self.bytes <= limit.bytes
+    }
+}
+
+impl Codec for Load {
+    fn write(&self, out: &mut Vec<u8>) {
+        codec::length(self.transactions).write(out);
+        codec::length(self.bytes).write(out);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        Ok(Self { transactions: u32::read(input)? as usize, bytes: u32::read(input)? as usize })
+    }
+}
+
+impl Sum for Load {
+    fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
+        loads.fold(Self::default(), Add::add)
     }
 }
 

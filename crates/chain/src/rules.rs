@@ -8,12 +8,15 @@
 use crate::Load;
 
 /// Covers these constants, the rules of validity, and the messages between members.
-pub const PROTOCOL_VERSION: u8 = 4;
+pub const PROTOCOL_VERSION: u8 = 5;
 
 /// The most bundles that one block names.
 pub const BLOCK_BUNDLES: usize = 1024;
 /// The most recovery nonces in one block: one for each member of the largest committee.
 pub const BLOCK_RECOVERY_NONCES: usize = 128;
+/// The most blocks in one view. It bounds what a Byzantine leader can commit however long the
+/// deadline is, and is over 2 ms a block in a term of 10 s.
+pub const VIEW_BLOCKS: u32 = 4096;
 /// How far a block's log time may be ahead of a voter's clock.
 pub const LOG_TIME_AHEAD_MS: u64 = 2_000;
 /// How far it may be behind.
@@ -34,8 +37,8 @@ mod tests {
     #[test]
     fn the_constants_are_those_of_this_version() {
         let loads = [Load::BUNDLE_LIMIT, Load::BLOCK_LIMIT].map(|it| (it.transactions, it.bytes));
-        assert_eq!(PROTOCOL_VERSION, 4);
-        assert_eq!((BLOCK_BUNDLES, BLOCK_RECOVERY_NONCES), (1024, 128));
+        assert_eq!(PROTOCOL_VERSION, 5);
+        assert_eq!((BLOCK_BUNDLES, BLOCK_RECOVERY_NONCES, VIEW_BLOCKS), (1024, 128, 4096));
         assert_eq!((LOG_TIME_AHEAD_MS, LOG_TIME_BEHIND_MS), (2_000, 5_000));
         assert_eq!(loads, [(1024, 256 << 10), (8192, 2 << 20)]);
     }

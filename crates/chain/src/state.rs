@@ -2,13 +2,15 @@
 
 use larkspur_proof::{Committee, Digest, Height, Round, codec_of_fields};
 
-use crate::{Ballot, Block, Cursor, interleave};
+use crate::{Ballot, Block, Cursor, interleave, rules::VIEW_BLOCKS};
 
 /// The state after a block. It depends on the blocks alone, not on their bundles' contents.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainState {
     /// The block.
     pub ballot: Ballot,
+    /// How many blocks of its view the chain has.
+    pub view_blocks: u32,
     /// Its log time.
     pub log_time_ms: u64,
     /// The last round absorbed.
@@ -25,6 +27,7 @@ pub struct ChainState {
 
 codec_of_fields!(ChainState {
     ballot,
+    view_blocks,
     log_time_ms,
     round,
     inbox,
@@ -38,6 +41,7 @@ impl ChainState {
     pub fn genesis(committee: &Committee) -> Self {
         Self {
             ballot: Ballot::GENESIS,
+            view_blocks: 0,
             log_time_ms: 0,
             round: Round(0),
             inbox: Digest::ZERO,
@@ -47,7 +51,7 @@ impl ChainState {
         }
     }
 
-    /// The state after a child, or `None` if the child breaks a rule for blocks (B1 to B4).
+    /// The state after a child, or `None` if the child breaks a rule for blocks (B1 to B4, B6).
     pub fn after(&self, committee: &Committee, block: &Block) -> Option<Self> {
         let mut state =
             Self { ballot: block.ballot(), log_time_ms: block.log_time_ms, ..self.clone() };
@@ -57,6 +61,10 @@ impl ChainState {
         if block.view < self.ballot.view_after() || block.log_time_ms <= self.log_time_ms {
             return None;
         }
+
+        // A view's length (B6).
+        let earlier_blocks = if block.view == self.ballot.view { self.view_blocks } else { 0 };
+        state.view_blocks = (earlier_blocks < VIEW_BLOCKS).then(|| earlier_blocks + 1)?;
 
         // Interleaving (B2): the lanes are interleaved by a fixed rule.
         if block.bundles != interleave(committee, state.ballot.block.height, &block.bundles) {

@@ -99,7 +99,9 @@ impl FromStr for Position {
 }
 
 /// A member's place in the committee file, from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct MemberId(pub u8);
 
 codec_of_fields!(MemberId { 0 });

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use larkspur_chain::BlockId;
-use larkspur_proof::{MemberId, MemberSet};
+use larkspur_proof::{Height, MemberId, MemberSet};
 use larkspur_safety::{BlockTree, Check, Checked, Safety};
 
 use crate::{Recipient, context::Context, message::NonVoting};
@@ -24,11 +24,20 @@ struct Started {
     lanes: MemberSet,
 }
 
+struct Running {
+    block: BlockId,
+    /// When it could have begun, and when it did.
+    ready_ms: u64,
+    began_ms: u64,
+}
+
 #[derive(Default)]
 pub struct Checker {
     started: BTreeMap<BlockId, Started>,
-    /// The checks under way, and when each began.
-    running: Vec<(BlockId, u64)>,
+    /// The complete blocks that it has had no room to begin on, and since when.
+    waiting: BTreeMap<BlockId, u64>,
+    /// The checks under way, oldest first.
+    running: Vec<Running>,
     /// The longest that one has lately taken. The others' checks probably take as long.
     took_ms: u64,
     /// This member's own claims, and since when they have waited to be sent.
@@ -38,16 +47,28 @@ pub struct Checker {
 
 impl Checker {
     /// Assignment of checks (K1): starts on the lanes of a complete block that are assigned to this
-    /// member. A lane is checked by its own member, when it takes transactions in, and by the next
-    /// few working ones.
-    pub fn begin(&mut self, cx: &mut Context, safety: &mut Safety, id: BlockId) {
-        if self.started.contains_key(&id) || self.running.len() >= MAX_RUNNING {
+    /// member. A lane is checked by its own member, when it takes transactions in, and by a few
+    /// others. While the committee `is_busy`, a member leaves out those for which it is only a spare.
+    pub fn begin(&mut self, cx: &mut Context, safety: &mut Safety, id: BlockId, is_busy: bool) {
+        let now_ms = cx.clock.now_ms;
+        if self.started.contains_key(&id) {
             return;
         }
-        self.started.insert(id, Started { at_ms: cx.clock.now_ms, ..Started::default() });
+        if self.running.len() >= MAX_RUNNING {
+            self.waiting.entry(id).or_insert(now_ms);
+            return;
+        }
+        let ready_ms = self.waiting.remove(&id).unwrap_or(now_ms);
+        self.started.insert(id, Started { at_ms: now_ms, ..Started::default() });
         safety.accept_own_lane(id);
-        let lanes = self.open_lanes(safety, id).intersection(assigned_lanes(cx, 0));
-        self.start(cx, safety.tree(), id, lanes);
+        let checkers = if is_busy { cx.committee.max_faulty() } else { checkers(cx, 0) };
+        let lanes = self.open_lanes(safety, id).intersection(assigned(cx, id.height, checkers));
+        self.start(cx, safety.tree(), (id, ready_ms), lanes);
+    }
+
+    /// How long the oldest unfinished check has been waiting for the CPU, or using it.
+    pub fn queue_ms(&self, now_ms: u64) -> u64 {
+        self.running.first().map_or(0, |oldest| now_ms - oldest.ready_ms)
     }
 
     /// Fallback checks (K3): steps in for whatever the `complete` committed blocks still lack. If
@@ -67,17 +88,18 @@ impl Checker {
                 continue;
             }
             let is_called = |&group: &usize| cx.clock.passed(since_ms, group as u64 * grace_ms);
-            let called = (1..=RESERVES).take_while(is_called).last();
-            let lanes = called.map(|reserves| open.intersection(assigned_lanes(cx, reserves)));
-            if let Some(lanes) = lanes.filter(|lanes| !lanes.is_empty()) {
-                self.start(cx, safety.tree(), id, lanes);
+            let reserves = (1..=RESERVES).take_while(is_called).count();
+            let lanes = open.intersection(assigned(cx, id.height, checkers(cx, reserves)));
+            if reserves > 0 && !lanes.is_empty() {
+                self.start(cx, safety.tree(), (id, cx.clock.now_ms), lanes);
             }
         }
     }
 
     pub fn on_checked(&mut self, cx: &Context, safety: &mut Safety, checked: &Checked) {
-        let at = self.running.iter().position(|&(running, _)| running == checked.block());
-        let (_, began_ms) = self.running.remove(at.expect("each check is answered once"));
+        let at = self.running.iter().position(|running| running.block == checked.block());
+        let Running { began_ms, .. } =
+            self.running.remove(at.expect("each check is answered once"));
         self.took_ms = (cx.clock.now_ms - began_ms).max(self.took_ms * 3 / 4).min(MAX_TOOK_MS);
         safety.on_checked(checked);
         self.claim(cx, safety.tree(), checked.block());
@@ -85,9 +107,7 @@ impl Checker {
 
     /// Sends this member's claims with the next broadcast, or alone if none comes soon.
     pub fn announce(&mut self, cx: &mut Context) {
-        let linger_ms = cx.pace.stretch(cx.tuning.linger_ms);
-        if !self.unsent.is_empty()
-            && (cx.outbox.is_broadcasting() || cx.clock.passed(self.unsent_since_ms, linger_ms))
+        if !self.unsent.is_empty() && cx.should_broadcast(self.unsent_since_ms, cx.tuning.linger_ms)
         {
             self.unsent.drain(..).for_each(|claim| cx.outbox.send(Recipient::All, claim));
         }
@@ -95,6 +115,7 @@ impl Checker {
 
     pub fn forget_dropped_blocks(&mut self, tree: &BlockTree) {
         self.started.retain(|id, _| tree.get(id).is_some());
+        self.waiting.retain(|id, _| tree.get(id).is_some());
     }
 
     /// The undecided lanes of a complete block that this member has not begun to check.
@@ -102,11 +123,17 @@ impl Checker {
         MemberSet(safety.undecided_lanes(id).0 & !self.started[&id].lanes.0)
     }
 
-    fn start(&mut self, cx: &mut Context, tree: &BlockTree, id: BlockId, lanes: MemberSet) {
+    fn start(
+        &mut self,
+        cx: &mut Context,
+        tree: &BlockTree,
+        (id, ready_ms): (BlockId, u64),
+        lanes: MemberSet,
+    ) {
         self.started.entry(id).or_default().lanes.0 |= lanes.0;
         match Check::new(tree.get(&id).expect("it is complete"), id, lanes) {
             Some(check) => {
-                self.running.push((id, cx.clock.now_ms));
+                self.running.push(Running { block: id, ready_ms, began_ms: cx.clock.now_ms });
                 cx.outbox.check(check);
             }
             None => self.claim(cx, tree, id),
@@ -123,18 +150,24 @@ impl Checker {
     }
 }
 
-/// The lanes that this member checks once so many groups of reserves have been called. With all of
-/// them, that is every lane.
-fn assigned_lanes(cx: &Context, reserves: usize) -> MemberSet {
+/// How many members, beside its own, check a lane once so many groups of reserves have been called.
+/// With all of them, that is everyone.
+fn checkers(cx: &Context, reserves: usize) -> usize {
     let size = cx.committee.size();
     let asked = cx.committee.max_faulty().saturating_add(cx.tuning.spare_checkers).min(size);
-    let mut wanted = asked + reserves * (size - asked).div_ceil(RESERVES);
-    let mut lanes = MemberSet::default();
-    for lane in (1..=size).map(|back| MemberId(((cx.me.index() + size - back) % size) as u8)) {
-        if wanted > 0 {
-            lanes.insert(lane);
-            wanted -= usize::from(cx.is_working(lane));
-        }
-    }
-    lanes
+    asked + reserves * (size - asked).div_ceil(RESERVES)
+}
+
+/// The lanes for which this member is among the first so many working `checkers` at a height. Each
+/// height's checkers begin where the last one's ended, so a busy lane loads all members alike.
+fn assigned(cx: &Context, height: Height, checkers: usize) -> MemberSet {
+    let (size, others) = (cx.committee.size(), cx.committee.size().max(2) - 1);
+    let first = (height.0 % others as u64) as usize * cx.committee.max_faulty();
+    let working: MemberSet = cx.committee.ids().filter(|&it| cx.is_working(it)).collect();
+    let is_assigned = |lane: &MemberId| {
+        let row = (first..first + others).map(|it| (lane.index() + 1 + it % others) % size);
+        let ahead = row.map(|it| MemberId(it as u8)).take_while(|&it| it != cx.me);
+        ahead.filter(|&it| working.contains(it)).count() < checkers
+    };
+    cx.committee.ids().filter(is_assigned).collect()
 }

@@ -47,6 +47,12 @@ impl Context {
         }
     }
 
+    /// Whether to broadcast what has been ready since `since_ms`: with another broadcast, or alone
+    /// once it has waited `linger_ms`.
+    pub fn should_broadcast(&self, since_ms: u64, linger_ms: u64) -> bool {
+        self.outbox.is_broadcasting() || self.clock.passed(since_ms, self.pace.stretch(linger_ms))
+    }
+
     /// Whether a peer is reachable, and says that it has caught up.
     pub fn is_working(&self, peer: MemberId) -> bool {
         self.peers.is_working(peer, self.clock.now_ms)

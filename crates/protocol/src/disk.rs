@@ -1,5 +1,6 @@
 //! When to sync the log, and how long that is taking.
 
+use larkspur_chain::Load;
 use larkspur_safety::WriteBuffer;
 
 use crate::clock::Clock;
@@ -23,6 +24,9 @@ pub struct SyncTimer {
     syncing_since_ms: Option<u64>,
     /// The longest that one has lately taken.
     took_ms: u64,
+    /// The size of the blocks that wait for the next sync, and of those in the last one begun.
+    waiting_bytes: usize,
+    syncing_bytes: usize,
 }
 
 impl SyncTimer {
@@ -35,8 +39,20 @@ impl SyncTimer {
         let is_due = writes.is_urgent() || clock.passed(since_ms, CERTIFICATE_LINGER_MS);
         if is_due {
             (self.dirty_since_ms, self.syncing_since_ms) = (None, Some(clock.now_ms));
+            self.syncing_bytes = std::mem::take(&mut self.waiting_bytes);
         }
         is_due
+    }
+
+    pub fn on_voted(&mut self, block: Load) {
+        self.waiting_bytes += block.bytes;
+    }
+
+    /// How long blocks queue for the disk. A sync of less than a full block is no queue, however
+    /// long it takes, since less load would not shorten it.
+    pub fn queue_ms(&self, now_ms: u64) -> u64 {
+        let beyond_bytes = self.syncing_bytes.saturating_sub(Load::BLOCK_LIMIT.bytes) as u64;
+        self.sync_ms(now_ms) * beyond_bytes / (self.syncing_bytes as u64).max(1)
     }
 
     pub fn on_synced(&mut self, now_ms: u64) {

@@ -142,6 +142,10 @@ pub struct Status {
     pub absorbed: Round,
     /// How many views it has left by a TC since it started.
     pub failed_views: u64,
+    /// The time that it allows a leader (T6).
+    pub deadline_ms: u64,
+    /// How much of that is due to failed views.
+    pub backoff_ms: u64,
     /// How far its wall clock is ahead of the time that it goes by: 0 unless a quorum overrules it.
     pub clock_ahead_ms: i128,
 }

@@ -11,13 +11,13 @@
 //! | component | owns | rules |
 //! |---|---|---|
 //! | `admission/` | clients' queues, before the replica: whom to refuse and whom to serve next | |
-//! | `mempool/` | this member's lane, every lane's unsequenced bundles, the ledger's rounds | L1 to L6 |
+//! | `mempool/` | this member's lane, every lane's bundles and who has acknowledged them, the window, the ledger's rounds | L1 to L6, L8 |
 //! | `proposer.rs` | what a leader proposes, and when | E2, E3 |
 //! | `voter.rs` | the current leader's proposals | E3, E4, R8 |
-//! | `pacemaker/` | complaints, the deadline, and when to give up on a leader | T4, T6, T7, L5 |
+//! | `pacemaker/` | complaints, the deadline, and when to give up on a leader | T4, T6, T7 |
 //! | `checker.rs` | which clients' signatures this member checks | K1, K3 |
 //! | `certification.rs` | how long to wait for certificates, and repeating shares | C4, C6 |
-//! | `sync/` | fetching missing blocks and bundles; catching up after a restart | R5, R6 |
+//! | `sync/` | fetching missing blocks and bundles; catching up after a restart | L7, R5, R6 |
 //! | `time/` | the committee's clocks, and how fresh the log is | T5, R7 |
 //! | `peers/` | which peers are reachable, and what each may send | F1 to F6 |
 
@@ -45,7 +45,7 @@ mod tuning;
 mod voter;
 
 pub use clock::Now;
-pub use complaint::{Complaint, Overdue};
+pub use complaint::Complaint;
 pub use event::{Action, Event, Footprint, Reason, Recipient, Status};
 pub use larkspur_chain::{
     Ballot, Block, BlockId, Body, Bundle, BundleRef, Cursor, Halt, IdIndex, IndexFailure, Load,
@@ -56,7 +56,7 @@ pub use larkspur_safety::{
     Check, Checked, Keys, PendingSync, Progress, Qc, Sign, SyncKind, Synced, Tc, Timeout, Verifier,
     Verify, Vote, batch_check, initial_safety_state,
 };
-pub use message::{Message, Report};
+pub use message::{Acknowledgements, Message, Report};
 pub use outbox::Actions;
 pub use peers::BAN_MS;
 pub use replica::{Replica, Setup};

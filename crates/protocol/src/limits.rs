@@ -2,7 +2,7 @@
 //! decide which blocks are valid: those constants are in `larkspur_chain::rules`.
 
 /// The most unsequenced bundles in one lane. Further transactions wait for a bundle.
-pub const LANE_BUNDLES: usize = 512;
+pub const LANE_BUNDLES: usize = 256;
 /// How far a leader proposes past its highest QC. Voters allow twice as much.
 pub const PIPELINE_BLOCKS: u64 = 8;
 /// How many blocks the next leader proposes before the QC that starts its view.

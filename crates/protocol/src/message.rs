@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_chain::{Block, BlockId, Bundle, Cursor, Rank};
+use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Rank};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberId, MemberSet, Share, codec::Codec,
+    Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberSet, Share, codec::Codec,
     codec_of_fields,
 };
 use larkspur_safety::{Progress, Timeout, Vote, VotingMessage};
@@ -114,8 +114,8 @@ messages! {
     14 => BlocksRequest(block: BlockId, above: Height),
     /// A block and some of its ancestors, newest first, and the proofs that may justify a vote.
     15 [LARGE_BYTES] => Blocks(blocks: Vec<Arc<Block>>, progress: Progress),
-    /// Asks for some of a block's bundles, by their places in it, and perhaps for its round.
-    16 => ContentsRequest(block: BlockId, places: Vec<u16>, inbox: bool),
+    /// Asks for some of a block's bundles, and perhaps for its round.
+    16 => ContentsRequest(block: BlockId, bundles: Vec<BundleRef>, inbox: bool),
     /// A bundle of that block.
     17 [LARGE_BYTES] => FetchedBundle(block: BlockId, bundle: Arc<Bundle>),
     /// The round of that block.
@@ -126,10 +126,10 @@ messages! {
     20 [Message::MAX_BYTES] => Batch(batch: Batch),
     /// "I have no certified batch of this height."
     21 => Lacking(height: Height),
-    /// Asks for the next bundles of a lane that the receiver has reported overdue.
-    22 => LaneRequest(lane: MemberId, from: Cursor),
-    /// The answer: at most one full bundle's load.
-    23 [LARGE_BYTES] => LaneBundles(bundles: Vec<Arc<Bundle>>),
+    /// See [`Acknowledgements`].
+    22 => Acknowledgements(acknowledgements: Acknowledgements),
+    /// "I have committed the block of this rank."
+    23 => Committed(rank: Rank),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
     /// That number, the sender's own wall clock, and the highest header that it may have signed.
@@ -159,11 +159,7 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::Bundle(_)
-                | Self::LaneBundles(_)
-                | Self::FetchedBundle(..)
-                | Self::FetchedInbox(_)
-                | Self::Batch(_)
+            Self::Bundle(_) | Self::FetchedBundle(..) | Self::FetchedInbox(_) | Self::Batch(_)
         )
     }
 
@@ -172,6 +168,24 @@ impl Message {
         out.push(20);
         out.extend_from_slice(batch);
     }
+}
+
+/// What a member has to add about the bundles that it knows of.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Acknowledgements {
+    /// "These came from their own members, and I will keep them until my log passes them" (L4).
+    pub held: Vec<BundleRef>,
+    /// "A quorum acknowledged these half a deadline ago, and they are not committed" (L5).
+    pub overdue: Vec<BundleRef>,
+    /// How long work waits for the sender's CPU or disk (L6).
+    pub queue_ms: u64,
+}
+
+codec_of_fields!(Acknowledgements { held, overdue, queue_ms });
+
+impl Acknowledgements {
+    /// The most names in either list, so that the message is small.
+    pub const MAX_NAMES: usize = 1024;
 }
 
 /// How far the committee is, as far as one member can prove it.

@@ -46,9 +46,11 @@ impl Outbox {
         message
     }
 
-    /// Whether something is going to everyone anyway, so that more would travel almost free.
+    /// Whether a small message is going to everyone anyway, so that more would travel almost free.
     pub fn is_broadcasting(&self) -> bool {
-        self.actions.iter().any(|action| matches!(action, Action::Send(Recipient::All, _)))
+        self.actions
+            .iter()
+            .any(|it| matches!(it, Action::Send(Recipient::All, it) if !it.is_bulk()))
     }
 
     /// Goes before all but other syncs, so that the disk works while the rest is sent.

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_chain::{Block, ChainState, RecoveryNonce, View, interleave, leader};
+use larkspur_chain::{
+    Block, ChainState, RecoveryNonce, View, interleave, leader, rules::VIEW_BLOCKS,
+};
 use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
@@ -109,23 +111,27 @@ impl Proposer {
         let (height, clock, tuning) = (parent.ballot.block.height.next(), &cx.clock, &cx.tuning);
         let (pacemaker, is_early) = (timing.pacemaker, view > voter.view());
         let entered_ms = if is_early { clock.now_ms } else { pacemaker.entered_ms() };
-        let must_hand_over = timing.is_retiring || (!is_early && pacemaker.is_term_cut_short());
-        let is_last = must_hand_over || clock.passed(entered_ms, tuning.term_ms);
+        let is_view_full = parent.ballot.view == view && parent.view_blocks + 1 >= VIEW_BLOCKS;
+        let must_hand_over = timing.is_retiring || is_view_full;
+        // A leader that has to hold bundles back does not hand over, so its view counts as failed (E2).
+        let has_room = height <= safety.log().certified_height().plus(UNCERTIFIED_BLOCKS);
+        let is_last = must_hand_over || (has_room && clock.passed(entered_ms, tuning.term_ms));
         let log_time_ms = timing.unix_ms.max(parent.log_time_ms.saturating_add(1));
 
-        let has_room = height <= safety.log().certified_height().plus(UNCERTIFIED_BLOCKS);
         let inbox = mempool.inbox(parent.round.next()).map(|inbox| &inbox.round.header);
         let round = inbox.filter(|round| has_room && round.closed_ms <= log_time_ms).cloned();
         let Selection { bundles, is_full } = match has_room {
-            true => mempool.select(parent, |lane| pacemaker.due_to(lane), clock.now_ms),
+            true => mempool.select(safety, parent, clock.now_ms),
             false => Selection::default(),
         };
 
         // After a TC, the blocks before may be waiting for a commit, which only a new one brings.
-        // So may they after a Byzantine leader's handover, if no commit follows soon by itself.
-        let is_inherited = parent.ballot.view < view && height > safety.tree().height().next();
+        // So may they if order votes were lost or withheld (E5).
+        let waited_from_ms = voter.proposed_ms().max(entered_ms);
+        let is_uncommitted =
+            parent.ballot.block.height > safety.committed_state().ballot.block.height;
         let takes_over = parent.ballot.view_after() < view
-            || (is_inherited && clock.passed(entered_ms, tuning.timeout_ms / 4));
+            || (is_uncommitted && clock.passed(waited_from_ms, pacemaker.deadline_ms() / 2));
         let has_work = !bundles.is_empty() || round.is_some() || !self.recovery_nonces.is_empty();
         // Another leader's block was made some time before it was seen here.
         let made_ms = clock.now_ms.saturating_sub(log_time_ms - parent.log_time_ms);
@@ -142,14 +148,13 @@ impl Proposer {
         }
         let bundles = mempool.only_authentic(cx, safety.authenticator(), bundles);
         let nonces = std::mem::take(&mut self.recovery_nonces).into_iter();
-        let names: Vec<_> = bundles.iter().map(|bundle| *bundle.name()).collect();
         Some(Arc::new(Block {
             view,
             parent: parent.ballot.block,
             is_last,
             log_time_ms,
             round,
-            bundles: interleave(&cx.committee, height, &names),
+            bundles: interleave(&cx.committee, height, &bundles),
             recovery_nonces: nonces
                 .map(|(member, nonce)| RecoveryNonce { member, nonce })
                 .collect(),

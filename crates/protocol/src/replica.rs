@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{Block, BlockId, Halt, IdIndex, Recovered, View, leader};
+use larkspur_chain::{Block, BlockId, Halt, IdIndex, Rank, Recovered, View, leader};
 use larkspur_proof::{Committee, MemberId};
 use larkspur_safety::{
     Advance, Appended, Misbehaviour, Progress, Safety, SafetySetup, Sign, SyncKind, Timeout, Verify,
@@ -32,6 +32,9 @@ use crate::{
     time::Timekeeper,
     voter::Voter,
 };
+
+/// How long after the last bundle a member goes on watching for silent peers.
+const BUSY_MS: u64 = 2_000;
 
 /// All that a member starts from.
 pub struct Setup {
@@ -66,6 +69,8 @@ pub struct Replica {
     fetcher: Fetcher,
     joining: Joining,
     time: Timekeeper,
+    /// The rank of the newest commit that the others have been told of (V9).
+    announced: Rank,
     is_retiring: bool,
     stepped_ms: u64,
 }
@@ -92,12 +97,18 @@ impl Replica {
             mempool: Mempool::new(&cx.committee, me, cx.rng.next_u64()),
             proposer: Proposer::default(),
             voter: Voter::new(&cx.committee, safety.view()),
-            pacemaker: Pacemaker::new(&cx, safety.view()),
+            pacemaker: Pacemaker::new(
+                cx.committee.clone(),
+                me,
+                tuning,
+                (safety.view(), now.steady_ms),
+            ),
             checker: Checker::default(),
             certification: Certification::default(),
-            fetcher: Fetcher::default(),
+            fetcher: Fetcher::new(cx.committee.size()),
             joining: Joining::new(&mut cx),
             time: Timekeeper::new(&cx.committee),
+            announced: Rank::default(),
             is_retiring: false,
             stepped_ms: now.steady_ms,
             cx,
@@ -117,7 +128,10 @@ impl Replica {
                 }
             }
             Event::LinkUp(peer) => self.on_link_up(peer),
-            Event::LinkDown(peer) => cx.peers.link_down(peer),
+            Event::LinkDown(peer) => {
+                cx.peers.link_down(peer);
+                mempool.on_link_down(peer, now.steady_ms);
+            }
             Event::Garbled(peer) => {
                 cx.blame(Misbehaviour::by(peer, "bytes that are not a message"))
             }
@@ -147,6 +161,7 @@ impl Replica {
     pub fn step(&mut self, now: Now) -> Result<Actions, Halt> {
         self.cx.clock = Clock::new(now);
         self.cx.pace.note_step(now.steady_ms);
+        self.pacemaker.measure(self.time.round_trip_ms(), self.cx.disk.sync_ms(now.steady_ms));
         self.watch_peers();
         self.certification.certify(&mut self.cx, &mut self.safety)?;
         self.catch_up()?;
@@ -159,23 +174,16 @@ impl Replica {
             }
             self.sequence()?;
             self.mempool.seal(&mut self.cx, &self.safety);
-            self.mempool.review_window(&self.cx, &self.safety, self.time.round_trip_ms());
+            self.mempool.review_window(&self.cx, &self.safety, self.queue_ms());
+            self.mempool.acknowledge(&self.cx, &self.safety, self.pacemaker.deadline_ms() / 2);
             self.propose();
             self.vote();
-            self.fetcher.request_blocks(&mut self.cx, &self.safety, self.voter.leader());
+            self.fetcher.end_step(&mut self.cx, &self.safety, self.voter.leader());
         }
-        let Self { cx, safety, mempool, voter, pacemaker, .. } = self;
-        // A leader that retires hands over first, as saying so would make the others time out.
-        let has_retired = self.is_retiring && voter.leader() != cx.me;
-        let seen = Observations {
-            round_trip_ms: self.time.round_trip_ms(),
-            certified_ms: self.certification.advanced_ms(),
-            can_lead: is_voting(safety) && !has_retired,
-        };
-        pacemaker.step(cx, safety, (voter, mempool), seen);
-        mempool.resend(cx, voter.leader(), |cx| pacemaker.may_lack_own_lane(cx));
-        self.certification.repeat_shares(cx, safety);
-        self.checker.announce(cx);
+        self.judge_leader();
+        self.certification.repeat_shares(&self.cx, &mut self.safety);
+        self.announce();
+        let Self { cx, safety, .. } = self;
         if safety.writes().is_safety_state_ready() {
             cx.outbox.sync(safety.begin_sync(SyncKind::SafetyState));
         }
@@ -214,11 +222,13 @@ impl Replica {
             lane_share,
             window,
             qc_height: safety.signer().high_qc().ballot.block.height,
-            committed: safety.tree().height().plus(safety.committed().len() as u64),
+            committed: safety.committed_state().ballot.block.height,
             derived: safety.log().last().height,
             certified: safety.log().certified_height(),
             absorbed: safety.tree().root().round,
             failed_views: self.pacemaker.failed_views(),
+            deadline_ms: self.pacemaker.deadline_ms(),
+            backoff_ms: self.pacemaker.backoff_ms(),
             clock_ahead_ms: i128::from(cx.clock.unix_ms) - i128::from(self.time.agreed_ms(cx)),
         }
     }
@@ -246,7 +256,11 @@ impl Replica {
         let Self { cx, safety, mempool, fetcher, joining, time, .. } = self;
         let now_ms = cx.clock.now_ms;
         match message {
-            Message::Bundle(bundle) => mempool.on_bundle(cx, safety, from, bundle),
+            Message::Bundle(bundle) => {
+                fetcher.on_direct_bundle(from);
+                mempool.on_bundle(cx, safety, from, bundle);
+            }
+            Message::Acknowledgements(it) => mempool.on_acknowledgements(cx, safety, from, it),
             Message::Proposal(block, progress) => self.on_proposal(from, block, progress)?,
             Message::Vote(vote) => {
                 let advance = safety.on_vote(from, vote)?;
@@ -254,6 +268,7 @@ impl Replica {
                 self.follow(advance);
             }
             Message::OrderVote(rank) => safety.on_order_vote(from, rank),
+            Message::Committed(rank) => safety.on_commit_claim(from, rank),
             Message::Timeout(timeout, progress) => self.on_timeout(from, timeout, progress)?,
             Message::Checked(block, lanes) => safety.on_claim(from, block, lanes),
             Message::Share(height, header, share) => safety.on_share(from, height, header, share),
@@ -265,17 +280,9 @@ impl Replica {
                 time.on_answer(from, (asked_ms, unix_ms, signed), now_ms);
             }
             Message::Complaint(complaint) => {
-                let failed_view = complaint.has_failed.then_some(complaint.view);
-                self.pacemaker.on_complaint(cx, from, complaint);
-                failed_view.into_iter().for_each(|view| self.bring_along(from, view));
-            }
-            Message::LaneRequest(lane, cursor) => mempool.serve_lane(cx, from, lane, cursor),
-            Message::LaneBundles(bundles) => {
-                let lane = bundles.first().map(|bundle| bundle.name().lane);
-                if let Some(wanted) = lane.zip(lane.and_then(|it| self.pacemaker.fetching_from(it)))
-                {
-                    mempool.on_lane_bundles(safety, from, wanted, bundles)?;
-                }
+                cx.peers.set_able(from, !complaint.down.contains(from), now_ms);
+                self.pacemaker.on_complaint(from, complaint, now_ms);
+                complaint.failed.into_iter().for_each(|view| self.bring_along(from, view));
             }
             Message::ReportRequest(nonce) => sync::serve_report(cx, safety, from, nonce),
             Message::Report(nonce, report) => {
@@ -286,11 +293,11 @@ impl Replica {
                 sync::serve_blocks(cx, safety, from, block, above);
             }
             Message::Blocks(blocks, progress) => self.on_blocks(from, blocks, progress)?,
-            Message::ContentsRequest(block, places, inbox) => {
-                fetcher.serve_contents(cx, safety.tree(), from, (block, &places, inbox));
+            Message::ContentsRequest(block, names, inbox) => {
+                sync::serve_contents(cx, (safety.tree(), mempool), from, (block, names, inbox));
             }
             Message::FetchedBundle(block, bundle) => {
-                fetcher.on_bundle(safety.tree_mut(), from, block, &bundle);
+                fetcher.on_bundle(cx, (safety.tree_mut(), mempool), from, (block, &bundle));
             }
             Message::FetchedInbox(inbox) => mempool.on_inbox(cx, safety, Some(from), inbox),
             Message::BatchesRequest(first, count) => sync::serve_batches(cx, from, first, count),
@@ -305,7 +312,7 @@ impl Replica {
         cx.peers.link_up(peer, cx.clock.now_ms);
         cx.budgets.link_up(peer, cx.clock.now_ms);
         cx.budgets.charge_for_link(peer);
-        self.pacemaker.on_link_up(cx, peer);
+        cx.outbox.send(to, NonVoting::Complaint(self.pacemaker.on_link_up(peer)));
         cx.outbox.send(to, NonVoting::TimeRequest(cx.clock.now_ms));
         cx.outbox.send(to, self.joining.request());
         self.mempool.on_link_up(cx, peer);
@@ -407,17 +414,15 @@ impl Replica {
     fn follow(&mut self, advance: Advance) {
         let view = self.safety.view();
         if advance == Advance::Tc {
-            self.pacemaker.on_tc(&self.cx, view);
+            self.pacemaker.on_tc();
             self.cx.budgets.pay_for_failed_view();
-        } else if advance == Advance::Qc && self.safety.signer().high_qc().ballot.is_last {
-            self.pacemaker.on_handover();
         }
         if view > self.voter.view() {
             // Byzantine members may have hidden the proofs from the new leader.
             self.bring_along(leader(&self.cx.committee, view), self.voter.view());
             self.voter.enter_view(&self.cx.committee, view);
             self.proposer.enter_view();
-            self.pacemaker.enter_view(&self.cx, view);
+            self.pacemaker.enter_view(view, self.cx.clock.now_ms);
             self.forget_dropped_blocks();
         }
         if advance == Advance::Qc {
@@ -431,8 +436,12 @@ impl Replica {
     fn watch_peers(&mut self) {
         let Self { cx, safety, mempool, .. } = self;
         let now_ms = cx.clock.now_ms;
-        self.pacemaker.survey_peers(cx, safety, mempool);
-        mempool.find_withholders(cx);
+        let is_busy = mempool.bundle_seen_ms().is_some_and(|at_ms| now_ms < at_ms + BUSY_MS)
+            || mempool.lane_load().transactions > 0
+            || self.pacemaker.is_waiting();
+        for peer in cx.peers.survey(&cx.clock, is_busy, cx.tuning.silence_ms) {
+            cx.outbox.send(Recipient::One(peer), NonVoting::Ping);
+        }
         self.time.ask(cx, safety);
         // A peer that is not read is silent, so nobody waits for it to lead, check or serve (F3).
         let known =
@@ -472,7 +481,7 @@ impl Replica {
         let had_joined = safety.has_joined();
         if joining.advance(cx, safety) {
             if safety.has_joined() && !had_joined {
-                self.pacemaker.on_joined(cx);
+                self.pacemaker.on_joined(cx.clock.now_ms);
                 certification.on_joined(cx.clock.now_ms);
             }
             joining.ask_if_behind(cx, safety, |cx| certification.is_late(cx, safety));
@@ -521,7 +530,8 @@ impl Replica {
                 && let Some(path) = self.fetcher.link(&self.cx, &mut self.safety, tip)
             {
                 path.iter().for_each(|&id| _ = self.prepare(id));
-                self.voter.vote(&self.cx, &mut self.safety, &path, self.time.agreed_ms(&self.cx));
+                let unix_ms = self.time.agreed_ms(&self.cx);
+                self.voter.vote(&mut self.cx, &mut self.safety, &path, unix_ms);
                 seen.extend(path);
             }
         }
@@ -529,12 +539,67 @@ impl Replica {
 
     /// Gathers a linked block's contents, and once they are complete begins to check them.
     fn prepare(&mut self, id: BlockId) -> bool {
+        let wanted = (id, self.pacemaker.measured_ms());
         let is_complete =
-            self.fetcher.gather(&mut self.cx, &mut self.safety, &mut self.mempool, id);
+            self.fetcher.gather(&mut self.cx, &mut self.safety, &self.mempool, wanted);
         if is_complete {
-            self.checker.begin(&mut self.cx, &mut self.safety, id);
+            self.checker.begin(&mut self.cx, &mut self.safety, id, self.mempool.is_busy());
         }
         is_complete
+    }
+
+    /// Tells the pacemaker how things stand, and does as it decides.
+    fn judge_leader(&mut self) {
+        let Self { cx, safety, mempool, voter, .. } = self;
+        let (signer, committed) = (safety.signer(), safety.committed_state());
+        // A leader that retires hands over first, as saying so would make the others time out.
+        let can_lead = is_voting(safety)
+            && !(self.is_retiring && voter.leader() != cx.me)
+            && cx.peers.heard().len() + 1 >= cx.committee.quorum()
+            && !is_backed_up(safety.writes());
+        let is_down = |&it: &MemberId| if it == cx.me { !can_lead } else { !cx.is_working(it) };
+        let seen = Observations {
+            has_joined: safety.has_joined(),
+            committed: committed.ballot.block.height,
+            due_since_ms: mempool.due_since_ms(cx.me, committed).filter(|_| is_caught_up(safety)),
+            down: cx.committee.ids().filter(is_down).collect(),
+            timed_out: safety.timed_out(),
+            has_timed_out: signer.timed_out() >= safety.view_to_give_up(),
+            // A restart in the middle of its own view leaves a leader unsure what it has proposed.
+            has_lost_own_view: voter.leader() == cx.me
+                && voter.newest().is_none()
+                && signer.voted().view == voter.view(),
+            is_disk_backed_up: is_backed_up(safety.writes()),
+        };
+        let decisions = self.pacemaker.step(&cx.clock, seen);
+        if let Some(complaint) = decisions.complaint {
+            cx.outbox.send(Recipient::All, NonVoting::Complaint(complaint));
+        }
+        if decisions.time_out {
+            safety.time_out();
+        }
+    }
+
+    /// How long work waits for this member's CPU or disk (L6).
+    fn queue_ms(&self) -> u64 {
+        let now_ms = self.cx.clock.now_ms;
+        self.checker.queue_ms(now_ms).max(self.cx.disk.queue_ms(now_ms))
+    }
+
+    /// Sends the small messages that can wait for another broadcast to travel with.
+    fn announce(&mut self) {
+        let queue_ms = self.queue_ms();
+        let Self { cx, safety, mempool, checker, pacemaker, announced, .. } = self;
+        let committed = safety.committed_state().ballot.rank();
+        checker.announce(cx);
+        mempool.repeat(cx, queue_ms);
+        mempool.announce(cx, queue_ms);
+        if committed > *announced
+            && cx.should_broadcast(pacemaker.committed_ms(), cx.tuning.bundle_ms)
+        {
+            *announced = committed;
+            cx.outbox.send(Recipient::All, NonVoting::Committed(committed));
+        }
     }
 
     fn forget_dropped_blocks(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_chain::{Ballot, Block, BlockId, ChainState, Load, View, leader};
+use larkspur_chain::{Ballot, Block, BlockId, View, leader};
 use larkspur_proof::{Committee, Digest, Height, MemberId};
 use larkspur_safety::{Safety, tally::Recent};
 
@@ -14,8 +14,8 @@ use crate::{
     sync::Fetcher,
 };
 
-/// One block for each height, and when it became known.
-type Blocks = BTreeMap<Height, (Digest, u64)>;
+/// One block for each height.
+type Blocks = BTreeMap<Height, Digest>;
 
 pub struct Voter {
     view: View,
@@ -75,43 +75,6 @@ impl Voter {
         ids(&self.endorsed).rev().chain(self.newest()).collect()
     }
 
-    /// The state after the highest block that has a QC, or else after the log.
-    pub fn state_with_qc<'a>(&self, safety: &'a Safety) -> &'a Arc<ChainState> {
-        let (tree, high) = (safety.tree(), safety.signer().high_qc().ballot.block);
-        tree.state(&high).filter(|_| high.height > tree.height()).unwrap_or(tree.root())
-    }
-
-    /// When the lowest of the leader's unsequenced proposals came.
-    pub fn oldest_unsequenced_ms(&self, safety: &Safety) -> Option<u64> {
-        self.proposals.range(safety.tree().height().next()..).next().map(|(_, (_, at_ms))| *at_ms)
-    }
-
-    /// The state after the highest block that is proposed in this view, or else has a QC.
-    pub fn newest_state<'a>(&self, safety: &'a Safety) -> &'a Arc<ChainState> {
-        let (tree, high) = (safety.tree(), safety.signer().high_qc().ballot.block);
-        let unsequenced = |id: &BlockId| id.height > tree.height();
-        let newest =
-            |blocks| ids(blocks).rev().take_while(unsequenced).find_map(|id| tree.state(&id));
-        let states = [newest(&self.proposals), newest(&self.endorsed), tree.state(&high)];
-        let higher = |a: &'a Arc<ChainState>, b: &'a Arc<ChainState>| {
-            if b.ballot.rank() > a.ballot.rank() { b } else { a }
-        };
-        states.into_iter().flatten().fold(tree.root(), higher)
-    }
-
-    /// The deadline (T6): the extra time that a leader gets for the uncertified transactions that
-    /// it has handed out beyond one full block. No other leader would get them processed sooner.
-    pub fn load_allowance_ms(&self, cx: &Context, safety: &Safety) -> u64 {
-        let certified = safety.log().certified_height();
-        let blocks = safety.tree().ancestry(self.newest_state(safety).ballot.block);
-        let loads = blocks.take_while(|(id, _)| id.height > certified);
-        let load = loads.fold(Load::default(), |sum, (_, node)| sum + node.contents().load());
-        let most = Load::BLOCK_LIMIT;
-        let percent =
-            (100 * load.transactions / most.transactions).max(100 * load.bytes / most.bytes);
-        (percent.saturating_sub(100) as u64).min(cx.tuning.timeout_ms)
-    }
-
     /// Blocks that were left out (E4): f+1 votes for a block show that the leader sent it to an
     /// honest member. A member that was left out fetches it and votes too, so a leader cannot keep
     /// some members from committing.
@@ -120,10 +83,10 @@ impl Voter {
         let is_news = ballot.view == self.view
             && height > safety.tree().height()
             && height <= safety.tree().height().plus(Safety::UNSEQUENCED_BLOCKS)
-            && self.proposals.get(&height).is_none_or(|(known, _)| *known != digest)
+            && self.proposals.get(&height).is_none_or(|known| *known != digest)
             && !self.endorsed.contains_key(&height);
         if is_news && safety.voters_for(ballot.block).len() > cx.committee.max_faulty() {
-            self.endorsed.insert(height, (digest, cx.clock.now_ms));
+            self.endorsed.insert(height, digest);
         }
     }
 
@@ -138,7 +101,7 @@ impl Voter {
     }
 
     /// Votes for each block of a linked `path` in turn, and stops at the first that cannot have a vote.
-    pub fn vote(&mut self, cx: &Context, safety: &mut Safety, path: &[BlockId], unix_ms: u64) {
+    pub fn vote(&mut self, cx: &mut Context, safety: &mut Safety, path: &[BlockId], unix_ms: u64) {
         for &id in path {
             let block = safety.tree().get(&id).expect("the path is linked").block();
             if !safety.signer().may_vote_at(block.rank()) {
@@ -160,8 +123,10 @@ impl Voter {
                 || (block.bundles.is_empty()
                     && block.round.is_none()
                     && cx.clock.passed(self.voted_ms, pace_ms));
+            let load = block.load();
             if has_room && !is_backed_up(safety.writes()) && safety.vote(id, unix_ms) {
                 self.voted_ms = cx.clock.now_ms;
+                cx.disk.on_voted(load);
             } else if !has_qc {
                 return;
             }
@@ -212,7 +177,7 @@ impl Voter {
         if is_needed && id.height > safety.tree().height() {
             safety.tree_mut().insert(block);
             if is_proposal {
-                self.proposals.insert(id.height, (id.digest, cx.clock.now_ms));
+                self.proposals.insert(id.height, id.digest);
                 self.proposed_ms = cx.clock.now_ms;
             }
         }
@@ -220,5 +185,5 @@ impl Voter {
 }
 
 fn ids(blocks: &Blocks) -> impl DoubleEndedIterator<Item = BlockId> {
-    blocks.iter().map(|(&height, &(digest, _))| BlockId { height, digest })
+    blocks.iter().map(|(&height, &digest)| BlockId { height, digest })
 }

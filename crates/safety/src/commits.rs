@@ -1,4 +1,4 @@
-//! The commit rule (V8). A QC alone is not a commit: that takes a second round of votes.
+//! The commit rule (V8, V9). A QC alone is not a commit: that takes a second round of votes.
 
 use std::collections::VecDeque;
 
@@ -15,15 +15,23 @@ const KEPT_VIEWS: usize = 4;
 
 pub struct Commits {
     quorum: usize,
+    max_faulty: usize,
     order_votes: Recent<Rank>,
+    /// The ranks of the blocks that members say they have committed.
+    claims: Recent<Rank>,
     /// The committed blocks that are not sequenced yet, oldest first.
     unsequenced: VecDeque<BlockId>,
 }
 
 impl Commits {
     pub fn new(committee: &Committee) -> Self {
-        let order_votes = Recent::new(committee.size(), KEPT_VIEWS);
-        Self { quorum: committee.quorum(), order_votes, unsequenced: VecDeque::new() }
+        Self {
+            quorum: committee.quorum(),
+            max_faulty: committee.max_faulty(),
+            order_votes: Recent::new(committee.size(), KEPT_VIEWS),
+            claims: Recent::new(committee.size(), KEPT_VIEWS),
+            unsequenced: VecDeque::new(),
+        }
     }
 
     pub fn unsequenced(&self) -> &VecDeque<BlockId> {
@@ -31,10 +39,11 @@ impl Commits {
     }
 
     pub fn add_order_vote(&mut self, from: MemberId, rank: Rank) {
-        match self.order_votes.of(from).iter_mut().find(|known| known.view == rank.view) {
-            Some(known) => known.height = known.height.max(rank.height),
-            None => self.order_votes.push(from, rank),
-        }
+        raise(&mut self.order_votes, from, rank);
+    }
+
+    pub fn add_claim(&mut self, from: MemberId, rank: Rank) {
+        raise(&mut self.claims, from, rank);
     }
 
     /// The members that have order-voted for a rank above `rank`.
@@ -43,10 +52,15 @@ impl Commits {
     }
 
     /// The greatest height that a quorum's order votes in `view` reach. A view's QCs lie on one
-    /// chain, so an order vote counts for every block below its own too.
+    /// chain, so an order vote counts for every block below its own too. Relayed commits (V9): of
+    /// f+1 members who say that they have committed that far, one has seen such a quorum.
     fn ordered_height(&self, view: View) -> Option<Height> {
-        let in_view = self.order_votes.find(|rank| rank.view == view);
-        nth_highest(in_view.map(|(_, rank)| rank.height), self.quorum)
+        let reached_by = |ranks: &Recent<Rank>, members| {
+            let in_view = ranks.find(|rank| rank.view == view);
+            nth_highest(in_view.map(|(_, rank)| rank.height), members)
+        };
+        reached_by(&self.order_votes, self.quorum)
+            .max(reached_by(&self.claims, self.max_faulty + 1))
     }
 
     /// Commit (V8): a quorum's order votes in one view commit that view's chain up to the height
@@ -82,5 +96,13 @@ impl Commits {
     /// Notes that the log has grown by `block`. False if another was committed at that height (C5).
     pub fn pass(&mut self, block: BlockId) -> bool {
         self.unsequenced.pop_front().is_none_or(|committed| committed == block)
+    }
+}
+
+/// Keeps a member's highest rank in each of its recent views.
+fn raise(ranks: &mut Recent<Rank>, from: MemberId, rank: Rank) {
+    match ranks.of(from).iter_mut().find(|known| known.view == rank.view) {
+        Some(known) => known.height = known.height.max(rank.height),
+        None => ranks.push(from, rank),
     }
 }

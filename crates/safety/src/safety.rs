@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use larkspur_chain::{
-    BlockId, Bundle, Checkpoint, Cursor, Derived, Halt, IdIndex, Log, Rank, Record, Recovered,
-    Source, Statement, UncertifiedBatch, View,
+    BlockId, Bundle, ChainState, Checkpoint, Cursor, Derived, Halt, IdIndex, Log, Rank, Record,
+    Recovered, Source, Statement, UncertifiedBatch, View,
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, Committee, Digest, Entries, Height, MemberId, MemberSet, Share,
@@ -199,6 +199,12 @@ impl Safety {
         self.commits.unsequenced()
     }
 
+    /// The state after the newest committed block.
+    pub fn committed_state(&self) -> &Arc<ChainState> {
+        let newest = self.committed().back().and_then(|id| self.tree.state(id));
+        newest.unwrap_or(self.tree.root())
+    }
+
     /// The highest certificate that a peer has shown. The log may not have reached it.
     pub fn highest_shown(&self) -> Option<&Arc<CertifiedHeader>> {
         self.certifier.highest_shown()
@@ -318,6 +324,12 @@ impl Safety {
     /// Counts a member's order vote. It is not signed, so `from` must come from the link.
     pub fn on_order_vote(&mut self, from: MemberId, rank: Rank) {
         self.commits.add_order_vote(from, rank);
+    }
+
+    /// Counts a member's word that it has committed the block of this rank (V9). It is not signed
+    /// either.
+    pub fn on_commit_claim(&mut self, from: MemberId, rank: Rank) {
+        self.commits.add_claim(from, rank);
     }
 
     /// Commits all that the order votes allow (V8).

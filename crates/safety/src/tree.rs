@@ -148,8 +148,9 @@ impl BlockTree {
         }
     }
 
-    /// Fills a block from bundles that came over their own members' links, and from a final round.
-    /// The caller vouches for both: no signature is checked here.
+    /// Fills a block from a final round, and from bundles that came over their own members' links,
+    /// to this member or to one of f+1 that have acknowledged them. The caller vouches for both: no
+    /// signature is checked here.
     pub fn fill<'a>(
         &mut self,
         id: BlockId,

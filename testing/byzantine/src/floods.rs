@@ -140,6 +140,6 @@ fn request(number: u64, status: Status, block: &Block) -> Message {
         0 => Message::ReportRequest(number.into()),
         1 => Message::BatchesRequest(Height(status.certified.0.saturating_sub(64)), u8::MAX),
         2 => Message::BlocksRequest(block.id(), Height(0)),
-        _ => Message::ContentsRequest(block.id(), (0..block.bundles.len() as u16).collect(), true),
+        _ => Message::ContentsRequest(block.id(), block.bundles.clone(), true),
     }
 }

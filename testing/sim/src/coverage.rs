@@ -31,8 +31,8 @@ listed! {
         FetchedBlock,
         /// A missing bundle was fetched.
         FetchedBundle,
-        /// An overdue lane was relayed.
-        RelayedLane,
+        /// A bundle was reported overdue.
+        OverdueBundle,
         /// A round came from a peer.
         FetchedRound,
         /// A batch was served to a peer.

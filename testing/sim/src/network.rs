@@ -19,7 +19,7 @@ listed! {
         Proposal,
         /// Votes.
         Vote,
-        /// Order votes.
+        /// Order votes, and word of commits.
         OrderVote,
         /// Timeouts.
         Timeout,
@@ -35,16 +35,19 @@ listed! {
         Fetched,
         /// Requests, pings and recovery nonces.
         Other,
+        /// Acknowledgements, and reports of overdue bundles.
+        Acknowledgement,
     }
 }
 
 impl Kind {
     pub(crate) fn of(message: &Message) -> Self {
         match message {
-            Message::Bundle(_) | Message::LaneBundles(_) => Self::Bundle,
+            Message::Bundle(_) => Self::Bundle,
+            Message::Acknowledgements(_) => Self::Acknowledgement,
             Message::Proposal(..) => Self::Proposal,
             Message::Vote(_) => Self::Vote,
-            Message::OrderVote(_) => Self::OrderVote,
+            Message::OrderVote(_) | Message::Committed(_) => Self::OrderVote,
             Message::Timeout(..) => Self::Timeout,
             Message::Complaint(_) => Self::Complaint,
             Message::Checked(..) => Self::Checked,

@@ -1,9 +1,11 @@
 //! Stories of who checks clients' signatures: rules K1 to K3.
 
+use std::collections::BTreeSet;
+
 use larkspur_proof::{Height, MemberId, MemberSet};
 use larkspur_sim::{Attack, Fault, Kind, Options, Outcome, Path, Scenario, Traffic, run};
 
-/// With 31 members, a lane falls to its own and the next 12, and the rest step in by sevens.
+/// With 31 members, a lane falls to its own and to 12 others in a row, and the rest step in by sevens.
 const SIZE: u8 = 31;
 const ASKED: u8 = 12;
 const THIRD: u8 = 7;
@@ -38,14 +40,31 @@ fn played(scenario: &Scenario) -> Outcome {
     outcome
 }
 
-/// Requires that each lane was checked by its own member, the `after` that follow it, and no other.
-fn assert_checkers(outcome: &Outcome, after: impl Fn(u8) -> u8) {
+/// A lane's own member, and then the others in the order in which they are called at a height.
+fn row(lane: u8, height: Height) -> impl Iterator<Item = u8> {
+    let other = move |nth: u64| (lane + 1 + ((10 * height.0 + nth) % 30) as u8) % SIZE;
+    [lane].into_iter().chain((0..30).map(other))
+}
+
+/// Requires that each lane was checked by its own member, the `after` that follow it in its row,
+/// and no other. In any one block, a late member may find the lane decided already.
+fn assert_checkers(outcome: &Outcome, after: impl Fn(u8, Height) -> u8) {
     for lane in 0..SIZE {
-        let nearest = (0..=after(lane)).map(|step| MemberId((lane + step) % SIZE));
         let blocks =
             outcome.checkers.range((MemberId(lane), Height(0))..(MemberId(lane), BEFORE_ROUND));
-        let checkers: MemberSet = blocks.flat_map(|(_, checkers)| checkers.iter()).collect();
-        assert_eq!(checkers, nearest.collect(), "{} checked lane {lane}", checkers.len());
+        let (mut called, mut checked) = (BTreeSet::new(), BTreeSet::new());
+        for (&(_, height), checkers) in blocks {
+            let places =
+                (0..).zip(row(lane, height)).filter(|&(_, it)| checkers.contains(MemberId(it)));
+            let (places, last) = (Vec::from_iter(places.map(|it| it.0)), after(lane, height));
+            assert!(
+                places.iter().all(|&it| it <= last),
+                "{places:?} checked lane {lane} at {height}"
+            );
+            called.extend(0..=last);
+            checked.extend(places);
+        }
+        assert!(!checked.is_empty() && checked == called, "{checked:?} checked lane {lane}");
     }
 }
 
@@ -53,7 +72,7 @@ fn assert_checkers(outcome: &Outcome, after: impl Fn(u8) -> u8) {
 fn the_word_of_f_plus_one_checkers_is_enough() {
     let mut scenario = busy(0, SIZE);
     scenario.tuning.spare_checkers = 0;
-    assert_checkers(&played(&scenario), |_| 10);
+    assert_checkers(&played(&scenario), |_, _| 10);
 }
 
 /// Each attacker forges in its own lane, and all of them say at once that every lane is good.
@@ -75,18 +94,25 @@ fn the_false_claims_of_f_checkers_are_not_enough() {
 #[test]
 fn when_every_third_checker_is_silent_only_the_nearest_third_steps_in() {
     let outcome = played(&with_silent((0..10).map(|nth| 3 * nth)));
-    assert_checkers(&outcome, |_| ASKED + THIRD);
+    assert_checkers(&outcome, |_, _| ASKED + THIRD);
 }
 
 #[test]
 fn when_f_checkers_in_a_row_are_silent_each_lane_calls_only_as_many_thirds_as_it_needs() {
-    let heard = |lane: u8, after: u8| (0..=after).filter(|step| (lane + step) % SIZE >= 10).count();
-    let enough = |lane| (ASKED..).step_by(THIRD.into()).find(|&it| heard(lane, it) > 10).unwrap();
-    assert_eq!([0, 5, 10].map(enough), [ASKED + 2 * THIRD, ASKED + THIRD, ASKED]);
+    let heard = |lane, height, after: u8| {
+        row(lane, height).take(1 + usize::from(after)).filter(|&it| it >= 10).count()
+    };
+    let enough = |lane, height| {
+        (ASKED..).step_by(THIRD.into()).find(|&it| heard(lane, height, it) > 10).unwrap()
+    };
+    assert_eq!(
+        [0, 5, 10].map(|lane| enough(lane, Height(0))),
+        [ASKED + 2 * THIRD, ASKED + THIRD, ASKED]
+    );
     assert_checkers(&played(&with_silent(0..10)), enough);
 }
 
 #[test]
 fn when_no_checker_is_heard_each_member_checks_everything() {
-    assert_checkers(&played(&with_silent(0..SIZE)), |_| SIZE - 1);
+    assert_checkers(&played(&with_silent(0..SIZE)), |_, _| SIZE - 1);
 }

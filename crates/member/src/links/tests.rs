@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use larkspur_proof::fixtures::Fixture;
-use larkspur_protocol::Rank;
+use larkspur_proof::{Signature, fixtures::Fixture};
+use larkspur_protocol::{Bundle, Cursor, Rank};
 use prometheus_client::registry::Registry;
 use tokio::{
     io::{AsyncReadExt, copy},
@@ -110,8 +110,10 @@ async fn a_vote_passes_a_stuck_bulk_transfer() {
 #[tokio::test]
 async fn a_vote_passes_bulk_messages_that_wait_for_the_replica() {
     let (caller, mut answerer, _proxy) = linked().await;
+    let empty = Bundle::new(CALLER, Cursor::default(), &[], |_| Signature([0; 64]));
+    let bulk = Message::Bundle(Arc::new(empty));
     for _ in 0..2 * link::WAITING_MESSAGES {
-        caller.links.send(Recipient::All, &Message::LaneBundles(Vec::new()));
+        caller.links.send(Recipient::All, &bulk);
     }
     let mut unhandled = Vec::new();
     while unhandled.len() < link::WAITING_MESSAGES {

@@ -22,8 +22,6 @@ pub struct Lane {
     /// `None` until this start has opened its incarnation.
     next: Option<Cursor>,
     pub sealed_ms: u64,
-    /// When a bundle was last sequenced, or the first was sent after a pause.
-    moved_ms: u64,
 }
 
 impl Lane {
@@ -37,7 +35,6 @@ impl Lane {
             sent: VecDeque::new(),
             next: None,
             sealed_ms: 0,
-            moved_ms: 0,
         }
     }
 
@@ -47,11 +44,6 @@ impl Lane {
 
     pub fn sent(&self) -> impl Iterator<Item = &Arc<Bundle>> {
         self.sent.iter()
-    }
-
-    /// Since when the lane has had a bundle out and not moved.
-    pub fn stuck_since_ms(&self) -> Option<u64> {
-        (!self.sent.is_empty()).then_some(self.moved_ms)
     }
 
     /// Takes a transaction, or hands it back if the lane is full.
@@ -97,9 +89,6 @@ impl Lane {
         };
         let count = self.waiting.iter().take_while(fits).count();
         let bundle = Arc::new(sign(cursor, &self.waiting.drain(..count).collect::<Vec<_>>()));
-        if self.sent.is_empty() {
-            self.moved_ms = clock.now_ms;
-        }
         (self.next, self.sealed_ms) = (Some(cursor.next()), clock.now_ms);
         self.waiting_load -= bundle.load();
         self.sent.push_back(bundle.clone());
@@ -107,14 +96,13 @@ impl Lane {
     }
 
     /// Lets go of the bundles that the log has passed, and returns them.
-    pub fn advance(&mut self, sequenced: Cursor, now_ms: u64) -> Vec<Arc<Bundle>> {
+    pub fn advance(&mut self, sequenced: Cursor) -> Vec<Arc<Bundle>> {
         if self.next.is_some_and(|next| next < sequenced) {
             self.reopen();
         }
         let mut passed = Vec::new();
         while let Some(bundle) = self.sent.pop_front_if(|bundle| bundle.name().cursor < sequenced) {
             self.load -= bundle.load();
-            self.moved_ms = now_ms;
             passed.push(bundle);
         }
         passed

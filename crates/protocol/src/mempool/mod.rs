@@ -1,62 +1,75 @@
 //! Everything that waits to be ordered: this member's own lane, every lane's unsequenced bundles,
 //! and the ledger's final rounds.
 
+mod availability;
 mod lane;
 mod pool;
 mod queue;
+mod queueing;
 mod window;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_chain::{Bundle, BundleRef, ChainState, Cursor, Load};
+use larkspur_chain::{Bundle, BundleRef, ChainState, Load};
 use larkspur_proof::{Committee, Inbox, MemberId, MemberSet, Round, Transaction};
 use larkspur_safety::{Appended, Authenticator, Misbehaviour, Safety};
 
-pub use self::pool::Selection;
+pub use self::pool::{OPTIMISTIC_BYTES, Selection};
 use self::{
+    availability::Word,
     lane::Lane,
-    pool::Pool,
-    window::{Progress, Window},
+    pool::{Pool, PooledLane},
+    queueing::Queueing,
+    window::Window,
 };
 use crate::{
-    Overdue, Reason, Recipient, Status,
+    Acknowledgements, Reason, Recipient, Status,
+    admission::cost,
     clock::Repeat,
     context::Context,
     lag::{is_far_behind, is_voting},
     message::NonVoting,
 };
 
+/// Optimistic proposals (L8) pause for 1 ms for each this much that had to be served, so that
+/// serving them takes at most 2 MiB a second in the long run.
+const SERVED_BYTES_PER_MS: usize = 2 << 10;
+
 pub struct Mempool {
     lane: Lane,
     pool: Pool,
     window: Window,
+    queueing: Queueing,
     /// Final rounds that the log has not absorbed, and when each came.
     inboxes: BTreeMap<Round, (Arc<Inbox>, u64)>,
     /// When any lane's bundle was last seen.
     bundle_seen_ms: Option<u64>,
-    resends: Repeat,
+    /// What this member has yet to tell the others, and since when.
+    unsent: Option<(Acknowledgements, u64)>,
+    repeats: Repeat,
+    /// Until when it proposes only available bundles (L8).
+    cautious_until_ms: u64,
 }
 
+/// Reading the state.
 impl Mempool {
     pub fn new(committee: &Committee, me: MemberId, random: u64) -> Self {
         Self {
             lane: Lane::new(Load::lane_limit(committee), random),
             pool: Pool::new(committee),
             window: Window::new(me, committee.size()),
+            queueing: Queueing::new(committee),
             inboxes: BTreeMap::new(),
             bundle_seen_ms: None,
-            resends: Repeat::default(),
+            unsent: None,
+            repeats: Repeat::default(),
+            cautious_until_ms: 0,
         }
     }
 
     /// What waits in this member's own lane.
     pub fn lane_load(&self) -> Load {
         self.lane.load()
-    }
-
-    /// When the oldest unsequenced bundle of this member's lane was sent.
-    pub fn oldest_own_ms(&self, cx: &Context) -> Option<u64> {
-        self.lane.sent().next().and(self.pool.oldest_ms(cx.me))
     }
 
     pub fn bundle_seen_ms(&self) -> Option<u64> {
@@ -68,20 +81,49 @@ impl Mempool {
         self.pool.longest_queue()
     }
 
+    /// The window, and how much of it this member's lane may hold.
+    pub fn window_and_share(&self) -> (u64, u64) {
+        (self.window.size(), self.window.own_share())
+    }
+
+    /// Whether work is queueing at a quorum.
+    pub fn is_busy(&self) -> bool {
+        self.window.is_busy()
+    }
+
     /// The bundle of this name, if it is here.
     pub fn bundle(&self, name: &BundleRef) -> Option<&Arc<Bundle>> {
-        self.pool.get(name)
+        self.pool.lanes.get(name.lane.index())?.get(name)
+    }
+
+    /// The members that have acknowledged it.
+    pub fn holders(&self, name: &BundleRef) -> MemberSet {
+        let tally =
+            self.pool.lanes.get(name.lane.index()).and_then(|it| it.availability.tally(name));
+        tally.map_or(MemberSet::default(), |tally| tally.acknowledged)
+    }
+
+    fn is_available(&self, name: &BundleRef) -> bool {
+        self.pool.lanes[name.lane.index()].availability.is_available(name)
     }
 
     pub fn inbox(&self, round: Round) -> Option<&Arc<Inbox>> {
         self.inboxes.get(&round).map(|(inbox, _)| inbox)
     }
 
-    /// When the oldest round came that the log has not absorbed.
-    pub fn oldest_inbox_ms(&self) -> Option<u64> {
-        self.inboxes.values().next().map(|(_, at_ms)| *at_ms)
+    /// Since when a leader has owed a commit after `committed`: of a due bundle (L5), or of a round.
+    pub fn due_since_ms(&self, me: MemberId, committed: &ChainState) -> Option<u64> {
+        let lanes = (0..).map(MemberId).zip(&self.pool.lanes).zip(&committed.cursors);
+        let bundles_ms = lanes.filter_map(|((id, lane), &cursor)| {
+            let tally = lane.availability.next_tally(cursor)?;
+            if id == me { tally.acknowledged_ms } else { tally.due_ms }
+        });
+        bundles_ms.chain(self.inboxes.get(&committed.round.next()).map(|(_, at_ms)| *at_ms)).min()
     }
+}
 
+/// Taking things in.
+impl Mempool {
     /// Takes clients' transactions into this member's lane, and refuses those that it cannot.
     pub fn on_submit(&mut self, cx: &mut Context, safety: &Safety, transactions: Vec<Transaction>) {
         let is_open = is_voting(safety);
@@ -113,20 +155,6 @@ impl Mempool {
         }
     }
 
-    /// Congestion window (L6): follows the committee's load, to know how much each lane may hold.
-    pub fn review_window(&mut self, cx: &Context, safety: &Safety, round_trip_ms: u64) {
-        let committed = safety.tree().height().plus(safety.committed().len() as u64);
-        let progress =
-            Progress { committed, certified: safety.log().certified_height(), round_trip_ms };
-        self.window.step(cx.clock.now_ms, &self.pool.costs(), &progress);
-        self.pool.mark_excess(&safety.tree().root().cursors, |lane| self.window.allowance(lane));
-    }
-
-    /// The window, and how much of it this member's lane may hold.
-    pub fn window_and_share(&self) -> (u64, u64) {
-        (self.window.size(), self.window.own_share())
-    }
-
     pub fn on_bundle(
         &mut self,
         cx: &mut Context,
@@ -138,8 +166,36 @@ impl Mempool {
             return cx.blame(Misbehaviour::by(from, "an empty bundle, or one of another lane"));
         }
         self.bundle_seen_ms = Some(cx.clock.now_ms);
-        if !is_far_behind(safety) {
-            self.pool.insert(bundle, &safety.tree().root().cursors, cx.clock.now_ms);
+        if !is_far_behind(safety) && is_unsequenced(safety, bundle.name()) {
+            self.pool.insert(bundle, cx.clock.now_ms);
+        }
+    }
+
+    /// Keeps a bundle that was fetched for a block, in case another block names it.
+    pub fn on_fetched(&mut self, bundle: &Arc<Bundle>) {
+        self.pool.lanes[bundle.name().lane.index()].availability.keep(bundle);
+    }
+
+    pub fn on_acknowledgements(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        from: MemberId,
+        Acknowledgements { held, overdue, queue_ms }: Acknowledgements,
+    ) {
+        let now_ms = cx.clock.now_ms;
+        self.queueing.on_reported(from, queue_ms, now_ms);
+        for name in held.into_iter().filter(|name| is_unsequenced(safety, name)) {
+            let lane = &mut self.pool.lanes[name.lane.index()];
+            if lane.availability.add(from, Word::Acknowledgement, name, now_ms)
+                && name.lane == cx.me
+                && let Some(sent_ms) = lane.arrived_ms(&name)
+            {
+                self.queueing.on_acknowledged(from, now_ms - sent_ms, now_ms);
+            }
+        }
+        for name in overdue.into_iter().filter(|name| is_unsequenced(safety, name)) {
+            self.pool.lanes[name.lane.index()].availability.add(from, Word::Report, name, now_ms);
         }
     }
 
@@ -163,179 +219,190 @@ impl Mempool {
         }
     }
 
+    /// What a peer has said counts only while its link is up (L4).
+    pub fn on_link_down(&mut self, peer: MemberId, now_ms: u64) {
+        self.pool.lanes.iter_mut().for_each(|lane| lane.availability.forget(peer, now_ms));
+        self.queueing.forget(peer);
+    }
+
     /// Whatever was sent over an earlier link may be lost.
-    pub fn on_link_up(&self, cx: &mut Context, peer: MemberId) {
+    pub fn on_link_up(&mut self, cx: &mut Context, peer: MemberId) {
+        self.on_link_down(peer, cx.clock.now_ms);
         for bundle in self.lane.sent() {
             cx.outbox.send(Recipient::One(peer), NonVoting::Bundle(bundle.clone()));
         }
+        send(cx, Recipient::One(peer), said(cx.me, self.pool.lanes.iter(), usize::MAX));
     }
 
-    /// Sends the oldest bundles of a stuck lane again, to the leader and to the members that
-    /// `may_lack` them. A member that was behind may have let them go (L5).
-    pub fn resend(
-        &mut self,
-        cx: &mut Context,
-        leader: MemberId,
-        may_lack: impl FnOnce(&Context) -> MemberSet,
-    ) {
-        let timeout_ms = cx.tuning.timeout_ms;
-        if self.lane.stuck_since_ms().is_some_and(|since_ms| cx.clock.passed(since_ms, timeout_ms))
-            && self.resends.due(&cx.clock, timeout_ms)
-        {
-            let mut peers = may_lack(cx);
-            peers.insert(leader);
-            peers.remove(cx.me);
-            let mut load = Load::default();
-            for bundle in self.lane.sent().take_while(|bundle| {
-                load += bundle.load();
-                load.fits(Load::BUNDLE_LIMIT)
-            }) {
-                for peer in peers.iter() {
-                    cx.outbox.send(Recipient::One(peer), NonVoting::Bundle(bundle.clone()));
-                }
-            }
-        }
-    }
-
-    /// The bundles for a child of `parent` (L3). `due_to` says how far f+1 members want each lane.
-    pub fn select(
-        &mut self,
-        parent: &ChainState,
-        due_to: impl Fn(MemberId) -> Cursor,
-        now_ms: u64,
-    ) -> Selection {
-        self.pool.select(&parent.cursors, due_to, now_ms)
-    }
-
-    /// The lanes whose unproposed bundles have waited so long that `is_late` accepts their arrival
-    /// (L5). Each is reported for at most one turn, which is all that a busy leader owes it.
-    pub fn overdue(
-        &mut self,
-        cx: &mut Context,
-        authenticator: &mut Authenticator,
-        proposed: &[Cursor],
-        is_late: impl Fn(&Context, u64) -> bool,
-    ) -> Vec<Overdue> {
-        let mut overdue = Vec::new();
-        for (lane, &from) in (0..).map(MemberId).zip(proposed) {
-            let late = self.pool.late_turn(lane, from, cx.clock.now_ms, |at_ms| is_late(cx, at_ms));
-            let Some(held_to) = late.last().map(|bundle| bundle.name().cursor.next()) else {
-                continue;
-            };
-            if self.pool.verify(lane, &late, authenticator) {
-                overdue.push(Overdue { lane, held_to });
-            } else {
-                self.expel(cx, lane);
-            }
-        }
-        overdue
-    }
-
-    /// How far this member holds a lane without a gap, from `from` and looking no further than `to`.
-    pub fn held_to(&self, lane: MemberId, from: Cursor, to: Cursor) -> Cursor {
-        self.pool.held_to(lane, from, to)
-    }
-
-    /// Answers a request for an overdue lane.
-    pub fn serve_lane(&self, cx: &mut Context, to: MemberId, lane: MemberId, from: Cursor) {
-        let bundles = self.pool.turn(lane, from);
-        let bytes = bundles.iter().map(|bundle| bundle.bytes().len()).sum();
-        if !bundles.is_empty() {
-            cx.answer(to, bytes, NonVoting::LaneBundles(bundles));
-        }
-    }
-
-    /// Takes such an answer, as far as it continues `lane` from `cursor`: anything else could hide
-    /// the bundles that do. The sender only relays these, so their signatures are verified.
-    pub fn on_lane_bundles(
-        &mut self,
-        safety: &mut Safety,
-        from: MemberId,
-        (lane, mut cursor): (MemberId, Cursor),
-        mut bundles: Vec<Arc<Bundle>>,
-    ) -> Result<(), Misbehaviour> {
-        let mut load = Load::default();
-        bundles.truncate(pool::TURN_BUNDLES);
-        bundles.retain(|bundle| {
-            let continues = bundle.name().lane == lane
-                && cursor.admits(bundle.name().cursor)
-                && (load + bundle.load()).fits(Load::BUNDLE_LIMIT);
-            if continues {
-                (cursor, load) = (bundle.name().cursor.next(), load + bundle.load());
-            }
-            continues
-        });
-        let is_good = safety.authenticator().all_signed(bundles.iter().map(|it| it.authorship()));
-        if is_good {
-            let sequenced = &safety.tree().root().cursors;
-            bundles.into_iter().for_each(|bundle| self.pool.insert_relayed(bundle, sequenced));
-        }
-        is_good.then_some(()).ok_or(Misbehaviour::by(from, "a relayed bundle with a bad signature"))
-    }
-
-    /// A voter that has to fetch a bundle will want its member's signature, so the leader makes
-    /// sure that it is good. Nobody else needs to, as links prove where a bundle came from.
-    pub fn only_authentic(
-        &mut self,
-        cx: &mut Context,
-        authenticator: &mut Authenticator,
-        mut bundles: Vec<Arc<Bundle>>,
-    ) -> Vec<Arc<Bundle>> {
-        if authenticator.all_signed(bundles.iter().map(|bundle| bundle.authorship())) {
-            return bundles;
-        }
-        for lane in MemberSet::from_iter(bundles.iter().map(|bundle| bundle.name().lane)).iter() {
-            let own = bundles.iter().filter(|bundle| bundle.name().lane == lane);
-            if !authenticator.all_signed(own.map(|bundle| bundle.authorship())) {
-                bundles.retain(|bundle| bundle.name().lane != lane);
-                self.expel(cx, lane);
-            }
-        }
-        bundles
-    }
-
-    /// Drops all that came from a member that sent a wrongly signed bundle.
-    fn expel(&mut self, cx: &mut Context, lane: MemberId) {
-        self.pool.expel(lane, cx.clock.now_ms);
-        cx.blame(Misbehaviour::by(lane, "a bundle with a bad signature"));
-    }
-
-    /// Distrusted lanes (L4): lanes that forged a client's signature are not proposed for a while.
+    /// Stops acknowledging lanes that forged a signature, for a while (L4).
     pub fn bar(&mut self, lanes: MemberSet, now_ms: u64) {
-        lanes.iter().for_each(|lane| self.pool.bar(lane, now_ms));
-    }
-
-    /// Notes that a block's bundle had to be fetched, unless its own member's copy has come since.
-    pub fn on_relayed(&mut self, cx: &Context, bundle: &Arc<Bundle>) {
-        if bundle.name().lane != cx.me && self.pool.get(bundle.name()).is_none() {
-            self.pool.note_fetched(*bundle.name(), cx.clock.now_ms);
-        }
-    }
-
-    /// The lanes that have lately withheld a bundle from this member.
-    pub fn withholders(&self, now_ms: u64) -> MemberSet {
-        self.pool.withholders(now_ms)
-    }
-
-    /// Distrusted lanes (L4): decides which lanes have withheld a bundle.
-    pub fn find_withholders(&mut self, cx: &Context) {
-        self.pool.judge_owed(cx.clock.now_ms, |lane, since_ms| {
-            !cx.peers.is_silent(lane) && cx.peers.is_linked_since(lane, since_ms)
-        });
+        lanes.iter().for_each(|lane| self.pool.lanes[lane.index()].bar(now_ms));
     }
 
     /// Lets go of all that the log has passed, and refuses own transactions that got no position.
     pub fn on_appended(&mut self, cx: &mut Context, safety: &Safety, appended: &Appended) {
         let state = &appended.checkpoint.state;
-        let passed = self.lane.advance(state.cursors[cx.me.index()], cx.clock.now_ms);
+        let passed = self.lane.advance(state.cursors[cx.me.index()]);
         for (exclusion, ids) in safety.log().exclusions(&passed, &appended.entries) {
             cx.outbox.refuse(exclusion.into(), ids);
         }
-        let mut sequenced = self.pool.costs();
+        let mut costs = vec![0; state.cursors.len()];
+        let block = safety.tree().get(&state.ballot.block).map(|node| node.block());
+        for name in block.iter().flat_map(|block| &block.bundles) {
+            costs[name.lane.index()] += cost(name.load);
+        }
         self.pool.advance(&state.cursors);
-        sequenced.iter_mut().zip(self.pool.costs()).for_each(|(cost, left)| *cost -= left);
-        self.window.on_sequenced(state.ballot.block.height, sequenced);
+        self.window.on_sequenced(state.ballot.block.height, costs);
         self.window.on_certified(safety.log().certified_height());
         self.inboxes.retain(|&round, _| round > state.round);
+    }
+}
+
+/// Acknowledging and reporting.
+impl Mempool {
+    /// Congestion window (L6): follows the committee's load, to know how much each lane may hold.
+    /// `queue_ms` is how long work waits for this member's CPU or disk.
+    pub fn review_window(&mut self, cx: &Context, safety: &Safety, queue_ms: u64) {
+        let now_ms = cx.clock.now_ms;
+        self.queueing.on_reported(cx.me, queue_ms, now_ms);
+        let working = cx.committee.ids().filter(|&member| cx.is_working(member)).collect();
+        let costs = Vec::from_iter(self.pool.lanes.iter().map(PooledLane::costs));
+        self.window.on_certified(safety.log().certified_height());
+        self.window.step(now_ms, &costs, self.queueing.of_quorum_ms(working, now_ms));
+    }
+
+    /// Acknowledges all that it may (L4), and reports what has waited `report_after_ms` (L5).
+    pub fn acknowledge(&mut self, cx: &Context, safety: &Safety, report_after_ms: u64) {
+        let (now_ms, sequenced) = (cx.clock.now_ms, &safety.tree().root().cursors);
+        for (id, &committed) in cx.committee.ids().zip(&safety.committed_state().cursors) {
+            let allowance = if id == cx.me { u64::MAX } else { self.window.allowance(id) };
+            while let Some(name) =
+                self.pool.acknowledge(id, (sequenced[id.index()], allowance), now_ms)
+            {
+                self.say(cx, Word::Acknowledgement, name);
+            }
+            while let Some(name) = self.pool.lanes[id.index()].availability.next_report(
+                &cx.clock,
+                committed,
+                report_after_ms,
+            ) {
+                self.say(cx, Word::Report, name);
+            }
+        }
+    }
+
+    fn say(&mut self, cx: &Context, word: Word, name: BundleRef) {
+        let now_ms = cx.clock.now_ms;
+        if self.pool.lanes[name.lane.index()].availability.add(cx.me, word, name, now_ms) {
+            let (unsent, _) = self.unsent.get_or_insert((Acknowledgements::default(), now_ms));
+            match word {
+                Word::Acknowledgement => unsent.held.push(name),
+                Word::Report => unsent.overdue.push(name),
+            }
+        }
+    }
+
+    /// Sends that with the next broadcast, or alone if none comes as soon as a bundle could.
+    pub fn announce(&mut self, cx: &mut Context, queue_ms: u64) {
+        let is_due =
+            |(_, since_ms): &mut (_, u64)| cx.should_broadcast(*since_ms, cx.tuning.bundle_ms);
+        if let Some((unsent, _)) = self.unsent.take_if(is_due) {
+            send(cx, Recipient::All, Acknowledgements { queue_ms, ..unsent });
+        }
+    }
+
+    /// Says again what it has said of the lanes that are stuck, and sends its own oldest bundles
+    /// again to those who have not acknowledged them. A member that was behind may have let them go.
+    pub fn repeat(&mut self, cx: &mut Context, queue_ms: u64) {
+        let timeout_ms = cx.tuning.timeout_ms;
+        let Some(then_ms) = cx.clock.now_ms.checked_sub(timeout_ms) else { return };
+        if !self.repeats.due(&cx.clock, timeout_ms / 2) {
+            return;
+        }
+        let stuck = self.pool.lanes.iter().filter(|lane| lane.is_stuck_since(then_ms));
+        let names = Acknowledgements::MAX_NAMES / cx.committee.size();
+        send(cx, Recipient::All, Acknowledgements { queue_ms, ..said(cx.me, stuck, names) });
+        let (own, mut load) = (&self.pool.lanes[cx.me.index()], Load::default());
+        for bundle in self.lane.sent().take_while(|bundle| {
+            load += bundle.load();
+            load.fits(Load::BUNDLE_LIMIT) && own.arrived_ms(bundle.name()) <= Some(then_ms)
+        }) {
+            let lacking = MemberSet(cx.peers.heard().0 & !self.holders(bundle.name()).0);
+            for peer in lacking.iter() {
+                cx.outbox.send(Recipient::One(peer), NonVoting::Bundle(bundle.clone()));
+            }
+        }
+    }
+}
+
+/// Leading.
+impl Mempool {
+    /// The bundles for a child of `parent` (L3, L8).
+    pub fn select(&mut self, safety: &Safety, parent: &ChainState, now_ms: u64) -> Selection {
+        let committed = &safety.committed_state().cursors;
+        let allowed_bytes = if self.cautious_until_ms <= now_ms { OPTIMISTIC_BYTES } else { 0 };
+        let out_bytes = self.pool.optimistic_bytes(committed, &parent.cursors);
+        self.pool.select(&parent.cursors, allowed_bytes.saturating_sub(out_bytes), now_ms)
+    }
+
+    /// A voter that has to fetch an optimistic bundle will want its member's signature, so the
+    /// leader makes sure that it is good. Nobody else needs to, as links prove where a bundle came from.
+    pub fn only_authentic(
+        &mut self,
+        cx: &mut Context,
+        authenticator: &mut Authenticator,
+        mut names: Vec<BundleRef>,
+    ) -> Vec<BundleRef> {
+        let optimistic = names.iter().filter(|name| !self.is_available(name));
+        let signed =
+            Vec::from_iter(optimistic.filter_map(|it| Some(self.bundle(it)?.authorship())));
+        if authenticator.all_signed(signed.iter().copied()) {
+            return names;
+        }
+        for lane in MemberSet::from_iter(signed.iter().map(|it| it.0)).iter() {
+            if !authenticator.all_signed(signed.iter().copied().filter(|it| it.0 == lane)) {
+                names.retain(|name| name.lane != lane);
+                self.pool.lanes[lane.index()].bar(cx.clock.now_ms);
+                cx.blame(Misbehaviour::by(lane, "a bundle with a bad signature"));
+            }
+        }
+        names
+    }
+
+    /// Optimistic proposals (L8): this member is serving a bundle. If too few have acknowledged it,
+    /// some lane is giving its bundles to the leader alone.
+    pub fn on_served(&mut self, cx: &Context, name: &BundleRef) {
+        if self.bundle(name).is_some() && !self.is_available(name) {
+            let pause_ms = cx.tuning.block_ms + (name.load.bytes / SERVED_BYTES_PER_MS) as u64;
+            let until_ms = self.cautious_until_ms.max(cx.clock.now_ms) + pause_ms;
+            self.cautious_until_ms = until_ms.min(cx.clock.now_ms + cx.tuning.term_ms);
+        }
+    }
+}
+
+fn is_unsequenced(safety: &Safety, name: &BundleRef) -> bool {
+    safety.tree().root().cursors.get(name.lane.index()).is_some_and(|&at| name.cursor >= at)
+}
+
+/// What this member has said of the oldest bundles of some lanes, `most` from each.
+fn said<'a>(
+    me: MemberId,
+    lanes: impl Iterator<Item = &'a PooledLane> + Clone,
+    most: usize,
+) -> Acknowledgements {
+    let names =
+        |word| lanes.clone().flat_map(move |it| it.availability.said_by(me, word).take(most));
+    let (held, overdue) = (names(Word::Acknowledgement).collect(), names(Word::Report).collect());
+    Acknowledgements { held, overdue, queue_ms: 0 }
+}
+
+/// Sends as many messages as the names need.
+fn send(cx: &mut Context, to: Recipient, mut rest: Acknowledgements) {
+    let first =
+        |names: &mut Vec<_>| names.drain(..names.len().min(Acknowledgements::MAX_NAMES)).collect();
+    while !rest.held.is_empty() || !rest.overdue.is_empty() {
+        let (held, overdue) = (first(&mut rest.held), first(&mut rest.overdue));
+        let part = Acknowledgements { held, overdue, queue_ms: rest.queue_ms };
+        cx.outbox.send(to, NonVoting::Acknowledgements(part));
     }
 }

@@ -1,6 +1,6 @@
-//! One lane's unsequenced bundles, as one member holds them.
+//! Some of one lane's unsequenced bundles, as one member holds them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeBounds, sync::Arc};
 
 use larkspur_chain::{Bundle, BundleRef, Cursor, Load};
 
@@ -9,12 +9,9 @@ use crate::limits::LANE_BUNDLES;
 pub struct Held {
     pub bundle: Arc<Bundle>,
     pub arrived_ms: u64,
-    /// Whether its member's signature has been verified. A link proves only where it came from.
-    pub is_verified: bool,
 }
 
-/// Bundles by cursor, within a bound. At the bound it loses its oldest, which only a Byzantine
-/// member, or one far behind, can notice: whatever a block needs can be fetched.
+/// Bundles by cursor.
 #[derive(Default)]
 pub struct Queue {
     bundles: BTreeMap<Cursor, Held>,
@@ -22,6 +19,9 @@ pub struct Queue {
 }
 
 impl Queue {
+    /// Twice what a member may have out: its log may be ahead of this one, or it may have restarted.
+    pub const MAX_BUNDLES: usize = 2 * LANE_BUNDLES;
+
     pub fn load(&self) -> Load {
         self.load
     }
@@ -30,46 +30,38 @@ impl Queue {
         self.bundles.len()
     }
 
-    pub fn oldest(&self) -> Option<&Held> {
-        self.bundles.values().next()
+    pub fn at(&self, cursor: Cursor) -> Option<&Held> {
+        self.bundles.get(&cursor)
     }
 
     pub fn get(&self, name: &BundleRef) -> Option<&Held> {
-        self.bundles.get(&name.cursor).filter(|held| held.bundle.name() == name)
+        self.at(name.cursor).filter(|held| held.bundle.name() == name)
     }
 
-    pub fn get_mut(&mut self, name: &BundleRef) -> Option<&mut Held> {
-        self.bundles.get_mut(&name.cursor).filter(|held| held.bundle.name() == name)
-    }
-
-    /// The bundle with which a lane at `cursor` goes on (L2).
-    pub fn next(&self, cursor: Cursor) -> Option<&Held> {
-        let (at, held) = self.bundles.range(cursor..).next()?;
-        cursor.admits(*at).then_some(held)
+    /// The names of the bundles at these cursors, in order.
+    pub fn names(&self, cursors: impl RangeBounds<Cursor>) -> impl Iterator<Item = &BundleRef> {
+        self.bundles.range(cursors).map(|(_, held)| held.bundle.name())
     }
 
     /// Adds a bundle, unless one is at its cursor already.
-    pub fn insert(&mut self, held: Held, limit: Load) {
+    pub fn insert(&mut self, held: Held) {
         let cursor = held.bundle.name().cursor;
-        if !self.bundles.contains_key(&cursor) {
+        if self.at(cursor).is_none() {
             self.load += held.bundle.load();
             self.bundles.insert(cursor, held);
         }
-        while !self.load.fits(limit) || self.bundles.len() > 2 * LANE_BUNDLES {
-            self.drop_oldest();
-        }
+    }
+
+    pub fn pop_oldest(&mut self) -> Option<Held> {
+        let (_, held) = self.bundles.pop_first()?;
+        self.load -= held.bundle.load();
+        Some(held)
     }
 
     /// Drops bundles from the oldest on, for as long as `is_stale` accepts their cursors.
     pub fn drop_while(&mut self, is_stale: impl Fn(Cursor) -> bool) {
         while self.bundles.keys().next().is_some_and(|&at| is_stale(at)) {
-            self.drop_oldest();
-        }
-    }
-
-    fn drop_oldest(&mut self) {
-        if let Some((_, held)) = self.bundles.pop_first() {
-            self.load -= held.bundle.load();
+            self.pop_oldest();
         }
     }
 }

@@ -1,294 +1,241 @@
-//! When a leader's term ends, and when to give up on it (T4, T6, T7).
+//! When to give up on a leader (T4, T6, T7).
 //!
-//! The design follows Prime and Aardvark: terms are long, and a leader keeps its term only while it
-//! performs. Every duration derives from one *deadline*. Members *complain* when it is missed, and
-//! act once f+1 do, so that at least one complaint is honest. Nothing is remembered against a
-//! leader after its view, so Byzantine members have no way to get an honest one excluded.
+//! There is one timer, as in PBFT: a member complains once some work has been due for a *deadline*.
+//! It times out once f+1 members complain, so that at least one complaint is honest. Work is due only
+//! if an honest leader can do it whatever Byzantine members do, which `docs/spec/liveness.md`
+//! proves. The pacemaker takes [`Observations`] and returns [`Decisions`], and touches nothing else.
 
-mod censorship;
 mod complaints;
+#[cfg(test)]
+mod tests;
 
-use larkspur_chain::{Cursor, View, leader};
-use larkspur_proof::{MemberId, MemberSet};
-use larkspur_safety::Safety;
+use std::sync::Arc;
 
-use self::{censorship::Censorship, complaints::Complaints};
+use larkspur_chain::{View, leader};
+use larkspur_proof::{Committee, Height, MemberId, MemberSet};
+
+use self::complaints::Complaints;
 use crate::{
-    Complaint, Recipient, clock::Repeat, context::Context, disk::is_backed_up, lag::is_caught_up,
-    mempool::Mempool, message::NonVoting, voter::Voter,
+    Complaint, Tuning,
+    clock::{Clock, Repeat},
 };
 
-/// The most by which failed views lengthen the deadline.
-const MAX_BACKOFF_MS: u64 = 5_000;
-/// How long after the last bundle a member goes on watching for silent peers.
-const BUSY_MS: u64 = 2_000;
-/// A commit takes about two round trips, and one with a bundle to fetch about three.
-const DEADLINE_ROUND_TRIPS: u64 = 5;
+/// An honest leader needs five message delays and a fetch. The fetch may take three eighths of the
+/// deadline and a round trip (L7), which makes 5.6 round trips in all.
+const DEADLINE_ROUND_TRIPS: u64 = 6;
+/// It may have to wait for an earlier QC, and then needs a vote and an order vote. The sync for each
+/// of the three may be behind another.
+const DEADLINE_SYNCS: u64 = 6;
 
 /// What the pacemaker is told of the rest of the member, at each step.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Observations {
-    /// The round trip within which a quorum answers.
-    pub round_trip_ms: u64,
-    /// When the certified log last grew.
-    pub certified_ms: u64,
-    /// Whether this member could lead now.
-    pub can_lead: bool,
+    /// Until it has joined (R5), the member only says who is down.
+    pub has_joined: bool,
+    /// The height of the newest committed block.
+    pub committed: Height,
+    /// Since when a bundle or a ledger round has been due.
+    pub due_since_ms: Option<u64>,
+    /// The members that cannot lead, perhaps this one among them.
+    pub down: MemberSet,
+    /// The members whose timeouts for the current view have come.
+    pub timed_out: MemberSet,
+    /// Whether this member has given up every view that it would give up now.
+    pub has_timed_out: bool,
+    /// Whether it leads the current view, and cannot go on with it.
+    pub has_lost_own_view: bool,
+    /// Whether another timeout would only join a queue for the disk.
+    pub is_disk_backed_up: bool,
+}
+
+/// What the member should do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Decisions {
+    /// To send to everyone.
+    pub complaint: Option<Complaint>,
+    /// Whether to sign a timeout.
+    pub time_out: bool,
 }
 
 pub struct Pacemaker {
+    committee: Arc<Committee>,
+    tuning: Tuning,
     complaints: Complaints,
-    censorship: Censorship,
-    joined_ms: u64,
-    /// The current view, and when it began.
-    view: View,
-    entered_ms: u64,
-    /// Whether this member holds that its leader should hand over now.
-    is_cut_short: bool,
-    /// Since when a quorum has said so. Only then must an honest leader have heard f+1 of them.
-    cut_short_ms: Option<u64>,
-    /// Since when something has been waiting for a certificate.
-    waiting_since_ms: Option<u64>,
     timeouts: Repeat,
-    /// The leaders whose views have failed since a term last ended in a handover.
-    failed_leaders: MemberSet,
+    joined_ms: u64,
+    /// The current view, its leader, and when it began.
+    view: View,
+    leader: MemberId,
+    entered_ms: u64,
+    /// Whether its leader is being skipped (T7).
+    is_skipping: bool,
+    /// The newest commit, and when it was seen.
+    committed: (Height, u64),
+    /// Since when the oldest work has been due, and how many views have begun since it was the oldest.
+    oldest_work: Option<(u64, usize)>,
+    /// The two parts of the deadline (T6).
+    measured_ms: u64,
     backoff_ms: u64,
+    failed_in_rotation: usize,
     failed_views: u64,
 }
 
 impl Pacemaker {
-    pub fn new(cx: &Context, view: View) -> Self {
-        Self {
-            complaints: Complaints::new(cx.committee.size()),
-            censorship: Censorship::new(cx.committee.size()),
-            joined_ms: cx.clock.now_ms,
-            view,
-            entered_ms: cx.clock.now_ms,
-            is_cut_short: false,
-            cut_short_ms: None,
-            waiting_since_ms: None,
+    pub fn new(
+        committee: Arc<Committee>,
+        me: MemberId,
+        tuning: Tuning,
+        (view, now_ms): (View, u64),
+    ) -> Self {
+        let mut pacemaker = Self {
+            complaints: Complaints::new(me, committee.size(), tuning.timeout_ms),
             timeouts: Repeat::default(),
-            failed_leaders: MemberSet::default(),
+            joined_ms: now_ms,
+            view,
+            leader: leader(&committee, view),
+            entered_ms: now_ms,
+            is_skipping: false,
+            committed: (Height(0), now_ms),
+            oldest_work: None,
+            measured_ms: 0,
             backoff_ms: 0,
+            failed_in_rotation: 0,
             failed_views: 0,
-        }
+            committee,
+            tuning,
+        };
+        pacemaker.measure(0, 0);
+        pacemaker
     }
 
     pub fn entered_ms(&self) -> u64 {
         self.entered_ms
     }
 
-    pub fn is_term_cut_short(&self) -> bool {
-        self.is_cut_short
+    pub fn committed_ms(&self) -> u64 {
+        self.committed.1
     }
 
     pub fn failed_views(&self) -> u64 {
         self.failed_views
     }
 
-    /// How far f+1 members say that a lane should have been proposed.
-    pub fn due_to(&self, lane: MemberId) -> Cursor {
-        self.censorship.due_to(lane)
+    /// Whether any work is due.
+    pub fn is_waiting(&self) -> bool {
+        self.oldest_work.is_some()
     }
 
-    /// Where the bundles begin that this member has asked for of an overdue lane.
-    pub fn fetching_from(&self, lane: MemberId) -> Option<Cursor> {
-        self.censorship.fetching_from(lane)
+    pub fn deadline_ms(&self) -> u64 {
+        self.measured_ms + self.backoff_ms
     }
 
-    /// The peers that do not report this member's lane overdue, although the member itself does.
-    pub fn may_lack_own_lane(&self, cx: &Context) -> MemberSet {
-        let lists_lane = |it: &Complaint| it.overdue.iter().any(|overdue| overdue.lane == cx.me);
-        let holders = self.complaints.by(lists_lane);
-        cx.peers
-            .heard()
-            .iter()
-            .filter(|&it| holders.contains(cx.me) && !holders.contains(it))
-            .collect()
+    /// The deadline without the backoff, which fetching goes by (L7). If that slowed down as views
+    /// failed, the deadline could never catch up with it.
+    pub fn measured_ms(&self) -> u64 {
+        self.measured_ms
     }
 
-    pub fn on_complaint(&mut self, cx: &mut Context, from: MemberId, complaint: Complaint) {
-        cx.peers.set_able(from, !complaint.down.contains(from), cx.clock.now_ms);
-        self.complaints.on_complaint(from, complaint, cx.clock.now_ms);
+    pub fn backoff_ms(&self) -> u64 {
+        self.backoff_ms
     }
 
-    pub fn on_link_up(&mut self, cx: &mut Context, peer: MemberId) {
-        self.complaints.on_link_up(cx, peer);
+    /// The deadline (T6) follows what Byzantine members cannot lengthen: a quorum's round trip, and
+    /// this member's own disk.
+    pub fn measure(&mut self, round_trip_ms: u64, sync_ms: u64) {
+        let least_ms = self.tuning.timeout_ms * 4 / 5;
+        self.measured_ms =
+            least_ms.max(DEADLINE_ROUND_TRIPS * round_trip_ms) + DEADLINE_SYNCS * sync_ms;
+    }
+
+    pub fn on_complaint(&mut self, from: MemberId, complaint: Complaint, now_ms: u64) {
+        self.complaints.on_complaint(from, complaint, now_ms);
+    }
+
+    /// Returns what to tell a peer over its new link.
+    pub fn on_link_up(&mut self, peer: MemberId) -> Complaint {
+        self.complaints.on_link_up(peer)
     }
 
     /// The member has just caught up, so the leader's time counts from now.
-    pub fn on_joined(&mut self, cx: &Context) {
-        self.joined_ms = cx.clock.now_ms;
-        self.enter_view(cx, self.view);
+    pub fn on_joined(&mut self, now_ms: u64) {
+        (self.joined_ms, self.entered_ms) = (now_ms, now_ms);
     }
 
-    pub fn enter_view(&mut self, cx: &Context, view: View) {
-        (self.view, self.entered_ms, self.cut_short_ms) = (view, cx.clock.now_ms, None);
-        self.is_cut_short = false;
-        self.censorship = Censorship::new(cx.committee.size());
-        self.timeouts = Repeat::default();
-    }
-
-    /// The deadline (T6): once more than f leaders have failed, one of them was honest, so the
-    /// deadline is too short. Byzantine members can therefore neither lengthen it, nor keep it from
-    /// growing by anything less than finishing a term.
-    pub fn on_tc(&mut self, cx: &Context, next_view: View) {
+    /// The backoff (T6): Byzantine members lead f views of a rotation, so each failure beyond that is
+    /// an honest leader's. They can neither lengthen the deadline, nor keep it from growing.
+    pub fn on_tc(&mut self) {
         self.failed_views += 1;
-        self.failed_leaders.insert(leader(&cx.committee, View(next_view.0 - 1)));
-        if self.failed_leaders.len() > cx.committee.max_faulty() {
-            self.backoff_ms = (self.backoff_ms + cx.tuning.timeout_ms / 2).min(MAX_BACKOFF_MS);
-        }
-    }
-
-    pub fn on_handover(&mut self) {
-        (self.failed_leaders, self.backoff_ms) = Default::default();
-    }
-
-    /// The deadline (T6): the deadline grows only with what Byzantine members cannot fake: a
-    /// quorum's round trip, this member's own disk, and work that the leader has really handed out.
-    fn deadline_ms(&self, cx: &Context, round_trip_ms: u64) -> u64 {
-        let least_ms = cx.tuning.timeout_ms * 4 / 5;
-        least_ms.max(DEADLINE_ROUND_TRIPS * round_trip_ms) + cx.disk_delay_ms() + self.backoff_ms
-    }
-
-    /// Judges the leader, tells the others, and times out if enough of them agree.
-    pub fn step(
-        &mut self,
-        cx: &mut Context,
-        safety: &mut Safety,
-        (voter, mempool): (&Voter, &mut Mempool),
-        seen: Observations,
-    ) {
-        let mut own = Complaint { view: self.view, ..Complaint::default() };
-        let is_down = |&member: &MemberId| !cx.is_working(member);
-        own.down = cx.committee.ids().filter(is_down).collect();
-        own.down.0 |= u128::from(!seen.can_lead) << cx.me.0;
-        let deadline_ms = self.deadline_ms(cx, seen.round_trip_ms);
-        let load_ms = voter.load_allowance_ms(cx, safety);
-        if is_caught_up(safety) {
-            self.judge_speed(cx, safety, (voter, mempool), (deadline_ms, load_ms), &mut own);
-        }
-        own.has_failed = safety.has_joined()
-            && self.has_failed(cx, safety, (voter, mempool), seen, deadline_ms + load_ms);
-        self.complaints.publish(cx, own);
-        if safety.has_joined() {
-            self.time_out_if_due(cx, safety, voter);
-        }
-    }
-
-    /// Cutting a term short (T7): a leader's term is cut short if f+1 members find it slow, or it
-    /// censors a lane (L5).
-    fn judge_speed(
-        &mut self,
-        cx: &mut Context,
-        safety: &mut Safety,
-        (voter, mempool): (&Voter, &mut Mempool),
-        (deadline_ms, load_ms): (u64, u64),
-        own: &mut Complaint,
-    ) {
-        let (view, entered_ms) = (self.view, self.entered_ms);
-        let has_waited = |cx: &Context, since_ms: u64, wait_ms: u64| {
-            cx.clock.passed(since_ms.max(entered_ms), wait_ms + load_ms)
-        };
-        // A proposal takes one round trip and one block interval, and nobody else can delay it.
-        let turnaround_ms = deadline_ms * 2 / 5 + cx.tuning.block_ms;
-        let proposed = voter.newest_state(safety).cursors.clone();
-        let with_qc = voter.state_with_qc(safety).cursors.clone();
-        let is_late = |cx: &Context, arrived_ms| has_waited(cx, arrived_ms, turnaround_ms);
-        // A proposal that gets no QC may be a decoy, so it excuses a lane only for a while.
-        let lacks_qc = |cx: &Context, arrived_ms| has_waited(cx, arrived_ms, deadline_ms * 7 / 10);
-        let without_qc = mempool.overdue(cx, safety.authenticator(), &with_qc, lacks_qc);
-        own.overdue = mempool.overdue(cx, safety.authenticator(), &proposed, is_late);
-        let is_own_lane_late = own.overdue.iter().any(|overdue| overdue.lane == cx.me);
-        own.overdue.retain(|it| without_qc.iter().all(|other| other.lane != it.lane));
-        own.overdue.extend(without_qc);
-
-        let reports = self.complaints.overdue(view);
-        let owed_since_ms = self.censorship.watch(cx, mempool, (&proposed, &with_qc), reports);
-        let slow_by = self.complaints.by(|it| it.view == view && it.is_slow).len();
-        self.is_cut_short |= slow_by > cx.committee.max_faulty()
-            || owed_since_ms.is_some_and(|since_ms| has_waited(cx, since_ms, deadline_ms * 6 / 5));
-        if slow_by >= cx.committee.quorum() {
-            self.cut_short_ms.get_or_insert(cx.clock.now_ms);
-        }
-        let unsequenced_ms = [
-            mempool.oldest_own_ms(cx),
-            mempool.oldest_inbox_ms(),
-            voter.oldest_unsequenced_ms(safety),
-        ];
-        // Once the term is cut short a member says so, as the leader may have seen fewer reports.
-        own.is_slow = self.is_cut_short
-            || is_own_lane_late
-            || unsequenced_ms.into_iter().flatten().any(|at_ms| has_waited(cx, at_ms, deadline_ms));
-    }
-
-    /// Replacing a leader (T4): a leader has failed if it lets the deadline pass with no
-    /// certificate while something waits for one, or with no handover after its term.
-    fn has_failed(
-        &mut self,
-        cx: &Context,
-        safety: &Safety,
-        (voter, mempool): (&Voter, &Mempool),
-        seen: Observations,
-        deadline_ms: u64,
-    ) -> bool {
-        let (clock, tuning) = (&cx.clock, &cx.tuning);
-        let newest = voter.newest_state(safety).ballot.block.height;
-        let is_waiting = mempool.oldest_own_ms(cx).is_some()
-            || newest > safety.log().certified_height()
-            || (safety.view_began_by_tc() && voter.newest().is_none());
-        self.waiting_since_ms = is_waiting.then(|| self.waiting_since_ms.unwrap_or(clock.now_ms));
-        // With nothing to order, a block is still due every `idle_ms`.
-        let quiet_since_ms = seen.certified_ms.max(self.entered_ms);
-        let due_ms = self.waiting_since_ms.unwrap_or(u64::MAX).min(quiet_since_ms + tuning.idle_ms);
-        let term_end_ms = self.entered_ms.saturating_add(tuning.term_ms.max(tuning.idle_ms));
-        let term_end_ms = term_end_ms.min(self.cut_short_ms.unwrap_or(u64::MAX));
-        clock.passed(due_ms.max(quiet_since_ms).min(term_end_ms), deadline_ms)
-    }
-
-    /// Replacing a leader (T4): times out when f+1 members want the leader replaced, or the leader
-    /// gives up itself. The timeout is repeated until the view ends.
-    fn time_out_if_due(&mut self, cx: &Context, safety: &mut Safety, voter: &Voter) {
-        if safety.view_to_give_up() > safety.signer().timed_out() {
-            if !self.should_time_out(cx, safety, voter) {
-                return;
+        if !self.is_skipping {
+            self.failed_in_rotation += 1;
+            if self.failed_in_rotation > self.committee.max_faulty() {
+                self.backoff_ms += self.tuning.timeout_ms / 2;
             }
+        }
+    }
+
+    pub fn enter_view(&mut self, view: View, now_ms: u64) {
+        let rotation = |view: View| view.0 / self.committee.size() as u64;
+        if rotation(view) > rotation(self.view)
+            && std::mem::take(&mut self.failed_in_rotation) <= self.committee.max_faulty()
+        {
+            self.backoff_ms /= 2;
+        }
+        (self.view, self.leader, self.entered_ms) = (view, leader(&self.committee, view), now_ms);
+        self.oldest_work.iter_mut().for_each(|(_, views)| *views += 1);
+        (self.is_skipping, self.timeouts) = Default::default();
+    }
+
+    /// Judges the leader.
+    pub fn step(&mut self, clock: &Clock, seen: Observations) -> Decisions {
+        if seen.committed > self.committed.0 {
+            self.committed = (seen.committed, clock.now_ms);
+        }
+        let has_failed = seen.has_joined && self.has_failed(clock, seen.due_since_ms);
+        let own = Complaint { failed: has_failed.then_some(self.view), down: seen.down };
+        let complaint = self.complaints.publish(clock, own);
+        let must_time_out = seen.has_joined && self.must_time_out(clock, &seen);
+        if must_time_out && !seen.has_timed_out {
             self.timeouts = Repeat::default();
         }
-        if !is_backed_up(safety.writes()) && self.timeouts.due(&cx.clock, cx.tuning.timeout_ms) {
-            safety.time_out();
-        }
+        // A timeout is repeated until the view ends.
+        let time_out = (must_time_out || (seen.has_joined && seen.has_timed_out))
+            && !seen.is_disk_backed_up
+            && self.timeouts.due(clock, self.tuning.timeout_ms);
+        Decisions { complaint, time_out }
     }
 
-    fn should_time_out(&self, cx: &Context, safety: &Safety, voter: &Voter) -> bool {
-        let (view, leader) = (self.view, voter.leader());
-        // Once an honest leader has failed, the next is no better, so skipping leaders at once
-        // would only burn through views.
-        // When a whole committee starts, the leader may simply be a moment behind this member.
-        let may_skip =
-            self.backoff_ms == 0 && cx.clock.passed(self.joined_ms, cx.tuning.silence_ms);
+    /// Replacing a leader (T4): whether work has been due for a deadline in this view. With nothing
+    /// to order, a block is still due every `idle_ms`, and a handover at the end of the term.
+    fn has_failed(&mut self, clock: &Clock, due_since_ms: Option<u64>) -> bool {
+        let Tuning { idle_ms, term_ms, .. } = self.tuning;
+        let due_ms = due_since_ms.unwrap_or(u64::MAX).min(self.committed.1 + idle_ms);
+        let same = self.oldest_work.filter(|&(since_ms, _)| since_ms == due_ms);
+        self.oldest_work = clock.passed(due_ms, 0).then(|| same.unwrap_or((due_ms, 0)));
+        let term_end_ms = self.entered_ms.saturating_add(term_ms.max(idle_ms));
+        clock.passed(due_ms.clamp(self.entered_ms, term_end_ms), self.deadline_ms())
+    }
+
+    fn must_time_out(&mut self, clock: &Clock, seen: &Observations) -> bool {
+        let may_skip = self.may_skip(clock, seen.down);
+        let is_down = may_skip && seen.down.contains(self.leader);
+        let has_resigned =
+            may_skip && (seen.has_lost_own_view || seen.timed_out.contains(self.leader));
         // Members complain in advance of a leader that is down, so it costs one message delay.
-        let is_down = may_skip && self.complaints.by(|it| it.down.contains(leader)).contains(cx.me);
-        let complainers = self
-            .complaints
-            .by(|it| (it.view == view && it.has_failed) || (is_down && it.down.contains(leader)));
-        // A restart in the middle of its own view leaves a leader unsure what it has proposed.
-        let has_resigned = match leader == cx.me {
-            true => voter.newest().is_none() && safety.signer().voted().view == view,
-            false => safety.timed_out().contains(leader),
-        };
-        MemberSet(complainers.0 | safety.timed_out().0).len() > cx.committee.max_faulty()
-            || (has_resigned && may_skip)
+        let complainers = self.complaints.by(clock.now_ms, |it| {
+            it.failed == Some(self.view) || (is_down && it.down.contains(self.leader))
+        });
+        self.is_skipping = is_down;
+        has_resigned
+            || MemberSet(complainers.0 | seen.timed_out.0).len() > self.committee.max_faulty()
     }
 
-    /// Decides which peers are silent, and pings those that it has not heard from.
-    pub fn survey_peers(&self, cx: &mut Context, safety: &Safety, mempool: &Mempool) {
-        let is_busy = mempool.bundle_seen_ms().is_some_and(|ms| cx.clock.now_ms < ms + BUSY_MS)
-            || mempool.oldest_own_ms(cx).is_some()
-            || safety.signer().timed_out() >= safety.view();
-        let silence_ms = cx.tuning.silence_ms + self.backoff_ms / 2;
-        for peer in cx.peers.survey(&cx.clock, is_busy, silence_ms) {
-            cx.outbox.send(Recipient::One(peer), NonVoting::Ping);
-        }
+    /// Skipping a leader that is down (T7). If few members are up, or a whole rotation has not done
+    /// the oldest work, the next leader is no better, and skipping would only burn through views.
+    fn may_skip(&self, clock: &Clock, down: MemberSet) -> bool {
+        let size = self.committee.size();
+        size - down.len() > self.committee.max_faulty()
+            && self.oldest_work.is_none_or(|(_, views)| views < size)
+            // When a whole committee starts, the leader may simply be a moment behind this member.
+            && clock.passed(self.joined_ms, self.tuning.silence_ms)
     }
 }

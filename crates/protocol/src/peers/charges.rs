@@ -10,9 +10,9 @@ use crate::Message;
 pub const TIMEOUT_CHECK_BYTES: usize = 32 << 10;
 /// What a new link costs: a handshake, a report, and the lane all over again.
 const LINK_BYTES: usize = 512 << 10;
-/// The most that an honest member says of one block: a proposal, a vote, an order vote, a share,
-/// and a claim for each of its four checks.
-const BLOCK_MESSAGES: usize = 8;
+/// The most that an honest member says of one block: a proposal, a vote, an order vote, its
+/// commit, a share, a claim for each of its four checks, and acknowledgements with three of those.
+const BLOCK_MESSAGES: usize = 12;
 
 impl Budgets {
     pub fn charge_for_link(&mut self, peer: MemberId) {
@@ -24,11 +24,12 @@ impl Budgets {
     pub fn charge_for(&mut self, from: MemberId, message: &Message) {
         let bytes = match message {
             Message::Bundle(bundle) | Message::FetchedBundle(_, bundle) => bundle_bytes(bundle),
-            Message::LaneBundles(bundles) => {
-                MESSAGE_BYTES + bundles.iter().map(|it| bundle_bytes(it)).sum::<usize>()
+            Message::Acknowledgements(it) => {
+                MESSAGE_BYTES + size_of_val(&it.held[..]) + size_of_val(&it.overdue[..])
             }
             Message::Vote(_)
             | Message::OrderVote(_)
+            | Message::Committed(_)
             | Message::Checked(..)
             | Message::Share(..) => MESSAGE_BYTES,
             Message::Batch(batch) => {
@@ -49,7 +50,7 @@ impl Budgets {
             self.credit(bundle.name().lane, bundle_bytes(bundle));
         }
         let names_bytes = contents.block().bundles.len() * size_of::<BundleRef>();
-        self.pay_all(BLOCK_MESSAGES * MESSAGE_BYTES + names_bytes);
+        self.pay_all(BLOCK_MESSAGES * MESSAGE_BYTES + 2 * names_bytes);
     }
 
     /// Peer budgets (F2): a view that fails pays for a timeout, and for a block that may never be

@@ -1,14 +1,15 @@
-//! Getting the blocks, bundles and rounds that this member lacks, and serving those it has.
+//! Getting the blocks, bundles and rounds that this member lacks, and serving those it has (L7).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use larkspur_chain::{Block, BlockId, Bundle, Load, leader};
+use larkspur_chain::{Block, BlockId, Bundle, BundleRef, leader};
 use larkspur_proof::{Height, Inbox, MemberId, MemberSet};
 use larkspur_safety::{BlockTree, Gap, Safety};
 
+use super::bundle_requests::{BundleRequests, Sources};
 use crate::{
     Recipient,
     clock::Clock,
@@ -18,14 +19,14 @@ use crate::{
     peers::MESSAGE_BYTES,
 };
 
-/// What is missing is usually on its way, so the first request waits this long.
+/// A block or a round that is missing is usually on its way, so the first request waits this long.
 const FIRST_REQUEST_MS: u64 = 50;
 /// How long the peers that were asked have, before more are.
 const NEXT_REQUEST_MS: u64 = 200;
 /// The most blocks in one answer.
 const ANSWER_BLOCKS: usize = 32;
 
-/// The requests so far for one thing that is missing.
+/// The requests so far for one missing block or round.
 #[derive(Clone, Copy, Debug)]
 struct Attempts {
     count: u32,
@@ -39,22 +40,19 @@ impl Attempts {
         Self { count: 0, since_ms: clock.now_ms, asked: MemberSet::default() }
     }
 
-    /// What is not urgent is asked for less and less often, as its copies may be what fills the link.
-    fn is_due(&self, clock: &Clock, first_wait_ms: u64, is_urgent: bool) -> bool {
-        let next_wait_ms =
-            NEXT_REQUEST_MS << if is_urgent { 0 } else { self.count.clamp(1, 4) - 1 };
-        clock.passed(self.since_ms, if self.count == 0 { first_wait_ms } else { next_wait_ms })
+    fn is_due(&self, clock: &Clock) -> bool {
+        clock
+            .passed(self.since_ms, if self.count == 0 { FIRST_REQUEST_MS } else { NEXT_REQUEST_MS })
     }
 
-    /// Whom to ask now (L7): one peer, or if it is urgent then two more and then four at a time,
-    /// and nobody again until all have been asked.
-    /// They are taken from the `likely` holders first, the likeliest first.
-    fn next_peers(&mut self, cx: &mut Context, likely: &[MemberSet], is_urgent: bool) -> MemberSet {
+    /// Whom to ask now: one peer, then two more and then four at a time, and nobody again until all
+    /// have been asked. They are taken from the `likely` holders first, the likeliest first.
+    fn next_peers(&mut self, cx: &mut Context, likely: &[MemberSet]) -> MemberSet {
         let (heard, mut peers) = (cx.peers.heard(), MemberSet::default());
         if heard.0 & !self.asked.0 == 0 {
             self.asked = MemberSet::default();
         }
-        for _ in 0..if is_urgent { 1 << self.count.min(2) } else { 1 } {
+        for _ in 0..1 << self.count.min(2) {
             let mut fresh = likely.iter().chain([&heard]).map(|it| it.0 & heard.0 & !self.asked.0);
             let fresh = MemberSet(fresh.find(|&members| members != 0).unwrap_or(0));
             let Some(peer) = pick(&mut cx.rng, fresh) else { break };
@@ -67,19 +65,23 @@ impl Attempts {
     }
 }
 
-#[derive(Default)]
 pub struct Fetcher {
     /// Blocks being fetched, each with whether the current step has missed it.
     missing_blocks: BTreeMap<BlockId, (Attempts, bool)>,
-    /// Blocks that were found to lack a bundle or a round.
-    incomplete: BTreeMap<BlockId, Attempts>,
-    /// The peers that have asked for any of a block's contents.
-    asked_by: BTreeMap<BlockId, MemberSet>,
-    /// Who last served a missing bundle.
-    last_server: Option<MemberId>,
+    /// Blocks that were found to lack their round.
+    missing_rounds: BTreeMap<BlockId, Attempts>,
+    bundles: BundleRequests,
 }
 
 impl Fetcher {
+    pub fn new(size: usize) -> Self {
+        Self {
+            missing_blocks: BTreeMap::new(),
+            missing_rounds: BTreeMap::new(),
+            bundles: BundleRequests::new(size),
+        }
+    }
+
     pub fn missing_blocks(&self) -> usize {
         self.missing_blocks.len()
     }
@@ -107,13 +109,14 @@ impl Fetcher {
         path.ok()
     }
 
-    /// Asks for the blocks that this step missed, and forgets those that it did not.
-    pub fn request_blocks(&mut self, cx: &mut Context, safety: &Safety, leader: MemberId) {
+    /// Asks for the blocks that this step missed, and forgets all that it did not miss.
+    pub fn end_step(&mut self, cx: &mut Context, safety: &Safety, leader: MemberId) {
+        self.bundles.end_step();
         self.missing_blocks.retain(|_, (_, missed)| std::mem::take(missed));
         for (&id, (attempts, _)) in &mut self.missing_blocks {
-            if attempts.is_due(&cx.clock, FIRST_REQUEST_MS, true) {
+            if attempts.is_due(&cx.clock) {
                 let likely = [safety.voters_for(id), MemberSet::from_iter([leader])];
-                for peer in attempts.next_peers(cx, &likely, true).iter() {
+                for peer in attempts.next_peers(cx, &likely).iter() {
                     let request = NonVoting::BlocksRequest(id, safety.tree().height());
                     cx.outbox.send(Recipient::One(peer), request);
                 }
@@ -136,12 +139,13 @@ impl Fetcher {
     }
 
     /// Completes a linked block from the mempool, asks for the rest, and says whether it is complete.
+    /// Call it for older blocks first.
     pub fn gather(
         &mut self,
         cx: &mut Context,
         safety: &mut Safety,
-        mempool: &mut Mempool,
-        id: BlockId,
+        mempool: &Mempool,
+        (id, deadline_ms): (BlockId, u64),
     ) -> bool {
         let is_complete =
             |tree: &BlockTree| tree.get(&id).expect("it is linked").contents().is_complete();
@@ -149,102 +153,107 @@ impl Fetcher {
             let round = safety.tree().state(&id).expect("it is linked").round;
             safety.tree_mut().fill(id, |name| mempool.bundle(name), mempool.inbox(round));
         }
-        if !is_complete(safety.tree()) {
-            let unheard = !cx.peers.heard().0 & !(1 << cx.me.0);
-            let withholders = MemberSet(mempool.withholders(cx.clock.now_ms).0 | unheard);
-            self.request_contents(cx, safety, id, withholders);
-            return false;
+        if is_complete(safety.tree()) {
+            safety.authenticate(id);
+            return true;
         }
-        let relayed = safety.authenticate(id);
-        if id.height > safety.highest_shown_height() {
-            relayed.iter().for_each(|bundle| mempool.on_relayed(cx, bundle));
-        }
-        true
+        self.request_bundles(cx, safety, mempool, (id, deadline_ms));
+        self.request_round(cx, safety, id);
+        false
     }
 
-    /// A bundle of the `withholders` will not come by itself, so it is asked for at once.
-    fn request_contents(
+    fn request_bundles(
         &mut self,
         cx: &mut Context,
         safety: &Safety,
-        id: BlockId,
-        withholders: MemberSet,
+        mempool: &Mempool,
+        (id, deadline_ms): (BlockId, u64),
     ) {
         let contents = safety.tree().get(&id).expect("it is linked").contents();
-        let is_withheld =
-            |&place: &usize| withholders.contains(contents.block().bundles[place].lane);
-        let is_on_its_way = !contents.empty_places().iter().any(is_withheld);
-        // Only the oldest incomplete block of a chain holds the log up.
-        let tree = safety.tree();
-        let mut ancestors =
-            tree.ancestry(id).skip(1).take_while(|(id, _)| id.height > tree.height());
-        let is_urgent = ancestors.all(|(_, node)| node.contents().is_complete());
-        let attempts = self.incomplete.entry(id).or_insert(Attempts::none(&cx.clock));
-        let first_wait_ms = if is_on_its_way { FIRST_REQUEST_MS } else { 0 };
-        if !attempts.is_due(&cx.clock, first_wait_ms, is_urgent) {
-            return;
+        let (block, heard) = (contents.block(), cx.peers.heard());
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        for name in contents.empty_places().into_iter().map(|place| block.bundles[place]) {
+            let sources = || {
+                let mut holders = MemberSet(mempool.holders(&name).0 | safety.voters_for(id).0);
+                // If so few hold it, it is optimistic, and its leader answers for it (L8).
+                if holders.len() <= cx.committee.max_faulty() {
+                    holders = [leader(&cx.committee, block.view)].into_iter().collect();
+                }
+                Sources { holders, likely: safety.signer().high_qc().signers }
+            };
+            let asked = self.bundles.want(&cx.clock, (name, deadline_ms), (cx.me, heard), sources);
+            asked.into_iter().for_each(|peer| requests.entry(peer).or_default().push(name));
         }
-        // A block's voters hold all of it. So does its leader, unless it is Byzantine.
-        let voters = safety.voters_for(id);
-        let leader = MemberSet::from_iter([leader(&cx.committee, contents.block().view)]);
-        // Blocks are sequenced in order, so asking at random would let Byzantine members delay
-        // nearly all of them.
-        let proven = MemberSet::from_iter(self.last_server);
-        let high = safety.signer().high_qc();
-        let later_voters =
-            if id.height <= high.ballot.block.height { high.signers } else { leader };
-        let likely = [voters.intersection(proven), voters, leader, proven, later_voters];
-        for peer in attempts.next_peers(cx, &likely, is_urgent).iter() {
-            let places: Vec<_> = contents.empty_places().iter().map(|&it| it as u16).collect();
-            let bytes = Load::BLOCK_LIMIT.bytes.min(places.len() * Load::BUNDLE_LIMIT.bytes);
-            let inbox_bytes = if contents.lacks_inbox() { Inbox::MAX_BYTES } else { 0 };
-            cx.budgets.credit(peer, bytes + inbox_bytes + places.len() * MESSAGE_BYTES);
-            let request = NonVoting::ContentsRequest(id, places, contents.lacks_inbox());
-            cx.outbox.send(Recipient::One(peer), request);
+        for (peer, names) in requests {
+            cx.budgets.credit(peer, names.iter().map(|it| it.load.bytes + 2 * MESSAGE_BYTES).sum());
+            cx.outbox.send(Recipient::One(peer), NonVoting::ContentsRequest(id, names, false));
         }
     }
 
-    pub fn serve_contents(
-        &mut self,
-        cx: &mut Context,
-        tree: &BlockTree,
-        from: MemberId,
-        (id, places, wants_inbox): (BlockId, &[u16], bool),
-    ) {
-        let Some(contents) = tree.get(&id).map(|node| node.contents()) else { return };
-        let asked_by = self.asked_by.entry(id).or_default();
-        let is_repeat = asked_by.contains(from);
-        asked_by.insert(from);
-        let inbox = contents.inbox().filter(|_| wants_inbox).map(|inbox| {
-            let bytes = inbox.entries.transactions().iter().map(|tx| tx.bytes().len()).sum();
-            (bytes, NonVoting::FetchedInbox(inbox.clone()))
-        });
-        let places = BTreeSet::from_iter(places.iter().take(contents.block().bundles.len()));
-        let bundles = places.into_iter().filter_map(|&place| contents.bundle(place.into()));
-        let bundles = bundles.map(|it| (it.load().bytes, NonVoting::FetchedBundle(id, it.clone())));
-        for (bytes, message) in inbox.into_iter().chain(bundles) {
-            // An honest member may lack any block, but seldom asks one peer for it twice (F1).
-            if !is_repeat || cx.budgets.afford(from, MESSAGE_BYTES + bytes) {
-                cx.answer(from, bytes, message);
+    fn request_round(&mut self, cx: &mut Context, safety: &Safety, id: BlockId) {
+        let contents = safety.tree().get(&id).expect("it is linked").contents();
+        if !contents.lacks_inbox() {
+            return;
+        }
+        let attempts = self.missing_rounds.entry(id).or_insert(Attempts::none(&cx.clock));
+        if attempts.is_due(&cx.clock) {
+            let leader = [leader(&cx.committee, contents.block().view)].into_iter().collect();
+            for peer in attempts.next_peers(cx, &[safety.voters_for(id), leader]).iter() {
+                cx.budgets.credit(peer, Inbox::MAX_BYTES);
+                cx.outbox.send(Recipient::One(peer), NonVoting::ContentsRequest(id, vec![], true));
             }
         }
     }
 
+    /// A lane's own member has sent a bundle, so its next one is probably on its way too.
+    pub fn on_direct_bundle(&mut self, lane: MemberId) {
+        self.bundles.on_direct(lane);
+    }
+
+    /// Takes a bundle that was asked for. If f+1 members have acknowledged it, an honest one had it
+    /// from its lane's own member. Otherwise that member's signature must show so (V7).
     pub fn on_bundle(
         &mut self,
-        tree: &mut BlockTree,
+        cx: &Context,
+        (tree, mempool): (&mut BlockTree, &mut Mempool),
         from: MemberId,
-        id: BlockId,
-        bundle: &Arc<Bundle>,
+        (id, bundle): (BlockId, &Arc<Bundle>),
     ) {
-        if self.incomplete.contains_key(&id) && tree.fill_relayed(id, bundle) {
-            self.last_server = Some(from);
+        if !self.bundles.on_fetched(from, bundle.name(), cx.clock.now_ms) {
+            return;
+        }
+        mempool.on_fetched(bundle);
+        if mempool.holders(bundle.name()).len() > cx.committee.max_faulty() {
+            tree.fill(id, |name| (name == bundle.name()).then_some(bundle), None);
+        } else {
+            tree.fill_relayed(id, bundle);
         }
     }
 
     pub fn forget_dropped_blocks(&mut self, tree: &BlockTree) {
-        self.incomplete.retain(|id, _| tree.get(id).is_some());
-        self.asked_by.retain(|id, _| tree.get(id).is_some());
+        self.missing_rounds.retain(|id, _| tree.get(id).is_some());
+    }
+}
+
+/// Answers a request for a block's contents, from that block or from the mempool.
+pub fn serve_contents(
+    cx: &mut Context,
+    (tree, mempool): (&BlockTree, &mut Mempool),
+    to: MemberId,
+    (id, names, wants_inbox): (BlockId, Vec<BundleRef>, bool),
+) {
+    let contents = tree.get(&id).map(|node| node.contents());
+    if let Some(inbox) = contents.and_then(|it| it.inbox()).filter(|_| wants_inbox) {
+        let bytes = inbox.entries.transactions().iter().map(|tx| tx.bytes().len()).sum();
+        cx.answer(to, bytes, NonVoting::FetchedInbox(inbox.clone()));
+    }
+    let mut names = BTreeSet::from_iter(names);
+    let in_block = contents.iter().flat_map(|it| it.bundles()).filter(|it| names.remove(it.name()));
+    let mut bundles = Vec::from_iter(in_block.cloned());
+    bundles.extend(names.iter().filter_map(|name| mempool.bundle(name)).cloned());
+    for bundle in bundles {
+        mempool.on_served(cx, bundle.name());
+        cx.answer(to, bundle.load().bytes, NonVoting::FetchedBundle(id, bundle));
     }
 }
 

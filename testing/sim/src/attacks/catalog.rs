@@ -131,10 +131,10 @@ impl Attack {
             Self::MuteLeader => vec![Box::new(leaders::MuteLeader)],
             Self::SplitLastBlock => vec![Box::new(rotation::SplitLastBlock)],
             Self::StarveMembers => vec![Box::new(rotation::StarveMembers)],
-            Self::FalseComplaints => vec![Box::new(rotation::FalseComplaints)],
+            Self::FalseComplaints => vec![Box::<rotation::FalseComplaints>::default()],
             Self::PartialBundles => vec![
                 Box::<rotation::PartialBundles>::default(),
-                Box::new(rotation::FalseComplaints),
+                Box::<rotation::FalseComplaints>::default(),
             ],
             Self::InflateDeadline => {
                 vec![Box::new(rotation::SlowAnswers), Box::new(leaders::MuteLeader)]

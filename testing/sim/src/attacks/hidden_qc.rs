@@ -58,8 +58,7 @@ impl Behavior for HiddenQc {
         let view = self.quorums.view;
         let next_leader = context.leader(view.next());
         let victims = context.honest.iter().filter(|&member| member != next_leader);
-        let complaint =
-            Message::Complaint(Complaint { view, has_failed: true, ..Default::default() });
+        let complaint = Message::Complaint(Complaint { failed: Some(view), ..Default::default() });
         let victims = victims.take(context.attackers().len());
         context.messages.extend(victims.map(|to| (to, complaint.clone())));
     }

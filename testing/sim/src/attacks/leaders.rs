@@ -203,10 +203,14 @@ pub struct CensorLanes;
 
 impl Behavior for CensorLanes {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
-        let Event::Message(from, Message::Bundle(_) | Message::RecoveryNonce(_)) = event else {
-            return true;
-        };
-        !context.victims.contains(*from)
+        match event {
+            Event::Message(from, Message::Bundle(_) | Message::RecoveryNonce(_)) => {
+                !context.victims.contains(*from)
+            }
+            // Its replica would propose the victims' bundles by name.
+            Event::Message(_, Message::Acknowledgements(_)) => false,
+            _ => true,
+        }
     }
 }
 

@@ -21,7 +21,8 @@ use larkspur_proof::{
     Committee, MemberId, MemberSet, Signature, Transaction, TransactionDraft, Via,
 };
 use larkspur_protocol::{
-    Complaint, Cursor, Event, Message, Overdue, Sign, Statement, Status, Tuning, View, leader,
+    Acknowledgements, BundleRef, Complaint, Event, Message, Sign, Statement, Status, Tuning, View,
+    leader,
 };
 
 pub use self::catalog::Attack;
@@ -89,10 +90,10 @@ impl Context {
         self.delayed.entry(self.unix_ms + delay_ms).or_default().push((to, message));
     }
 
-    /// A claim to hold all that any lane can ever send.
-    fn every_lane_overdue(&self) -> Vec<Overdue> {
-        let held_to = Cursor { incarnation: u64::MAX, sequence: 0 };
-        self.committee.ids().map(|lane| Overdue { lane, held_to }).collect()
+    /// Acknowledges these bundles and reports them overdue, whether or not it holds them.
+    fn vouch_for(names: Vec<BundleRef>) -> Message {
+        let (held, overdue) = (names.clone(), names);
+        Message::Acknowledgements(Acknowledgements { held, overdue, queue_ms: u64::MAX })
     }
 
     /// Tells a member that this one is down.

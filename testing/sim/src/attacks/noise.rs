@@ -169,7 +169,11 @@ impl MessageSpam {
             1 => Message::ReportRequest(0),
             2 => Message::BatchesRequest(height, u8::MAX),
             3 => Message::BlocksRequest(self.proposal.as_ref()?.0.id(), Height(0)),
-            4 => Message::ContentsRequest(self.proposal.as_ref()?.0.id(), vec![0, 0, 9_999], true),
+            4 => {
+                let block = &self.proposal.as_ref()?.0;
+                let names = [&block.bundles[..], &block.bundles, &[Default::default()]].concat();
+                Message::ContentsRequest(block.id(), names, true)
+            }
             5 => Message::OrderVote(Rank { view, height }),
             6 => Message::Checked(block, MemberSet(u128::MAX)),
             7 => Message::Share(height, block.digest, context.keys.share(&block.digest)),

@@ -42,9 +42,9 @@ listed! {
         SendUnable,
         /// Answers with a complaint that the leader has failed.
         SendFailed,
-        /// Answers with a complaint that the leader is slow.
-        SendSlow,
-        /// Answers with a complaint that every lane is overdue.
+        /// Answers that it has committed the block of the highest QC that it can assemble.
+        SendCommitted,
+        /// Answers that it holds the bundles which the message names, and that they are overdue.
         SendOverdue,
         /// Answers with a complaint that every honest member is down.
         SendDown,
@@ -190,7 +190,7 @@ impl Policy {
 
     fn answer(&self, context: &Context, action: Action, received: &Message) -> Option<Message> {
         let (view, qc) = (self.quorums.view, self.quorums.highest_qc());
-        let none = Complaint { view, ..Complaint::default() };
+        let none = Complaint::default();
         Some(match (action, received) {
             (Action::EchoVote, Message::Vote(vote)) => Message::Vote(context.vote(vote.ballot)),
             (Action::SendOrderVote, _) => Message::OrderVote(qc.ballot.rank()),
@@ -199,13 +199,26 @@ impl Policy {
             (Action::SendQc, _) => report_of(Progress { qc, tc: None }),
             (Action::SendTc, _) => report_of(self.quorums.tc(context)?),
             (Action::SendUnable, _) => context.cannot_lead(),
-            (Action::SendFailed, _) => Message::Complaint(Complaint { has_failed: true, ..none }),
-            (Action::SendSlow, _) => Message::Complaint(Complaint { is_slow: true, ..none }),
-            (Action::SendOverdue, _) => {
-                Message::Complaint(Complaint { overdue: context.every_lane_overdue(), ..none })
+            (Action::SendFailed, _) => Message::Complaint(Complaint { failed: Some(view), ..none }),
+            (Action::SendCommitted, _) => Message::Committed(qc.ballot.rank()),
+            (Action::SendOverdue, Message::Bundle(bundle)) => {
+                Context::vouch_for(vec![*bundle.name()])
+            }
+            (Action::SendOverdue, Message::Proposal(block, _)) => {
+                Context::vouch_for(block.bundles.clone())
+            }
+            (Action::SendOverdue, Message::Acknowledgements(it)) => {
+                Context::vouch_for(it.held.clone())
             }
             (Action::SendDown, _) => Message::Complaint(Complaint { down: context.honest, ..none }),
-            (Action::Withhold | Action::Delay | Action::Ignore | Action::EchoVote, _) => {
+            (
+                Action::Withhold
+                | Action::Delay
+                | Action::Ignore
+                | Action::EchoVote
+                | Action::SendOverdue,
+                _,
+            ) => {
                 return None;
             }
         })

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use larkspur_proof::{Digest, MemberId};
+use larkspur_proof::MemberId;
 use larkspur_protocol::{
-    Bundle, BundleRef, Complaint, Cursor, Event, Message, Overdue, Status, View, interleave,
+    Bundle, BundleRef, Complaint, Cursor, Event, Message, Status, View, interleave,
 };
 
 use super::{Behavior, Context};
@@ -19,7 +19,7 @@ impl Behavior for Decoy {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         match event {
             Event::Message(from, Message::Bundle(_)) => context.honest.iter().next() != Some(*from),
-            Event::Message(_, Message::LaneBundles(_) | Message::Complaint(_)) => false,
+            Event::Message(_, Message::Acknowledgements(_) | Message::Complaint(_)) => false,
             _ => true,
         }
     }
@@ -40,7 +40,7 @@ impl Behavior for Decoy {
                 let (height, block) = (block.id().height, Arc::make_mut(block));
                 let cursor = Cursor { incarnation: u64::MAX, sequence: 0 };
                 let lane = context.honest.iter().next()?;
-                block.bundles.push(BundleRef { lane, cursor, digest: Digest::ZERO });
+                block.bundles.push(BundleRef { lane, cursor, ..BundleRef::default() });
                 block.bundles = interleave(&context.committee, height, &block.bundles);
             }
             _ => {}
@@ -49,18 +49,22 @@ impl Behavior for Decoy {
     }
 }
 
-/// Keeps its bundle from each honest leader, relays junk to that leader in its place, and reports
-/// it overdue to one member only. It always complains that an honest leader has failed.
+/// Keeps its bundle from each honest leader, acknowledges junk to that leader in its place, and
+/// vouches for the bundle to one member only. It always complains that an honest leader has failed.
 #[derive(Default)]
 pub struct SelectiveReports {
     seen: (View, u64),
     attacked: View,
+    /// The bundle that it last kept from a leader.
+    kept: Vec<BundleRef>,
 }
 
 impl Behavior for SelectiveReports {
     fn on_send(&mut self, _: &mut Context, _: MemberId, sent: Message) -> Option<Message> {
-        let is_kept =
-            matches!(sent, Message::Complaint(_) | Message::Bundle(_) | Message::LaneBundles(_));
+        let is_kept = matches!(
+            sent,
+            Message::Complaint(_) | Message::Bundle(_) | Message::Acknowledgements(_)
+        );
         (!is_kept).then_some(sent)
     }
 
@@ -88,20 +92,13 @@ impl Behavior for SelectiveReports {
             context
                 .messages
                 .extend(followers.iter().map(|&to| (to, Message::Bundle(real.clone()))));
+            self.kept = vec![*real.name()];
             for step in 0..400 {
-                context.send_after(
-                    150 + 5 * step,
-                    leader,
-                    Message::LaneBundles(vec![junk.clone()]),
-                );
+                context.send_after(150 + 5 * step, leader, Context::vouch_for(vec![*junk.name()]));
             }
         }
-        for to in context.honest.iter() {
-            let held_to = Cursor { incarnation: u64::MAX, sequence: 0 };
-            let overdue =
-                Vec::from_iter((to == followers[0]).then_some(Overdue { lane: me, held_to }));
-            let complaint = Complaint { view, has_failed: true, overdue, ..Default::default() };
-            context.messages.push((to, Message::Complaint(complaint)));
-        }
+        context.messages.push((followers[0], Context::vouch_for(self.kept.clone())));
+        context
+            .broadcast(&Message::Complaint(Complaint { failed: Some(view), ..Default::default() }));
     }
 }

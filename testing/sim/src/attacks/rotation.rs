@@ -1,9 +1,9 @@
 //! Attacks on the pacemaker: through a view's last block, and through complaints.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use larkspur_proof::MemberId;
-use larkspur_protocol::{Complaint, Event, Message, Status, View, leader};
+use larkspur_protocol::{BundleRef, Complaint, Event, Message, Status, View, leader};
 
 use super::{Behavior, Context};
 
@@ -47,22 +47,35 @@ impl Behavior for StarveMembers {
 }
 
 /// Makes every complaint that there is, against honest members only.
-pub struct FalseComplaints;
+#[derive(Default)]
+pub struct FalseComplaints {
+    leader: Option<MemberId>,
+    reported: BTreeSet<BundleRef>,
+}
 
 impl Behavior for FalseComplaints {
+    /// Reports every bundle overdue as soon as an honest member has it, to all but the leader.
+    fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
+        if let Event::Message(from, Message::Acknowledgements(said)) = event
+            && context.honest.contains(*from)
+        {
+            let news =
+                Vec::from_iter(said.held.iter().copied().filter(|it| self.reported.insert(*it)));
+            let followers =
+                context.honest.iter().filter(|&it| Some(it) != self.leader && !news.is_empty());
+            context.messages.extend(followers.map(|to| (to, Context::vouch_for(news.clone()))));
+        }
+        true
+    }
+
     fn on_send(&mut self, _: &mut Context, _: MemberId, message: Message) -> Option<Message> {
         (!matches!(message, Message::Complaint(_))).then_some(message)
     }
 
     fn on_tick(&mut self, context: &mut Context, status: Status) {
-        let is_honest = context.honest.contains(status.leader);
-        context.broadcast(&Message::Complaint(Complaint {
-            view: status.view,
-            has_failed: is_honest,
-            is_slow: is_honest,
-            overdue: context.every_lane_overdue(),
-            down: context.honest,
-        }));
+        self.leader = Some(status.leader);
+        let failed = context.honest.contains(status.leader).then_some(status.view);
+        context.broadcast(&Message::Complaint(Complaint { failed, down: context.honest }));
     }
 }
 
@@ -79,7 +92,8 @@ impl Behavior for PartialBundles {
         let mut holders = followers.take(context.committee.max_faulty() + 1);
         match sent {
             Message::Bundle(_) => holders.any(|member| member == to).then_some(sent),
-            Message::LaneBundles(_) | Message::FetchedBundle(..) => None,
+            Message::FetchedBundle(..) => None,
+            Message::Acknowledgements(_) if Some(to) == self.leader => None,
             _ => Some(sent),
         }
     }

@@ -169,7 +169,9 @@ impl Host {
                 coverage.note_if(is_new && process.incarnations.len() > 1, Path::LaneReopened);
             }
             Message::Blocks(..) => coverage.note(Path::FetchedBlock),
-            Message::LaneBundles(_) => coverage.note(Path::RelayedLane),
+            Message::Acknowledgements(it) => {
+                coverage.note_if(!it.overdue.is_empty(), Path::OverdueBundle)
+            }
             Message::FetchedBundle(..) => coverage.note(Path::FetchedBundle),
             Message::FetchedInbox(_) => coverage.note(Path::FetchedRound),
             Message::Batch(_) => coverage.note(Path::ServedBatch),

@@ -63,14 +63,22 @@ impl fmt::Display for Brief<'_> {
             }
             Message::BlocksRequest(id, above) => write!(f, "wants {} above {above}", block(*id)),
             Message::Blocks(blocks, _) => write!(f, "{} fetched blocks", blocks.len()),
-            Message::ContentsRequest(id, places, round) => {
-                write!(f, "wants of {} {places:?}, round {round}", block(*id))
+            Message::ContentsRequest(id, bundles, round) => {
+                write!(f, "wants of {} {:?}, round {round}", block(*id), names(bundles))
             }
-            Message::LaneBundles(bundles) => write!(f, "{} relayed bundles", bundles.len()),
+            Message::Acknowledgements(it) => {
+                write!(f, "holds {:?}, overdue {:?}", names(&it.held), names(&it.overdue))
+            }
+            Message::Committed(committed) => write!(f, "committed {}", rank(*committed)),
             Message::FetchedBundle(id, _) => write!(f, "fetched bundle of {}", block(*id)),
             Message::FetchedInbox(inbox) => write!(f, "fetched round {}", inbox.round.header.round),
             Message::Batch(batch) => write!(f, "batch {}", batch.header().height),
             other => write!(f, "{other:?}"),
         }
     }
+}
+
+/// Each bundle's lane and sequence.
+fn names(bundles: &[larkspur_protocol::BundleRef]) -> Vec<(u8, u64)> {
+    bundles.iter().map(|name| (name.lane.0, name.cursor.sequence)).collect()
 }

@@ -1,0 +1,174 @@
+//! Who has acknowledged and reported one lane's bundles, and so which are available and due (L5).
+//!
+//! Byzantine members can show their acknowledgements to some members only. So that one member sees
+//! a quorum of them says nothing against the leader, which may see just f+1, and cannot tell those
+//! from f false ones and its own. A second step settles it, as in Bracha's reliable broadcast:
+//! members *report* that they have seen a quorum. If any member sees a quorum of reports, the leader
+//! sees f+1, and one of those is honest. No bundle has to move for that.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use larkspur_chain::{Bundle, BundleRef, Cursor};
+use larkspur_proof::{Committee, MemberId, MemberSet};
+
+use super::queue::Queue;
+use crate::clock::Clock;
+
+/// What a member can say of a bundle.
+#[derive(Clone, Copy)]
+pub enum Word {
+    Acknowledgement,
+    Report,
+}
+
+/// All that has been said of one bundle.
+#[derive(Default)]
+pub struct Tally {
+    pub acknowledged: MemberSet,
+    pub reported: MemberSet,
+    /// Since when a quorum has acknowledged it.
+    pub acknowledged_ms: Option<u64>,
+    /// Since when a quorum has reported it too.
+    pub due_ms: Option<u64>,
+    /// Who named it first.
+    named_by: MemberId,
+    /// The bundle, if it was available and had to be fetched. It outlives the view that named it.
+    pub fetched: Option<Arc<Bundle>>,
+}
+
+pub struct Availability {
+    quorum: usize,
+    max_faulty: usize,
+    tallies: BTreeMap<BundleRef, Tally>,
+    /// How many of those each member named first. Beyond what it may hold, it can add no more.
+    named: Vec<usize>,
+    /// Honest members acknowledge one bundle for each cursor, so only one gets a quorum.
+    available: BTreeMap<Cursor, BundleRef>,
+    /// This member has reported the lane up to here.
+    reported_to: Cursor,
+}
+
+impl Availability {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            quorum: committee.quorum(),
+            max_faulty: committee.max_faulty(),
+            tallies: BTreeMap::new(),
+            named: vec![0; committee.size()],
+            available: BTreeMap::new(),
+            reported_to: Cursor::default(),
+        }
+    }
+
+    pub fn tally(&self, name: &BundleRef) -> Option<&Tally> {
+        self.tallies.get(name)
+    }
+
+    pub fn is_available(&self, name: &BundleRef) -> bool {
+        self.available.get(&name.cursor) == Some(name)
+    }
+
+    /// Counts what a member says of an unsequenced bundle, and returns whether that is news.
+    pub fn add(&mut self, from: MemberId, word: Word, name: BundleRef, now_ms: u64) -> bool {
+        let named = &mut self.named[from.index()];
+        if *named >= Queue::MAX_BUNDLES && !self.tallies.contains_key(&name) {
+            return false;
+        }
+        let tally = self.tallies.entry(name).or_insert_with(|| {
+            *named += 1;
+            Tally { named_by: from, ..Tally::default() }
+        });
+        let members = match word {
+            Word::Acknowledgement => &mut tally.acknowledged,
+            Word::Report => &mut tally.reported,
+        };
+        let is_news = !members.contains(from);
+        members.insert(from);
+        if tally.review((self.quorum, self.max_faulty), now_ms) {
+            self.available.entry(name.cursor).or_insert(name);
+        }
+        is_news
+    }
+
+    /// A member whose link is gone may have restarted, and lost what it held.
+    pub fn forget(&mut self, member: MemberId, now_ms: u64) {
+        self.available.clear();
+        self.reported_to = Cursor::default();
+        self.tallies.retain(|name, tally| {
+            tally.acknowledged.remove(member);
+            tally.reported.remove(member);
+            if tally.review((self.quorum, self.max_faulty), now_ms) {
+                self.available.entry(name.cursor).or_insert(*name);
+            }
+            let is_kept = !tally.acknowledged.is_empty() || !tally.reported.is_empty();
+            self.named[tally.named_by.index()] -= usize::from(!is_kept);
+            is_kept
+        });
+    }
+
+    /// Keeps a bundle that was fetched, if it is available.
+    pub fn keep(&mut self, bundle: &Arc<Bundle>) {
+        let is_available = self.is_available(bundle.name());
+        if let Some(tally) = self.tallies.get_mut(bundle.name()).filter(|_| is_available) {
+            tally.fetched = Some(bundle.clone());
+        }
+    }
+
+    /// Forgets what the log has passed.
+    pub fn advance(&mut self, sequenced: Cursor) {
+        while let Some(oldest) = self.tallies.first_entry().filter(|it| it.key().cursor < sequenced)
+        {
+            self.available.remove(&oldest.key().cursor);
+            self.named[oldest.remove().named_by.index()] -= 1;
+        }
+    }
+
+    /// The available bundle with which the lane goes on from `cursor` (L3). The latest incarnation
+    /// comes first, as committing that passes whatever any other member finds due.
+    pub fn next(&self, cursor: Cursor) -> Option<&BundleRef> {
+        let later = self.available.range(cursor..).rev();
+        let mut later = later.take_while(|(at, _)| at.incarnation > cursor.incarnation);
+        later.find(|(at, _)| at.sequence == 0).map(|(_, name)| name).or(self.available.get(&cursor))
+    }
+
+    /// The tally of that bundle.
+    pub fn next_tally(&self, cursor: Cursor) -> Option<&Tally> {
+        self.tallies.get(self.next(cursor)?)
+    }
+
+    /// Reports the next bundle after `committed` that a quorum acknowledged `wait_ms` ago. Reports
+    /// go in lane order, so a leader can reach whatever is due.
+    pub fn next_report(
+        &mut self,
+        clock: &Clock,
+        committed: Cursor,
+        wait_ms: u64,
+    ) -> Option<BundleRef> {
+        let name = *self.next(self.reported_to.max(committed))?;
+        let since_ms = self.tallies[&name].acknowledged_ms?;
+        clock.passed(since_ms, wait_ms).then(|| {
+            self.reported_to = name.cursor.next();
+            name
+        })
+    }
+
+    /// All that a member has said, oldest first.
+    pub fn said_by(&self, member: MemberId, word: Word) -> impl Iterator<Item = BundleRef> {
+        let has_said = move |tally: &Tally| match word {
+            Word::Acknowledgement => tally.acknowledged.contains(member),
+            Word::Report => tally.reported.contains(member),
+        };
+        self.tallies.iter().filter(move |(_, tally)| has_said(tally)).map(|(name, _)| *name)
+    }
+}
+
+impl Tally {
+    /// Starts or stops the two timers, and returns whether the bundle is available.
+    fn review(&mut self, (quorum, max_faulty): (usize, usize), now_ms: u64) -> bool {
+        let (acknowledged, reported) = (self.acknowledged.len(), self.reported.len());
+        let has_quorum = acknowledged >= quorum;
+        self.acknowledged_ms = has_quorum.then(|| self.acknowledged_ms.unwrap_or(now_ms));
+        self.due_ms = (has_quorum && reported >= quorum).then(|| self.due_ms.unwrap_or(now_ms));
+        has_quorum || acknowledged.min(reported) > max_faulty
+    }
+}

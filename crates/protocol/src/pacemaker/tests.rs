@@ -1,0 +1,157 @@
+//! One member of seven, so f is 2, with the default tuning and so a deadline of 400 ms.
+
+use larkspur_proof::fixtures::Fixture;
+
+use super::*;
+use crate::Now;
+
+/// By then the member has long since joined.
+const START_MS: u64 = 1_000;
+
+struct Scene {
+    pacemaker: Pacemaker,
+    /// The other members that do not lead view 1.
+    peers: Vec<MemberId>,
+    seen: Observations,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let committee = Fixture::new(7).committee;
+        let mut peers =
+            Vec::from_iter(committee.ids().filter(|&it| it != leader(&committee, View(1))));
+        let mut pacemaker =
+            Pacemaker::new(committee, peers.remove(0), Tuning::default(), (View(0), 0));
+        pacemaker.enter_view(View(1), START_MS);
+        let seen =
+            Observations { has_joined: true, committed: Height(1), ..Observations::default() };
+        let mut scene = Self { pacemaker, peers, seen };
+        scene.step(0);
+        scene
+    }
+
+    fn step(&mut self, after_ms: u64) -> Decisions {
+        self.pacemaker
+            .step(&Clock::new(Now { steady_ms: START_MS + after_ms, unix_ms: 0 }), self.seen)
+    }
+
+    fn hear(&mut self, peers: usize, complaint: Complaint) {
+        for &peer in &self.peers[..peers] {
+            self.pacemaker.on_complaint(peer, complaint, START_MS);
+        }
+    }
+
+    fn leader(&self) -> MemberSet {
+        [self.pacemaker.leader].into_iter().collect()
+    }
+
+    /// Ends each view in turn, by a TC for an `x` and a handover for a `.`.
+    fn play(&mut self, views: &str) {
+        for ending in views.chars().filter(|&it| it != ' ') {
+            if ending == 'x' {
+                self.pacemaker.on_tc();
+            }
+            self.pacemaker.enter_view(self.pacemaker.view.next(), START_MS);
+        }
+    }
+}
+
+#[test]
+fn a_member_complains_one_deadline_after_work_is_due_in_the_view() {
+    // When a bundle became due, how often blocks commit, and when the complaint comes.
+    let table = [
+        (Some(START_MS + 100), 50, 500),
+        (Some(0), 50, 400),
+        (None, u64::MAX, 1_000 + 400),
+        (None, 50, 10_000 + 400),
+    ];
+    for (due_since_ms, commit_every_ms, expected_ms) in table {
+        let mut scene = Scene::new();
+        scene.seen.due_since_ms = due_since_ms;
+        let complained_ms = (1..20_000).find(|&at_ms| {
+            scene.seen.committed = Height(1 + at_ms / commit_every_ms);
+            scene.step(at_ms).complaint.is_some()
+        });
+        assert_eq!(complained_ms, Some(expected_ms), "{due_since_ms:?}, {commit_every_ms}");
+    }
+}
+
+#[test]
+fn progress_withdraws_a_complaint() {
+    let mut scene = Scene::new();
+    scene.seen.due_since_ms = Some(START_MS);
+    assert_eq!(scene.step(400).complaint.unwrap().failed, Some(View(1)));
+    scene.seen.due_since_ms = None;
+    assert_eq!(scene.step(420).complaint, Some(Complaint::default()));
+}
+
+#[test]
+fn it_takes_f_plus_one_members_to_start_a_timeout() {
+    // Peers that complain of this view, of another, and that list the leader as down; whether this
+    // member finds the leader down; and whether it times out.
+    let table = [
+        ((2, 0, 0), false, false),
+        ((3, 0, 0), false, true),
+        ((0, 5, 0), false, false),
+        ((0, 0, 5), false, false),
+        ((0, 0, 1), true, false),
+        ((0, 0, 2), true, true),
+    ];
+    for ((failed, stale, listed), is_down, times_out) in table {
+        let mut scene = Scene::new();
+        scene.hear(failed, Complaint { failed: Some(View(1)), ..Complaint::default() });
+        scene.hear(stale, Complaint { failed: Some(View(0)), ..Complaint::default() });
+        scene.hear(listed, Complaint { failed: None, down: scene.leader() });
+        scene.seen.down = if is_down { scene.leader() } else { MemberSet::default() };
+        assert_eq!(scene.step(1).time_out, times_out, "{failed}, {stale}, {listed}, {is_down}");
+    }
+}
+
+#[test]
+fn a_timeout_is_repeated_until_the_view_ends() {
+    let mut scene = Scene::new();
+    scene.seen.timed_out = scene.leader();
+    assert!(scene.step(1).time_out);
+    scene.seen.has_timed_out = true;
+    assert_eq!([500, 501, 502].map(|at_ms| scene.step(at_ms).time_out), [false, true, false]);
+}
+
+#[test]
+fn only_failures_beyond_f_in_a_rotation_lengthen_the_deadline() {
+    // How views 1 to 6, 7 to 13 and so on end, and the deadline after that.
+    let table = [
+        ("....xx xx.....", 400),
+        ("x.x.x", 650),
+        ("xxxxxx", 1_400),
+        ("xxxxxx x.x.x..", 1_650),
+        ("xxxxxx xx.....", 900),
+        ("xxxxxx ....... .......", 650),
+    ];
+    for (views, deadline_ms) in table {
+        let mut scene = Scene::new();
+        scene.play(views);
+        assert_eq!(scene.pacemaker.deadline_ms(), deadline_ms, "{views}");
+    }
+}
+
+#[test]
+fn the_deadline_grows_without_limit_although_byzantine_leaders_hand_over() {
+    let mut scene = Scene::new();
+    scene.play(&".xx.xxx".repeat(1_000));
+    assert!(scene.pacemaker.deadline_ms() > 700_000);
+}
+
+#[test]
+fn leaders_that_are_down_cost_no_backoff_and_are_skipped_for_one_rotation_at_most() {
+    let mut scene = Scene::new();
+    scene.seen.due_since_ms = Some(0);
+    let skips = (0..10).map(|_| {
+        scene.seen.down = scene.leader();
+        scene.hear(3, Complaint { failed: None, down: scene.leader() });
+        let is_skipped = scene.step(1).time_out;
+        scene.play(if is_skipped { "x" } else { "." });
+        is_skipped
+    });
+    assert_eq!(skips.filter(|&is_skipped| is_skipped).count(), 7);
+    assert_eq!(scene.pacemaker.backoff_ms(), 0);
+}
