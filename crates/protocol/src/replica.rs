@@ -174,7 +174,12 @@ impl Replica {
             }
             self.sequence()?;
             self.mempool.seal(&mut self.cx, &self.safety);
-            self.mempool.review_window(&self.cx, &self.safety, self.queue_ms());
+            self.mempool.review_window(
+                &self.cx,
+                &self.safety,
+                self.queue_ms(),
+                self.time.round_trip_ms(),
+            );
             self.mempool.acknowledge(&self.cx, &self.safety, self.pacemaker.deadline_ms() / 2);
             self.propose();
             self.vote();
@@ -498,9 +503,11 @@ impl Replica {
         Ok(())
     }
 
-    /// Turns committed blocks into batches, as far as their contents are here and checked.
+    /// Turns committed blocks into batches, as far as their contents are here and checked, and
+    /// there is room for more that have no certificate (R8).
     fn sequence(&mut self) -> Result<(), Halt> {
         while !is_backed_up(self.safety.writes())
+            && (self.safety.log().uncertified().len() as u64) < Safety::UNSEQUENCED_BLOCKS
             && let Some(appended) = self.safety.sequence()?
         {
             let block = self.safety.tree().get(&appended.checkpoint.state.ballot.block);

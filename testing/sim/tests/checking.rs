@@ -1,6 +1,6 @@
 //! Stories of who checks clients' signatures: rules K1 to K3.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_proof::{Height, MemberId, MemberSet};
 use larkspur_sim::{Attack, Fault, Kind, Options, Outcome, Path, Scenario, Traffic, run};
@@ -46,25 +46,27 @@ fn row(lane: u8, height: Height) -> impl Iterator<Item = u8> {
     [lane].into_iter().chain((0..30).map(other))
 }
 
-/// Requires that each lane was checked by its own member, the `after` that follow it in its row,
-/// and no other. In any one block, a late member may find the lane decided already.
+/// Requires that each lane of each block was checked by its own member, by members up to the group
+/// that ends `after` it in its row, and by no other. In any one block, a late member may find the
+/// lane decided already, but every place in the row must have checked in some block.
 fn assert_checkers(outcome: &Outcome, after: impl Fn(u8, Height) -> u8) {
+    let mut places_by_last = BTreeMap::<u8, BTreeSet<u8>>::new();
     for lane in 0..SIZE {
         let blocks =
             outcome.checkers.range((MemberId(lane), Height(0))..(MemberId(lane), BEFORE_ROUND));
-        let (mut called, mut checked) = (BTreeSet::new(), BTreeSet::new());
+        assert!(blocks.clone().count() > 0, "lane {lane} was never checked");
         for (&(_, height), checkers) in blocks {
             let places =
                 (0..).zip(row(lane, height)).filter(|&(_, it)| checkers.contains(MemberId(it)));
             let (places, last) = (Vec::from_iter(places.map(|it| it.0)), after(lane, height));
-            assert!(
-                places.iter().all(|&it| it <= last),
-                "{places:?} checked lane {lane} at {height}"
-            );
-            called.extend(0..=last);
-            checked.extend(places);
+            let is_right =
+                places[0] == 0 && (last + 1 - THIRD..=last).contains(places.last().unwrap());
+            assert!(is_right, "{places:?} checked lane {lane} at {height}");
+            places_by_last.entry(last).or_default().extend(places);
         }
-        assert!(!checked.is_empty() && checked == called, "{checked:?} checked lane {lane}");
+    }
+    for (last, places) in places_by_last {
+        assert_eq!(places, (0..=last).collect());
     }
 }
 

@@ -262,13 +262,23 @@ impl Mempool {
 impl Mempool {
     /// Congestion window (L6): follows the committee's load, to know how much each lane may hold.
     /// `queue_ms` is how long work waits for this member's CPU or disk.
-    pub fn review_window(&mut self, cx: &Context, safety: &Safety, queue_ms: u64) {
+    pub fn review_window(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        queue_ms: u64,
+        round_trip_ms: u64,
+    ) {
         let now_ms = cx.clock.now_ms;
         self.queueing.on_reported(cx.me, queue_ms, now_ms);
         let working = cx.committee.ids().filter(|&member| cx.is_working(member)).collect();
         let costs = Vec::from_iter(self.pool.lanes.iter().map(PooledLane::costs));
         self.window.on_certified(safety.log().certified_height());
-        self.window.step(now_ms, &costs, self.queueing.of_quorum_ms(working, now_ms));
+        self.window.step(
+            now_ms,
+            &costs,
+            (self.queueing.of_quorum_ms(working, now_ms), round_trip_ms),
+        );
     }
 
     /// Acknowledges all that it may (L4), and reports what has waited `report_after_ms` (L5).
@@ -302,10 +312,13 @@ impl Mempool {
         }
     }
 
-    /// Sends that with the next broadcast, or alone if none comes as soon as a bundle could.
+    /// Sends that with the next broadcast, or alone if none comes as soon as a bundle could. It goes
+    /// at once if the leader may be running out of optimism (L8).
     pub fn announce(&mut self, cx: &mut Context, queue_ms: u64) {
-        let is_due =
-            |(_, since_ms): &mut (_, u64)| cx.should_broadcast(*since_ms, cx.tuning.bundle_ms);
+        let is_due = |(unsent, since_ms): &mut (Acknowledgements, u64)| {
+            cx.should_broadcast(*since_ms, cx.tuning.bundle_ms)
+                || 2 * unsent.held.iter().map(|it| it.load.bytes).sum::<usize>() > OPTIMISTIC_BYTES
+        };
         if let Some((unsent, _)) = self.unsent.take_if(is_due) {
             send(cx, Recipient::All, Acknowledgements { queue_ms, ..unsent });
         }

@@ -20,8 +20,11 @@ const OPEN: u64 = PIPELINE_BLOCKS * cost(Load::BLOCK_LIMIT);
 const LEAST: u64 = cost(Load::BLOCK_LIMIT) / 2;
 /// The queue that a busy committee keeps: a fifth of the median latency that is promised (P3).
 const QUEUE_MS: u64 = 300 / 5;
+/// After this long without a queue, the overload is over, and the capacity may have changed.
+const REOPEN_MS: u64 = 2_000;
 const SAMPLE_MS: u64 = 50;
-/// Rates are means over this many samples, which is a dozen blocks.
+/// Rates are means over this many samples. A sample takes at least two thirds of a round trip, so
+/// that is twice the time in which a change of the window shows.
 const SAMPLES: usize = 8;
 /// A queue that outlasts this many is a standing one, and not a burst.
 const STANDING_SAMPLES: usize = 3;
@@ -40,8 +43,8 @@ struct Sample {
 pub struct Window {
     me: MemberId,
     size: u64,
-    /// Whether the queue has lately been over half of [`QUEUE_MS`].
-    is_busy: bool,
+    /// For how long the mean queue has been under half of [`QUEUE_MS`].
+    quiet_ms: u64,
     /// The max-min fair share of this member's lane if it wanted all it could get, and that of any
     /// lane as things are.
     own_level: u64,
@@ -63,7 +66,7 @@ impl Window {
         Self {
             me,
             size: OPEN,
-            is_busy: false,
+            quiet_ms: REOPEN_MS,
             own_level: OPEN,
             level: OPEN,
             batches: VecDeque::new(),
@@ -80,7 +83,7 @@ impl Window {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.is_busy
+        self.quiet_ms == 0
     }
 
     /// How much this member's lane may have unsequenced. Lanes that fill at the same moment cannot
@@ -116,8 +119,13 @@ impl Window {
     }
 
     /// Takes how much of each lane is unsequenced, as what is acknowledged and all that was sent,
-    /// and the queue at a quorum. Works out the shares.
-    pub fn step(&mut self, now_ms: u64, unsequenced: &[(u64, u64)], queue_ms: u64) {
+    /// and a quorum's queue and round trip. Works out the shares.
+    pub fn step(
+        &mut self,
+        now_ms: u64,
+        unsequenced: &[(u64, u64)],
+        (queue_ms, round_trip_ms): (u64, u64),
+    ) {
         if let Some((then_ms, uncertified, queue_ms)) = self.last_step {
             // A member that was paused has seen nothing of that time.
             let passed_ms = (now_ms - then_ms).min(SAMPLE_MS * SAMPLES as u64);
@@ -125,8 +133,8 @@ impl Window {
             self.filling.uncertified += uncertified * passed_ms;
             self.filling.queue += queue_ms.min(u32::MAX.into()) * passed_ms;
         }
-        if self.filling.ms >= SAMPLE_MS {
-            self.resize();
+        if self.filling.ms >= SAMPLE_MS.max(round_trip_ms * 2 / 3) {
+            self.resize(round_trip_ms);
         }
         let lanes = unsequenced.iter().zip(&self.in_batches);
         let uncertified = lanes.clone().map(|((acknowledged, _), batched)| acknowledged + batched);
@@ -141,21 +149,23 @@ impl Window {
         self.own_level = max_min_level(self.size, wanted);
     }
 
-    fn resize(&mut self) {
+    fn resize(&mut self, round_trip_ms: u64) {
         self.samples.truncate(SAMPLES - 1);
         self.samples.push_front(std::mem::take(&mut self.filling));
         self.peaks.iter_mut().for_each(|peak| *peak -= peak.div_ceil(8));
         let ms = self.samples.iter().map(|it| it.ms).sum::<u64>();
         let mean = |of: fn(&Sample) -> u64| self.samples.iter().map(of).sum::<u64>() / ms;
         let (per_ms, queue_ms) = (mean(|it| it.certified), mean(|it| it.queue));
-        // By Little's law, the load that is not queued is the rate times the delay without load.
+        // By Little's law, the load that is not queued is the rate times the delay without load. That
+        // understates it while a long queue drains, but a certificate always takes two round trips.
         let unqueued = mean(|it| it.uncertified).saturating_sub(per_ms.saturating_mul(queue_ms));
-        let ideal = unqueued + per_ms * QUEUE_MS;
+        let ideal = (unqueued + per_ms * QUEUE_MS).max(per_ms * 2 * round_trip_ms).max(LEAST);
+        self.quiet_ms =
+            if 2 * queue_ms > QUEUE_MS { 0 } else { self.quiet_ms + self.samples[0].ms };
         let is_queued = |it: &Sample| it.queue > QUEUE_MS * it.ms;
-        self.is_busy = 2 * queue_ms > QUEUE_MS;
         self.size = if self.samples.iter().take(STANDING_SAMPLES).all(is_queued) {
-            ideal.min(self.size).max(LEAST)
-        } else if self.is_busy {
+            ideal.min(self.size)
+        } else if self.quiet_ms < REOPEN_MS {
             ideal.max(self.size)
         } else {
             ideal.max(OPEN.clamp(self.size - self.size / 8, self.size + self.size / 8))
