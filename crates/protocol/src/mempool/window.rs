@@ -14,8 +14,9 @@ use larkspur_proof::{Height, MemberId};
 
 use crate::{Load, admission::cost, limits::PIPELINE_BLOCKS};
 
-/// With no queue, the window is at least what a leader can have in flight, so there is no ramp.
-const OPEN: u64 = PIPELINE_BLOCKS * cost(Load::BLOCK_LIMIT);
+/// With no queue, the window is at least what a leader can have in flight and still have room for
+/// the next block. So there is no ramp.
+const OPEN: u64 = (PIPELINE_BLOCKS - 1) * cost(Load::BLOCK_LIMIT);
 /// It never closes, or a queue that load does not explain would stop the committee.
 const LEAST: u64 = cost(Load::BLOCK_LIMIT) / 2;
 /// The queue that a busy committee keeps: a fifth of the median latency that is promised (P3).
