@@ -1,5 +1,7 @@
 //! What the replica, its links and its disk count.
 
+use std::sync::atomic::AtomicU64;
+
 use larkspur_proof::MemberId;
 use larkspur_protocol::Status;
 use prometheus_client::{
@@ -25,6 +27,8 @@ pub struct Metrics {
     pub step_seconds: Histogram,
     pub free_disk_bytes: Gauge,
     window_bytes: Gauge,
+    queue_seconds: Gauge<f64, AtomicU64>,
+    deadline_seconds: Gauge<f64, AtomicU64>,
     views: Family<[(&'static str, u8); 1], Counter>,
     pub contents_requests: Counter,
     pub disk_damage: Counter,
@@ -77,6 +81,18 @@ impl Metrics {
                 "The cost that all lanes together may have uncertified",
                 Gauge::default(),
             ),
+            queue_seconds: add(
+                registry,
+                "queue_seconds",
+                "How long work queues at a quorum",
+                Gauge::default(),
+            ),
+            deadline_seconds: add(
+                registry,
+                "deadline_seconds",
+                "The time that a leader is allowed",
+                Gauge::default(),
+            ),
             views: add(registry, "views", "Views entered, by their leader", Family::default()),
             sync_seconds: add(registry, "sync_seconds", "Time to write and sync", seconds()),
             step_seconds: add(
@@ -101,5 +117,7 @@ impl Metrics {
     pub fn observe(&self, status: &Status) {
         self.failed_views.inc_by(status.failed_views - self.failed_views.get());
         self.window_bytes.set(status.window as i64);
+        self.queue_seconds.set(status.queue_ms as f64 / 1e3);
+        self.deadline_seconds.set(status.deadline_ms as f64 / 1e3);
     }
 }

@@ -130,6 +130,8 @@ pub struct Status {
     pub lane_share: u64,
     /// Congestion window (L6): the cost that all lanes together may have uncertified.
     pub window: u64,
+    /// Congestion window (L6): how long work queues at a quorum.
+    pub queue_ms: u64,
     /// The height of its highest QC.
     pub qc_height: Height,
     /// Its newest committed block.

@@ -214,7 +214,7 @@ impl Replica {
         } else {
             safety.log().is_segment_full().then_some(Reason::SegmentFull)
         };
-        let (window, lane_share) = self.mempool.window_and_share();
+        let window = self.mempool.window();
         Status {
             refusing,
             fresh_until_ms: self.time.fresh_until_ms(cx, safety),
@@ -224,8 +224,9 @@ impl Replica {
             connected: cx.peers.linked(),
             unread: cx.budgets.unread(),
             lane: self.mempool.lane_load(),
-            lane_share,
-            window,
+            lane_share: window.own_share(),
+            window: window.size(),
+            queue_ms: window.queue_ms(),
             qc_height: safety.signer().high_qc().ballot.block.height,
             committed: safety.committed_state().ballot.block.height,
             derived: safety.log().last().height,
@@ -550,7 +551,7 @@ impl Replica {
         let is_complete =
             self.fetcher.gather(&mut self.cx, &mut self.safety, &self.mempool, wanted);
         if is_complete {
-            self.checker.begin(&mut self.cx, &mut self.safety, id, self.mempool.is_busy());
+            self.checker.begin(&mut self.cx, &mut self.safety, id, self.mempool.window().is_busy());
         }
         is_complete
     }

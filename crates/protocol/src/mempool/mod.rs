@@ -81,14 +81,8 @@ impl Mempool {
         self.pool.longest_queue()
     }
 
-    /// The window, and how much of it this member's lane may hold.
-    pub fn window_and_share(&self) -> (u64, u64) {
-        (self.window.size(), self.window.own_share())
-    }
-
-    /// Whether work is queueing at a quorum.
-    pub fn is_busy(&self) -> bool {
-        self.window.is_busy()
+    pub fn window(&self) -> &Window {
+        &self.window
     }
 
     /// The bundle of this name, if it is here.

@@ -83,6 +83,12 @@ impl Window {
         self.size
     }
 
+    /// The queue at a quorum, as of the last step.
+    pub fn queue_ms(&self) -> u64 {
+        self.last_step.map_or(0, |(.., queue_ms)| queue_ms)
+    }
+
+    /// Whether there has lately been much of one.
     pub fn is_busy(&self) -> bool {
         self.quiet_ms == 0
     }

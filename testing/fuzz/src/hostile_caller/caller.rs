@@ -335,7 +335,8 @@ impl Caller {
 impl Caller {
     fn commit(&mut self, choices: &mut Choices) -> Option<()> {
         let rank = self.named_rank(choices);
-        signers(choices).iter().for_each(|from| self.safety.on_order_vote(from, rank));
+        let count = if choices.one_in(4) { Safety::on_commit_claim } else { Safety::on_order_vote };
+        signers(choices).iter().for_each(|from| count(&mut self.safety, from, rank));
         for _ in 0..8 {
             let mut missing = None;
             _ = self.safety.commit(|block| missing = Some(block));
