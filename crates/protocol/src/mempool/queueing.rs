@@ -3,25 +3,47 @@
 //! Each member times its own CPU and disk, and says so with its acknowledgements. A queue on the way
 //! to a peer shows as acknowledgements that take longer than they have before. The honest members are a
 //! quorum, so Byzantine ones cannot make the queue look longer than it is at some honest member.
+//! As in CoDel, only the least of the recent readings counts: a queue that empties now and then is
+//! jitter, which less load would not cure.
 
 use std::cmp::Reverse;
 
 use larkspur_proof::{Committee, MemberId, MemberSet};
 use larkspur_safety::tally::nth_highest;
 
-/// A reading counts for this long. Without load there are no readings, and no queue.
-const BELIEVED_MS: u64 = 500;
+/// A reading counts for one to two of these, which is a few blocks.
+const PERIOD_MS: u64 = 100;
 
+/// The least readings of the last two periods.
 #[derive(Clone, Copy, Default)]
-struct Reading {
-    queue_ms: u64,
-    taken_ms: u64,
+struct Standing {
+    least_ms: [u64; 2],
+    period_began_ms: u64,
+}
+
+impl Standing {
+    fn note(&mut self, queue_ms: u64, now_ms: u64) {
+        if now_ms >= self.period_began_ms + PERIOD_MS {
+            let before_ms = if self.is_fresh(now_ms) { self.least_ms[0] } else { 0 };
+            *self = Self { least_ms: [queue_ms, before_ms], period_began_ms: now_ms };
+        }
+        self.least_ms[0] = self.least_ms[0].min(queue_ms);
+    }
+
+    /// Without load there are no readings, and no queue.
+    fn is_fresh(self, now_ms: u64) -> bool {
+        now_ms < self.period_began_ms + 5 * PERIOD_MS
+    }
+
+    fn queue_ms(self, now_ms: u64) -> u64 {
+        if self.is_fresh(now_ms) { self.least_ms[0].min(self.least_ms[1]) } else { 0 }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    reported: Reading,
-    on_the_way: Reading,
+    reported: Standing,
+    on_the_way: Standing,
     /// The least that it has taken to acknowledge one of this member's bundles.
     least_trip_ms: Option<u64>,
 }
@@ -41,7 +63,7 @@ impl Queueing {
     }
 
     pub fn on_reported(&mut self, from: MemberId, queue_ms: u64, now_ms: u64) {
-        self.peers[from.index()].reported = Reading { queue_ms, taken_ms: now_ms };
+        self.peers[from.index()].reported.note(queue_ms, now_ms);
     }
 
     /// A peer has acknowledged a bundle that this member sent `trip_ms` ago.
@@ -49,15 +71,15 @@ impl Queueing {
         let peer = &mut self.peers[from.index()];
         let least_ms = peer.least_trip_ms.map_or(trip_ms, |least_ms| least_ms.min(trip_ms));
         peer.least_trip_ms = Some(least_ms);
-        peer.on_the_way = Reading { queue_ms: trip_ms - least_ms, taken_ms: now_ms };
+        peer.on_the_way.note(trip_ms - least_ms, now_ms);
     }
 
     /// The queue that a quorum of the `working` members stay within. It is 0 if they are too few,
     /// as nothing is certified then anyway.
     pub fn of_quorum_ms(&self, working: MemberSet, now_ms: u64) -> u64 {
-        let fresh = |it: Reading| if now_ms < it.taken_ms + BELIEVED_MS { it.queue_ms } else { 0 };
         let peers = working.iter().map(|member| self.peers[member.index()]);
-        let queues_ms = peers.map(|it| Reverse(fresh(it.reported).max(fresh(it.on_the_way))));
+        let queues_ms = peers
+            .map(|it| Reverse(it.reported.queue_ms(now_ms).max(it.on_the_way.queue_ms(now_ms))));
         nth_highest(queues_ms, self.quorum).map_or(0, |it| it.0)
     }
 }
@@ -71,11 +93,13 @@ mod tests {
     #[test]
     fn f_members_cannot_make_up_a_queue_and_a_distant_one_has_none() {
         let (mut queueing, all) = (Queueing::new(&Fixture::new(4).committee), MemberSet(0b1111));
-        queueing.on_reported(MemberId(3), u64::MAX, 0);
-        queueing.on_acknowledged(MemberId(2), 220, 0);
-        assert_eq!(queueing.of_quorum_ms(all, 0), 0);
-        queueing.on_acknowledged(MemberId(2), 300, 0);
-        assert_eq!(queueing.of_quorum_ms(all, 0), 80);
-        assert_eq!(queueing.of_quorum_ms(all, BELIEVED_MS), 0);
+        let mut hear = |now_ms, trip_ms| {
+            queueing.on_reported(MemberId(3), u64::MAX, now_ms);
+            queueing.on_acknowledged(MemberId(2), trip_ms, now_ms);
+            queueing.of_quorum_ms(all, now_ms)
+        };
+        let trips =
+            [(0, 220), (100, 220), (200, 900), (250, 230), (300, 300), (400, 310), (999, 900)];
+        assert_eq!(trips.map(|(now_ms, trip_ms)| hear(now_ms, trip_ms)), [0, 0, 0, 0, 10, 80, 0]);
     }
 }

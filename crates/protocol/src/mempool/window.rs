@@ -4,7 +4,7 @@
 //! and every certificate, so each works out the window for itself and keeps its own lane to a
 //! max-min fair share of it. All amounts are [costs](cost).
 //!
-//! As in TCP Vegas, the window is the rate times the delay without load, plus a short queue. The
+//! As in TCP Vegas and FAST, the window is the rate times the delay without load, plus a short queue. The
 //! queue is timed directly, so the rest of the delay is the base. A slow leader lengthens the base,
 //! and so can only widen the window.
 
@@ -17,18 +17,18 @@ use crate::{Load, admission::cost, limits::PIPELINE_BLOCKS};
 /// With no queue, the window is at least what a leader can have in flight and still have room for
 /// the next block. So there is no ramp.
 const OPEN: u64 = (PIPELINE_BLOCKS - 1) * cost(Load::BLOCK_LIMIT);
+/// It is also twice what the present rate needs, so that the rate can double in a few blocks.
+const OPEN_ROUND_TRIPS: u64 = 6;
 /// It never closes, or a queue that load does not explain would stop the committee.
 const LEAST: u64 = cost(Load::BLOCK_LIMIT) / 2;
-/// The queue that a busy committee keeps: a fifth of the median latency that is promised (P3).
-const QUEUE_MS: u64 = 300 / 5;
+/// The queue that a busy committee keeps: a sixth of the median latency that is promised (P3).
+const QUEUE_MS: u64 = 300 / 6;
 /// After this long without a queue, the overload is over, and the capacity may have changed.
 const REOPEN_MS: u64 = 2_000;
 const SAMPLE_MS: u64 = 50;
 /// Rates are means over this many samples. A sample takes at least two thirds of a round trip, so
 /// that is twice the time in which a change of the window shows.
 const SAMPLES: usize = 8;
-/// A queue that outlasts this many is a standing one, and not a burst.
-const STANDING_SAMPLES: usize = 3;
 
 /// Sums over some span of time.
 #[derive(Clone, Copy, Default)]
@@ -36,7 +36,8 @@ struct Sample {
     ms: u64,
     certified: u64,
     own_certified: u64,
-    /// These two are integrals over time.
+    /// These three are integrals over time.
+    size: u64,
     uncertified: u64,
     queue: u64,
 }
@@ -137,6 +138,7 @@ impl Window {
             // A member that was paused has seen nothing of that time.
             let passed_ms = (now_ms - then_ms).min(SAMPLE_MS * SAMPLES as u64);
             self.filling.ms += passed_ms;
+            self.filling.size += self.size * passed_ms;
             self.filling.uncertified += uncertified * passed_ms;
             self.filling.queue += queue_ms.min(u32::MAX.into()) * passed_ms;
         }
@@ -163,19 +165,23 @@ impl Window {
         let ms = self.samples.iter().map(|it| it.ms).sum::<u64>();
         let mean = |of: fn(&Sample) -> u64| self.samples.iter().map(of).sum::<u64>() / ms;
         let (per_ms, queue_ms) = (mean(|it| it.certified), mean(|it| it.queue));
-        // By Little's law, the load that is not queued is the rate times the delay without load. That
-        // understates it while a long queue drains, but a certificate always takes two round trips.
-        let unqueued = mean(|it| it.uncertified).saturating_sub(per_ms.saturating_mul(queue_ms));
-        let ideal = (unqueued + per_ms * QUEUE_MS).max(per_ms * 2 * round_trip_ms).max(LEAST);
-        self.quiet_ms =
-            if 2 * queue_ms > QUEUE_MS { 0 } else { self.quiet_ms + self.samples[0].ms };
-        let is_queued = |it: &Sample| it.queue > QUEUE_MS * it.ms;
-        self.size = if self.samples.iter().take(STANDING_SAMPLES).all(is_queued) {
+        // By Little's law, the load that is not queued is the rate times the delay without load.
+        let uncertified = mean(|it| it.uncertified).max(1);
+        let unqueued = uncertified.saturating_sub(per_ms.saturating_mul(queue_ms));
+        // A full window shows here as less than its size, since some of it is always on its way.
+        let used_percent = (100 * uncertified / mean(|it| it.size)).clamp(50, 100);
+        let ideal = (unqueued + per_ms * QUEUE_MS) * 100 / used_percent;
+        // That is too low while a long queue drains, but a certificate always takes two round trips.
+        let ideal = ideal.max(per_ms * 2 * round_trip_ms).max(LEAST);
+        let newest = self.samples[0];
+        self.quiet_ms = if 2 * queue_ms > QUEUE_MS { 0 } else { self.quiet_ms + newest.ms };
+        self.size = if newest.queue > QUEUE_MS * newest.ms {
             ideal.min(self.size)
         } else if self.quiet_ms < REOPEN_MS {
             ideal.max(self.size)
         } else {
-            ideal.max(OPEN.clamp(self.size - self.size / 8, self.size + self.size / 8))
+            let open = OPEN.max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
+            ideal.max(open.clamp(self.size - self.size / 32, self.size + self.size / 8))
         };
     }
 }
