@@ -21,8 +21,9 @@ const OPEN: u64 = (PIPELINE_BLOCKS - 1) * cost(Load::BLOCK_LIMIT);
 const OPEN_ROUND_TRIPS: u64 = 6;
 /// It never closes, or a queue that load does not explain would stop the committee.
 const LEAST: u64 = cost(Load::BLOCK_LIMIT) / 2;
-/// The queue that a busy committee keeps: a sixth of the median latency that is promised (P3).
-const QUEUE_MS: u64 = 300 / 6;
+/// The standing queue that a busy committee keeps: a tenth of the median latency that is promised
+/// (P3), which is about one block.
+const QUEUE_MS: u64 = 300 / 10;
 /// After this long without a queue, the overload is over, and the capacity may have changed.
 const REOPEN_MS: u64 = 2_000;
 const SAMPLE_MS: u64 = 50;
