@@ -22,12 +22,12 @@ use tokio::{
 
 use crate::{
     Config, Status,
-    driver::Input,
+    input::Input,
     links::Links,
     metrics::Metrics,
     pruning::prune,
     repair::PeerRepair,
-    serving::{RateLimiter, Request, serve},
+    serving::{Request, Server},
 };
 
 /// Requests for batches beyond this many, from one peer or to the ledger, are dropped.
@@ -102,15 +102,10 @@ impl Background {
             Arc::clone(&is_disk_full),
             metrics.clone(),
         ));
-        let limiter = Arc::new(RateLimiter::default());
         let server = |peer| {
             let (server, requests) = mpsc::channel(MAX_REQUESTS);
-            runtime.spawn(serve(
-                reader.clone(),
-                links.queue(peer).clone(),
-                limiter.clone(),
-                requests,
-            ));
+            let (reader, links, inputs) = (reader.clone(), links.clone(), inputs.clone());
+            runtime.spawn(Server { peer, reader, links, inputs }.run(requests));
             server
         };
         Self {

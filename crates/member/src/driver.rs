@@ -14,13 +14,13 @@ use larkspur_protocol::{
 };
 use larkspur_store::Writer;
 use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc, watch},
+    sync::{mpsc, watch},
     time::{Instant, sleep_until},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Engine, RunError, Status, background::Background, gateway::Gateway, links::Links,
+    Engine, RunError, Status, background::Background, gateway::Gateway, input::Input, links::Links,
     metrics::Metrics,
 };
 
@@ -28,18 +28,6 @@ use crate::{
 const RETIREMENT: Duration = Duration::from_secs(2);
 /// After that, time for its last answers and shares to go out.
 const FLUSH_TIME: Duration = Duration::from_millis(200);
-
-/// An event, and the room that it takes from its sender's bound until the replica has seen it.
-pub struct Input {
-    pub event: Event,
-    pub _room: Option<OwnedSemaphorePermit>,
-}
-
-impl From<Event> for Input {
-    fn from(event: Event) -> Self {
-        Self { event, _room: None }
-    }
-}
 
 /// The two clocks, as the replica wants them.
 #[derive(Clone, Copy)]
@@ -119,8 +107,8 @@ pub struct Driver<E> {
     pub received: Load,
     pub lane_limit: Load,
     pub links: Links,
-    /// The peers whose links have been told not to read.
-    pub unread: MemberSet,
+    /// The throttled peers and the servable ones, as their gates were last told.
+    pub gates: (MemberSet, MemberSet),
     pub disk: Disk,
     pub background: Background,
     pub gateway: Gateway,
@@ -187,7 +175,7 @@ impl<E: Engine> Driver<E> {
         let (actions, status) = (self.replica.step(now)?, self.replica.status());
         self.gateway.stages().note_step(self.me, &actions, &status, Instant::now().into_std());
         actions.into_iter().for_each(|action| self.act(action));
-        self.throttle(status.unread);
+        self.set_gates(&status);
         self.report(&status, began + self.status_lifetime, is_retiring);
         let Self { received, lane_limit, .. } = *self;
         self.gateway.grant(Credit::of_lane(received, status.lane, lane_limit, status.lane_share));
@@ -217,15 +205,19 @@ impl<E: Engine> Driver<E> {
         }
     }
 
-    fn throttle(&mut self, unread: MemberSet) {
-        for peer in MemberSet(unread.0 ^ self.unread.0).iter() {
-            self.links.gate(peer).set_throttled(unread.contains(peer));
-            if unread.contains(peer) {
+    fn set_gates(&mut self, status: &larkspur_protocol::Status) {
+        let larkspur_protocol::Status { throttled, servable, .. } = *status;
+        let before = std::mem::replace(&mut self.gates, (throttled, servable));
+        for peer in MemberSet(servable.0 ^ before.1.0).iter() {
+            self.links.gate(peer).set_servable(servable.contains(peer));
+        }
+        for peer in MemberSet(throttled.0 ^ before.0.0).iter() {
+            self.links.gate(peer).set_throttled(throttled.contains(peer));
+            if throttled.contains(peer) {
                 self.metrics.peer_throttles.inc();
-                tracing::warn!(%peer, "a member is over its budget, and is not read for a while");
+                tracing::warn!(%peer, "a member has run out of tokens, and is throttled");
             }
         }
-        self.unread = unread;
     }
 
     /// The replica bounds how many checks are under way.

@@ -5,6 +5,7 @@ mod config;
 mod driver;
 mod engine;
 pub mod gateway;
+mod input;
 mod keys;
 mod links;
 mod metrics;

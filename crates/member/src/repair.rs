@@ -18,7 +18,7 @@ use crate::{
 /// The one request that is under way.
 struct Request {
     peer: MemberId,
-    /// The heights still to come, in order. Only these bypass the peer's budget.
+    /// The heights still to come, in order. Only these bypass the peer's token bucket.
     heights: Range<Height>,
     answers: mpsc::Sender<Batch>,
 }

@@ -222,7 +222,7 @@ impl Member<'_> {
             received: Load::default(),
             lane_limit: Load::lane_limit(committee),
             links,
-            unread: Default::default(),
+            gates: Default::default(),
             disk,
             background,
             gateway,

@@ -1,23 +1,22 @@
-//! Serves batches to peers that are behind. A Byzantine member can pretend to be behind, so all
-//! peers share one rate limit.
+//! Serves batches to a peer that is behind, as fast as its token bucket allows (F4). A Byzantine
+//! member can pretend to be behind.
 
 use std::{sync::Arc, time::Duration};
 
-use larkspur_proof::Height;
-use larkspur_protocol::Message;
+use larkspur_proof::{Height, MemberId};
+use larkspur_protocol::{Event, Message};
 use larkspur_store::Reader;
 use tokio::{
-    sync::{Mutex, mpsc},
+    sync::{Semaphore, mpsc},
     task::spawn_blocking,
     time::{Instant, sleep},
 };
 
-use crate::links::{Frame, Queue};
+use crate::{
+    input::Input,
+    links::{Frame, Links},
+};
 
-/// All peers together are served at most this fast. A member that catches up asks many at once.
-const SERVED_BYTES_PER_S: u32 = 64 << 20;
-/// Peers pay for this much in turn, so that asking for the largest batches gains nothing.
-const TURN_BYTES: usize = 1 << 20;
 /// A smaller batch counts as this large, as finding it costs more than sending it.
 const LEAST_SERVED_BYTES: usize = 64 << 10;
 /// A peer is served only while its link has less than this waiting.
@@ -31,43 +30,39 @@ pub struct Request {
     pub arrived: Instant,
 }
 
-/// The shared rate. Its lock is granted in order of asking.
-#[derive(Default)]
-pub struct RateLimiter(Mutex<()>);
-
-impl RateLimiter {
-    async fn pay(&self, mut bytes: usize) {
-        while bytes > 0 {
-            let (_turn, paid_bytes) = (self.0.lock().await, bytes.min(TURN_BYTES));
-            sleep(Duration::from_secs(paid_bytes as u64) / SERVED_BYTES_PER_S).await;
-            bytes -= paid_bytes;
-        }
-    }
+pub struct Server {
+    pub peer: MemberId,
+    pub reader: Reader,
+    pub links: Links,
+    pub inputs: mpsc::Sender<Input>,
 }
 
-/// Serves one peer's requests, one at a time. A damaged batch counts as lacking.
-pub async fn serve(
-    reader: Reader,
-    queue: Arc<Queue>,
-    limiter: Arc<RateLimiter>,
-    mut requests: mpsc::Receiver<Request>,
-) {
-    while let Some(Request { from, count, .. }) = next_alive(&mut requests).await {
-        let mut sent_bytes = 0;
-        for height in (0..count).map(|step| from.plus(step.into())) {
-            while queue.waiting_bytes() > SERVE_BELOW_BYTES {
-                sleep(Duration::from_millis(2)).await;
+impl Server {
+    /// Serves the peer's requests, one at a time. A damaged batch counts as lacking.
+    pub async fn run(self, mut requests: mpsc::Receiver<Request>) -> Option<()> {
+        let (queue, turn) = (self.links.queue(self.peer), Arc::new(Semaphore::new(1)));
+        loop {
+            let Request { from, count, .. } = next_alive(&mut requests).await?;
+            for height in (0..count).map(|step| from.plus(step.into())) {
+                // The replica gives this back once it has taken the tokens for the last batch.
+                let turn = turn.clone().acquire_owned().await.ok()?;
+                self.links.gate(self.peer).servable().await;
+                while queue.waiting_bytes() > SERVE_BELOW_BYTES {
+                    sleep(Duration::from_millis(2)).await;
+                }
+                let reader = self.reader.clone();
+                let read = spawn_blocking(move || reader.batch_bytes(height).ok().flatten());
+                let batch = read.await.ok().flatten();
+                let bytes = batch.as_ref().map_or(0, |it| it.len()).max(LEAST_SERVED_BYTES);
+                let event = Event::Served(self.peer, bytes);
+                self.inputs.send(Input { event, _room: Some(turn) }).await.ok()?;
+                let Some(batch) = batch else {
+                    queue.push(Frame::of(&Message::Lacking(height)));
+                    break;
+                };
+                queue.push(Frame::of_batch(&batch));
             }
-            let reader = reader.clone();
-            let Ok(Ok(Some(batch))) = spawn_blocking(move || reader.batch_bytes(height)).await
-            else {
-                queue.push(Frame::of(&Message::Lacking(height)));
-                break;
-            };
-            sent_bytes += batch.len().max(LEAST_SERVED_BYTES);
-            queue.push(Frame::of_batch(&batch));
         }
-        limiter.pay(sent_bytes).await;
     }
 }
 
@@ -83,23 +78,6 @@ async fn next_alive(requests: &mut mpsc::Receiver<Request>) -> Option<Request> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn ten_peers_that_ask_for_the_most_leave_an_eleventh_its_share() {
-        let limiter = Arc::new(RateLimiter::default());
-        for limiter in std::iter::repeat_n(limiter.clone(), 10) {
-            tokio::spawn(async move {
-                loop {
-                    limiter.pay(32 << 20).await;
-                }
-            });
-        }
-        sleep(Duration::from_secs(1)).await;
-        let began = Instant::now();
-        limiter.pay(4 << 20).await;
-        let share = f64::from(4 << 20) / began.elapsed().as_secs_f64();
-        assert!((10.0..13.0).contains(&(f64::from(SERVED_BYTES_PER_S) / share)), "{share}");
-    }
 
     #[tokio::test(start_paused = true)]
     async fn a_request_that_its_peer_has_given_up_is_passed_over() {

@@ -13,7 +13,7 @@ use crate::{
     message::NonVoting,
     outbox::Outbox,
     pace::Pace,
-    peers::{Budgets, Peers},
+    peers::{Buckets, Peers},
 };
 
 /// Holds nothing about blocks, views or the log.
@@ -26,7 +26,7 @@ pub struct Context {
     pub pace: Pace,
     pub disk: SyncTimer,
     pub peers: Peers,
-    pub budgets: Budgets,
+    pub buckets: Buckets,
     pub outbox: Outbox,
 }
 
@@ -39,10 +39,10 @@ impl Context {
         }
     }
 
-    /// Answers a request, unless the peer has used up its allowance (F6). `bytes` is its bulk.
-    pub fn answer(&mut self, to: MemberId, bytes: usize, message: NonVoting) {
-        const LEAST_BYTES: usize = 8 << 10;
-        if self.peers.spend(to, bytes.max(LEAST_BYTES), self.clock.now_ms) {
+    /// Serves blocks or contents of this size, if the peer's bucket is at least half full (F4).
+    pub fn serve(&mut self, to: MemberId, bytes: usize, message: NonVoting) {
+        if self.buckets.servable().contains(to) {
+            self.buckets.on_served(to, bytes);
             self.outbox.send(Recipient::One(to), message);
         }
     }

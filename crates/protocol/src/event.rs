@@ -17,6 +17,8 @@ pub enum Event {
     LinkDown(MemberId),
     /// A peer sent bytes that are not a message.
     Garbled(MemberId),
+    /// A batch of this many bytes has gone to a peer, for an [`Action::Serve`].
+    Served(MemberId, usize),
     /// Clients' transactions, in order, each of which has passed [`Transaction::verify`].
     Submit(Vec<Transaction>),
     /// The answer to [`Action::Sync`].
@@ -121,8 +123,10 @@ pub struct Status {
     pub leader: MemberId,
     /// The peers that it has a link to.
     pub connected: MemberSet,
-    /// The peers that are over their budgets. Their links should not be read.
-    pub unread: MemberSet,
+    /// The peers whose token buckets have run out. Their links should not be read (F3).
+    pub throttled: MemberSet,
+    /// The peers that may be served a batch now (F4).
+    pub servable: MemberSet,
     /// What waits in its own lane.
     pub lane: Load,
     /// Congestion window (L6): the [cost](crate::admission::cost) that its lane may hold, by its

@@ -19,7 +19,7 @@
 //! | `certification.rs` | how long to wait for certificates, and repeating shares | C4, C6 |
 //! | `sync/` | fetching missing blocks and bundles; catching up after a restart | L7, R5, R6 |
 //! | `time/` | the committee's clocks, and how fresh the log is | T5, R7 |
-//! | `peers/` | which peers are reachable, and what each may send | F1 to F6 |
+//! | `peers/` | which peers are reachable, and what each may send | F1 to F5 |
 
 pub mod admission;
 mod certification;

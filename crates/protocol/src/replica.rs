@@ -26,7 +26,7 @@ use crate::{
     message::NonVoting,
     pace::Pace,
     pacemaker::{Observations, Pacemaker},
-    peers::{Budgets, Peers, TIMEOUT_CHECK_BYTES},
+    peers::{Buckets, LINK_TOKENS, PROOF_TOKENS, Peers},
     proposer::{Proposer, Timing},
     sync::{self, Fetcher, Joining},
     time::Timekeeper,
@@ -85,7 +85,7 @@ impl Replica {
             pace: Pace::new(tuning.prompt_ms),
             disk: Default::default(),
             peers: Peers::new(me, committee.size()),
-            budgets: Budgets::new(&committee, now.steady_ms),
+            buckets: Buckets::new(&committee, now.steady_ms),
             outbox: Default::default(),
             committee: committee.clone(),
             me,
@@ -123,7 +123,7 @@ impl Replica {
         match event {
             Event::Message(from, message) => {
                 if cx.peers.hear(from, now.steady_ms) {
-                    cx.budgets.charge_for(from, &message);
+                    cx.buckets.on_message(from, &message);
                     self.receive(from, message);
                 }
             }
@@ -135,6 +135,7 @@ impl Replica {
             Event::Garbled(peer) => {
                 cx.blame(Misbehaviour::by(peer, "bytes that are not a message"))
             }
+            Event::Served(peer, bytes) => cx.buckets.on_served(peer, bytes),
             Event::Submit(transactions) => mempool.on_submit(cx, safety, transactions),
             Event::Synced(synced) => {
                 if synced.kind() == SyncKind::Log {
@@ -222,7 +223,8 @@ impl Replica {
             view: self.voter.view(),
             leader: self.voter.leader(),
             connected: cx.peers.linked(),
-            unread: cx.budgets.unread(),
+            throttled: cx.buckets.throttled(),
+            servable: cx.buckets.servable(),
             lane: self.mempool.lane_load(),
             lane_share: window.own_share(),
             window: window.size(),
@@ -279,7 +281,7 @@ impl Replica {
             Message::Checked(block, lanes) => safety.on_claim(from, block, lanes),
             Message::Share(height, header, share) => safety.on_share(from, height, header, share),
             Message::RecoveryNonce(nonce) => self.proposer.on_recovery_nonce(from, nonce),
-            Message::Ping => cx.answer(from, 0, NonVoting::Pong),
+            Message::Ping => cx.outbox.send(Recipient::One(from), NonVoting::Pong),
             Message::Pong => {}
             Message::TimeRequest(asked_ms) => time.serve(cx, safety, from, asked_ms),
             Message::Time(asked_ms, unix_ms, signed) => {
@@ -316,8 +318,7 @@ impl Replica {
     fn on_link_up(&mut self, peer: MemberId) {
         let (cx, to) = (&mut self.cx, Recipient::One(peer));
         cx.peers.link_up(peer, cx.clock.now_ms);
-        cx.budgets.link_up(peer, cx.clock.now_ms);
-        cx.budgets.charge_for_link(peer);
+        cx.buckets.take(peer, LINK_TOKENS);
         cx.outbox.send(to, NonVoting::Complaint(self.pacemaker.on_link_up(peer)));
         cx.outbox.send(to, NonVoting::TimeRequest(cx.clock.now_ms));
         cx.outbox.send(to, self.joining.request());
@@ -381,12 +382,7 @@ impl Replica {
         if !self.safety.is_new_timeout(from, &timeout) {
             return Ok(());
         }
-        if from != self.cx.me {
-            self.cx.budgets.charge(from, TIMEOUT_CHECK_BYTES);
-            if !self.cx.peers.spend(from, TIMEOUT_CHECK_BYTES, self.cx.clock.now_ms) {
-                return Ok(());
-            }
-        }
+        self.cx.buckets.take(from, if from == self.cx.me { 0 } else { PROOF_TOKENS });
         let advance = self.safety.on_timeout(from, timeout)?;
         self.follow(advance);
         Ok(())
@@ -421,7 +417,7 @@ impl Replica {
         let view = self.safety.view();
         if advance == Advance::Tc {
             self.pacemaker.on_tc();
-            self.cx.budgets.pay_for_failed_view();
+            self.cx.buckets.on_failed_view();
         }
         if view > self.voter.view() {
             // Byzantine members may have hidden the proofs from the new leader.
@@ -449,12 +445,11 @@ impl Replica {
             cx.outbox.send(Recipient::One(peer), NonVoting::Ping);
         }
         self.time.ask(cx, safety);
-        // A peer that is not read is silent, so nobody waits for it to lead, check or serve (F3).
         let known =
             safety.signer().high_qc().ballot.block.height.max(safety.highest_shown_height());
         let behind_blocks = known.0.saturating_sub(safety.tree().height().0);
-        let unread = cx.budgets.review(now_ms, behind_blocks, cx.peers.absent(now_ms));
-        cx.peers.count_as_silent(unread);
+        cx.buckets.step(&cx.clock, behind_blocks);
+        cx.peers.count_as_silent(cx.buckets.lately_throttled());
 
         let slept_ms = now_ms - std::mem::replace(&mut self.stepped_ms, now_ms);
         let is_out_of_touch = slept_ms > self.cx.tuning.status_lifetime_ms()
@@ -477,7 +472,7 @@ impl Replica {
     /// Takes in the certified batches that have come, asks for more, and joins when it may.
     fn catch_up(&mut self) -> Result<(), Halt> {
         while let Some(batch) = self.joining.next_batch(&mut self.safety) {
-            self.cx.budgets.pay_for_batch();
+            self.cx.buckets.on_adopted();
             let (batch, appended) = self.safety.adopt(batch)?;
             appended.iter().for_each(|appended| self.on_appended(appended));
             self.certification.publish(&mut self.cx, batch);
@@ -512,8 +507,8 @@ impl Replica {
             && let Some(appended) = self.safety.sequence()?
         {
             let block = self.safety.tree().get(&appended.checkpoint.state.ballot.block);
-            let contents = block.expect("it is kept until it is certified").contents();
-            self.cx.budgets.pay_for_block(contents);
+            let block = block.expect("it is kept until it is certified").block();
+            self.cx.buckets.on_sequenced(&block.bundles);
             self.on_appended(&appended);
         }
         Ok(())

@@ -1,28 +1,28 @@
 //! Floods that cost CPU, memory and bandwidth, which the simulator does not count. Only junk gets
 //! its sender blamed. The rest could come from an honest member, but for their amount.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use larkspur_proof::{
     Committee, Digest, Height, MemberId, Transaction, TransactionDraft, Via, codec::Codec,
 };
 use larkspur_protocol::{
-    Block, BlockId, Bundle, Cursor, Event, Keys, Load, Message, Now, Progress, Qc, Rank, Sign,
-    Statement, Status,
+    Acknowledgements, Block, BlockId, Bundle, BundleRef, Cursor, Event, Keys, Load, Message, Now,
+    Progress, Qc, Rank, Sign, Statement, Status,
 };
 
 use crate::{engine::TICK_MS, well_signed};
 
-/// About what a member of a large committee reads from one peer, in each tick.
+/// Far more than a peer's token bucket gains in a tick.
 const TICK_MESSAGES: u64 = 16 * TICK_MS;
 const TICK_BYTES: usize = (32 << 10) * TICK_MS as usize;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Flood {
-    /// 16,000 small messages a second
+    /// 16,000 small messages a second, and 160 of the longest acknowledgements, of made-up bundles
     #[value(name = "flood-chatter")]
     Chatter,
-    /// 16,000 requests a second, for batches, blocks, bundles and reports
+    /// 16,000 requests a second, for batches, blocks, bundles and reports, and 160 of the longest by name
     #[value(name = "flood-requests")]
     Requests,
     /// 32 MiB a second of full bundles that no block can ever name
@@ -45,6 +45,8 @@ pub struct Flooder {
     keys: Keys,
     ticks: u64,
     proposed: Option<Arc<Block>>,
+    /// The newest bundles that it has seen, which others can serve by name.
+    seen: VecDeque<BundleRef>,
 }
 
 impl Flooder {
@@ -55,12 +57,25 @@ impl Flooder {
         me: MemberId,
         keys: Keys,
     ) -> Self {
-        Self { flood, percent, committee, me, keys, ticks: 0, proposed: None }
+        Self {
+            flood,
+            percent,
+            committee,
+            me,
+            keys,
+            ticks: 0,
+            proposed: None,
+            seen: VecDeque::new(),
+        }
     }
 
     pub fn on_event(&mut self, event: &Event) {
         if let Event::Message(_, Message::Proposal(block, _)) = event {
             self.proposed = Some(block.clone());
+        }
+        if let Event::Message(_, Message::Bundle(bundle)) = event {
+            self.seen.truncate(Acknowledgements::MAX_NAMES - 1);
+            self.seen.push_front(*bundle.name());
         }
     }
 
@@ -74,7 +89,7 @@ impl Flooder {
         let (id, many) = (block.id(), 0..TICK_MESSAGES);
         let messages = match self.flood {
             Flood::Chatter => many.map(|number| self.chatter(number, status, id)).collect(),
-            Flood::Requests => many.map(|number| request(number, status, block)).collect(),
+            Flood::Requests => many.map(|number| self.request(number, status, block)).collect(),
             Flood::Bundles => self.bundles(now),
             Flood::Junk => self.junk(block).into_iter().collect(),
             Flood::Lane => {
@@ -89,6 +104,10 @@ impl Flooder {
     fn chatter(&self, number: u64, status: Status, block: BlockId) -> Message {
         let height = block.height.plus(number % 16);
         match number % 5 {
+            _ if number.is_multiple_of(100) => {
+                let (held, overdue) = (self.made_up_names(), self.made_up_names());
+                Message::Acknowledgements(Acknowledgements { held, overdue, queue_ms: 0 })
+            }
             0 => Message::Ping,
             1 => Message::Complaint(Default::default()),
             2 => Message::RecoveryNonce(rand::random()),
@@ -97,6 +116,29 @@ impl Flooder {
                 BlockId { height, digest: Digest(rand::random()) },
                 status.connected,
             ),
+        }
+    }
+
+    /// In every lane, and beyond any cursor that a log will pass.
+    fn made_up_names(&self) -> Vec<BundleRef> {
+        let name = |lane| {
+            let cursor = Cursor { incarnation: u64::MAX, sequence: rand::random() };
+            BundleRef { lane, cursor, ..BundleRef::default() }
+        };
+        let lanes = Vec::from_iter(self.committee.ids()).into_iter().cycle();
+        lanes.take(Acknowledgements::MAX_NAMES).map(name).collect()
+    }
+
+    fn request(&self, number: u64, status: Status, block: &Block) -> Message {
+        match number % 4 {
+            _ if number.is_multiple_of(100) => {
+                let names = self.seen.iter().copied().chain(self.made_up_names());
+                Message::ContentsRequest(block.id(), names.collect(), false)
+            }
+            0 => Message::ReportRequest(number.into()),
+            1 => Message::BatchesRequest(Height(status.certified.0.saturating_sub(64)), u8::MAX),
+            2 => Message::BlocksRequest(block.id(), Height(0)),
+            _ => Message::ContentsRequest(block.id(), block.bundles.clone(), true),
         }
     }
 
@@ -132,14 +174,5 @@ impl Flooder {
             salt: self.ticks,
             payload: &[0; 100],
         })
-    }
-}
-
-fn request(number: u64, status: Status, block: &Block) -> Message {
-    match number % 4 {
-        0 => Message::ReportRequest(number.into()),
-        1 => Message::BatchesRequest(Height(status.certified.0.saturating_sub(64)), u8::MAX),
-        2 => Message::BlocksRequest(block.id(), Height(0)),
-        _ => Message::ContentsRequest(block.id(), block.bundles.clone(), true),
     }
 }

@@ -32,7 +32,7 @@ struct Args {
     /// Rules to follow too, as the simulator's search prints them
     #[arg(long, value_delimiter = ',')]
     rules: Vec<Rule>,
-    /// The percentage of the time for which it floods. A small one may stay within its budget
+    /// The percentage of the time for which it floods. A small one may never be throttled
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..=100))]
     percent: u64,
     /// With flood-lane: flood at once, and report ready only when the flood has reached the log

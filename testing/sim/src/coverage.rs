@@ -47,7 +47,7 @@ listed! {
         ForgeryFound,
         /// A Byzantine member was blamed.
         Blame,
-        /// A flooder went over its budget.
+        /// A flooder was throttled.
         Overdraft,
         /// A member restarted with a safety state newer than its records.
         TornWrite,

@@ -1,4 +1,4 @@
-//! Whether one peer is throttled or banned.
+//! Whether one peer is throttled, may be served, or is banned.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use tokio::{
 #[derive(Clone, Copy, Default)]
 struct State {
     is_throttled: bool,
+    is_servable: bool,
     banned_until: Option<Instant>,
 }
 
@@ -22,6 +23,15 @@ impl Gate {
     /// A throttled peer is not read, so TCP makes it wait. Its link lasts until heartbeats fail.
     pub fn set_throttled(&self, is_throttled: bool) {
         self.0.send_modify(|state| state.is_throttled = is_throttled);
+    }
+
+    pub fn set_servable(&self, is_servable: bool) {
+        self.0.send_modify(|state| state.is_servable = is_servable);
+    }
+
+    /// Waits until the peer has the tokens to be served a batch.
+    pub async fn servable(&self) {
+        _ = self.0.subscribe().wait_for(|state| state.is_servable).await;
     }
 
     /// A banned peer loses its link, and gets no other for a while.

@@ -14,7 +14,7 @@ use larkspur_protocol::{Event, Message};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{Semaphore, mpsc},
-    time::{Instant, sleep, sleep_until},
+    time::sleep,
 };
 
 use super::{
@@ -23,7 +23,7 @@ use super::{
     handshake::{Stream, Streams},
     queue::{Frame, Queue},
 };
-use crate::{driver::Input, metrics::Metrics};
+use crate::{input::Input, metrics::Metrics};
 
 /// How often a quiet channel shows that it is alive, and after how many misses it counts as dead.
 const HEARTBEAT: Duration = Duration::from_secs(2);
@@ -31,12 +31,8 @@ const MISSED_HEARTBEATS: u32 = 3;
 /// The messages of one channel may take as much as its longest frame while they wait for the replica,
 /// and be this many. Beyond that the channel is not read, so a flood holds up only its sender.
 pub const WAITING_MESSAGES: usize = 128;
-/// The least that a message counts toward a peer's rate, and how far it may run ahead of that.
-const LEAST_RATE_BYTES: usize = 2 << 10;
-const BURST: Duration = Duration::from_millis(500);
-/// The control channel is read at this fraction of the bulk channel's rate. The two do not share a
-/// rate, since bulk data would then use up what a vote needs.
-const CONTROL_RATE_DIVISOR: u32 = 4;
+/// Heartbeats take no tokens, as the replica never sees them. So each takes this long instead.
+const HEARTBEAT_PAUSE: Duration = Duration::from_millis(1);
 /// After decoding this much, a channel lets the other one have a turn.
 const TURN_BYTES: usize = 64 << 10;
 /// A larger message takes so long to hash that it is decoded on another thread.
@@ -65,8 +61,6 @@ pub struct Link {
     pub gate: Arc<Gate>,
     pub inputs: mpsc::Sender<Input>,
     pub metrics: Arc<Metrics>,
-    /// The most that is read from the peer's bulk channel.
-    pub bytes_per_s: u32,
 }
 
 impl Link {
@@ -127,11 +121,7 @@ impl Link {
     ) -> Ended {
         let max_bytes = channel.max_frame_bytes();
         let room = Arc::new(Semaphore::new(max_bytes));
-        let bytes_per_s = match channel {
-            Channel::Control => self.bytes_per_s / CONTROL_RATE_DIVISOR,
-            Channel::Bulk => self.bytes_per_s,
-        };
-        let (mut paid_until, mut turn_bytes) = (Instant::now(), 0);
+        let mut turn_bytes = 0;
         loop {
             self.gate.readable().await;
             let length = reader.read_u32().await? as usize;
@@ -139,13 +129,8 @@ impl Link {
             if length > max_bytes {
                 return Err(larkspur_proof::Error::Malformed("too long").into());
             }
-            let now = Instant::now();
-            let cost = Duration::from_secs(length.max(LEAST_RATE_BYTES) as u64) / bytes_per_s;
-            paid_until = paid_until.max(now) + cost;
-            if paid_until > now + BURST {
-                sleep_until(paid_until - BURST).await;
-            }
             if length == 0 {
+                sleep(HEARTBEAT_PAUSE).await;
                 continue;
             }
             let share = length.max(max_bytes / WAITING_MESSAGES) as u32;

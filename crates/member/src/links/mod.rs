@@ -28,7 +28,7 @@ pub use self::{
     queue::{Frame, Queue},
     tls::endpoints as tls_endpoints,
 };
-use crate::{Config, Keys, driver::Input, metrics::Metrics};
+use crate::{Config, Keys, input::Input, metrics::Metrics};
 
 /// How many of one peer's messages may wait for the replica.
 pub const WAITING_MESSAGES: usize = Channel::ALL.len() * link::WAITING_MESSAGES;
@@ -37,8 +37,6 @@ const REDIAL: (Duration, Duration) = (Duration::from_millis(25), Duration::from_
 /// Anyone can start a handshake. A distant peer needs several round trips for one, and a flood from
 /// another address must not displace it in that time.
 const MAX_HANDSHAKES: usize = 512;
-/// Peers together may send this much bulk data, and each at least the second number.
-const READ_BYTES_PER_S: (u32, u32) = (800 << 20, 32 << 20);
 
 /// The replica's side of all links.
 #[derive(Clone)]
@@ -67,13 +65,12 @@ impl Links {
         let limit_bytes = Load::lane_limit(committee).bytes + 2 * Message::MAX_BYTES;
         let queues: Arc<[_]> = committee.ids().map(|_| Arc::new(Queue::new(limit_bytes))).collect();
         let gates: Arc<[Arc<Gate>]> = committee.ids().map(|_| Arc::default()).collect();
-        let bytes_per_s = (READ_BYTES_PER_S.0 / committee.size() as u32).max(READ_BYTES_PER_S.1);
         let mut callers = Vec::new();
         for (peer, entry) in committee.ids().zip(&committee.file().members) {
             let (queue, inputs, metrics) =
                 (queues[peer.index()].clone(), inputs.clone(), metrics.clone());
             let gate = gates[peer.index()].clone();
-            let link = Link { peer, queue, gate, inputs, metrics, bytes_per_s };
+            let link = Link { peer, queue, gate, inputs, metrics };
             if peer < me {
                 let (caller, calls) = mpsc::channel(Channel::ALL.len());
                 callers.push(caller);

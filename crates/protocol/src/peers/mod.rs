@@ -1,27 +1,17 @@
 //! This member's opinion of the others: who is there, who has misbehaved, who asks for too much.
 //! A wrong opinion costs time, never safety.
 
-mod budget;
-mod charges;
+mod buckets;
 
 use larkspur_proof::{MemberId, MemberSet};
 
-pub use self::{
-    budget::{BLOCK_BYTES, Budgets, MESSAGE_BYTES},
-    charges::TIMEOUT_CHECK_BYTES,
-};
+pub use self::buckets::{Buckets, LINK_TOKENS, PROOF_TOKENS};
 use crate::clock::Clock;
 
 /// How long a peer that was caught misbehaving is ignored.
 pub const BAN_MS: u64 = 60_000;
-/// A peer that has left a ping unanswered for this long is not merely busy.
-const ABSENT_MS: u64 = 2_000;
 /// How long a peer that says it cannot lead is believed. It repeats itself well before.
 const UNABLE_MS: u64 = 1_500;
-/// The request allowance (F6): how fast a peer's requests are served, and how much of that it can
-/// save up.
-const ALLOWANCE_BYTES_PER_MS: u64 = 32 << 10;
-const ALLOWANCE_BURST_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -31,8 +21,6 @@ struct Peer {
     pinged_ms: Option<(u64, u64)>,
     unable_until_ms: u64,
     banned_until_ms: u64,
-    /// Its allowance is full again at this time, counted in bytes rather than milliseconds.
-    allowance_full_at: u64,
 }
 
 pub struct Peers {
@@ -72,18 +60,6 @@ impl Peers {
         self.peers[member.index()].banned_until_ms = now_ms + BAN_MS;
     }
 
-    /// The request allowance (F6): takes `bytes` from a peer's allowance, and says whether it had
-    /// them.
-    pub fn spend(&mut self, member: MemberId, bytes: usize, now_ms: u64) -> bool {
-        let (peer, now) = (&mut self.peers[member.index()], now_ms * ALLOWANCE_BYTES_PER_MS);
-        let full_at = peer.allowance_full_at.max(now) + bytes as u64;
-        let allowed = full_at <= now + ALLOWANCE_BURST_BYTES;
-        if allowed {
-            peer.allowance_full_at = full_at;
-        }
-        allowed
-    }
-
     /// Decides who is silent, and returns whom to ping. Only a `busy` member pings, so an idle
     /// committee is quiet; and only an unanswered ping counts, so a quiet peer is not suspected.
     pub fn survey(&mut self, clock: &Clock, busy: bool, silence_ms: u64) -> Vec<MemberId> {
@@ -111,17 +87,6 @@ impl Peers {
     /// Until the next survey.
     pub fn count_as_silent(&mut self, members: MemberSet) {
         self.silent.0 |= members.0;
-    }
-
-    /// The peers that are really gone. Under a flood, any may be silent for a moment.
-    pub fn absent(&self, now_ms: u64) -> MemberSet {
-        let is_absent = |member: &MemberId| {
-            let peer = &self.peers[member.index()];
-            peer.linked_since_ms.is_none()
-                || peer.banned_until_ms > now_ms
-                || peer.pinged_ms.is_some_and(|(first_ms, _)| first_ms + ABSENT_MS <= now_ms)
-        };
-        self.silent.iter().filter(is_absent).collect()
     }
 
     pub fn is_silent(&self, member: MemberId) -> bool {

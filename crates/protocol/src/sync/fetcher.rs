@@ -16,7 +16,7 @@ use crate::{
     context::{Context, pick},
     mempool::Mempool,
     message::NonVoting,
-    peers::MESSAGE_BYTES,
+    peers::PROOF_TOKENS,
 };
 
 /// A block or a round that is missing is usually on its way, so the first request waits this long.
@@ -185,7 +185,7 @@ impl Fetcher {
             asked.into_iter().for_each(|peer| requests.entry(peer).or_default().push(name));
         }
         for (peer, names) in requests {
-            cx.budgets.credit(peer, names.iter().map(|it| it.load.bytes + 2 * MESSAGE_BYTES).sum());
+            names.iter().for_each(|name| cx.buckets.refund(peer, name.load.bytes));
             cx.outbox.send(Recipient::One(peer), NonVoting::ContentsRequest(id, names, false));
         }
     }
@@ -199,7 +199,7 @@ impl Fetcher {
         if attempts.is_due(&cx.clock) {
             let leader = [leader(&cx.committee, contents.block().view)].into_iter().collect();
             for peer in attempts.next_peers(cx, &[safety.voters_for(id), leader]).iter() {
-                cx.budgets.credit(peer, Inbox::MAX_BYTES);
+                cx.buckets.refund(peer, Inbox::MAX_BYTES);
                 cx.outbox.send(Recipient::One(peer), NonVoting::ContentsRequest(id, vec![], true));
             }
         }
@@ -242,10 +242,13 @@ pub fn serve_contents(
     to: MemberId,
     (id, names, wants_inbox): (BlockId, Vec<BundleRef>, bool),
 ) {
+    if !cx.buckets.servable().contains(to) {
+        return;
+    }
     let contents = tree.get(&id).map(|node| node.contents());
     if let Some(inbox) = contents.and_then(|it| it.inbox()).filter(|_| wants_inbox) {
         let bytes = inbox.entries.transactions().iter().map(|tx| tx.bytes().len()).sum();
-        cx.answer(to, bytes, NonVoting::FetchedInbox(inbox.clone()));
+        cx.serve(to, bytes, NonVoting::FetchedInbox(inbox.clone()));
     }
     let mut names = BTreeSet::from_iter(names);
     let in_block = contents.iter().flat_map(|it| it.bundles()).filter(|it| names.remove(it.name()));
@@ -253,7 +256,7 @@ pub fn serve_contents(
     bundles.extend(names.iter().filter_map(|name| mempool.bundle(name)).cloned());
     for bundle in bundles {
         mempool.on_served(cx, bundle.name());
-        cx.answer(to, bundle.load().bytes, NonVoting::FetchedBundle(id, bundle));
+        cx.serve(to, bundle.load().bytes, NonVoting::FetchedBundle(id, bundle));
     }
 }
 
@@ -261,8 +264,9 @@ pub fn serve_contents(
 pub fn serve_blocks(cx: &mut Context, safety: &Safety, to: MemberId, id: BlockId, above: Height) {
     let ancestry = safety.tree().ancestry(id).take_while(|(id, _)| id.height > above);
     let blocks = Vec::from_iter(ancestry.take(ANSWER_BLOCKS).map(|(_, it)| it.block().clone()));
-    let bytes = blocks.iter().map(|block| size_of_val(&block.bundles[..])).sum();
-    if !blocks.is_empty() && cx.budgets.afford(to, bytes) {
-        cx.answer(to, bytes, NonVoting::Blocks(blocks, safety.progress()));
+    let bytes =
+        PROOF_TOKENS + blocks.iter().map(|block| size_of_val(&block.bundles[..])).sum::<usize>();
+    if !blocks.is_empty() {
+        cx.serve(to, bytes, NonVoting::Blocks(blocks, safety.progress()));
     }
 }

@@ -9,13 +9,13 @@ use rand_chacha::rand_core::Rng;
 
 use super::catch_up::{CatchUp, Holder, RUN_BATCHES, Sources};
 use crate::{
-    Recipient, Report,
+    Load, Recipient, Report,
     clock::Repeat,
     context::{Context, pick},
     disk::is_backed_up,
     lag::{BEHIND_BATCHES, is_caught_up},
     message::NonVoting,
-    peers::BLOCK_BYTES,
+    peers::PROOF_TOKENS,
 };
 
 /// How often a request for a report, or a recovery nonce, is repeated.
@@ -218,7 +218,7 @@ impl Joining {
         for (holder, from, count) in self.catch_up.plan(&cx.clock, wanted, sources, pick) {
             match holder {
                 Holder::Peer(peer) => {
-                    cx.budgets.credit(peer, usize::from(count) * BLOCK_BYTES);
+                    cx.buckets.refund(peer, usize::from(count) * Load::BLOCK_LIMIT.bytes);
                     cx.outbox.send(Recipient::One(peer), NonVoting::BatchesRequest(from, count));
                 }
                 Holder::Ledger => cx.outbox.read_ledger(from, count),
@@ -266,17 +266,14 @@ fn last_wanted(safety: &Safety) -> Height {
 
 /// A member always answers its peers, even before it has joined, or none could ever start.
 pub fn serve_report(cx: &mut Context, safety: &Safety, to: MemberId, nonce: u128) {
-    const COST_BYTES: usize = 64 << 10;
     let known = safety.log().certified().into_iter().chain(safety.highest_shown());
     let certified = known.max_by_key(|certified| certified.header.height).cloned();
     let (your_vote, your_timeout) = safety.newest_signed_by(to);
     let report = Report { progress: safety.progress(), certified, your_vote, your_timeout };
-    cx.answer(to, COST_BYTES, NonVoting::Report(nonce, Arc::new(report)));
+    cx.buckets.take(to, PROOF_TOKENS);
+    cx.outbox.send(Recipient::One(to), NonVoting::Report(nonce, Arc::new(report)));
 }
 
 pub fn serve_batches(cx: &mut Context, to: MemberId, from: Height, count: u8) {
-    const COST_BYTES: usize = 256 << 10;
-    if cx.peers.spend(to, COST_BYTES, cx.clock.now_ms) {
-        cx.outbox.serve(to, from, count.min(RUN_BATCHES as u8));
-    }
+    cx.outbox.serve(to, from, count.min(RUN_BATCHES as u8));
 }

@@ -37,7 +37,7 @@ impl Timekeeper {
 
     pub fn serve(&self, cx: &mut Context, safety: &Safety, to: MemberId, asked_ms: u64) {
         let signed = highest_signed(safety.signer());
-        cx.answer(to, 0, NonVoting::Time(asked_ms, cx.clock.unix_ms, signed));
+        cx.outbox.send(Recipient::One(to), NonVoting::Time(asked_ms, cx.clock.unix_ms, signed));
     }
 
     pub fn on_answer(&mut self, from: MemberId, answer: (u64, u64, Height), now_ms: u64) {

@@ -205,7 +205,7 @@ impl<'a> World<'a> {
         match scheduled {
             Scheduled::Message { from, to, life, generation, message } => {
                 let status = self.hosts[to].process.as_ref().map(|process| process.status);
-                if status.is_some_and(|status| status.unread.contains(from.member)) {
+                if status.is_some_and(|status| status.throttled.contains(from.member)) {
                     let waiting = Scheduled::Message { from, to, life, generation, message };
                     self.after(UNREAD_MS, waiting);
                 } else if self.network.link(from.host, to).generation == generation {

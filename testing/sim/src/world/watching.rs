@@ -35,7 +35,7 @@ impl World<'_> {
             status.clock_ahead_ms != 0 && before.clock_ahead_ms == 0,
             Path::ClockOverruled,
         );
-        coverage.note_if(!status.unread.is_empty(), Path::Overdraft);
+        coverage.note_if(!status.throttled.is_empty(), Path::Overdraft);
         if before.refusing.is_none() {
             self.note_proof_age(before, steady_ms);
         }
@@ -43,7 +43,7 @@ impl World<'_> {
             let fresh_for_ms = status.fresh_until_ms.saturating_sub(steady_ms);
             self.judge(self.check_in_sync(host, status.certified, fresh_for_ms));
         }
-        self.judge(self.check_unread(host, status.unread));
+        self.judge(self.check_unread(host, status.throttled));
     }
 
     /// A member may be paused just after this step, so its claim must hold for as long as it lasts.
