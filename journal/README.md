@@ -14,6 +14,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [066](066-go-by-a-quorums-clocks.md) A member with a wrong clock uses the time that a quorum reports.
 - [067](067-draw-the-leaders-by-lot.md) The order of leaders is shuffled in each rotation.
 - [073](073-read-a-peer-only-as-far-as-it-has-earned.md) Each peer has a budget of bytes, which stops floods between members.
+- [161](161-one-token-bucket-for-each-peer.md) One token bucket for each peer replaces that budget and three other meters.
 - [077](077-keep-no-blocks-far-past-the-log.md) A member that is far behind drops proposals, to bound its memory.
 - [121](121-long-terms-and-complaints.md) The present pacemaker: terms of 10 s, complaints that bind nobody, and one deadline.
 

@@ -33,7 +33,7 @@ fn a_flooder_is_read_at_3_mib_a_second_and_is_silent_throughout() {
         }
         assert!(now_ms < 1_000 || buckets.lately_throttled().contains(PEER), "{now_ms}");
     }
-    assert!((290..=320).contains(&read_mib), "{read_mib}");
+    assert!((290..=310).contains(&read_mib), "{read_mib}");
 }
 
 #[test]
