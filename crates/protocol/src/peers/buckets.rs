@@ -20,7 +20,7 @@ const BLOCK_TOKENS: usize = 12 * MESSAGE_TOKENS;
 /// Serving is cheaper than reading, as nothing is decoded or hashed.
 const SERVED_BYTES_PER_TOKEN: usize = 4;
 /// More than an honest member wastes: pings, requests, and what it repeats for a stuck lane (L4).
-const WASTE_TOKENS_PER_MS: usize = 2 << 10;
+const WASTE_TOKENS_PER_MS: usize = 2_000;
 /// A new link repeats the peer's whole lane. The rate allows for that once in this time.
 const RELINK_MS: usize = 10_000;
 /// Refunds add up to at most this much, which is more than a peer's queue and socket hold.
