@@ -36,23 +36,28 @@ pub struct Ballot {
     pub view: View,
     /// The block.
     pub block: BlockId,
-    /// Whether the block is its view's last. The QC of such a block starts the next view.
-    pub is_last: bool,
+    /// How many views the block's QC ends, as in [`crate::Block::views_ended`].
+    pub views_ended: u8,
 }
 
-codec_of_fields!(Ballot { view, block, is_last });
+codec_of_fields!(Ballot { view, block, views_ended });
 
 impl Ballot {
     /// The genesis, which counts as the last block of the view before the first.
     pub const GENESIS: Self = Self {
         view: View(0),
         block: BlockId { height: Height(0), digest: Digest::ZERO },
-        is_last: true,
+        views_ended: 1,
     };
+
+    /// Whether the block is its view's last.
+    pub fn is_last(&self) -> bool {
+        self.views_ended > 0
+    }
 
     /// The view that a QC for it shows to have begun.
     pub fn view_after(&self) -> View {
-        self.view.plus(self.is_last.into())
+        self.view.plus(self.views_ended.into())
     }
 
     /// The block's rank.

@@ -27,8 +27,9 @@ pub struct Block {
     pub view: View,
     /// The block that it extends.
     pub parent: BlockId,
-    /// Whether it is its view's last. The QC of such a block starts the next view.
-    pub is_last: bool,
+    /// How many views its QC ends: 0 unless it is its view's last block, and otherwise 1 for its own
+    /// view and 1 for each following view that it skips (T7).
+    pub views_ended: u8,
     /// Unix milliseconds, by the leader's time (T5).
     pub log_time_ms: u64,
     /// The ledger's round that it absorbs, before its bundles.
@@ -39,7 +40,7 @@ pub struct Block {
     pub recovery_nonces: Vec<RecoveryNonce>,
 }
 
-codec_of_fields!(Block { view, parent, is_last, log_time_ms, round, bundles, recovery_nonces });
+codec_of_fields!(Block { view, parent, views_ended, log_time_ms, round, bundles, recovery_nonces });
 
 impl Block {
     /// Hashes the block.
@@ -71,6 +72,6 @@ impl Block {
 
     /// What a vote for it signs.
     pub fn ballot(&self) -> Ballot {
-        Ballot { view: self.view, block: self.id(), is_last: self.is_last }
+        Ballot { view: self.view, block: self.id(), views_ended: self.views_ended }
     }
 }

@@ -66,7 +66,7 @@ mod tests {
             let block = Block {
                 view: View(1),
                 parent: genesis.ballot.block,
-                is_last: false,
+                views_ended: 0,
                 log_time_ms: 1,
                 round: None,
                 bundles: order.map(name).into(),

@@ -5,6 +5,8 @@
 //! if a constant changes while the version does not. Limits that a network chooses for itself are
 //! in its committee file.
 
+use larkspur_proof::Committee;
+
 use crate::Load;
 
 /// Covers these constants, the rules of validity, and the messages between members.
@@ -21,6 +23,12 @@ pub const VIEW_BLOCKS: u32 = 4096;
 pub const LOG_TIME_AHEAD_MS: u64 = 2_000;
 /// How far it may be behind.
 pub const LOG_TIME_BEHIND_MS: u64 = 5_000;
+
+/// The most views that one block skips: the longest run that f members can lead, which is at the end
+/// of one rotation and the start of the next.
+pub fn max_skipped_views(committee: &Committee) -> usize {
+    2 * committee.max_faulty()
+}
 
 impl Load {
     /// The most in one bundle. The largest transaction that any network allows fits.

@@ -2,7 +2,10 @@
 
 use larkspur_proof::{Committee, Digest, Height, Round, codec_of_fields};
 
-use crate::{Ballot, Block, Cursor, interleave, rules::VIEW_BLOCKS};
+use crate::{
+    Ballot, Block, Cursor, interleave,
+    rules::{VIEW_BLOCKS, max_skipped_views},
+};
 
 /// The state after a block. It depends on the blocks alone, not on their bundles' contents.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,9 +59,12 @@ impl ChainState {
         let mut state =
             Self { ballot: block.ballot(), log_time_ms: block.log_time_ms, ..self.clone() };
 
-        // View and time (B1): views never fall, a view's last block is its last, and log time
-        // rises.
-        if block.view < self.ballot.view_after() || block.log_time_ms <= self.log_time_ms {
+        // View and time (B1): no block is in a view that its parent has left or ended, skips are
+        // bounded, and log time rises.
+        if block.view < self.ballot.view_after()
+            || usize::from(block.views_ended) > 1 + max_skipped_views(committee)
+            || block.log_time_ms <= self.log_time_ms
+        {
             return None;
         }
 

@@ -29,6 +29,8 @@ mod complaint;
 mod context;
 mod disk;
 mod event;
+#[cfg(test)]
+mod fixtures;
 mod lag;
 mod limits;
 mod mempool;

@@ -38,8 +38,10 @@ pub struct Proposer {
 }
 
 impl Proposer {
-    pub fn enter_view(&mut self) {
-        self.sent_early.clear();
+    /// Blocks sent early are remembered until their view begins, which may be several views on. A
+    /// second chain for that view would displace them at some voters and not at others.
+    pub fn enter_view(&mut self, view: View) {
+        self.sent_early.retain(|sent| sent.ballot.view > view);
     }
 
     pub fn on_recovery_nonce(&mut self, from: MemberId, nonce: u128) {
@@ -68,7 +70,8 @@ impl Proposer {
             voter.accept(cx, safety, fetcher, block);
             assert_eq!(voter.newest(), Some(id), "a leader takes its own proposal");
         }
-        while let Some((parent, view)) = self.parent_to_extend_early(cx, safety, voter)
+        while let Some((parent, view)) =
+            self.parent_to_extend_early(cx, safety, voter, timing.pacemaker)
             && let Some(block) =
                 self.next_block(cx, safety, mempool, voter, (&parent, view), timing)
             && let Some(state) = parent.after(&cx.committee, &block)
@@ -86,15 +89,20 @@ impl Proposer {
         cx: &Context,
         safety: &Safety,
         voter: &Voter,
+        pacemaker: &Pacemaker,
     ) -> Option<(Arc<ChainState>, View)> {
         let last = safety.tree().state(&voter.newest()?)?;
-        let view = last.ballot.is_last.then(|| last.ballot.view_after())?;
+        let view = last.ballot.is_last().then(|| last.ballot.view_after())?;
         let parent = self.sent_early.last().unwrap_or(last);
         let may_extend = self.sent_early.len() < EARLY_BLOCKS
-            && (self.sent_early.is_empty() || !parent.ballot.is_last)
+            && self
+                .sent_early
+                .last()
+                .is_none_or(|sent| sent.ballot.view == view && !sent.ballot.is_last())
             && !safety.signer().is_recovering()
             && safety.signer().timed_out() < voter.view()
-            && leader(&cx.committee, view) == cx.me;
+            && leader(&cx.committee, view) == cx.me
+            && pacemaker.accepts_skip(last.ballot.view, last.ballot.views_ended, cx.clock.now_ms);
         may_extend.then(|| (parent.clone(), view))
     }
 
@@ -151,7 +159,7 @@ impl Proposer {
         Some(Arc::new(Block {
             view,
             parent: parent.ballot.block,
-            is_last,
+            views_ended: if is_last { pacemaker.views_to_end(view, cx.clock.now_ms) } else { 0 },
             log_time_ms,
             round,
             bundles: interleave(&cx.committee, height, &bundles),
@@ -181,5 +189,52 @@ fn parent_to_extend(
     };
     fetcher.link(cx, safety, parent)?;
     let state = safety.tree().state(&parent)?;
-    (state.ballot.view < view || !state.ballot.is_last).then(|| state.clone())
+    (state.ballot.view < view || !state.ballot.is_last()).then(|| state.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::Member;
+
+    #[test]
+    fn a_last_block_skips_the_next_leaders_that_a_quorum_lists_as_down() {
+        // When it proposes, how many members list the leaders of which views, and the views ended.
+        let table: [(_, _, &[u64], _); 5] = [
+            (9_999, 5, &[2], 0),
+            (10_000, 4, &[2], 1),
+            (10_000, 5, &[3], 1),
+            (10_000, 5, &[2, 3, 5], 3),
+            (10_000, 5, &[2, 3, 4, 5, 6], 5),
+        ];
+        for (now_ms, members, down, views_ended) in table {
+            let mut member = Member::leader_of(1);
+            member.set_time(now_ms);
+            member.hear_down(members, down);
+            assert_eq!(member.propose()[0].views_ended, views_ended, "{members} list {down:?}");
+        }
+    }
+
+    #[test]
+    fn the_leader_after_a_skip_proposes_early_if_it_accepts_the_skip() {
+        for (members, views) in [(1, vec![]), (2, vec![View(3)])] {
+            let mut member = Member::leader_of(3);
+            member.hear_down(members, &[2]);
+            member.votes_for_block(2);
+            member.set_time(1_000);
+            assert_eq!(Vec::from_iter(member.propose().iter().map(|it| it.view)), views);
+        }
+    }
+
+    #[test]
+    fn early_blocks_form_one_chain_although_a_skipped_view_begins() {
+        let mut member = Member::leader_of(3);
+        member.hear_down(2, &[2]);
+        member.votes_for_block(2);
+        member.set_time(1_000);
+        let first = member.propose()[0].id();
+        member.proposer.enter_view(View(2));
+        member.set_time(2_000);
+        assert_eq!(member.propose()[0].parent, first);
+    }
 }

@@ -427,7 +427,7 @@ impl Replica {
             // Byzantine members may have hidden the proofs from the new leader.
             self.bring_along(leader(&self.cx.committee, view), self.voter.view());
             self.voter.enter_view(&self.cx.committee, view);
-            self.proposer.enter_view();
+            self.proposer.enter_view(view);
             self.pacemaker.enter_view(view, self.cx.clock.now_ms);
             self.forget_dropped_blocks();
         }
@@ -539,7 +539,7 @@ impl Replica {
             {
                 path.iter().for_each(|&id| _ = self.prepare(id));
                 let unix_ms = self.time.agreed_ms(&self.cx);
-                self.voter.vote(&mut self.cx, &mut self.safety, &path, unix_ms);
+                self.voter.vote(&mut self.cx, &mut self.safety, &self.pacemaker, &path, unix_ms);
                 seen.extend(path);
             }
         }

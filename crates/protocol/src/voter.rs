@@ -11,6 +11,7 @@ use crate::{
     disk::is_backed_up,
     lag::is_far_behind,
     limits::{EARLY_BLOCKS, PIPELINE_BLOCKS, UNCERTIFIED_BLOCKS},
+    pacemaker::Pacemaker,
     sync::Fetcher,
 };
 
@@ -101,7 +102,14 @@ impl Voter {
     }
 
     /// Votes for each block of a linked `path` in turn, and stops at the first that cannot have a vote.
-    pub fn vote(&mut self, cx: &mut Context, safety: &mut Safety, path: &[BlockId], unix_ms: u64) {
+    pub fn vote(
+        &mut self,
+        cx: &mut Context,
+        safety: &mut Safety,
+        pacemaker: &Pacemaker,
+        path: &[BlockId],
+        unix_ms: u64,
+    ) {
         for &id in path {
             let block = safety.tree().get(&id).expect("the path is linked").block();
             if !safety.signer().may_vote_at(block.rank()) {
@@ -124,7 +132,8 @@ impl Voter {
                     && block.round.is_none()
                     && cx.clock.passed(self.voted_ms, pace_ms));
             let load = block.load();
-            if has_room && !is_backed_up(safety.writes()) && safety.vote(id, unix_ms) {
+            let may_skip = pacemaker.accepts_skip(block.view, block.views_ended, cx.clock.now_ms);
+            if has_room && may_skip && !is_backed_up(safety.writes()) && safety.vote(id, unix_ms) {
                 self.voted_ms = cx.clock.now_ms;
                 cx.disk.on_voted(load);
             } else if !has_qc {
@@ -186,4 +195,40 @@ impl Voter {
 
 fn ids(blocks: &Blocks) -> impl DoubleEndedIterator<Item = BlockId> {
     blocks.iter().map(|(&height, &digest)| BlockId { height, digest })
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::fixtures::Member;
+
+    #[test]
+    fn a_vote_to_skip_needs_f_plus_one_witnesses_for_each_view_and_the_leader_is_one() {
+        // How many members list the leaders of which views, the views ended, and whether it votes.
+        let table: [(_, &[u64], _, _); 7] = [
+            (0, &[], 1, true),
+            (1, &[2], 2, false),
+            (2, &[2], 2, true),
+            (6, &[2], 3, false),
+            (6, &[3], 3, false),
+            (2, &[2, 3, 4, 5], 5, true),
+            (6, &[2, 3, 4, 5, 6], 6, false),
+        ];
+        for (members, down, views_ended, votes) in table {
+            let mut member = Member::leader_of(0);
+            member.hear_down(members, down);
+            assert_eq!(member.votes_for_block(views_ended), votes, "{members} list {down:?}");
+        }
+    }
+
+    /// A complaint is believed for 1,500 ms, and the deadline is 400 ms.
+    #[test]
+    fn a_withdrawn_listing_counts_for_two_deadlines_longer_than_a_leader_could_believe_it() {
+        for (now_ms, votes) in [(2_299, true), (2_300, false)] {
+            let mut member = Member::leader_of(0);
+            member.hear_down(2, &[2]);
+            member.hear_down(2, &[]);
+            member.set_time(now_ms);
+            assert_eq!(member.votes_for_block(2), votes, "at {now_ms} ms");
+        }
+    }
 }

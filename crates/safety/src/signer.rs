@@ -139,12 +139,13 @@ impl Signer {
     }
 
     /// Vote once (V1): vote in rising rank, never in a view given up, and never in a view after
-    /// voting for its last block.
+    /// voting for a block that ends or skips it.
     pub fn may_vote_at(&self, rank: Rank) -> bool {
         self.may_sign
             && rank > self.voted.rank()
             && rank.view > self.timed_out
-            && !(self.voted.is_last && rank.view == self.voted.view)
+            // Not `view_after`, which saturates at the greatest view.
+            && rank.view.0 - self.voted.view.0 >= self.voted.views_ended.into()
     }
 
     /// One chain (V2): vote for a block only if its parent is the block last voted for in the same
@@ -169,9 +170,9 @@ impl Signer {
     }
 
     /// The lock (V3): the first vote in a view may extend a QC from an earlier view only if that QC
-    /// is for the last block of the view before, or is as high as any named by a TC for that view.
+    /// hands over to this view, or is as high as any named by a TC for the view before.
     fn may_open(&self, view: View, parent: &Ballot, tc: Option<&Verified<Tc>>) -> bool {
-        let handed_over = parent.is_last && parent.view.next() == view;
+        let handed_over = parent.view_after() == view;
         let taken_over =
             tc.is_some_and(|tc| tc.view().next() == view && parent.rank() >= tc.high());
         self.voted.view < view && parent.view < view && (handed_over || taken_over)

@@ -44,6 +44,7 @@ fn the_real_signer_keeps_each_of_its_rules() {
         RisingRank,
         NoVoteAfterTimeout,
         NoVoteAfterLastBlock,
+        NoVoteInSkippedView,
         OneChainInAView,
         OpenOnAQc,
         OpenOnce,

@@ -58,8 +58,8 @@ fn stranding_voters_on_a_last_block_costs_only_the_attackers_view() {
     assert!((400..1_000).contains(&longest_ms), "{longest_ms} ms");
 }
 
-/// Two members say that they cannot lead, and do not. So views
-/// fail at once, and it is for the next leader to keep the pace.
+/// Two members say that they cannot lead, and do not. A third hears no complaints, so it hands over
+/// to them all the same (T7). So views fail at once, and it is for the next leader to keep the pace.
 #[test]
 fn the_first_block_after_a_tc_waits_for_its_pace() {
     let mut scenario = Scenario { delays_ms: vec![vec![1]], work_ms: 0, ..busy(0, 4) };
@@ -67,6 +67,7 @@ fn the_first_block_after_a_tc_waits_for_its_pace() {
     for fault in [Fault::Retire, Fault::Mute(Some(Kind::Proposal))] {
         scenario = scenario.with(0, 3_000, &[0, 2], fault);
     }
+    let scenario = scenario.with(0, 3_000, &[1], Fault::Deaf(Some(Kind::Complaint)));
     let outcome = played(&scenario);
     assert!(outcome.coverage.count(Path::Tc) > 40);
     let times_ms = Vec::from_iter(outcome.published.values().map(|it| it.header.log_time_ms));

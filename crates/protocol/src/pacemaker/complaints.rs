@@ -14,17 +14,25 @@ pub struct Complaints {
     repeat_ms: u64,
     /// Each member's newest, this member's included, and when it came.
     newest: Vec<(Complaint, u64)>,
+    /// For each member, when each member last listed it as down.
+    listed_ms: Vec<Vec<Option<u64>>>,
     /// What was last sent, and when.
     sent: (Complaint, Option<u64>),
 }
 
 impl Complaints {
     pub fn new(me: MemberId, size: usize, repeat_ms: u64) -> Self {
-        Self { me, repeat_ms, newest: vec![Default::default(); size], sent: Default::default() }
+        let (newest, listed_ms) = (vec![Default::default(); size], vec![vec![None; size]; size]);
+        Self { me, repeat_ms, newest, listed_ms, sent: Default::default() }
     }
 
     pub fn on_complaint(&mut self, from: MemberId, complaint: Complaint, now_ms: u64) {
         self.newest[from.index()] = (complaint, now_ms);
+        for (member, listed_ms) in (0..).map(MemberId).zip(&mut self.listed_ms) {
+            if complaint.down.contains(member) {
+                listed_ms[from.index()] = Some(now_ms);
+            }
+        }
     }
 
     /// Forgets what a peer said over an earlier link, and returns what to tell it.
@@ -47,11 +55,24 @@ impl Complaints {
 
     /// The members whose complaint is one that `wanted` accepts.
     pub fn by(&self, now_ms: u64, wanted: impl Fn(&Complaint) -> bool) -> MemberSet {
-        let is_believed = |at_ms: u64| now_ms < at_ms + BELIEVED_REPEATS * self.repeat_ms;
         let members = (0..).map(MemberId).zip(&self.newest);
         members
-            .filter(|(_, (it, at_ms))| is_believed(*at_ms) && wanted(it))
+            .filter(|(_, (it, at_ms))| self.is_believed(*at_ms, now_ms) && wanted(it))
             .map(|it| it.0)
             .collect()
+    }
+
+    /// The members that have listed `member` as down in a complaint that could have been believed
+    /// at `since_ms` or later, even if they have withdrawn it.
+    pub fn have_listed(&self, member: MemberId, since_ms: u64) -> MemberSet {
+        let members = (0..).map(MemberId).zip(&self.listed_ms[member.index()]);
+        members
+            .filter(|(_, at_ms)| at_ms.is_some_and(|at_ms| self.is_believed(at_ms, since_ms)))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    fn is_believed(&self, received_ms: u64, now_ms: u64) -> bool {
+        now_ms < received_ms + BELIEVED_REPEATS * self.repeat_ms
     }
 }

@@ -11,7 +11,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use larkspur_chain::{View, leader};
+use larkspur_chain::{View, leader, rules::max_skipped_views};
 use larkspur_proof::{Committee, Height, MemberId, MemberSet};
 
 use self::complaints::Complaints;
@@ -185,6 +185,40 @@ impl Pacemaker {
         (self.is_skipping, self.timeouts) = Default::default();
     }
 
+    /// Skipping at a handover (T7): how many views the last block of `view` should end. A quorum
+    /// must list each skipped leader as down, so f+1 honest members have told every voter so too.
+    pub fn views_to_end(&self, view: View, now_ms: u64) -> u8 {
+        let is_down = |member: &MemberId| {
+            self.complaints.by(now_ms, |it| it.down.contains(*member)).len()
+                >= self.committee.quorum()
+        };
+        let most = if self.is_stuck_for(1) { 0 } else { max_skipped_views(&self.committee) };
+        1 + self.leaders_after(view).take(most).take_while(is_down).count() as u8
+    }
+
+    /// Whether to vote for the views that a block skips, if any (T7). It asks less than an honest
+    /// leader does in every respect, so a member that comes back cannot cost that leader its view.
+    /// One deadline allows for the delay of the complaints to the leader, and one for the block's.
+    pub fn accepts_skip(&self, view: View, views_ended: u8, now_ms: u64) -> bool {
+        let since_ms = now_ms.saturating_sub(2 * self.deadline_ms());
+        self.leaders_after(view).take(views_ended.saturating_sub(1).into()).all(|member| {
+            let mut witnesses = self.complaints.have_listed(member, since_ms);
+            // The block speaks for its leader, whose own complaint may not have been sent yet.
+            witnesses.insert(leader(&self.committee, view));
+            witnesses.len() > self.committee.max_faulty() && !self.is_stuck_for(2)
+        })
+    }
+
+    fn leaders_after(&self, view: View) -> impl Iterator<Item = MemberId> {
+        (1..).map(move |ahead| leader(&self.committee, view.plus(ahead)))
+    }
+
+    /// Whether the same work has been due for so many rotations. Honest members may then look down
+    /// only because the network is slow, so they must get their turns.
+    fn is_stuck_for(&self, rotations: usize) -> bool {
+        self.oldest_work.is_some_and(|(_, views)| views >= rotations * self.committee.size())
+    }
+
     /// Judges the leader.
     pub fn step(&mut self, clock: &Clock, seen: Observations) -> Decisions {
         if seen.committed > self.committed.0 {
@@ -232,9 +266,8 @@ impl Pacemaker {
     /// Skipping a leader that is down (T7). If few members are up, or a whole rotation has not done
     /// the oldest work, the next leader is no better, and skipping would only burn through views.
     fn may_skip(&self, clock: &Clock, down: MemberSet) -> bool {
-        let size = self.committee.size();
-        size - down.len() > self.committee.max_faulty()
-            && self.oldest_work.is_none_or(|(_, views)| views < size)
+        self.committee.size() - down.len() > self.committee.max_faulty()
+            && !self.is_stuck_for(1)
             // When a whole committee starts, the leader may simply be a moment behind this member.
             && clock.passed(self.joined_ms, self.tuning.silence_ms)
     }

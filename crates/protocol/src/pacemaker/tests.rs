@@ -155,3 +155,19 @@ fn leaders_that_are_down_cost_no_backoff_and_are_skipped_for_one_rotation_at_mos
     assert_eq!(skips.filter(|&is_skipped| is_skipped).count(), 7);
     assert_eq!(scene.pacemaker.backoff_ms(), 0);
 }
+
+#[test]
+fn work_that_stays_due_stops_skips_by_leaders_after_one_rotation_and_by_voters_after_two() {
+    let mut scene = Scene::new();
+    scene.seen.due_since_ms = Some(0);
+    let down = scene.pacemaker.committee.ids().collect();
+    scene.hear(5, Complaint { failed: None, down });
+    for views in 0..20 {
+        scene.step(1);
+        let (pacemaker, view) = (&scene.pacemaker, scene.pacemaker.view);
+        assert_eq!(pacemaker.views_to_end(view, START_MS) > 1, views < 7);
+        assert_eq!(pacemaker.accepts_skip(view, 2, START_MS), views < 14);
+        assert!(pacemaker.accepts_skip(view, 1, START_MS));
+        scene.play("x");
+    }
+}

@@ -318,7 +318,7 @@ impl Caller {
         match choices.below(64) {
             61 => ballot.view = View(choices.near(ballot.view.0)),
             62 => ballot.block.height = Height(choices.near(ballot.block.height.0)),
-            63 => ballot.is_last ^= true,
+            63 => ballot.views_ended ^= 1,
             _ => {}
         }
         Some(ballot)

@@ -111,7 +111,8 @@ impl Oracle {
         let (last, view) = (std::mem::replace(&mut self.voted, ballot), ballot.view);
         assert!(ballot.rank() > last.rank(), "V1: a vote does not rise in rank");
         assert!(view > self.timed_out, "V1: a vote in a view given up");
-        assert!(!(last.is_last && last.view == view), "V1: a vote after the view's last block");
+        let is_ended = view.0 - last.view.0 < last.views_ended.into();
+        assert!(!is_ended, "V1: a vote in a view that the last vote ended");
 
         let parent: BlockId = peers.block(ballot.block).expect("it was proposed").block.parent;
         let mut qcs = peers.qcs().filter(|qc| qc.block == parent);
@@ -122,7 +123,7 @@ impl Oracle {
         let by_tc = |qc: &Ballot| {
             peers.tcs.iter().any(|tc| tc.view().next() == view && qc.rank() >= tc.high())
         };
-        let opens = |qc: &Ballot| (qc.is_last && qc.view.next() == view) || by_tc(qc);
+        let opens = |qc: &Ballot| qc.view_after() == view || by_tc(qc);
         let may_open = qcs.any(|qc| qc.view == view || (qc.view < view && opens(&qc)));
         assert!(may_open, "V3: a first vote breaks the lock");
     }

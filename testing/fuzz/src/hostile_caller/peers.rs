@@ -77,7 +77,7 @@ impl Peers {
         let block = Arc::new(Block {
             view,
             parent,
-            is_last: choices.one_in(5),
+            views_ended: if choices.one_in(5) { 1 + choices.below(3) } else { 0 },
             log_time_ms,
             round: inbox.as_ref().map(|inbox| inbox.round.header.clone()),
             bundles: interleave(committee(), parent.height.next(), &names),

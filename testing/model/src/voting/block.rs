@@ -11,7 +11,8 @@ pub type Rank = (View, Height);
 #[derive(Clone, Copy)]
 pub struct Link {
     pub view: View,
-    pub is_last: bool,
+    /// How many views its QC ends: its own, and those that it skips.
+    pub views_ended: u8,
     /// How many disks had been wiped when it was made. It has the recovery nonces of all those wipes.
     pub wipes: u8,
     /// Tells apart blocks that differ only in their bundles.
@@ -27,14 +28,15 @@ impl Block {
     pub const MAX_HEIGHT: usize = (u64::BITS / Self::LINK_BITS) as usize;
     pub const GENESIS: Self = Self(0);
 
-    pub fn child(self, Link { view, is_last, wipes, contents }: Link) -> Self {
-        let fields = [view, is_last.into(), wipes, contents];
+    pub fn child(self, Link { view, views_ended, wipes, contents }: Link) -> Self {
+        let fields = [view, views_ended, wipes, contents];
         Self(fields.into_iter().fold(self.0, |bits, field| bits << 4 | u64::from(field)))
     }
 
     pub fn link(self) -> Link {
-        let [view, is_last, wipes, contents] = [12, 8, 4, 0].map(|at| (self.0 >> at) as u8 & 15);
-        Link { view, is_last: is_last == 1 || self == Self::GENESIS, wipes, contents }
+        let [view, views_ended, wipes, contents] =
+            [12, 8, 4, 0].map(|at| (self.0 >> at) as u8 & 15);
+        Link { view, views_ended: views_ended.max((self == Self::GENESIS).into()), wipes, contents }
     }
 
     pub fn parent(self) -> Self {
@@ -46,12 +48,12 @@ impl Block {
     }
 
     pub fn is_last(self) -> bool {
-        self.link().is_last
+        self.link().views_ended > 0
     }
 
     /// The view that its QC shows to have begun.
     pub fn view_after(self) -> View {
-        self.view() + View::from(self.is_last())
+        self.view() + self.link().views_ended
     }
 
     pub fn height(self) -> Height {
@@ -73,14 +75,14 @@ impl Block {
     }
 }
 
-/// Reads as a path: `/1a/1a>` is a view's second block, and its last. A `*` marks
-/// a block made after a wipe.
+/// Reads as a path: `/1a/1a>` is a view's second block, and its last. Each further `>` is a view that
+/// it skips. A `*` marks a block made after a wipe.
 impl fmt::Debug for Block {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         (1..=self.height()).try_for_each(|height| {
-            let Link { view, is_last, wipes, contents } = self.up_to(height).link();
+            let Link { view, views_ended, wipes, contents } = self.up_to(height).link();
             write!(f, "/{view}{}{}", char::from(b'a' + contents), "*".repeat(wipes.into()))?;
-            f.write_str(if is_last { ">" } else { "" })
+            f.write_str(&">".repeat(views_ended.into()))
         })
     }
 }

@@ -123,7 +123,7 @@ fn real(block: Block) -> chain::Block {
     chain::Block {
         view: view(link.view),
         parent: ballot(block.parent()).block,
-        is_last: link.is_last,
+        views_ended: link.views_ended,
         log_time_ms: 1 + 16 * u64::from(link.wipes) + u64::from(link.contents),
         round: None,
         bundles: Vec::new(),

@@ -7,7 +7,8 @@
 //! no Byzantine member, and a member that turns Byzantine member after another has recovered.
 //!
 //! Rules that only make a member refuse more are not modelled: availability (V7), the contents of
-//! blocks (B2 to B5), joining (R5, R6) and all timers. Nor is an old disk (R2): a member whose disk
+//! blocks (B2 to B5), joining (R5, R6), who may be skipped (T7) and all timers.
+//! Nor is an old disk (R2): a member whose disk
 //! was rolled back is the Byzantine member. The model assumes that members sync before they send
 //! (D1).
 
@@ -25,6 +26,9 @@ use self::{
 };
 pub use self::{rules::Rule, state::Step};
 use crate::Findings;
+
+/// Twice f (B1).
+const MAX_SKIPPED_VIEWS: u8 = 2;
 
 /// The model, and its bounds.
 #[derive(Clone, Debug, clap::Args)]
@@ -62,10 +66,9 @@ impl Voting {
         let mut proposals = known[1..].to_vec();
         for parent in known.iter().filter(|_| known.len() <= self.blocks) {
             for view in 1..=self.views {
-                // The last view has no other to hand over to.
-                for is_last in [false, true].into_iter().filter(|&last| !last || view < self.views)
-                {
-                    let link = |contents| Link { view, is_last, wipes: state.wipes, contents };
+                // A block may hand over to any later view that B1 allows.
+                for views_ended in 0..=(self.views - view).min(1 + MAX_SKIPPED_VIEWS) {
+                    let link = |contents| Link { view, views_ended, wipes: state.wipes, contents };
                     let mut children = (0..).map(|contents| parent.child(link(contents)));
                     let new = children.find(|child| !known.contains(child));
                     proposals.extend(new);
@@ -247,6 +250,14 @@ impl Voting {
                     })
                 },
             ),
+            Property::sometimes("a block commits after a skip", |model: &Self, state: &State| {
+                model.commits(state, |block| {
+                    let parent = block.parent();
+                    block.view() == parent.view_after()
+                        && block.view() > parent.view() + 1
+                        && model.weakest_tc(state, block.view() - 1).is_none()
+                })
+            }),
             Property::sometimes(
                 "a view opened by a TC abandons a QC",
                 |model: &Self, state: &State| {

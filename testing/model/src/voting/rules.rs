@@ -26,6 +26,8 @@ pub enum Rule {
     NoVoteAfterTimeout,
     /// Vote once (V1): no vote in a view after its last block.
     NoVoteAfterLastBlock,
+    /// Vote once (V1): no vote in a view after voting to skip it.
+    NoVoteInSkippedView,
     /// One chain (V2): a parent in the same view is the block last voted for, or has a QC.
     OneChainInAView,
     /// One chain (V2): a parent from an earlier view has a QC.
@@ -34,7 +36,7 @@ pub enum Rule {
     OpenOnce,
     /// The lock (V3): the parent of a block that opens a view is from an earlier view.
     OpenOnAnEarlierView,
-    /// The lock (V3): a last block opens only the view after its own.
+    /// The lock (V3): a last block opens only the view that it hands over to.
     HandoverToNextView,
     /// The lock (V3): a TC opens only the view after its own.
     TcOfViewBefore,
@@ -119,12 +121,14 @@ impl Voting {
         block: Block,
     ) -> bool {
         let (view, parent) = (block.view(), block.parent());
+        let skipped = me.voted.view() + 1..me.voted.view_after();
         let in_turn = self.is_valid(block)
             && self.may_sign(me)
             && self.obeys(Rule::RisingRank, block.rank() > me.voted.rank())
             && self.obeys(Rule::NoVoteAfterTimeout, view > me.timed_out)
             && self
-                .obeys(Rule::NoVoteAfterLastBlock, view > me.voted.view() || !me.voted.is_last());
+                .obeys(Rule::NoVoteAfterLastBlock, view > me.voted.view() || !me.voted.is_last())
+            && self.obeys(Rule::NoVoteInSkippedView, !skipped.contains(&view));
         let has_qc = qcs.contains(&parent);
         in_turn
             && ((me.voted.view() == view && me.voted == parent)
@@ -135,7 +139,7 @@ impl Voting {
     /// The lock (V3).
     fn may_open(&self, state: &State, me: SafetyState, view: View, parent: Block) -> bool {
         let handed_over =
-            parent.is_last() && self.obeys(Rule::HandoverToNextView, parent.view() + 1 == view);
+            parent.is_last() && self.obeys(Rule::HandoverToNextView, parent.view_after() == view);
         let is_new_enough = |high: Rank| {
             let by_view = !self.keeps(Rule::LockOnHeight) && parent.view() >= high.0;
             self.obeys(Rule::Lock, parent.rank() >= high || by_view)

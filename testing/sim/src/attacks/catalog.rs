@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use larkspur_protocol::Tuning;
 
 use super::{
-    Behavior, framing, hidden_qc, lanes, leaders, noise, reports, rotation, signers,
+    Behavior, framing, hidden_qc, lanes, leaders, noise, reports, rotation, signers, skips,
     sync::{SlowSource, Tactic},
 };
 use crate::{coverage::listed, name_of};
@@ -53,6 +53,12 @@ listed! {
         CensorRecovery,
         /// Shows the next leader a false last block, so that its early proposals extend that.
         FalseLastBlock,
+        /// Lists every honest member as down, and hands over past the next honest leader.
+        SkipHonestLeader,
+        /// Says that it cannot lead, and shows only the victims blocks that skip views.
+        SplitSkip,
+        /// Says now and then that it cannot lead, and comes back as a leader is about to skip it.
+        Flap,
         /// Never proposes the victims' lanes.
         CensorLanes,
         /// Never proposes the ledger's rounds.
@@ -145,6 +151,13 @@ impl Attack {
             Self::ResignToFew => vec![Box::<rotation::ResignToFew>::default()],
             Self::CensorRecovery => vec![Box::new(rotation::CensorRecovery)],
             Self::FalseLastBlock => vec![Box::<rotation::FalseLastBlock>::default()],
+            Self::SkipHonestLeader => vec![
+                Box::new(skips::SkipHonestLeader),
+                Box::<rotation::FalseComplaints>::default(),
+                sign_everything,
+            ],
+            Self::SplitSkip => vec![Box::new(skips::SplitSkip), sign_everything],
+            Self::Flap => vec![Box::<skips::Flap>::default()],
             Self::CensorLanes => vec![Box::new(leaders::CensorLanes)],
             Self::CensorInbox => vec![Box::new(leaders::CensorInbox)],
             Self::DecoyBlocks => vec![Box::<reports::Decoy>::default()],

@@ -45,8 +45,8 @@ fn child_of(parent: &Block, view: View, delay_ms: u64) -> Arc<Block> {
 }
 
 fn emptied(block: &Block) -> Block {
-    let (is_last, round, bundles, recovery_nonces) = Default::default();
-    Block { is_last, round, bundles, recovery_nonces, ..block.clone() }
+    let (views_ended, round, bundles, recovery_nonces) = Default::default();
+    Block { views_ended, round, bundles, recovery_nonces, ..block.clone() }
 }
 
 /// A bundle for each honest lane, as slow to check as a block allows, and a small one to send last.
@@ -128,7 +128,7 @@ impl Behavior for FrameLanes {
                     && progress.qc.view_after() < block.view
                     && progress.view() == block.view
                 {
-                    let last = Block { is_last: true, ..emptied(block) };
+                    let last = Block { views_ended: 1, ..emptied(block) };
                     self.last_block = Some((Arc::new(last), progress.clone()));
                     self.attacked = block.view;
                 }

@@ -76,7 +76,7 @@ impl StaleQc {
         let qc = older.last()?.1.clone();
         let false_block = Block {
             parent: qc.ballot.block,
-            is_last: false,
+            views_ended: 0,
             round: None,
             bundles: Vec::new(),
             ..block.clone()
@@ -125,7 +125,7 @@ impl Behavior for InvalidBlocks {
         let forgery = self.forgeries.of(&block, |block| match context.rng.within(1..=12) {
             1 => block.log_time_ms += context.rng.one_of(&[1_900, 60_000, 1 << 60]),
             2 => block.log_time_ms -= context.rng.one_of(&[100, 60_000]),
-            3 => block.is_last = !block.is_last,
+            3 => block.views_ended = (block.views_ended == 0).into(),
             4 => block.bundles.reverse(),
             5 => block.bundles.extend(block.bundles.first().copied()),
             6 => block.round.iter_mut().for_each(|round| round.forced = 0),

@@ -13,6 +13,7 @@ mod quorums;
 mod reports;
 mod rotation;
 mod signers;
+mod skips;
 mod sync;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -179,7 +179,7 @@ impl MessageSpam {
             7 => Message::Share(height, block.digest, context.keys.share(&block.digest)),
             8 => Message::RecoveryNonce(context.rng.any().into()),
             9 => {
-                let ballot = Ballot { view, block, is_last: false };
+                let ballot = Ballot { view, block, views_ended: 0 };
                 Message::Vote(Vote { ballot, signature: context.sign(Statement::Vote(ballot)) })
             }
             10 => {

@@ -21,7 +21,7 @@ impl Behavior for SplitLastBlock {
         match &mut message {
             Message::Vote(_) | Message::Timeout(..) | Message::Complaint(_) => return None,
             Message::Proposal(block, _) if stranded.any(|member| member == to) => {
-                Arc::make_mut(block).is_last = true;
+                Arc::make_mut(block).views_ended = 1;
             }
             _ => {}
         }
@@ -161,12 +161,12 @@ impl Behavior for FalseLastBlock {
         mut message: Message,
     ) -> Option<Message> {
         let Message::Proposal(block, _) = &mut message else { return Some(message) };
-        if !block.is_last {
+        if block.views_ended == 0 {
             return Some(message);
         }
         self.last.take_if(|(view, _)| *view != block.view);
         let (_, hides) = *self.last.get_or_insert_with(|| (block.view, context.rng.percent(50)));
-        if to != leader(&context.committee, block.view.next()) {
+        if to != leader(&context.committee, block.ballot().view_after()) {
             return (!hides).then_some(message);
         }
         Arc::make_mut(block).log_time_ms += context.rng.one_of(&[1, 1, 60_000]);

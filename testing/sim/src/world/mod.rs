@@ -65,6 +65,8 @@ pub struct Outcome {
     pub stalls: BTreeMap<Duty, Stall>,
     /// The views that ended in a TC in a timely network, although their leaders were healthy.
     pub deposed: BTreeSet<View>,
+    /// When an honest member last voted to skip each member's view (T7).
+    pub skipped_ms: BTreeMap<MemberId, u64>,
     /// When each host that stopped serving because it saw no progress first did so.
     pub stalled_ms: BTreeMap<usize, u64>,
     /// Freshness (R7): the oldest that an honest member's proof of being in sync grew while it took

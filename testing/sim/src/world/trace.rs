@@ -40,9 +40,9 @@ impl fmt::Display for Brief<'_> {
                 write!(f, "proposal v{}{id} on {parent}, lanes {lanes:?}", proposed.view)?;
                 write!(
                     f,
-                    ", {} recovery nonces, last {}",
+                    ", {} recovery nonces, ends {} views",
                     proposed.recovery_nonces.len(),
-                    proposed.is_last
+                    proposed.views_ended
                 )?;
                 write!(f, ", {}", proofs(progress))
             }

@@ -1,7 +1,7 @@
 //! What the oracle makes of each step, message, write and published batch of an honest member.
 
 use larkspur_proof::{Batch, Height, MemberSet};
-use larkspur_protocol::{Message, Reason, Status};
+use larkspur_protocol::{Message, Reason, Status, leader};
 
 use super::World;
 use crate::{
@@ -77,6 +77,13 @@ impl World<'_> {
         target.observe(message, self.now_ms, &mut self.outcome.coverage);
         let verdict = target.signing_history.observe(member, message);
         self.judge(verdict);
+        if let Message::Vote(vote) = message {
+            for ahead in 1..vote.ballot.views_ended {
+                let view = vote.ballot.view.plus(ahead.into());
+                let skipped = leader(&self.keyring.fixture.committee, view);
+                self.outcome.skipped_ms.insert(skipped, self.now_ms);
+            }
+        }
         if let Message::Checked(block, lanes) = message {
             for lane in lanes.iter() {
                 self.outcome.checkers.entry((lane, block.height)).or_default().insert(member);

@@ -1,0 +1,128 @@
+//! The voter and the proposer of one member of seven, in view 1, with what they work with.
+
+use std::sync::Arc;
+
+use larkspur_chain::{Ballot, Block, IdIndex, IndexFailure, Recovered, View, leader};
+use larkspur_proof::{MemberId, MemberSet, TxId, fixtures::Fixture};
+use larkspur_safety::{Keys, Safety, SafetySetup, Verifier, initial_safety_state};
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+
+use crate::{
+    Action, Complaint, Message, Now, Tuning,
+    clock::Clock,
+    context::Context,
+    mempool::Mempool,
+    pace::Pace,
+    pacemaker::Pacemaker,
+    peers::{Budgets, Peers},
+    proposer::{Proposer, Timing},
+    sync::Fetcher,
+    voter::Voter,
+};
+
+pub const SIZE: usize = 7;
+
+struct NoIds;
+
+impl IdIndex for NoIds {
+    fn claim(&mut self, _: &TxId, _: u64) -> Result<bool, IndexFailure> {
+        Ok(true)
+    }
+
+    fn may_forget_before(&mut self, _: u64) {}
+}
+
+pub struct Member {
+    pub cx: Context,
+    pub safety: Safety,
+    pub voter: Voter,
+    pub proposer: Proposer,
+    pub pacemaker: Pacemaker,
+    mempool: Mempool,
+    fetcher: Fetcher,
+}
+
+impl Member {
+    /// The member that leads this view of the first rotation.
+    pub fn leader_of(view: u64) -> Self {
+        let Fixture { committee, mut identities, mut certifiers, .. } = Fixture::new(SIZE);
+        let (me, tuning) = (leader(&committee, View(view)), Tuning::default());
+        let (identity, certifying) = (identities.remove(me.index()), certifiers.remove(me.index()));
+        let setup = SafetySetup {
+            committee: committee.clone(),
+            me,
+            keys: Box::new(Keys { identity, certifying }),
+            verify: Box::new(Verifier::new(committee.clone(), [0; 32])),
+            ids: Box::new(NoIds),
+            recovered: Recovered {
+                safety_state: Some(initial_safety_state()),
+                ..Recovered::default()
+            },
+            rng: ChaCha20Rng::from_seed([0; 32]),
+        };
+        let mut safety = Safety::new(setup).unwrap();
+        safety.join();
+        Self {
+            safety,
+            voter: Voter::new(&committee, View(1)),
+            proposer: Proposer::default(),
+            pacemaker: Pacemaker::new(committee.clone(), me, tuning, (View(1), 0)),
+            mempool: Mempool::new(&committee, me, 0),
+            fetcher: Fetcher::new(SIZE),
+            cx: Context {
+                clock: Clock::new(Now::default()),
+                rng: ChaCha20Rng::from_seed([0; 32]),
+                pace: Pace::new(tuning.prompt_ms),
+                disk: Default::default(),
+                peers: Peers::new(me, SIZE),
+                budgets: Budgets::new(&committee, 0),
+                outbox: Default::default(),
+                committee,
+                me,
+                tuning,
+            },
+        }
+    }
+
+    pub fn set_time(&mut self, now_ms: u64) {
+        self.cx.clock = Clock::new(Now { steady_ms: now_ms, unix_ms: now_ms });
+    }
+
+    /// So many members, none of them view 1's leader, say that just the leaders of `views` are down.
+    pub fn hear_down(&mut self, members: usize, views: &[u64]) {
+        let leader = |view: u64| -> MemberId { leader(&self.cx.committee, View(view)) };
+        let down = MemberSet::from_iter(views.iter().copied().map(leader));
+        for from in self.cx.committee.ids().filter(|&it| it != leader(1)).take(members) {
+            let complaint = Complaint { failed: None, down };
+            self.pacemaker.on_complaint(from, complaint, self.cx.clock.now_ms);
+        }
+    }
+
+    /// Is sent the first block of view 1, and says whether it votes for it.
+    pub fn votes_for_block(&mut self, views_ended: u8) -> bool {
+        let Self { cx, safety, voter, fetcher, pacemaker, mempool, .. } = self;
+        let (view, parent, unix_ms) = (View(1), Ballot::GENESIS.block, cx.clock.unix_ms);
+        let (round, bundles, recovery_nonces) = Default::default();
+        let log_time_ms = unix_ms + 1;
+        let block =
+            Block { view, parent, views_ended, log_time_ms, round, bundles, recovery_nonces };
+        let id = block.id();
+        voter.accept(cx, safety, fetcher, Arc::new(block));
+        let Some(path) = fetcher.link(cx, safety, id) else { return false };
+        fetcher.gather(cx, safety, mempool, (id, 0));
+        voter.vote(cx, safety, pacemaker, &path, unix_ms);
+        safety.signer().voted().block == id
+    }
+
+    /// The blocks that it proposes now.
+    pub fn propose(&mut self) -> Vec<Arc<Block>> {
+        let Self { cx, safety, voter, fetcher, pacemaker, mempool, proposer } = self;
+        let timing = Timing { pacemaker, unix_ms: cx.clock.unix_ms, is_retiring: false };
+        proposer.propose(cx, safety, (mempool, voter, fetcher), timing);
+        let proposal = |action| match action {
+            Action::Send(_, Message::Proposal(block, _)) => Some(block),
+            _ => None,
+        };
+        cx.outbox.take().into_iter().filter_map(proposal).collect()
+    }
+}
