@@ -16,6 +16,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [073](073-read-a-peer-only-as-far-as-it-has-earned.md) Each peer has a budget of bytes, which stops floods between members.
 - [077](077-keep-no-blocks-far-past-the-log.md) A member that is far behind drops proposals, to bound its memory.
 - [121](121-long-terms-and-complaints.md) The present pacemaker: terms of 10 s, complaints that bind nobody, and one deadline.
+- [162](162-skip-down-leaders-at-the-handover.md) A handover skips the next leaders if they are down, and why Byzantine members gain nothing by it.
 
 ## Storage and recovery
 
