@@ -128,7 +128,7 @@ impl ByzantineEngine {
 }
 
 impl Engine for ByzantineEngine {
-    fn handle(&mut self, event: Event, now: Now) {
+    fn handle(&mut self, mut event: Event, now: Now) {
         if matches!(event, Event::Submit(_) | Event::Message(_, Message::Bundle(_))) {
             self.tick_ms.get_or_insert(now.steady_ms);
         }
@@ -140,7 +140,7 @@ impl Engine for ByzantineEngine {
                 self.refuse(transactions)
             }
             (Event::Submit(_), Some(ClientAttack::IgnoreClients)) => {}
-            _ if self.tick_ms.is_some() && !self.attacker.on_event(&event, now.unix_ms) => {}
+            _ if self.tick_ms.is_some() && !self.attacker.on_event(&mut event, now.unix_ms) => {}
             _ => self.replica.handle(event, now),
         }
     }

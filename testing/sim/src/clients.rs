@@ -16,6 +16,8 @@ pub struct Answer {
     pub sent_ms: u64,
     /// When that member had its certificate. `None` if it was refused, or expired.
     pub confirmed_ms: Option<u64>,
+    /// The member.
+    pub host: usize,
 }
 
 pub struct Clients {
@@ -178,7 +180,7 @@ impl Clients {
 
     fn answer(&mut self, host: usize, id: &TxId, confirmed_ms: Option<u64>) {
         if let Some(sent_ms) = self.waiting[host].remove(id) {
-            self.answers.push(Answer { sent_ms, confirmed_ms });
+            self.answers.push(Answer { sent_ms, confirmed_ms, host });
             if confirmed_ms.is_some() {
                 self.excuse(host, sent_ms);
                 self.served.extend(self.probes.contains(id).then_some(host));

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use larkspur_proof::{MemberSet, Parameters};
+use larkspur_proof::{MemberId, MemberSet, Parameters};
 use larkspur_protocol::Tuning;
 
 use crate::{Attack, Damage, Fault, Kind, LastWrite, Planned, Scenario, Target, Traffic, rng::Rng};
@@ -18,6 +18,9 @@ impl Scenario {
 
     /// These seeds damage the logs of any number of members, on top of the other faults.
     pub const DAMAGE_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
+
+    /// These seeds limit every member's bandwidth, silence single links, and draw from all attacks.
+    pub const BANDWIDTH_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
 
     /// The scenario of a seed, with at most f members faulty at a time. Terms last a second or
     /// less, except in every eleventh seed, which has the default.
@@ -80,7 +83,25 @@ impl Scenario {
         if Self::DAMAGE_SEEDS.contains(&seed) {
             scenario.draw_damage(rng);
         }
+        if Self::BANDWIDTH_SEEDS.contains(&seed) {
+            scenario.draw_bandwidth(rng);
+        }
         scenario
+    }
+
+    fn draw_bandwidth(&mut self, rng: &mut Rng) {
+        self.bandwidth_mbit = Some(rng.one_of(&[300, 1_000, 10_000]));
+        if !self.byzantine.is_empty() {
+            let later = &Attack::ALL[Attack::ORDINARY.len()..];
+            self.attacks.extend((0..rng.within(1..=2)).map(|_| rng.one_of(later)));
+        }
+        if rng.percent(30) {
+            let at_ms = rng.within(0..=self.healed_ms - 1);
+            let (target, peer) = (rng.some_of(self.everyone(), 1), rng.index(self.size));
+            let (target, fault) =
+                (Target::Members(target), Fault::SilentLink(MemberId(peer as u8)));
+            self.faults.push(Planned { at_ms, for_ms: self.healed_ms - at_ms, target, fault });
+        }
     }
 
     /// Faults that take a whole disk away could destroy the last copy of a record that damage has
@@ -140,7 +161,7 @@ impl Scenario {
             _ => {}
         }
         if !self.byzantine.is_empty() {
-            self.attacks = (0..rng.within(1..=3)).map(|_| rng.one_of(Attack::ALL)).collect();
+            self.attacks = (0..rng.within(1..=3)).map(|_| rng.one_of(Attack::ORDINARY)).collect();
         }
     }
 

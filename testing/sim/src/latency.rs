@@ -1,58 +1,95 @@
-//! The latency of honest members' clients under an attack or an outage, in simulated time. CPU and
-//! bandwidth are unlimited here, so a flood looks cheaper than it is.
+//! The latency of honest members' clients under an attack or an outage, in simulated time. Members'
+//! CPU is unlimited here, so a flood looks cheaper than it is.
 
-use std::thread;
+use std::{collections::VecDeque, thread};
 
 use larkspur_proof::MemberId;
-use larkspur_sim::{Answer, Attack, Fault, Options, Scenario, Traffic, run};
+use larkspur_sim::{Answer, Attack, Fault, Options, Outcome, Scenario, Traffic, run};
 
 /// Left out of the figures, as members refuse until they have found each other.
 const WARM_UP_MS: u64 = 2_000;
 
-/// With ten Byzantine members, for each attack.
-pub fn of_attacks(seconds: u64) -> bool {
-    let byzantine = (0..10).map(|nth| MemberId(3 * nth)).collect();
-    let attacked = |&attack: &Attack| {
-        (attack.to_string(), Scenario { byzantine, attacks: vec![attack], ..continent(seconds) })
-    };
-    measure(Attack::ALL.iter().map(attacked), seconds)
+/// Attacks that do more harm together than apart.
+const MIXES: &[&[Attack]] = {
+    use Attack::*;
+    &[
+        &[PrivateBundles, DecoyVotes, InstantHandover, FalseComplaints],
+        &[LargePrivateBundles, DecoyVotes, InstantHandover, FalseComplaints],
+        &[LargePrivateBundles, FalseAcknowledgements, Abstain, FalseComplaints],
+        &[Overfull, Abstain, FalseComplaints],
+        &[Halves, Abstain, FalseComplaints],
+        &[Halves, OutrunAndCensor],
+        &[Scarce, FalseAcknowledgements, Abstain, MuteLeader, FalseComplaints],
+    ]
+};
+
+/// What every row of a table has in common.
+#[derive(clap::Args)]
+pub struct Table {
+    /// How long to measure each row, in simulated time.
+    #[arg(long, default_value_t = 40)]
+    seconds: u64,
+    /// What each member can send, and what it can receive, in Mbit/s [default: no limit].
+    #[arg(long)]
+    mbit: Option<u64>,
 }
 
-/// With ten down, for each region: all of it, and the lowest numbers of the others.
-pub fn of_outages(seconds: u64) -> bool {
-    let without = |region| {
-        let mut members = Vec::from_iter(0..31);
-        members.sort_by_key(|member| member % 4 != region);
-        (format!("region {region}"), continent(seconds).with(500, 1, &members[..10], Fault::Death))
-    };
-    measure((0..4).map(without), seconds)
-}
+impl Table {
+    /// With ten Byzantine members, for each attack and each mix whose name contains `filter`.
+    pub fn of_attacks(&self, filter: &str, threads: usize) -> bool {
+        let byzantine = (0..10).map(|nth| MemberId(3 * nth)).collect();
+        let attacked = |attacks: &[Attack]| {
+            let name = Vec::from_iter(attacks.iter().map(Attack::to_string)).join(",");
+            (name, Scenario { byzantine, attacks: attacks.to_vec(), ..self.continent() })
+        };
+        let cases = Attack::ALL.chunks(1).chain(MIXES.iter().copied()).map(attacked);
+        self.measure(cases.filter(|(name, _)| name.contains(filter)), threads)
+    }
 
-/// Prints a table, and says whether every promise held.
-fn measure(cases: impl Iterator<Item = (String, Scenario)>, seconds: u64) -> bool {
-    let cases = [("none".into(), continent(seconds))].into_iter().chain(cases);
-    let play = |(name, scenario)| thread::spawn(move || (name, run(&scenario, Options::default())));
-    let runs: Vec<_> = cases.map(play).collect();
-    println!("| fault | p50 ms | p99 ms | most ms |\n|---|---|---|---|");
-    let mut have_held = true;
-    for played in runs {
-        let (name, outcome) = played.join().expect("a panic has been reported");
-        let measured = WARM_UP_MS..WARM_UP_MS + seconds * 1_000;
+    /// With ten down, for each region: all of it, and the lowest numbers of the others.
+    pub fn of_outages(&self, threads: usize) -> bool {
+        let without = |region| {
+            let mut members = Vec::from_iter(0..31);
+            members.sort_by_key(|member| member % 4 != region);
+            let scenario = self.continent().with(500, 1, &members[..10], Fault::Death);
+            (format!("region {region}"), scenario)
+        };
+        self.measure((0..4).map(without), threads)
+    }
+
+    /// Prints the table, and says whether every promise held.
+    fn measure(&self, cases: impl Iterator<Item = (String, Scenario)>, threads: usize) -> bool {
+        let mut cases = [("none".into(), self.continent())].into_iter().chain(cases);
+        let play = |(name, it)| thread::spawn(move || (name, run(&it, Options::default())));
+        let mut runs = VecDeque::from_iter(cases.by_ref().take(threads).map(play));
+        println!("| fault | p50 ms | p99 ms | most ms | healthy leaders replaced |");
+        println!("|---|---|---|---|---|");
+        let mut have_held = true;
+        while let Some(played) = runs.pop_front() {
+            let (name, outcome) = played.join().expect("a panic has been reported");
+            runs.extend(cases.next().map(play));
+            self.print_row(&name, &outcome);
+            have_held &= outcome.violation.is_none();
+        }
+        have_held
+    }
+
+    fn print_row(&self, name: &str, outcome: &Outcome) {
+        let measured = WARM_UP_MS..WARM_UP_MS + self.seconds * 1_000;
         let answers = outcome.answers.iter().filter(|answer| measured.contains(&answer.sent_ms));
         let [p50, p99, most] = percentiles(answers, [50, 99, 100]);
-        println!("| {name} | {p50} | {p99} | {most} |");
-        if let Some(violation) = outcome.violation {
+        println!("| {name} | {p50} | {p99} | {most} | {} |", outcome.deposed.len());
+        if let Some(violation) = &outcome.violation {
             println!("FAILED {violation}");
-            have_held = false;
         }
     }
-    have_held
-}
 
-/// Default settings, and enough load that every lane is always busy.
-fn continent(seconds: u64) -> Scenario {
-    let light = Scenario::continent(0, 31, WARM_UP_MS / 1_000 + seconds);
-    Scenario { traffic: Traffic { clients: 4, gap_ms: 1, ..light.traffic }, ..light }
+    /// Default settings, and enough load that every lane is always busy.
+    fn continent(&self) -> Scenario {
+        let light = Scenario::continent(0, 31, WARM_UP_MS / 1_000 + self.seconds);
+        let traffic = Traffic { clients: 4, gap_ms: 1, ..light.traffic };
+        Scenario { traffic, bandwidth_mbit: self.mbit, ..light }
+    }
 }
 
 /// A transaction that was not confirmed counts as infinitely slow.

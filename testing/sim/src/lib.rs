@@ -6,6 +6,7 @@
 //! way. `docs/testing.md` says how to use it.
 
 mod attacks;
+mod bandwidth;
 mod campaign;
 mod clients;
 mod coverage;

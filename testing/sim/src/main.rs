@@ -7,6 +7,8 @@ use std::{num::NonZero, process::ExitCode, thread};
 use clap::Parser;
 use larkspur_sim::{Campaign, Candidate, Options, Promise, Scenario, Search, run};
 
+use crate::latency::Table;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -51,21 +53,29 @@ enum Command {
     Attack {
         #[command(flatten)]
         candidate: Candidate,
+        /// What each member can send, and what it can receive, in Mbit/s [default: no limit].
+        #[arg(long)]
+        mbit: Option<u64>,
         /// Print all that happens too.
         #[arg(long)]
         trace: bool,
     },
     /// Measures latency under each attack, by 10 of 31 members on one continent.
     Attacks {
-        /// How long to measure each, in simulated time.
-        #[arg(long, default_value_t = 40)]
-        seconds: u64,
+        #[command(flatten)]
+        table: Table,
+        /// Only the attacks and mixes whose names contain this.
+        #[arg(long, default_value = "")]
+        filter: String,
+        /// How many to run at a time [default: one for each core].
+        #[arg(long)]
+        threads: Option<NonZero<usize>>,
     },
     /// Measures latency with 10 of 31 members down, for each region of one continent.
+    #[command(mut_arg("seconds", |it| it.default_value("30")))]
     Outages {
-        /// How long to measure each, in simulated time.
-        #[arg(long, default_value_t = 30)]
-        seconds: u64,
+        #[command(flatten)]
+        table: Table,
     },
 }
 
@@ -115,11 +125,14 @@ fn main() -> ExitCode {
             println!("    {}", trial.candidate);
             trial.violation.is_none()
         }
-        Command::Attack { candidate, trace } => {
-            run_one(&candidate.scenario(), Options { only: Vec::new(), trace })
+        Command::Attack { candidate, mbit, trace } => {
+            let scenario = Scenario { bandwidth_mbit: mbit, ..candidate.scenario() };
+            run_one(&scenario, Options { only: Vec::new(), trace })
         }
-        Command::Attacks { seconds } => latency::of_attacks(seconds),
-        Command::Outages { seconds } => latency::of_outages(seconds),
+        Command::Attacks { table, filter, threads } => {
+            table.of_attacks(&filter, or_one_for_each_core(threads))
+        }
+        Command::Outages { table } => table.of_outages(or_one_for_each_core(None)),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

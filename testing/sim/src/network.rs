@@ -159,6 +159,9 @@ impl Network {
             let receives = condition.targets.contains(to.member);
             match condition.fault {
                 Fault::Partition => is_lost |= condition.parts(from, to),
+                Fault::SilentLink(peer) => {
+                    is_lost |= (sends && to.member == peer) || (receives && from.member == peer);
+                }
                 Fault::Deaf(only) if receives => is_lost |= only.is_none_or(|only| only == kind),
                 Fault::Mute(only) if sends => is_lost |= only.is_none_or(|only| only == kind),
                 Fault::Loss(percent) if sends => is_lost |= self.rng.percent(percent),

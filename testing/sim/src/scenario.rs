@@ -20,6 +20,8 @@ pub struct Scenario {
     pub real_keys: bool,
     /// One-way delays between regions. Member `m` is in region `m` modulo their number.
     pub delays_ms: Vec<Vec<u64>>,
+    /// What each member can send, and what it can receive, in Mbit/s. `None` is no limit.
+    pub bandwidth_mbit: Option<u64>,
     /// The most that a sync, or a check of signatures, usually takes.
     pub work_ms: u64,
     /// What each signature adds to a check, in microseconds.
@@ -170,6 +172,8 @@ pub enum Fault {
     WrongClock(i64),
     /// Nothing passes between the targets and the rest, though the links seem up.
     Partition,
+    /// Nothing passes between the targets and this member, though the links seem up.
+    SilentLink(MemberId),
     /// The links between the targets and the rest are down.
     LinksDown,
     /// The targets hear nothing, or nothing of one kind.
@@ -205,6 +209,7 @@ impl Scenario {
             tuning: Tuning { term_ms: 1_000, ..Tuning::default() },
             real_keys: false,
             delays_ms: vec![vec![5]],
+            bandwidth_mbit: None,
             work_ms: 2,
             signature_us: 0,
             skew_ms: 0,

@@ -6,7 +6,11 @@ use clap::ValueEnum;
 use larkspur_protocol::Tuning;
 
 use super::{
-    Behavior, framing, hidden_qc, lanes, leaders, noise, reports, rotation, signers,
+    Behavior, LARGE_BYTES, SMALL_BYTES,
+    availability::{self, Holders, ScarceBundles, ServeNothing},
+    framing, hidden_qc, lanes, leaders, noise,
+    private::{DecoyVotes, PrivateBundles},
+    reports, rotation, selection, signers,
     sync::{SlowSource, Tactic},
 };
 use crate::{coverage::listed, name_of};
@@ -43,7 +47,7 @@ listed! {
         PartialBundles,
         /// Slows its answers and fails its own views, in the hope of a longer deadline.
         InflateDeadline,
-        /// Hands over at once whenever it leads, which resets a deadline that has had to grow.
+        /// Hands over at once whenever it leads, in the hope of resetting a deadline that has grown.
         InstantHandover,
         /// Makes voters wait for each of its blocks, so that certificates come just often enough.
         TrickleCertificates,
@@ -90,6 +94,36 @@ listed! {
         DecoyBlocks,
         /// Makes one member think that an honest leader censors its lane, and never proposes itself.
         SelectiveReports,
+        /// Gives each honest leader small bundles that the others get only 800 ms after their proposal.
+        PrivateBundles,
+        /// The same with bundles of 240 kB, which the leader has to serve to everyone.
+        LargePrivateBundles,
+        /// Votes at once for honest leaders' blocks, with a wrong flag, and serves no bundle.
+        DecoyVotes,
+        /// Leads fast and censors a few lanes, while it keeps other members too far behind to report them.
+        OutrunAndCensor,
+        /// Censors the victims' lanes, and never hands over.
+        CensorAndOverstay,
+        /// Leads just fast enough to keep its term.
+        JustInTime,
+        /// Proposes one bundle of each lane in each deadline.
+        DripBundles,
+        /// Proposes blocks that name far more than a block may hold, by true sizes or by false ones.
+        Overfull,
+        /// Gives honest leaders and lanes no votes, shares, checks or acknowledgements.
+        Abstain,
+        /// Gives its bundles to just enough honest members for a quorum, and serves none.
+        Scarce,
+        /// The same with large bundles, each for one half of the honest members.
+        Halves,
+        /// Makes its bundles scarce, and answers each request for one at the last moment.
+        JustInTimeAnswers,
+        /// Acknowledges and reports bundles that it does not hold, or that do not exist.
+        FalseAcknowledgements,
+        /// Keeps its bundles from the leader, vouches for them to a few members only, and complains.
+        SelectiveAcknowledgements,
+        /// Says that it has committed every block, before any has a QC.
+        FalseCommits,
     }
 }
 
@@ -100,16 +134,26 @@ impl fmt::Display for Attack {
 }
 
 impl Attack {
+    /// The attacks that ordinary seeds draw from. Only [`crate::Scenario::BANDWIDTH_SEEDS`] draw the
+    /// later ones, so that adding an attack changes no other seed.
+    pub(crate) const ORDINARY: &[Self] = Self::ALL.split_at(Self::PrivateBundles as usize).0;
+
     /// The timing that the attack gives the attacker's own replica.
     pub(super) fn tuning(self, honest: Tuning) -> Tuning {
         match self {
             Self::SlowLeader => {
                 Tuning { block_ms: honest.timeout_ms * 3 / 5, term_ms: 3_600_000, ..honest }
             }
-            Self::FastLeader | Self::StallSync | Self::TrickleSync | Self::AlternateSync => {
+            Self::FastLeader
+            | Self::OutrunAndCensor
+            | Self::StallSync
+            | Self::TrickleSync
+            | Self::AlternateSync => {
                 Tuning { block_ms: 1, idle_ms: 1, timeout_ms: 4 * honest.timeout_ms, ..honest }
             }
             Self::InstantHandover => Tuning { term_ms: 0, idle_ms: 1, ..honest },
+            Self::CensorAndOverstay => Tuning { term_ms: 3_600_000, idle_ms: 100, ..honest },
+            Self::JustInTime => Tuning { block_ms: honest.timeout_ms / 2, ..honest },
             _ => honest,
         }
     }
@@ -118,13 +162,17 @@ impl Attack {
     /// give. So the attacks that forge blocks also sign everything.
     pub(super) fn behaviors(self) -> Vec<Box<dyn Behavior>> {
         let sign_everything = Box::<signers::SignEverything>::default();
+        let scarce = |holders| Box::new(ScarceBundles::new(holders));
+        let serve_nothing = Box::new(ServeNothing);
         match self {
             Self::EquivocatingLeader => {
                 vec![Box::<leaders::Equivocator>::default(), sign_everything]
             }
             Self::StaleQc => vec![Box::<leaders::StaleQc>::default(), sign_everything],
             Self::InvalidBlocks => vec![Box::<leaders::InvalidBlocks>::default(), sign_everything],
-            Self::SlowLeader | Self::FastLeader | Self::InstantHandover => Vec::new(),
+            Self::SlowLeader | Self::FastLeader | Self::InstantHandover | Self::JustInTime => {
+                Vec::new()
+            }
             Self::FutureLogTime => vec![Box::<leaders::FutureLogTime>::default(), sign_everything],
             Self::HiddenQc => vec![Box::<hidden_qc::HiddenQc>::default()],
             Self::FrameLanes => vec![Box::<framing::FrameLanes>::default()],
@@ -167,6 +215,34 @@ impl Attack {
             Self::AlternateSync => vec![Box::new(SlowSource::new(Tactic::Alternate))],
             Self::FalseClock => vec![Box::new(noise::FalseClock)],
             Self::MessageSpam => vec![Box::<noise::MessageSpam>::default()],
+            Self::PrivateBundles => {
+                vec![Box::new(PrivateBundles::new(SMALL_BYTES, 0)), serve_nothing]
+            }
+            Self::LargePrivateBundles => {
+                vec![Box::new(PrivateBundles::new(LARGE_BYTES, 1_500)), serve_nothing]
+            }
+            Self::DecoyVotes => vec![Box::new(DecoyVotes), serve_nothing],
+            Self::OutrunAndCensor => vec![Box::<selection::OutrunAndCensor>::default()],
+            Self::CensorAndOverstay => {
+                vec![Box::new(leaders::CensorLanes), Box::new(selection::Overstay)]
+            }
+            Self::DripBundles => vec![Box::<selection::DripBundles>::default(), sign_everything],
+            Self::Overfull => vec![Box::<selection::Overfull>::default(), serve_nothing],
+            Self::Abstain => vec![Box::<availability::Abstain>::default()],
+            Self::Scarce => vec![scarce(Holders::WithLeader), serve_nothing],
+            Self::Halves => vec![scarce(Holders::Halves), serve_nothing],
+            Self::JustInTimeAnswers => {
+                vec![scarce(Holders::WithLeader), Box::<availability::JustInTimeAnswers>::default()]
+            }
+            Self::FalseAcknowledgements => {
+                vec![Box::<availability::FalseAcknowledgements>::default(), serve_nothing]
+            }
+            Self::SelectiveAcknowledgements => vec![
+                scarce(Holders::WithoutLeader),
+                serve_nothing,
+                Box::new(rotation::BlameLeaders),
+            ],
+            Self::FalseCommits => vec![Box::new(signers::FalseCommits)],
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_proof::MemberId;
+use larkspur_proof::{MemberId, MemberSet};
 use larkspur_protocol::{
     Block, BlockId, Bundle, Cursor, Event, Message, Progress, Qc, Rank, Tc, View, interleave,
 };
@@ -12,11 +12,11 @@ use crate::keys;
 
 /// Forged blocks, each under the id of the replica's block that it stands in for.
 #[derive(Default)]
-struct Forgeries(BTreeMap<BlockId, Arc<Block>>);
+pub struct Forgeries(BTreeMap<BlockId, Arc<Block>>);
 
 impl Forgeries {
     /// The block's forgery, which extends its parent's forgery within a view.
-    fn of(&mut self, block: &Block, falsify: impl FnOnce(&mut Block)) -> Arc<Block> {
+    pub fn of(&mut self, block: &Block, falsify: impl FnOnce(&mut Block)) -> Arc<Block> {
         let parent = self.0.get(&block.parent).filter(|parent| parent.view == block.view);
         let parent = parent.map_or(block.parent, |parent| parent.id());
         let forgery = self.0.entry(block.id()).or_insert_with(|| {
@@ -203,14 +203,12 @@ pub struct CensorLanes;
 
 impl Behavior for CensorLanes {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
-        match event {
-            Event::Message(from, Message::Bundle(_) | Message::RecoveryNonce(_)) => {
-                !context.victims.contains(*from)
-            }
-            // Its replica would propose the victims' bundles by name.
-            Event::Message(_, Message::Acknowledgements(_)) => false,
-            _ => true,
-        }
+        !matches!(event, Event::Message(from, Message::RecoveryNonce(_))
+            if context.victims.contains(*from))
+    }
+
+    fn censored(&self, context: &Context) -> MemberSet {
+        context.victims
     }
 }
 

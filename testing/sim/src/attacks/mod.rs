@@ -2,6 +2,7 @@
 //! replica receives and sends, and may sign anything with its own keys. The attackers of a run
 //! collude.
 
+mod availability;
 mod catalog;
 mod framing;
 mod hidden_qc;
@@ -9,9 +10,11 @@ mod lanes;
 mod leaders;
 mod noise;
 pub mod policy;
+mod private;
 mod quorums;
 mod reports;
 mod rotation;
+mod selection;
 mod signers;
 mod sync;
 
@@ -21,8 +24,8 @@ use larkspur_proof::{
     Committee, MemberId, MemberSet, Signature, Transaction, TransactionDraft, Via,
 };
 use larkspur_protocol::{
-    Acknowledgements, BundleRef, Complaint, Event, Message, Sign, Statement, Status, Tuning, View,
-    leader,
+    Acknowledgements, Bundle, BundleRef, Complaint, Cursor, Event, Message, Sign, Statement,
+    Status, Tuning, View, leader,
 };
 
 pub use self::catalog::Attack;
@@ -33,11 +36,21 @@ use crate::{
     rng::Rng,
 };
 
+/// The payloads of a bundle that is about as small as any, and of one that is nearly full.
+const SMALL_BYTES: usize = 8;
+const LARGE_BYTES: usize = 240_000;
+
 /// One way in which an attacker departs from the protocol.
 trait Behavior: Send {
     /// Sees an event, and returns whether the replica receives it too.
     fn on_event(&mut self, _: &mut Context, _: &Event) -> bool {
         true
+    }
+
+    /// The lanes of which its replica hears nothing, and which it thus neither acknowledges nor
+    /// proposes.
+    fn censored(&self, _: &Context) -> MemberSet {
+        MemberSet::default()
     }
 
     /// Returns what `to` receives in place of a message that the replica sends.
@@ -47,6 +60,14 @@ trait Behavior: Send {
 
     /// Acts unprompted.
     fn on_tick(&mut self, _: &mut Context, _: Status) {}
+}
+
+/// Removes all other lanes from a message of acknowledgements and reports.
+fn keep_lanes(message: &mut Message, lanes: MemberSet) {
+    if let Message::Acknowledgements(Acknowledgements { held, overdue, .. }) = message {
+        held.retain(|name| lanes.contains(name.lane));
+        overdue.retain(|name| lanes.contains(name.lane));
+    }
 }
 
 /// What an attacker knows, and what it is about to send.
@@ -78,6 +99,10 @@ impl Context {
 
     fn leader(&self, view: View) -> MemberId {
         leader(&self.committee, view)
+    }
+
+    fn is_honestly_led(&self, view: View) -> bool {
+        self.honest.contains(self.leader(view))
     }
 
     /// Honest members who are a quorum together with the attackers, and not without them.
@@ -120,6 +145,22 @@ impl Context {
 
     fn transaction(&mut self) -> Transaction {
         (self.well_signed)(self.draft())
+    }
+
+    /// The start of an incarnation above all that its lane has had so far, and above those that it
+    /// opens in the next `ahead_s` seconds.
+    fn new_incarnation(&self, ahead_s: u64) -> Cursor {
+        Cursor { incarnation: (self.unix_ms + 1_000 * (1 + ahead_s)) << 20, sequence: 0 }
+    }
+
+    /// A well-signed bundle of its own lane, whose payloads add up to `bytes`.
+    fn bundle(&mut self, cursor: Cursor, bytes: usize) -> Arc<Bundle> {
+        const MOST_PAYLOAD_BYTES: usize = 60_000;
+        let count = bytes.div_ceil(MOST_PAYLOAD_BYTES);
+        let payload = &vec![0; bytes / count];
+        let sign = |_| (self.well_signed)(TransactionDraft { payload, ..self.draft() });
+        let transactions = Vec::from_iter((0..count).map(sign));
+        Arc::new(Bundle::new(self.me, cursor, &transactions, |it| self.sign(it)))
     }
 }
 
@@ -212,10 +253,21 @@ impl Attacker {
         self.attacks.iter().fold(honest, |tuning, attack| attack.tuning(tuning))
     }
 
-    /// Sees an event, and returns whether its replica receives it too.
-    pub fn on_event(&mut self, event: &Event, unix_ms: u64) -> bool {
-        self.context.unix_ms = unix_ms;
-        self.behaviors.iter_mut().all(|behavior| behavior.on_event(&mut self.context, event))
+    /// Sees an event, perhaps changes it, and returns whether its replica receives it too.
+    pub fn on_event(&mut self, event: &mut Event, unix_ms: u64) -> bool {
+        let Self { behaviors, context, .. } = self;
+        context.unix_ms = unix_ms;
+        if !behaviors.iter_mut().all(|behavior| behavior.on_event(context, event)) {
+            return false;
+        }
+        let Event::Message(from, message @ (Message::Bundle(_) | Message::Acknowledgements(_))) =
+            event
+        else {
+            return true;
+        };
+        let heard = behaviors.iter().fold(u128::MAX, |all, it| all & !it.censored(context).0);
+        keep_lanes(message, MemberSet(heard));
+        !matches!(message, Message::Bundle(_)) || MemberSet(heard).contains(*from)
     }
 
     /// Takes a message that its replica wants sent.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_proof::MemberId;
+use larkspur_proof::{MemberId, MemberSet};
 use larkspur_protocol::{
     Bundle, BundleRef, Complaint, Cursor, Event, Message, Status, View, interleave,
 };
@@ -16,12 +16,12 @@ pub struct Decoy {
 }
 
 impl Behavior for Decoy {
-    fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
-        match event {
-            Event::Message(from, Message::Bundle(_)) => context.honest.iter().next() != Some(*from),
-            Event::Message(_, Message::Acknowledgements(_) | Message::Complaint(_)) => false,
-            _ => true,
-        }
+    fn on_event(&mut self, _: &mut Context, event: &Event) -> bool {
+        !matches!(event, Event::Message(_, Message::Complaint(_)))
+    }
+
+    fn censored(&self, context: &Context) -> MemberSet {
+        context.honest.iter().take(1).collect()
     }
 
     fn on_send(

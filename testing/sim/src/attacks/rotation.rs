@@ -46,6 +46,20 @@ impl Behavior for StarveMembers {
     }
 }
 
+/// Complains of every honest leader, so that one honest complaint is enough to replace it (T4).
+pub struct BlameLeaders;
+
+impl Behavior for BlameLeaders {
+    fn on_send(&mut self, _: &mut Context, _: MemberId, message: Message) -> Option<Message> {
+        (!matches!(message, Message::Complaint(_))).then_some(message)
+    }
+
+    fn on_tick(&mut self, context: &mut Context, status: Status) {
+        let failed = context.honest.contains(status.leader).then_some(status.view);
+        context.broadcast(&Message::Complaint(Complaint { failed, ..Complaint::default() }));
+    }
+}
+
 /// Makes every complaint that there is, against honest members only.
 #[derive(Default)]
 pub struct FalseComplaints {

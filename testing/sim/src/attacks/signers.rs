@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use larkspur_proof::{Digest, MemberId, MemberSet, Signature};
-use larkspur_protocol::{Bundle, Event, Message, Qc, Rank, Report, Timeout, View, Vote};
+use larkspur_proof::{Digest, Height, MemberId, MemberSet, Signature};
+use larkspur_protocol::{Bundle, Event, Message, Qc, Rank, Report, Status, Timeout, View, Vote};
 
 use super::{Behavior, Context};
 
@@ -66,6 +66,18 @@ impl Behavior for FalseChecks {
     }
 }
 
+/// Says that it has committed every block of each view (V9). A member that believed it would commit
+/// on a QC alone.
+pub struct FalseCommits;
+
+impl Behavior for FalseCommits {
+    fn on_tick(&mut self, context: &mut Context, status: Status) {
+        for view in [status.view, status.view.next()] {
+            context.broadcast(&Message::Committed(Rank { view, height: Height(u64::MAX) }));
+        }
+    }
+}
+
 pub struct BadSignatures;
 
 impl Behavior for BadSignatures {
@@ -103,9 +115,11 @@ impl Behavior for WithholdVotes {
     ) -> Option<Message> {
         match message {
             _ if !context.victims.contains(to) => Some(message),
-            Message::Vote(_) | Message::OrderVote(_) | Message::Share(..) | Message::Batch(_) => {
-                None
-            }
+            Message::Vote(_)
+            | Message::OrderVote(_)
+            | Message::Committed(_)
+            | Message::Share(..)
+            | Message::Batch(_) => None,
             Message::Report(nonce, report) => {
                 let report = Report { certified: None, ..Arc::unwrap_or_clone(report) };
                 Some(Message::Report(nonce, Arc::new(report)))

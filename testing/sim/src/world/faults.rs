@@ -192,6 +192,7 @@ impl World<'_> {
             let link = self.network.link(from, to);
             if std::mem::replace(&mut link.is_up, is_up) != is_up {
                 link.generation += u32::from(!is_up && self.rng.percent(50));
+                self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.close(from, to));
                 let wait_ms = self.network.link_change(a, b, self.now_ms) - self.now_ms;
                 let event = if is_up { Event::LinkUp(a.member) } else { Event::LinkDown(a.member) };
                 self.send_event(wait_ms, to, event);

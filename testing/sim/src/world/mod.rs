@@ -22,6 +22,7 @@ use larkspur_protocol::{Event, Message, SyncKind, Verify, View};
 use self::{healing::Goal, host::Host, liveness::Timely};
 use crate::{
     Answer, Coverage, Duty, Promise, Scenario, Stall, Violation,
+    bandwidth::Bandwidth,
     clients::Clients,
     keys::Keyring,
     ledger::Ledger,
@@ -113,6 +114,7 @@ enum Scheduled {
     Event { host: usize, life: u32, event: Box<Event> },
     Synced { host: usize, life: u32, kind: SyncKind },
     Step { host: usize },
+    Transfer,
     FaultBegins(usize),
     FaultEnds(usize),
     Submission,
@@ -133,6 +135,8 @@ struct World<'a> {
     verify: Box<dyn Verify>,
     hosts: Vec<Host>,
     network: Network,
+    /// The messages that wait for bandwidth, if that is limited.
+    bandwidth: Option<Bandwidth<Message>>,
     ledger: Ledger,
     clients: Clients,
     flooder: Clients,
@@ -165,6 +169,7 @@ impl<'a> World<'a> {
             queue: BTreeMap::new(),
             conditions: Vec::new(),
             network: Network::new(scenario, hosts.len(), rng.fork()),
+            bandwidth: scenario.bandwidth_mbit.map(|mbit| Bandwidth::new(mbit, hosts.len())),
             ledger: Ledger::new(keyring.fixture.clone()),
             clients: Clients::new(committee, scenario.traffic, hosts.len(), rng.fork()),
             flooder: Clients::new(
@@ -197,6 +202,7 @@ impl<'a> World<'a> {
         }
         (0..self.scenario.traffic.clients).for_each(|_| self.after(0, Scheduled::Submission));
         self.after(0, Scheduled::Tick);
+        self.transfer();
         self.after(self.scenario.round_ms, Scheduled::RoundCloses);
         self.restart_hosts();
     }
@@ -215,6 +221,7 @@ impl<'a> World<'a> {
             Scheduled::Event { host, life, event } => self.deliver(host, life, *event),
             Scheduled::Synced { host, life, kind } => self.finish_sync(host, life, kind),
             Scheduled::Step { host } => self.step(host),
+            Scheduled::Transfer => self.transfer(),
             Scheduled::FaultBegins(number) => self.begin_fault(number),
             Scheduled::FaultEnds(number) => self.end_fault(number),
             Scheduled::Submission => self.submit_load(),

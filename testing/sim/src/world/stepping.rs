@@ -6,7 +6,11 @@ use larkspur_protocol::{
 };
 
 use super::{Scheduled, World, trace::Brief};
-use crate::{Fault, Path, Promise, keys};
+use crate::{
+    Fault, Path, Promise,
+    bandwidth::{Connection, wire_bytes},
+    keys,
+};
 
 /// The share of messages that go through their encoding. The rest are passed as they are.
 const ENCODED_PERCENT: u64 = 5;
@@ -41,8 +45,8 @@ impl World<'_> {
         }
         let now = process.now(now_ms, unix_ms);
         process.mailbox.extend(process.entry.hand_over(now_ms));
-        for event in process.mailbox.drain(..) {
-            if target.attacker.as_mut().is_none_or(|attacker| attacker.on_event(&event, unix_ms)) {
+        for mut event in process.mailbox.drain(..) {
+            if target.attacker.as_mut().is_none_or(|it| it.on_event(&mut event, unix_ms)) {
                 process.replica.handle(event, now);
             }
         }
@@ -245,7 +249,12 @@ impl World<'_> {
         }
         for (to, message) in messages {
             // Whatever an attacker makes up must get past the decoder, as it would on a real link.
-            if let Ok(message) = Message::from_bytes(message.to_bytes()) {
+            // Every bundle has, and its copies would take much memory.
+            let decoded = match message {
+                Message::Bundle(_) | Message::FetchedBundle(..) => Ok(message),
+                _ => Message::from_bytes(message.to_bytes()),
+            };
+            if let Ok(message) = decoded {
                 self.trace(format_args!("{host} (Byzantine) to {to}: {}", Brief(&message)));
                 self.transmit(host, to, &message);
             }
@@ -256,19 +265,40 @@ impl World<'_> {
     }
 
     fn transmit(&mut self, host: usize, to: MemberId, message: &Message) {
-        let (from, size) = (self.hosts[host].address, self.scenario.size);
-        let Some(view) = self.hosts[host].process.as_ref().map(|p| p.status.view) else { return };
+        let size = self.scenario.size;
         let twin = self.scenario.twins.iter().position(|twin| twin == to).map(|nth| size + nth);
         for to in [Some(to.index()), twin].into_iter().flatten() {
-            let (ends, life) = ((from, self.hosts[to].address), self.hosts[to].life);
-            let generation = self.network.link(host, to).generation;
-            let arrivals =
-                self.network.arrivals(ends, (message, view), &self.conditions, self.now_ms);
-            for at_ms in arrivals.into_iter().flatten() {
-                let message = message.clone();
-                let arrival = Scheduled::Message { from, to, life, generation, message };
-                self.after(at_ms - self.now_ms, arrival);
+            match &mut self.bandwidth {
+                None => self.propagate(host, to, message),
+                Some(bandwidth) if self.network.link(host, to).is_up => {
+                    let connection = Connection { from: host, to, is_bulk: message.is_bulk() };
+                    bandwidth.push(connection, wire_bytes(message), message.clone());
+                }
+                Some(_) => {}
             }
+        }
+    }
+
+    /// One millisecond of every connection, if bandwidth is limited.
+    pub(super) fn transfer(&mut self) {
+        let Some(bandwidth) = &mut self.bandwidth else { return };
+        for (connection, message) in bandwidth.advance() {
+            self.propagate(connection.from, connection.to, &message);
+        }
+        self.after(1, Scheduled::Transfer);
+    }
+
+    /// The last byte of a message has left its sender.
+    fn propagate(&mut self, host: usize, to: usize, message: &Message) {
+        let Some(view) = self.hosts[host].process.as_ref().map(|p| p.status.view) else { return };
+        let (from, life) = (self.hosts[host].address, self.hosts[to].life);
+        let (ends, generation) =
+            ((from, self.hosts[to].address), self.network.link(host, to).generation);
+        let arrivals = self.network.arrivals(ends, (message, view), &self.conditions, self.now_ms);
+        for at_ms in arrivals.into_iter().flatten() {
+            let message = message.clone();
+            let arrival = Scheduled::Message { from, to, life, generation, message };
+            self.after(at_ms - self.now_ms, arrival);
         }
     }
 }
