@@ -1,10 +1,11 @@
 //! The latency of honest members' clients under an attack or an outage, in simulated time. Members'
 //! CPU is unlimited here, so a flood looks cheaper than it is.
 
-use std::{collections::VecDeque, thread};
+use std::{sync::mpsc, thread};
 
 use larkspur_proof::MemberId;
 use larkspur_sim::{Answer, Attack, Fault, Options, Outcome, Scenario, Traffic, run};
+use parking_lot::Mutex;
 
 /// Left out of the figures, as members refuse until they have found each other.
 const WARM_UP_MS: u64 = 2_000;
@@ -29,6 +30,9 @@ pub struct Table {
     /// How long to measure each row, in simulated time.
     #[arg(long, default_value_t = 40)]
     seconds: u64,
+    /// The mean time between the transactions of each of four clients. A lighter load runs faster.
+    #[arg(long, default_value_t = 1)]
+    gap_ms: u64,
     /// What each member can send, and what it can receive, in Mbit/s [default: no limit].
     #[arg(long)]
     mbit: Option<u64>,
@@ -59,19 +63,29 @@ impl Table {
 
     /// Prints the table, and says whether every promise held.
     fn measure(&self, cases: impl Iterator<Item = (String, Scenario)>, threads: usize) -> bool {
-        let mut cases = [("none".into(), self.continent())].into_iter().chain(cases);
-        let play = |(name, it)| thread::spawn(move || (name, run(&it, Options::default())));
-        let mut runs = VecDeque::from_iter(cases.by_ref().take(threads).map(play));
+        let cases = [("none".into(), self.continent())].into_iter().chain(cases);
+        let with_channel = |(name, scenario)| {
+            let (sender, receiver) = mpsc::sync_channel(1);
+            ((scenario, sender), (name, receiver))
+        };
+        let (runs, rows): (Vec<_>, Vec<(String, _)>) = cases.map(with_channel).unzip();
+        let runs = Mutex::new(runs.into_iter());
         println!("| fault | p50 ms | p99 ms | most ms | healthy leaders replaced |");
         println!("|---|---|---|---|---|");
-        let mut have_held = true;
-        while let Some(played) = runs.pop_front() {
-            let (name, outcome) = played.join().expect("a panic has been reported");
-            runs.extend(cases.next().map(play));
-            self.print_row(&name, &outcome);
-            have_held &= outcome.violation.is_none();
-        }
-        have_held
+        thread::scope(|scope| {
+            for _ in 0..threads {
+                scope.spawn(|| {
+                    while let Some((scenario, sender)) = { runs.lock().next() } {
+                        sender.send(run(&scenario, Options::default())).expect("its row waits");
+                    }
+                });
+            }
+            rows.into_iter().fold(true, |have_held, (name, receiver)| {
+                let outcome = receiver.recv().expect("a panic has been reported");
+                self.print_row(&name, &outcome);
+                have_held && outcome.violation.is_none()
+            })
+        })
     }
 
     fn print_row(&self, name: &str, outcome: &Outcome) {
@@ -84,10 +98,10 @@ impl Table {
         }
     }
 
-    /// Default settings, and enough load that every lane is always busy.
+    /// Default settings. The default load keeps every lane busy.
     fn continent(&self) -> Scenario {
         let light = Scenario::continent(0, 31, WARM_UP_MS / 1_000 + self.seconds);
-        let traffic = Traffic { clients: 4, gap_ms: 1, ..light.traffic };
+        let traffic = Traffic { clients: 4, gap_ms: self.gap_ms, ..light.traffic };
         Scenario { traffic, bandwidth_mbit: self.mbit, ..light }
     }
 }

@@ -67,13 +67,6 @@ pub struct Traffic {
     pub forced_percent: u64,
 }
 
-impl Traffic {
-    /// Whether more than a full block can be under way at once.
-    pub(crate) fn fills_blocks(self) -> bool {
-        self.burst >= 1_000
-    }
-}
-
 /// Transactions at a steady rate, whatever becomes of them.
 #[derive(Clone, Copy, Debug)]
 pub struct Flood {
@@ -269,6 +262,11 @@ impl Scenario {
     pub fn leaders(&self, views: impl IntoIterator<Item = u64>) -> Vec<u8> {
         let fixture = Keyring::new(self.size, self.parameters, self.real_keys).fixture;
         views.into_iter().map(|view| leader(&fixture.committee, View(view)).0).collect()
+    }
+
+    /// How long the clients' ordinary transactions live.
+    pub(crate) fn shortest_lifetime_ms(&self) -> u64 {
+        self.traffic.lifetime_ms.min(u64::from(self.parameters.max_lifetime_ms) * 3 / 4)
     }
 
     /// Every member.

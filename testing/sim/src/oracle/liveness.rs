@@ -8,9 +8,12 @@
 //! max(t, T + recovery) + stall
 //! ```
 
-use std::fmt;
+use std::{fmt, ops::RangeInclusive};
 
 use crate::Scenario;
+
+/// How far a leader can put log time ahead (V7), which shortens every transaction's life.
+const MAX_LOG_TIME_ERROR_MS: u64 = 2_000;
 
 /// What the bound requires of every healthy member, over and over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,9 +31,14 @@ pub enum Duty {
 pub struct Circumstances {
     /// The most faulty members that have led in a row since `T`. It cannot exceed 2f.
     pub faulty_leaders: u64,
+    /// How many healthy leaders have lost their views since `T`. They count only where the deadline
+    /// may be too short for them.
+    pub deposed_leaders: u64,
     /// How many batches the healthy member that was furthest behind lacked at `T`.
     pub missing_batches: u64,
-    /// The most views that any member had seen fail by `T`.
+    /// The greatest backoff (T6) that a healthy member had at `T`.
+    pub backoff_ms: u64,
+    /// The most views that a healthy member had seen fail by `T`.
     pub failed_views: u64,
     /// Whether the member in question had lost its safety state, and not recovered by `T`.
     pub is_recovering: bool,
@@ -45,32 +53,80 @@ pub struct LivenessBound {
     pub recovery_ms: u64,
 }
 
+/// The terms of the proof in `docs/spec/liveness.md`, for one scenario. The protocol's constants are
+/// restated here, so that a change to them cannot move the bound.
+struct Terms {
+    /// δ: one message delay, after a sync that may have to wait for another.
+    hop_ms: u64,
+    /// How long a bundle, an acknowledgement or a report waits for a message to travel with. The proof
+    /// counts that in every δ, but no other message waits.
+    linger_ms: u64,
+    /// Φ: how long members take to fetch what they lack of a block.
+    fetch_ms: u64,
+    /// T: how long an honest leader takes to commit what is due.
+    leader_ms: u64,
+    /// The least and the most that D can be without a backoff (T6).
+    deadline_ms: RangeInclusive<u64>,
+}
+
+impl Terms {
+    fn of(scenario: &Scenario) -> Self {
+        let (tuning, work_ms) = (scenario.tuning, scenario.work_ms);
+        let delay_ms = scenario.delays_ms.iter().flatten().copied().max().unwrap_or(0);
+        let hop_ms = delay_ms + 2 * work_ms + u64::from(scenario.bandwidth_mbit.is_some());
+        let least_ms = tuning.timeout_ms * 4 / 5;
+        let most_ms = least_ms.max(6 * 2 * delay_ms) + 6 * work_ms;
+        // The leader serves 1 MiB to every voter (L8), and a voter asks for 4 MiB at a time (L7).
+        let bits = (scenario.size as u64 + 3) << 23;
+        let transfer_ms = scenario.bandwidth_mbit.map_or(0, |mbit| bits / (mbit * 1_000));
+        // A member asks after an eighth of the deadline (L7).
+        let fetch_ms = most_ms / 8 + 2 * delay_ms + transfer_ms;
+        Self {
+            hop_ms,
+            linger_ms: tuning.bundle_ms + tuning.linger_ms,
+            fetch_ms,
+            leader_ms: 5 * hop_ms + tuning.block_ms + fetch_ms,
+            deadline_ms: least_ms..=most_ms,
+        }
+    }
+}
+
 impl LivenessBound {
-    /// The bound that the specification states under "What f Byzantine members can do". Its
-    /// constants are restated here, so that a change to the protocol's cannot move the bound.
+    /// Theorem 2: a bundle is committed within 3δ + D/2 + k (D + 2δ) + T, and certified δ and a fetch
+    /// later. Where D may be less than T, Theorem 1 says how many views fail before it has grown.
     pub fn of(duty: Duty, scenario: &Scenario, given: Circumstances) -> Self {
         let (tuning, faulty) = (scenario.tuning, scenario.max_faulty() as u64);
-        let delay_ms = scenario.delays_ms.iter().flatten().copied().max().unwrap_or(0);
-        // One message delay, after a sync that may have to wait for another.
-        let hop_ms = delay_ms + 2 * scenario.work_ms;
-        // The deadline D and the load allowance A (T6).
-        let deadline_ms = (tuning.timeout_ms * 4 / 5).max(10 * delay_ms) + 4 * scenario.work_ms;
-        let load_ms = if scenario.traffic.fills_blocks() { tuning.timeout_ms } else { 0 };
+        let Terms { hop_ms, linger_ms, fetch_ms, leader_ms, deadline_ms } = Terms::of(scenario);
+        let step_ms = tuning.timeout_ms / 2;
+        // Views that failed before `T` may have used up the f of their rotation that add nothing.
+        let backoff_ms = given.backoff_ms + given.failed_views.min(faulty) * step_ms;
+        let short_ms = leader_ms.saturating_sub(deadline_ms.start() + given.backoff_ms);
+        let grown_ms = given.deposed_leaders.min(short_ms.div_ceil(step_ms)) * step_ms;
+        let measured_ms = *deadline_ms.end();
+        let deadline_ms = measured_ms + backoff_ms + grown_ms;
+        let may_fail = if short_ms > 0 { faulty + short_ms.div_ceil(step_ms) } else { 0 };
+        let failing = given.faulty_leaders + given.deposed_leaders.min(may_fail);
 
-        // How long one leader can keep a transaction from being confirmed, and stay in office.
-        // The specification allows 5.1 D, for a combination of attacks that no run has reached.
-        let view_ms = deadline_ms * 22 / 5 + 5 * load_ms + tuning.block_ms + 4 * hop_ms + 60;
-        let term_ms = tuning.term_ms.max(tuning.idle_ms) + deadline_ms + load_ms + 2 * hop_ms;
-        // The faulty leaders, and the honest one after them.
-        let views = given.faulty_leaders + 1;
-        // A member that has timed out votes only from the next view on, if the rest carry on.
-        let stall_ms = views * (view_ms + if duty == Duty::Vote { term_ms } else { 0 });
+        let due_ms = 3 * (hop_ms + linger_ms) + deadline_ms / 2;
+        let committed_ms = due_ms + failing * (deadline_ms + 2 * hop_ms) + leader_ms;
+        // A member checks for itself what faulty members should have checked (K3).
+        let certified_ms = hop_ms + fetch_ms + 3 * tuning.check_grace_ms;
+        let term_ms = tuning.term_ms.max(tuning.idle_ms) + deadline_ms + 2 * hop_ms;
+        // The leaders that fail, and the honest one after them.
+        let views = failing + 1;
+        let once_ms = committed_ms + certified_ms;
+        let stall_ms = match duty {
+            // A member that has timed out votes only from the next view on, if the rest carry on.
+            Duty::Vote => once_ms + views * term_ms,
+            // A transaction that expires while it waits is followed by another, which waits again.
+            Duty::Confirm if scenario.shortest_lifetime_ms() < once_ms + MAX_LOG_TIME_ERROR_MS => {
+                2 * once_ms
+            }
+            Duty::Confirm | Duty::Accept => once_ms,
+        };
 
         // Round trips and syncs that were measured before `T` are believed for three seconds.
         let mut recovery_ms = 3_000;
-        // What failed views have added to the deadline lasts until the next handover (T6).
-        let backoff_ms = given.failed_views.saturating_sub(faulty) * tuning.timeout_ms / 2;
-        recovery_ms += views * backoff_ms.min(5_000);
         // Each faulty peer can waste one request for batches, which has a second. After that a
         // round trip brings 32 batches at least, although 144 are asked for at a time (R10).
         recovery_ms += faulty * 1_000 + given.missing_batches.div_ceil(32) * 2 * hop_ms;

@@ -25,6 +25,7 @@ pub struct Timely {
     /// The first view whose leader has not been counted, and how many faulty ones came just before.
     next_view: View,
     in_a_row: u64,
+    last_deposed: View,
 }
 
 impl Timely {
@@ -97,8 +98,13 @@ impl World<'_> {
     /// An honest member has left its view by a TC. Views also fail while members get in sync.
     pub(super) fn note_failed_view(&mut self, left: &Status) {
         let is_calm = self.timely.is_some_and(|it| self.now_ms > it.since_ms + SETTLING_MS);
-        if is_calm && left.voting && !self.impaired().contains(left.leader) {
-            self.outcome.deposed.insert(left.view);
+        if !left.voting || self.impaired().contains(left.leader) {
+            return;
+        }
+        self.outcome.deposed.extend(is_calm.then_some(left.view));
+        if let Some(timely) = self.timely.as_mut().filter(|it| it.last_deposed < left.view) {
+            timely.last_deposed = left.view;
+            timely.given.deposed_leaders += 1;
         }
     }
 
@@ -106,11 +112,19 @@ impl World<'_> {
         let lowest = healthy.iter().map(|status| status.certified.0).min().unwrap_or(0);
         let given = Circumstances {
             missing_batches: self.log.height().0.saturating_sub(lowest),
+            backoff_ms: healthy.iter().map(|status| status.backoff_ms).max().unwrap_or(0),
             failed_views: healthy.iter().map(|status| status.failed_views).max().unwrap_or(0),
             ..Circumstances::default()
         };
         let next_view = healthy.iter().map(|status| status.view).max().unwrap_or_default();
-        Timely { since_ms: self.now_ms, given, impaired: self.impaired(), next_view, in_a_row: 0 }
+        Timely {
+            since_ms: self.now_ms,
+            given,
+            impaired: self.impaired(),
+            next_view,
+            in_a_row: 0,
+            last_deposed: View(0),
+        }
     }
 
     fn check_duties(&mut self, host: usize, timely: Timely) -> Verdict {

@@ -1,0 +1,225 @@
+//! Attacks and faults that once halted the committee, or nearly. The oracle holds each run to the
+//! bound of `docs/spec/liveness.md`, and each test adds what the proof promises for its case.
+
+use std::ops::Range;
+
+use larkspur_proof::{MemberId, MemberSet};
+use larkspur_sim::{
+    Answer,
+    Attack::{self, *},
+    Fault, Flood, Options, Outcome, Scenario, run,
+};
+
+/// The median and the longest latency that P3 allows.
+const P3_MS: (u64, u64) = (300, 1_000);
+/// Members refuse transactions until they have found each other.
+const WARM_UP_MS: u64 = 2_000;
+
+/// A committee on one continent, with a transaction every 10 ms.
+fn continent(size: usize, seconds: u64) -> Scenario {
+    let mut scenario = Scenario::continent(0, size, seconds);
+    scenario.traffic.gap_ms = 10;
+    scenario
+}
+
+/// f attackers, no two of whom lead in a row. Terms are short, so that each of them leads.
+fn attacked(size: usize, seconds: u64, attacks: &[Attack]) -> Scenario {
+    let mut calm = continent(size, seconds);
+    calm.tuning.term_ms = 2_000;
+    let attackers = calm.leaders((2..).step_by(2).take(calm.max_faulty()));
+    calm.attacked_by(&attackers, attacks)
+}
+
+fn limited(mbit: u64, scenario: Scenario) -> Scenario {
+    Scenario { bandwidth_mbit: Some(mbit), ..scenario }
+}
+
+fn play(scenario: &Scenario) -> Outcome {
+    let outcome = run(scenario, Options::default());
+    assert_eq!(outcome.violation, None, "{:?}", scenario.attacks);
+    outcome
+}
+
+/// The median and the longest latency of what was sent to `members` in `during`. All of it must have
+/// been confirmed.
+fn latency_ms(answers: &[Answer], members: MemberSet, during: Range<u64>) -> (u64, u64) {
+    let is_judged =
+        |it: &&Answer| during.contains(&it.sent_ms) && members.contains(MemberId(it.host as u8));
+    let wait_ms = |it: &Answer| it.confirmed_ms.unwrap_or_else(|| panic!("{it:?}")) - it.sent_ms;
+    let mut waits_ms = Vec::from_iter(answers.iter().filter(is_judged).map(wait_ms));
+    waits_ms.sort_unstable();
+    let latency_ms = (waits_ms[waits_ms.len() / 2], waits_ms[waits_ms.len() - 1]);
+    println!("{latency_ms:?} ms");
+    latency_ms
+}
+
+/// Theorem 2: no healthy leader is replaced, and every transaction is confirmed. Returns the median
+/// and the longest latency.
+fn withstand(scenario: &Scenario) -> (u64, u64) {
+    let outcome = play(scenario);
+    let latency_ms =
+        latency_ms(&outcome.answers, scenario.honest(), WARM_UP_MS..scenario.healed_ms);
+    assert_eq!(outcome.deposed.len(), 0, "{:?}", scenario.attacks);
+    latency_ms
+}
+
+#[track_caller]
+fn assert_within((p50_ms, longest_ms): (u64, u64), limits_ms: (u64, u64)) {
+    assert!(p50_ms < limits_ms.0 && longest_ms < limits_ms.1, "{p50_ms} and {longest_ms} ms");
+}
+
+fn all_but(scenario: &Scenario, members: &[u8]) -> MemberSet {
+    scenario.honest().iter().filter(|member| !members.contains(&member.0)).collect()
+}
+
+/// Each honest leader proposes a bundle that only it has, and voters ask the attackers for it.
+#[test]
+fn private_bundles_and_decoy_votes_cost_no_honest_leader_its_view() {
+    let attacks = [PrivateBundles, DecoyVotes, InstantHandover, FalseComplaints];
+    assert_within(withstand(&attacked(19, 10, &attacks)), P3_MS);
+}
+
+/// The leader has to serve them to every voter, so it may have only so much of them out (L8).
+#[test]
+fn large_private_bundles_on_limited_links_cost_no_honest_leader_its_view() {
+    let attacks = [LargePrivateBundles, DecoyVotes, InstantHandover, FalseComplaints];
+    assert_within(withstand(&limited(1_000, attacked(31, 7, &attacks))), P3_MS);
+}
+
+/// The attacker leads first, for a term of full length.
+#[test]
+fn a_leader_that_outruns_some_members_cannot_censor_others_for_its_term() {
+    let calm = continent(13, 8);
+    let attackers = calm.leaders([1, 10, 11, 12]);
+    assert_within(withstand(&calm.attacked_by(&attackers, &[OutrunAndCensor])), P3_MS);
+}
+
+#[test]
+fn a_leader_cannot_keep_its_term_by_dripping_bundles() {
+    let calm = continent(7, 12);
+    let attackers = calm.leaders([1, 6]);
+    assert_within(withstand(&calm.attacked_by(&attackers, &[DripBundles])), (300, 1_500));
+}
+
+#[test]
+fn overfull_blocks_cost_only_their_leaders_views() {
+    let scenario = attacked(10, 14, &[Overfull, Abstain, FalseComplaints]);
+    assert_within(withstand(&limited(1_000, scenario)), P3_MS);
+}
+
+#[test]
+fn large_bundles_that_half_of_the_members_lack_do_not_choke_slow_links() {
+    let scenario = attacked(13, 10, &[Halves, Abstain, FalseComplaints]);
+    assert_within(withstand(&limited(300, scenario)), (500, 1_500));
+}
+
+#[test]
+fn scarce_bundles_cost_no_honest_leader_its_view() {
+    for scarcity in [Scarce, JustInTimeAnswers, SelectiveAcknowledgements] {
+        let attacks = [scarcity, FalseAcknowledgements, Abstain, FalseComplaints];
+        assert_within(withstand(&attacked(10, 10, &attacks)), P3_MS);
+    }
+}
+
+/// The attacker's links go down and come back, which voids its acknowledgements each time (L4).
+#[test]
+fn attackers_whose_links_flap_cost_no_honest_leader_its_view() {
+    let mut scenario = attacked(7, 12, &[Scarce, FalseComplaints]);
+    let attackers = Vec::from_iter(scenario.byzantine.iter().map(|member| member.0));
+    for at_ms in (2_000..11_000).step_by(300) {
+        scenario = scenario.with(at_ms, 100, &attackers, Fault::LinksDown);
+    }
+    assert_within(withstand(&scenario), P3_MS);
+}
+
+/// Each of the two sees one order vote too few, and commits on the word of the others (V9). The
+/// oracle counts a silent link as a faulty member, so it does not judge this case.
+#[test]
+fn with_f_members_down_one_silent_link_stops_no_certificates() {
+    let calm = continent(7, 9);
+    let (dead, ends) = (calm.leaders([3, 4]), calm.leaders([5, 6]));
+    let silent = Fault::SilentLink(MemberId(ends[1]));
+    let scenario = calm.with(500, 1, &dead, Fault::Death).with(3_000, 6_000, &ends[..1], silent);
+    let answers = play(&scenario).answers;
+    assert_within(latency_ms(&answers, all_but(&scenario, &ends), 3_000..8_000), P3_MS);
+}
+
+/// The leader and the next `count - 1` get the fault together. Only the first must be waited for, as
+/// the others have said by then that they cannot lead (T7).
+fn with_leaders_in_a_row(count: u64, fault: Fault) -> (u64, u64) {
+    let calm = continent(13, 10);
+    let leaders = calm.leaders(1..=count);
+    let scenario = calm.with(3_000, 7_000, &leaders, fault);
+    let outcome = play(&scenario);
+    assert_eq!(outcome.deposed.len(), 0);
+    latency_ms(&outcome.answers, all_but(&scenario, &leaders), WARM_UP_MS..10_000)
+}
+
+#[test]
+fn deaf_leaders_in_a_row_cost_one_deadline() {
+    for count in [2, 4] {
+        assert_within(with_leaders_in_a_row(count, Fault::Deaf(None)), P3_MS);
+    }
+}
+
+#[test]
+fn leaders_in_a_row_whose_disks_hang_cost_one_deadline() {
+    for count in [2, 4] {
+        assert_within(with_leaders_in_a_row(count, Fault::SlowLog(14_000)), P3_MS);
+    }
+}
+
+/// Delays between `size` members, each in a region of its own.
+fn delays_ms(size: usize, between: impl Fn(usize, usize) -> u64) -> Vec<Vec<u64>> {
+    (0..size).map(|from| (0..size).map(|to| between(from, to)).collect()).collect()
+}
+
+/// The attackers answer quickly, so a quorum's round trip leaves out the distant member, whose vote
+/// is needed. The deadline is then too short until the backoff has grown (T6), and stays long enough.
+#[test]
+fn a_distant_member_that_attackers_hide_makes_the_deadline_grow() {
+    let near = attacked(7, 40, &[Abstain, InstantHandover, FalseComplaints]);
+    let far = near.honest().iter().last().unwrap().index();
+    let delays_ms = delays_ms(7, |from, to| if from == far || to == far { 250 } else { 10 });
+    let outcome = play(&Scenario { delays_ms, ..near.clone() });
+    let near_members = all_but(&near, &[far as u8]);
+    assert_within(latency_ms(&outcome.answers, near_members, 20_000..40_000), (2_000, 4_000));
+}
+
+/// Round trips count as a second at most, so only the backoff can make the deadline long enough. A
+/// handover does not reset it (T6).
+#[test]
+fn a_slow_but_timely_network_confirms_although_attackers_hand_over() {
+    let mut scenario = attacked(4, 200, &[InstantHandover, Abstain, FalseComplaints]);
+    (scenario.delays_ms, scenario.traffic.gap_ms) = (vec![vec![2_000]], 500);
+    scenario.tuning.term_ms = 10_000;
+    let outcome = play(&scenario);
+    let confirmed_ms = outcome.answers.iter().filter_map(|answer| answer.confirmed_ms);
+    assert!(confirmed_ms.filter(|&at_ms| at_ms < 200_000).count() > 0);
+}
+
+/// Late bundles once made members fetch copies, which made more bundles late (journal 126).
+#[test]
+fn links_that_are_nearly_full_carry_all_that_is_offered() {
+    const MBIT: u64 = 100;
+    for percent in [50, 60, 70, 80, 90, 100, 150, 300] {
+        let calm = limited(MBIT, continent(8, 10));
+        // A member sends its eighth of the load to seven others.
+        let per_ms = 30 * percent / 100;
+        let (at_ms, for_ms, members) = (WARM_UP_MS, 8_000, calm.everyone());
+        let flood = Flood { at_ms, for_ms, members, per_ms, payload_bytes: 356 };
+        let outcome = run(
+            &Scenario { floods: vec![flood], ..calm },
+            Options { only: vec![larkspur_sim::Promise::Agreement], trace: false },
+        );
+        let confirmed_ms = outcome.flood_answers.iter().filter_map(|answer| answer.confirmed_ms);
+        let confirmed = confirmed_ms.filter(|at_ms| (5_000..10_000).contains(at_ms)).count();
+        println!(
+            "{percent}%: {per_ms} offered, {} confirmed, deposed {} {:?}",
+            confirmed as f64 / 5e3,
+            outcome.deposed.len(),
+            outcome.stalls
+        );
+    }
+    panic!();
+}
