@@ -175,9 +175,10 @@ impl Fetcher {
         for name in contents.empty_places().into_iter().map(|place| block.bundles[place]) {
             let sources = || {
                 let mut holders = MemberSet(mempool.holders(&name).0 | safety.voters_for(id).0);
-                // If so few hold it, it is optimistic, and its leader answers for it (L8).
-                if holders.len() <= cx.committee.max_faulty() {
-                    holders = [leader(&cx.committee, block.view)].into_iter().collect();
+                // If all but the leader may be lying, it is optimistic, and the leader answers for it (L8).
+                let leader = MemberSet::from_iter([leader(&cx.committee, block.view)]);
+                if MemberSet(holders.0 & !leader.0).len() <= cx.committee.max_faulty() {
+                    holders = leader;
                 }
                 Sources { holders, likely: safety.signer().high_qc().signers }
             };
