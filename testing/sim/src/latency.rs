@@ -24,6 +24,14 @@ const MIXES: &[&[Attack]] = {
     ]
 };
 
+/// Attacks that are run together.
+pub type Mix = Vec<Attack>;
+
+/// The names have commas between them.
+pub fn parse_mix(names: &str) -> Result<Mix, String> {
+    names.split(',').map(|name| clap::ValueEnum::from_str(name, false)).collect()
+}
+
 /// What every row of a table has in common.
 #[derive(clap::Args)]
 pub struct Table {
@@ -39,15 +47,15 @@ pub struct Table {
 }
 
 impl Table {
-    /// With ten Byzantine members, for each attack and each mix whose name contains `filter`.
-    pub fn of_attacks(&self, filter: &str, threads: usize) -> bool {
+    /// With ten Byzantine members, for each of `mixes`, or else for each attack and each known mix.
+    pub fn of_attacks(&self, mixes: &[Mix], threads: usize) -> bool {
         let byzantine = (0..10).map(|nth| MemberId(3 * nth)).collect();
         let attacked = |attacks: &[Attack]| {
             let name = Vec::from_iter(attacks.iter().map(Attack::to_string)).join(",");
             (name, Scenario { byzantine, attacks: attacks.to_vec(), ..self.continent() })
         };
-        let cases = Attack::ALL.chunks(1).chain(MIXES.iter().copied()).map(attacked);
-        self.measure(cases.filter(|(name, _)| name.contains(filter)), threads)
+        let known = Attack::ALL.chunks(1).chain(MIXES.iter().copied()).filter(|_| mixes.is_empty());
+        self.measure(known.chain(mixes.iter().map(Vec::as_slice)).map(attacked), threads)
     }
 
     /// With ten down, for each region: all of it, and the lowest numbers of the others.

@@ -7,7 +7,7 @@ use std::{num::NonZero, process::ExitCode, thread};
 use clap::Parser;
 use larkspur_sim::{Campaign, Candidate, Options, Promise, Scenario, Search, run};
 
-use crate::latency::Table;
+use crate::latency::{Mix, Table};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -64,9 +64,9 @@ enum Command {
     Attacks {
         #[command(flatten)]
         table: Table,
-        /// Only the attacks and mixes whose names contain this.
-        #[arg(long, default_value = "")]
-        filter: String,
+        /// Only these rows, as in `halves scarce,abstain`.
+        #[arg(value_parser = latency::parse_mix)]
+        mixes: Vec<Mix>,
         /// How many to run at a time [default: one for each core].
         #[arg(long)]
         threads: Option<NonZero<usize>>,
@@ -129,8 +129,8 @@ fn main() -> ExitCode {
             let scenario = Scenario { bandwidth_mbit: mbit, ..candidate.scenario() };
             run_one(&scenario, Options { only: Vec::new(), trace })
         }
-        Command::Attacks { table, filter, threads } => {
-            table.of_attacks(&filter, or_one_for_each_core(threads))
+        Command::Attacks { table, mixes, threads } => {
+            table.of_attacks(&mixes, or_one_for_each_core(threads))
         }
         Command::Outages { table } => table.of_outages(or_one_for_each_core(None)),
     };
