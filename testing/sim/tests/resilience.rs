@@ -205,28 +205,23 @@ fn a_slow_but_timely_network_confirms_although_attackers_hand_over() {
     assert_within(latency_ms, (20_000, 40_000));
 }
 
-/// Late bundles once made members fetch copies, which made more bundles late (journal 126).
+/// How much is confirmed when `percent` of what the links can carry is offered, in percent of that.
+fn carried_percent(percent: usize) -> usize {
+    // A member sends its eighth of the load to seven others, and a transaction has 476 bytes.
+    const FULL_PER_MS: usize = 30;
+    let calm = limited(100, continent(8, 7));
+    let (at_ms, members, per_ms) = (WARM_UP_MS, calm.everyone(), FULL_PER_MS * percent / 100);
+    let flood = Flood { at_ms, for_ms: 5_000, members, per_ms, payload_bytes: 350 };
+    let outcome = play(&Scenario { floods: vec![flood], ..calm });
+    assert_eq!(outcome.deposed.len(), 0);
+    let confirmed_ms = outcome.flood_answers.iter().filter_map(|answer| answer.confirmed_ms);
+    confirmed_ms.filter(|at_ms| (4_000..7_000).contains(at_ms)).count() / (30 * FULL_PER_MS)
+}
+
+/// Late bundles once made members fetch copies, which made more bundles late. Throughput then fell by
+/// half, from 57% of the links' capacity on (journal 126).
 #[test]
 fn links_that_are_nearly_full_carry_all_that_is_offered() {
-    const MBIT: u64 = 100;
-    for percent in [100] {
-        let calm = limited(MBIT, continent(8, 10));
-        // A member sends its eighth of the load to seven others.
-        let per_ms = 30 * percent / 100;
-        let (at_ms, for_ms, members) = (WARM_UP_MS, 8_000, calm.everyone());
-        let flood = Flood { at_ms, for_ms, members, per_ms, payload_bytes: 356 };
-        let outcome = run(
-            &Scenario { floods: vec![flood], ..calm },
-            Options { only: vec![larkspur_sim::Promise::Agreement], trace: false },
-        );
-        let confirmed_ms = outcome.flood_answers.iter().filter_map(|answer| answer.confirmed_ms);
-        let confirmed = confirmed_ms.filter(|at_ms| (5_000..10_000).contains(at_ms)).count();
-        println!(
-            "{percent}%: {per_ms} offered, {} confirmed, deposed {} {:?}",
-            confirmed as f64 / 5e3,
-            outcome.deposed.len(),
-            outcome.stalls
-        );
-    }
-    panic!();
+    let carried = carried_percent(90);
+    assert!(carried >= 88, "{carried}%");
 }

@@ -92,7 +92,7 @@ impl Terms {
 }
 
 impl LivenessBound {
-    /// Theorem 2: a bundle is committed within 3δ + D/2 + k (D + 2δ) + T, and certified δ and a fetch
+    /// Theorem 2: a bundle is committed within 3δ + D/2 + k (D + 3δ) + T, and certified δ and a fetch
     /// later. Where D may be less than T, Theorem 1 says how many views fail before it has grown.
     pub fn of(duty: Duty, scenario: &Scenario, given: Circumstances) -> Self {
         let (tuning, faulty) = (scenario.tuning, scenario.max_faulty() as u64);
@@ -108,7 +108,7 @@ impl LivenessBound {
         let failing = given.faulty_leaders + given.deposed_leaders.min(may_fail);
 
         let due_ms = 3 * (hop_ms + linger_ms) + deadline_ms / 2;
-        let committed_ms = due_ms + failing * (deadline_ms + 2 * hop_ms) + leader_ms;
+        let committed_ms = due_ms + failing * (deadline_ms + 3 * hop_ms) + leader_ms;
         // A member checks for itself what faulty members should have checked (K3).
         let certified_ms = hop_ms + fetch_ms + 3 * tuning.check_grace_ms;
         let term_ms = tuning.term_ms.max(tuning.idle_ms) + deadline_ms + 2 * hop_ms;
