@@ -138,6 +138,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [150](150-leave-a-source-that-others-are-ahead-of.md) A reader leaves a source that a verified certificate shows to be behind, and says how stale it is.
 - [151](151-heartbeats-and-two-rules-for-hedging.md) Heartbeats show a frozen or cut-off member, and two rules replace the SDK's watchdog.
 - [156](156-fuzz-safety-with-a-hostile-caller.md) A hostile caller and a Byzantine quorum found six faults in `Safety`, and the rule that removes each.
+- [160](160-hold-the-simulator-to-the-proof.md) The simulator limits bandwidth, attacks acknowledgements and fetching, and holds each run to the proven bound.
 
 ## The repository
 
