@@ -140,8 +140,11 @@ impl Engine for ByzantineEngine {
                 self.refuse(transactions)
             }
             (Event::Submit(_), Some(ClientAttack::IgnoreClients)) => {}
-            _ if self.tick_ms.is_some() && !self.attacker.on_event(&mut event, now.unix_ms) => {}
-            _ => self.replica.handle(event, now),
+            _ => {
+                if self.tick_ms.is_none() || self.attacker.on_event(&mut event, now.unix_ms) {
+                    self.replica.handle(event, now);
+                }
+            }
         }
     }
 
