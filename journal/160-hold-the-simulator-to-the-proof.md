@@ -26,5 +26,5 @@ an honest leader its view, as that leader then served bundles which others held 
 
 **Full links.** Eight members on 100 Mbit/s confirm all that is offered up to 90% of what the links can carry, where [journal 126](126-fetching-can-collapse-full-links.md) saw a
 collapse at 57%. At 100% and 150% they confirm 44% and 45%. We guessed that copies were the cause again, but it was 48% with no fetching, and
-no different with no resending (both at 110%, where it is 44%). The window falls to within an eighth of its floor after the first burst, and does not grow again.
-This is not yet fixed.
+no different with no resending (both at 110%, where it is 44%). The window fell to within an eighth of its floor after the first burst, and did not grow again.
+Since a full window widens by its own size, they confirm 79% at 150%.

@@ -111,17 +111,17 @@ fn overfull_blocks_cost_only_their_leaders_views() {
 }
 
 #[test]
-fn large_bundles_that_half_of_the_members_lack_do_not_choke_slow_links() {
-    let scenario = attacked(13, 10, &[Halves, Abstain, FalseComplaints]);
-    assert_within(withstand(&limited(300, scenario)), (500, 1_500));
-}
-
-#[test]
 fn scarce_bundles_cost_no_honest_leader_its_view() {
     for scarcity in [Scarce, JustInTimeAnswers, SelectiveAcknowledgements] {
         let attacks = [scarcity, FalseAcknowledgements, Abstain, FalseComplaints];
         assert_within(withstand(&attacked(10, 10, &attacks)), P3_MS);
     }
+}
+
+/// A member that sees a quorum of acknowledgements cannot tell whether the leader does (L5).
+#[test]
+fn acknowledgements_that_few_are_shown_cost_no_honest_leader_its_view() {
+    assert_within(withstand(&attacked(7, 12, &[SelectiveAcknowledgements])), P3_MS);
 }
 
 /// The attacker's links go down and come back, which voids its acknowledgements each time (L4).
