@@ -20,6 +20,8 @@ pub struct Scenario {
     pub real_keys: bool,
     /// One-way delays between regions. Member `m` is in region `m` modulo their number.
     pub delays_ms: Vec<Vec<u64>>,
+    /// What each member can send, and what it can receive, in Mbit/s. `None` is no limit.
+    pub bandwidth_mbit: Option<u64>,
     /// The most that a sync, or a check of signatures, usually takes.
     pub work_ms: u64,
     /// What each signature adds to a check, in microseconds.
@@ -63,13 +65,6 @@ pub struct Traffic {
     pub odd_percent: u64,
     /// The share of submissions that come with a forced transaction.
     pub forced_percent: u64,
-}
-
-impl Traffic {
-    /// Whether more than a full block can be under way at once.
-    pub(crate) fn fills_blocks(self) -> bool {
-        self.burst >= 1_000
-    }
 }
 
 /// Transactions at a steady rate, whatever becomes of them.
@@ -170,6 +165,8 @@ pub enum Fault {
     WrongClock(i64),
     /// Nothing passes between the targets and the rest, though the links seem up.
     Partition,
+    /// Nothing passes between the targets and this member, though the links seem up.
+    SilentLink(MemberId),
     /// The links between the targets and the rest are down.
     LinksDown,
     /// The targets hear nothing, or nothing of one kind.
@@ -205,6 +202,7 @@ impl Scenario {
             tuning: Tuning { term_ms: 1_000, ..Tuning::default() },
             real_keys: false,
             delays_ms: vec![vec![5]],
+            bandwidth_mbit: None,
             work_ms: 2,
             signature_us: 0,
             skew_ms: 0,
@@ -264,6 +262,11 @@ impl Scenario {
     pub fn leaders(&self, views: impl IntoIterator<Item = u64>) -> Vec<u8> {
         let fixture = Keyring::new(self.size, self.parameters, self.real_keys).fixture;
         views.into_iter().map(|view| leader(&fixture.committee, View(view)).0).collect()
+    }
+
+    /// How long the clients' ordinary transactions live.
+    pub(crate) fn shortest_lifetime_ms(&self) -> u64 {
+        self.traffic.lifetime_ms.min(u64::from(self.parameters.max_lifetime_ms) * 3 / 4)
     }
 
     /// Every member.
