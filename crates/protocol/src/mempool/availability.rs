@@ -42,6 +42,8 @@ pub struct Availability {
     tallies: BTreeMap<BundleRef, Tally>,
     /// How many of those each member named first. Beyond what it may hold, it can add no more.
     named: Vec<usize>,
+    /// The members that may be in some tally.
+    counted: MemberSet,
     /// Honest members acknowledge one bundle for each cursor, so only one gets a quorum.
     available: BTreeMap<Cursor, BundleRef>,
     /// This member has reported the lane up to here.
@@ -55,6 +57,7 @@ impl Availability {
             max_faulty: committee.max_faulty(),
             tallies: BTreeMap::new(),
             named: vec![0; committee.size()],
+            counted: MemberSet::default(),
             available: BTreeMap::new(),
             reported_to: Cursor::default(),
         }
@@ -84,6 +87,7 @@ impl Availability {
         };
         let is_news = !members.contains(from);
         members.insert(from);
+        self.counted.insert(from);
         if tally.review((self.quorum, self.max_faulty), now_ms) {
             self.available.entry(name.cursor).or_insert(name);
         }
@@ -92,6 +96,10 @@ impl Availability {
 
     /// A member whose link is gone may have restarted, and lost what it held.
     pub fn forget(&mut self, member: MemberId, now_ms: u64) {
+        if !self.counted.contains(member) {
+            return;
+        }
+        self.counted.remove(member);
         self.available.clear();
         self.reported_to = Cursor::default();
         self.tallies.retain(|name, tally| {

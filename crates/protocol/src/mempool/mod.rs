@@ -35,6 +35,9 @@ use crate::{
 /// serving them takes at most 2 MiB a second in the long run.
 const SERVED_BYTES_PER_MS: usize = 2 << 10;
 
+/// The most bundles of a stuck lane that are sent again at a time. Usually only the first was lost.
+const REPEATED_BUNDLES: usize = 16;
+
 pub struct Mempool {
     lane: Lane,
     pool: Pool,
@@ -330,7 +333,7 @@ impl Mempool {
         let names = Acknowledgements::MAX_NAMES / cx.committee.size();
         send(cx, Recipient::All, Acknowledgements { queue_ms, ..said(cx.me, stuck, names) });
         let (own, mut load) = (&self.pool.lanes[cx.me.index()], Load::default());
-        for bundle in self.lane.sent().take_while(|bundle| {
+        for bundle in self.lane.sent().take(REPEATED_BUNDLES).take_while(|bundle| {
             load += bundle.load();
             load.fits(Load::BUNDLE_LIMIT) && own.arrived_ms(bundle.name()) <= Some(then_ms)
         }) {

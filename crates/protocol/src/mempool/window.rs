@@ -12,11 +12,11 @@ use std::collections::VecDeque;
 
 use larkspur_proof::{Height, MemberId};
 
-use crate::{Load, admission::cost, limits::PIPELINE_BLOCKS};
+use crate::{Load, admission::cost};
 
-/// With no queue, the window is at least what a leader can have in flight and still have room for
-/// the next block. So there is no ramp.
-const OPEN: u64 = (PIPELINE_BLOCKS - 1) * cost(Load::BLOCK_LIMIT);
+/// With no queue, the window is at least this. Like TCP's initial window, it is only where probing
+/// starts: a smaller one ramps for longer, and a larger one lets more of a sudden overload in.
+const OPEN: u64 = 7 * cost(Load::BLOCK_LIMIT);
 /// It is also twice what the present rate needs, so that the rate can double in a few blocks.
 const OPEN_ROUND_TRIPS: u64 = 6;
 /// It never closes, or a queue that load does not explain would stop the committee.
@@ -92,7 +92,7 @@ impl Window {
 
     /// Whether there has lately been much of one.
     pub fn is_busy(&self) -> bool {
-        self.quiet_ms == 0
+        self.quiet_ms < REOPEN_MS
     }
 
     /// How much this member's lane may have unsequenced. Lanes that fill at the same moment cannot
@@ -178,7 +178,7 @@ impl Window {
         self.quiet_ms = if 2 * queue_ms > QUEUE_MS { 0 } else { self.quiet_ms + newest.ms };
         self.size = if newest.queue > QUEUE_MS * newest.ms {
             ideal.min(self.size)
-        } else if self.quiet_ms < REOPEN_MS {
+        } else if self.is_busy() {
             ideal.max(self.size)
         } else {
             let open = OPEN.max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
