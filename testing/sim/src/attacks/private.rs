@@ -78,7 +78,8 @@ impl Behavior for DecoyVotes {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         match event {
             Event::Message(from, Message::Proposal(block, _)) if context.honest.contains(*from) => {
-                let decoy = Ballot { is_last: !block.is_last, ..block.ballot() };
+                let decoy =
+                    Ballot { views_ended: u8::from(block.views_ended == 0), ..block.ballot() };
                 context.broadcast(&Message::Vote(context.vote(decoy)));
                 true
             }
