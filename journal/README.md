@@ -16,7 +16,9 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [073](073-read-a-peer-only-as-far-as-it-has-earned.md) Each peer has a budget of bytes, which stops floods between members.
 - [161](161-one-token-bucket-for-each-peer.md) One token bucket for each peer replaces that budget and three other meters.
 - [077](077-keep-no-blocks-far-past-the-log.md) A member that is far behind drops proposals, to bound its memory.
-- [121](121-long-terms-and-complaints.md) The present pacemaker: terms of 10 s, complaints that bind nobody, and one deadline.
+- [121](121-long-terms-and-complaints.md) Terms of 10 s, and complaints that bind nobody. Its rules for slow leaders were replaced by 158.
+- [158](158-acknowledge-bundles-and-keep-one-deadline.md) Liveness rests on acknowledged bundles and one deadline. Two designs, and what broke in each proof.
+- [159](159-steer-the-window-by-the-queue.md) The window is steered by the queue at a quorum, with no fitted rate or delay.
 - [162](162-skip-down-leaders-at-the-handover.md) A handover skips the next leaders if they are down, and why Byzantine members gain nothing by it.
 
 ## Storage and recovery
