@@ -114,8 +114,14 @@ fn uneven_queues_in_a_backlog_are_not_sent_twice() {
     let mut model = Model::new();
     (model.consensus_ms, model.slower) = (400, (vec![0, 4, 8], 3));
     model.run(3_000, 50);
-    // Once the load has ended and the other queues are empty, copies are in order.
+    model.run(400, 0);
     assert!(model.copies() < 1.01, "{}", model.copies());
+
+    // The other queues are empty now, so the three look like starved lanes, and are left.
+    let (held, sent) = (3_000 * 50 - model.ended.len(), model.sent.iter().sum::<usize>());
+    model.finish();
+    assert!(model.sent.iter().sum::<usize>() - sent <= held, "each is copied at most once");
+    assert!(model.wait_ms(0, 1.0) < 3 * 400 + 100);
 }
 
 #[test]
