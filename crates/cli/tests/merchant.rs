@@ -148,6 +148,22 @@ fn a_transaction_is_in_a_file_before_any_server_hears_from_the_command() {
     }
 }
 
+/// The old file may be the only copy of a transaction, and a write can fail or be interrupted.
+#[test]
+fn a_file_is_replaced_whole_or_not_at_all() {
+    let shop = Shop::new();
+    shop.write("payment", b"the only copy".into());
+    let mut limited = Command::new("sh");
+    let script = "ulimit -c 0; ulimit -f 0; exec $0 submit x --sign-only --overwrite --out payment";
+    limited.env_clear().current_dir(&shop.dir).args(["-c", script, env!("CARGO_BIN_EXE_larkspur")]);
+    assert!(!limited.output().unwrap().status.success());
+    let saved = || fs::read(shop.dir.path().join("payment")).unwrap();
+    assert_eq!(saved(), b"the only copy");
+
+    assert_eq!(shop.run("submit x --sign-only --overwrite --out payment").0, 0);
+    assert_eq!(Transaction::from_bytes(saved()).unwrap().payload(), b"x");
+}
+
 #[test]
 fn commands_fail_when_no_member_is_up() {
     let shop = Shop::new();

@@ -90,15 +90,29 @@ fn write_named(folder: &Path, id: &TxId, extension: &str, bytes: &[u8]) -> anyho
     Ok(path)
 }
 
-/// Returns once the file and its name would survive a power loss.
+/// Returns once the file and its name would survive a power loss. A file is replaced whole or not
+/// at all, because it may be the only copy of a transaction.
 fn write_durably(path: &Path, bytes: &[u8], may_replace: bool) -> io::Result<()> {
-    let mut file = if may_replace { File::create(path) } else { File::create_new(path) }?;
-    file.write_all(bytes)?;
-    if !file.metadata()?.is_file() {
-        return Ok(());
+    let replaced = fs::metadata(path).ok().filter(|_| may_replace);
+    match replaced {
+        // A device, such as /dev/stdout.
+        Some(old) if !old.is_file() => return fs::write(path, bytes),
+        Some(old) => {
+            let path = fs::canonicalize(path)?;
+            let next = path.with_added_extension(format!("{:08x}", rand::random::<u32>()));
+            let written = write_new(&next, bytes)
+                .and_then(|()| fs::set_permissions(&next, old.permissions()))
+                .and_then(|()| fs::rename(&next, path));
+            written.inspect_err(|_| _ = fs::remove_file(&next))?;
+        }
+        None => write_new(path, bytes)?,
     }
-    file.sync_all()?;
     File::open(fs::canonicalize(path)?.with_file_name("."))?.sync_all()
+}
+
+fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create_new(path)?;
+    file.write_all(bytes).and_then(|()| file.sync_all())
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
