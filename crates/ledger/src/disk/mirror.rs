@@ -62,13 +62,21 @@ impl Mirror {
     }
 
     /// Makes both copies end at `end`, durably. What this removes is first set aside.
-    pub(super) fn resume_at(&self, end: u64) -> Result<(), DiskError> {
+    ///
+    /// The records from `committed` on are written again. After a failed sync, Linux may go on
+    /// serving them from memory, and no later sync would take them to the disk.
+    pub(super) fn resume_at(&self, mut committed: u64, end: u64) -> Result<(), DiskError> {
         for copy in &self.copies {
             copy.restore_label(&self.label)?;
             copy.set_aside_from(LABEL_BYTES as u64 + end)?;
-            let cut = copy.file.set_len(LABEL_BYTES as u64 + end);
-            cut.and_then(|()| copy.file.sync_all()).at(&copy.path)?;
+            copy.file.set_len(LABEL_BYTES as u64 + end).at(&copy.path)?;
         }
+        while committed < end {
+            let record = self.record(committed, &self.read(committed)?);
+            self.copies.iter().try_for_each(|it| it.write(committed, &record).at(&it.path))?;
+            committed += record.len() as u64;
+        }
+        self.copies.iter().try_for_each(|copy| copy.file.sync_all().at(&copy.path))?;
         self.end.store(end, SeqCst);
         Ok(())
     }
@@ -225,7 +233,7 @@ mod tests {
     /// A mirror with the records 1 and 2, of 9 bytes each.
     fn written(dir: &Path) -> Mirror {
         let mirror = mirror(dir, 0, Kind::Forced);
-        mirror.resume_at(0).unwrap();
+        mirror.resume_at(0, 0).unwrap();
         mirror.append(&[1u8, 2]).unwrap();
         mirror
     }
@@ -255,8 +263,22 @@ mod tests {
             assert_eq!(mirror.read(0).unwrap(), [1][..]);
             assert!(matches!(mirror.read(9), Err(DiskError::Io(..))));
             assert!(matches!(mirror.find_end(0, 0), Err(DiskError::Io(..))));
-            assert!(matches!(mirror.resume_at(18), Err(DiskError::Io(..))));
+            assert!(matches!(mirror.resume_at(18, 18), Err(DiskError::Io(..))));
             assert_eq!(fs::read(&mirror.copies[failing].path).unwrap(), intact);
+        }
+    }
+
+    #[test]
+    fn a_start_writes_again_what_it_does_not_know_to_have_been_synced() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut mirror = written(dir.path());
+        // Every write then goes to the end of the file, where it can be seen.
+        for copy in &mut mirror.copies {
+            copy.file = File::options().read(true).append(true).open(&copy.path).unwrap();
+        }
+        mirror.resume_at(9, 18).unwrap();
+        for copy in &mirror.copies {
+            assert_eq!(fs::read(&copy.path).unwrap()[LABEL_BYTES + 18..], mirror.record(9, &[2]));
         }
     }
 

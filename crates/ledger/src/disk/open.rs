@@ -41,12 +41,16 @@ impl Disk {
         last.iter().try_for_each(|last| last.round.verify(committee))?;
         let (open_start, settled) =
             last.map(|it| (it.forced_end, it.round.header.settled_height)).unwrap_or_default();
-        let forced_end = rounds.forced.find_end(open_start, saved.map_or(0, |it| it.forced_end))?;
+        let committed_forced = saved.map_or(0, |point| point.forced_end);
+        let forced_end = rounds.forced.find_end(open_start, committed_forced)?;
         let posted = posted_height(dir, &headers, &store, settled, saved)?;
 
-        rounds.rounds.resume_at(round.0 * ROUND_BYTES)?;
-        rounds.forced.resume_at(forced_end)?;
-        headers.resume_at(posted.0 * HEADER_BYTES)?;
+        // A round is written only once all that it covers, and the round before, have been synced.
+        let synced_rounds = committed_rounds.max(round.0.saturating_sub(1) * ROUND_BYTES);
+        let synced_headers = saved.map_or(settled, |point| point.posted);
+        rounds.rounds.resume_at(synced_rounds, round.0 * ROUND_BYTES)?;
+        rounds.forced.resume_at(committed_forced.max(open_start), forced_end)?;
+        headers.resume_at(synced_headers.0 * HEADER_BYTES, posted.0 * HEADER_BYTES)?;
         let tree = HeaderTree::open(&dir.join("header-tree"))?;
         super::sync_with_parent(dir)?;
         let mut batches = BatchWriter::new(store, headers.clone(), tree);
