@@ -140,6 +140,39 @@ impl Log {
         stored.ok_or_else(|| self.damaged(format!("no index lists batch {height}")))
     }
 
+    /// No id in the batch at `height` expires later, even if no index lists that batch.
+    pub fn expiry_bound_ms(&self, height: Height) -> Result<u64, Error> {
+        if let Some(stored) = self.locate(height).unless_damaged()? {
+            return Ok(stored.info().last_expiry_ms);
+        }
+        let catalog = self.catalog();
+        let summary = catalog.summaries.iter().find(|it| it.last.height > height).cloned();
+        let after = |index: &[CertifiedRef]| {
+            index.get(index.partition_point(|it| it.height() <= height)).copied()
+        };
+        let recent = after(&catalog.recent);
+        drop(catalog);
+        let next = match summary {
+            Some(summary) => after(&self.index(&summary)?),
+            None => recent,
+        };
+        Ok(next.map_or(u64::MAX, |next| next.earlier_expiry_ms))
+    }
+
+    /// No id in a certified batch expires later.
+    pub fn latest_expiry_ms(&self) -> Result<u64, Error> {
+        let (mut height, mut latest_ms) = (self.catalog().newest_height(), 0);
+        while self.catalog().holds(height) {
+            match self.locate(height).unless_damaged()? {
+                Some(Stored::InLog(it)) => return Ok(latest_ms.max(it.latest_expiry_ms())),
+                Some(Stored::Replaced(info)) => latest_ms = latest_ms.max(info.last_expiry_ms),
+                None => return Ok(latest_ms.max(self.expiry_bound_ms(height)?)),
+            }
+            height.0 -= 1;
+        }
+        Ok(latest_ms)
+    }
+
     /// The last listed batch that is `early`, which must hold up to some height and never after.
     pub fn last_where(&self, early: impl Fn(&BatchInfo) -> bool) -> Result<Option<Stored>, Error> {
         let last_of = |index: &[CertifiedRef]| {
@@ -274,7 +307,7 @@ impl Log {
 
     /// The encoding of a batch, put together without hashing.
     pub fn batch_bytes(&self, stored: &Stored) -> Result<Bytes, Error> {
-        let CertifiedRef { batch, certificate } = match stored {
+        let CertifiedRef { batch, certificate, .. } = match stored {
             Stored::InLog(certified) => certified,
             Stored::Replaced(batch) => return self.replacement_bytes(batch.height),
         };

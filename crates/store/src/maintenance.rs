@@ -92,9 +92,9 @@ impl Maintenance {
                 progress.prepared_file.store(next, SeqCst);
             }
             self.ids.rebuild_broken_runs()?;
-            // While some ids are unknown, a run would lack them, and their expiry is unknown too.
+            self.flush_ids()?;
+            // Pruning goes by the expiry of ids, and takes the batches that a broken run needs.
             if self.ids.is_complete() {
-                self.flush_ids()?;
                 self.prune()?;
             }
             if scrubbed.elapsed() >= self.options.scrub_period {

@@ -99,7 +99,8 @@ impl Store {
             None => (manifest.oldest_height, manifest.flushed) = (Height(0), Flushed::default()),
             newest => manifest.flushed.roll_back_to(newest),
         }
-        let ids = restore_ids(&log, &manifest, &recovered.uncertified)?;
+        let ids = restore_ids(&log, &mut manifest, &recovered.uncertified)?;
+        let latest_expiry_ms = log.latest_expiry_ms()?;
 
         // The log is as it was found up to here, so one that another build wrote is left alone.
         manifest.save(&directory)?;
@@ -112,6 +113,7 @@ impl Store {
             log: log.clone(),
             safety_sequence: safety.sequence(),
             safety,
+            latest_expiry_ms,
             end_note: EndNote::create(&directory, manifest.log_id, log_end)?,
             file: BlockFile::to_write(directory.numbered(Kind::Log, end.file))?,
             file_bytes: options.file_bytes,
@@ -240,10 +242,12 @@ fn finish_files(
             let path = directory.numbered(kind, number);
             let is_blank =
                 || Ok::<_, Error>(BlockFile::to_read(path.clone())?.read_used(0)?.is_empty());
+            let is_pruned =
+                || Ok::<_, Error>(number < manifest.first_file && !log.frames(number)?.is_empty());
             match kind {
                 Kind::Log if (manifest.first_file..=log_end.file).contains(&number) => {}
                 // Its pruning was interrupted, or it is a spare that was never used.
-                Kind::Log if number < manifest.first_file || is_blank()? => {
+                Kind::Log if is_pruned()? || is_blank()? => {
                     directory.remove(kind, number)?;
                 }
                 Kind::Run if manifest.flushed.lists(number) => {}

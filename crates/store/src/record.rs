@@ -97,13 +97,20 @@ pub struct CertifiedRef {
     pub batch: BatchRef,
     /// The blob that is a `CertifiedHeader`.
     pub certificate: Extent,
+    /// No id in an earlier batch expires later. It bounds the ids of batches that are lost (W8).
+    pub earlier_expiry_ms: u64,
 }
 
-codec_of_fields!(CertifiedRef { batch, certificate });
+codec_of_fields!(CertifiedRef { batch, certificate, earlier_expiry_ms });
 
 impl CertifiedRef {
     pub fn height(&self) -> Height {
         self.batch.info.height
+    }
+
+    /// No id in this batch or an earlier one expires later.
+    pub fn latest_expiry_ms(&self) -> u64 {
+        self.earlier_expiry_ms.max(self.batch.info.last_expiry_ms)
     }
 }
 

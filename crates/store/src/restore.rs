@@ -4,9 +4,9 @@ use std::{sync::Arc, thread};
 
 use larkspur_chain::UncertifiedBatch;
 use larkspur_proof::Height;
-use rangemap::RangeSet;
 
 use crate::{
+    catalog,
     error::{Error, NO_PANIC, UnlessDamaged},
     ids::{Ids, Watermark},
     log::{Log, Stored},
@@ -19,10 +19,11 @@ const THREADS: usize = 4;
 /// How many batches' ids a thread inserts at once.
 const RESTORED_TOGETHER: usize = 16;
 
-/// If a batch's ids cannot be read, the index is incomplete until that batch is repaired.
+/// A batch whose ids cannot be read is excluded from runs, which the caller must save in the
+/// manifest. The index is incomplete until that batch is repaired.
 pub fn restore_ids(
     log: &Arc<Log>,
-    manifest: &Manifest,
+    manifest: &mut Manifest,
     uncertified: &[UncertifiedBatch],
 ) -> Result<Ids, Error> {
     let certified_end = log.catalog().newest().map_or(0, |batch| batch.end_index());
@@ -30,24 +31,37 @@ pub fn restore_ids(
     let ids = Ids::new(log.clone(), manifest.id_seed, manifest.flushed.clone(), end_index);
     ids.restore(uncertified.iter().flat_map(|it| record::live_ids(&it.header, &it.entries)));
 
-    // Nothing is known of a batch that no index lists, so it may have any ids.
-    let (missing, mut unrestored) = (log.catalog().missing.clone(), RangeSet::new());
+    let (mut excluded, missing) = (manifest.flushed.excluded(), log.catalog().missing.clone());
+    // Those that have been pruned or cut off no longer matter.
+    let held =
+        log.catalog().heights().map_or(Height(0)..Height(0), |it| *it.start()..it.end().next());
+    catalog::remove(&mut excluded, Height(0)..held.start);
+    catalog::remove(&mut excluded, held.end..Height(u64::MAX));
     for run in missing {
         if log.locate(run.start).unless_damaged()?.is_none() {
-            unrestored.insert(run);
+            excluded.insert(run);
         }
     }
-    let batches = unflushed_batches(log, manifest.flushed.watermark)?;
+    let mut batches = unflushed_batches(log, manifest.flushed.watermark)?;
+    batches.retain(|stored| !excluded.contains(&stored.info().height));
     thread::scope(|scope| {
         let shares = batches.chunks(batches.len() / THREADS + 1);
         let threads: Vec<_> = shares.map(|it| scope.spawn(|| restore(log, &ids, it))).collect();
         threads.into_iter().try_for_each(|thread| {
             let damaged = thread.join().expect(NO_PANIC)?;
-            unrestored.extend(damaged.into_iter().map(|height| height..height.next()));
+            excluded.extend(damaged.into_iter().map(|height| height..height.next()));
             Ok::<_, Error>(())
         })
     })?;
-    ids.await_repair_of(unrestored);
+    for height in excluded.iter().flat_map(|run| run.start.0..run.end.0).map(Height) {
+        ids.exclude(height, log.expiry_bound_ms(height)?);
+        if let Some(found) = log.read(height, |stored| log.ids(stored)).unless_damaged()?.flatten()
+        {
+            ids.supply(height, found.into_iter());
+        }
+    }
+    manifest.flushed.set_excluded(&excluded);
+    ids.adopt(manifest.flushed.clone());
     Ok(ids)
 }
 

@@ -97,6 +97,8 @@ pub(crate) struct Head {
     pub first_height: Height,
     /// A write of the safety state that is complete, and no older than any frame's.
     pub safety_sequence: u64,
+    /// No id in a certified batch expires later.
+    pub latest_expiry_ms: u64,
     pub buffer: Vec<u8>,
 }
 
@@ -121,7 +123,11 @@ impl Head {
         let mut frame = Frame::begin(self.log.id, self.end, &mut self.buffer);
         let mut table = Vec::new();
         for record in &write.records {
-            let added = add_record(&mut frame, &self.tail, record).map_err(Error::Misfit)?;
+            let added = add_record(&mut frame, &self.tail, self.latest_expiry_ms, record);
+            let added = added.map_err(Error::Misfit)?;
+            if let Some(RecordRef::Certified(certified)) = added {
+                self.latest_expiry_ms = certified.latest_expiry_ms();
+            }
             added.inspect(|&record| self.tail.apply(record));
             table.extend(added);
             if self.first_height == Height(0) {
@@ -143,6 +149,7 @@ impl Head {
 fn add_record(
     frame: &mut Frame,
     tail: &Tail,
+    earlier_expiry_ms: u64,
     record: &Record,
 ) -> Result<Option<RecordRef>, &'static str> {
     match record {
@@ -158,7 +165,7 @@ fn add_record(
                 .filter(|batch| batch.info.height == certified.header.height)
                 .ok_or("the certificate is not for the oldest batch without one")?;
             let certificate = frame.blob(|out| certified.write(out));
-            Ok(Some(RecordRef::Certified(CertifiedRef { batch, certificate })))
+            Ok(Some(RecordRef::Certified(CertifiedRef { batch, certificate, earlier_expiry_ms })))
         }
     }
 }

@@ -230,8 +230,9 @@ impl BatchWriter {
         if found > posted.next() {
             return Err(Rejection::Gap { found, posted });
         }
-        if !self.batches.ids.is_complete() {
-            return Err(unreadable("an earlier batch must be repaired first").into());
+        // A claim that fails cannot be taken back, so first see that the index can answer.
+        for (_, transaction) in batch.entries.live() {
+            self.batches.ids.get(transaction.id()).map_err(unreadable)?;
         }
         self.append(batch)?;
         Ok(true)

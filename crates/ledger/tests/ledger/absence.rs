@@ -5,7 +5,7 @@ use larkspur_proof::{codec::Codec, *};
 
 use crate::{http::post, support::*};
 
-async fn absence(ledger: &TestLedger, transaction: &Transaction) -> Result<AbsenceProof, Code> {
+pub async fn absence(ledger: &TestLedger, transaction: &Transaction) -> Result<AbsenceProof, Code> {
     let request = v1::AbsenceRequest { transaction: transaction.bytes().clone() };
     let answer = ledger.client().prove_absence(request).await;
     let proof = answer.map_err(|status| Refusal::from(status).code)?.into_inner().proof;

@@ -99,6 +99,10 @@ async fn a_bad_bit_in_a_list_of_ids_needs_no_poster() {
         flip_in(&ledger, &transaction(&batches[victim]).id().hash().0[..16]);
         ledger.start().unwrap();
         assert_all_settle(&ledger, &batches).await;
+        assert_eq!(ledger.metric("damaged_batches").await, 1);
+        run_poster_until_repaired(&ledger, &batches[..3]).await;
+        ledger.restart();
+        assert_eq!(ledger.metric("damaged_batches").await, 0);
     }
 }
 
@@ -139,6 +143,39 @@ async fn settled_batches_that_the_store_has_lost_are_posted_again() {
         run_poster_until_repaired(&ledger, &batches[..3]).await;
         ledger.restart();
         assert_all_settle(&ledger, &batches).await;
+    }
+}
+
+/// Members prune a batch only once its ids have expired, and then nobody can repair it.
+#[tokio::test]
+async fn an_old_batch_that_nobody_can_repair_stops_neither_posts_nor_forcing() {
+    // Without a restart, the bad block takes the only reference to the batch too.
+    for restarts in [false, true] {
+        let mut ledger = TestLedger::new();
+        let (expiry_ms, mut log) = (now_ms() - 60_000, ledger.fixture.log());
+        let old = ledger.fixture.transaction(0, expiry_ms);
+        let [kept, posted, forced] = ledger.transactions();
+        ledger.post(&[&log.append(expiry_ms, vec![old.clone()])]).await.unwrap();
+        ledger.post(&[&log.append(expiry_ms + 1, vec![kept.clone()])]).await.unwrap();
+        ledger.close().await;
+        if restarts {
+            ledger.restart();
+        }
+        ledger.stop();
+        edit(&ledger, LOG_FILE, |bytes| {
+            let at = bytes.windows(old.bytes().len()).position(|it| it == old.bytes()).unwrap();
+            bytes[at / 4096 * 4096..][..4096].fill(0);
+        });
+        ledger.start().unwrap();
+
+        assert_eq!(ledger.post(&[&log.append(expiry_ms + 2, vec![posted.clone()])]).await, Ok(0));
+        assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
+        ledger.close().await;
+        ledger.restart();
+        assert_eq!(ledger.inclusion(&kept).await, Ok(Settled(at(0, 1))));
+        assert_eq!(ledger.inclusion(&posted).await, Ok(Settled(at(0, 2))));
+        assert_eq!(ledger.inclusion(&old).await, Err(Code::Internal));
+        assert_eq!(crate::absence::absence(&ledger, &old).await, Err(Code::Internal));
     }
 }
 

@@ -1,6 +1,7 @@
 //! The list of runs, as the manifest keeps it.
 
-use larkspur_proof::codec_of_fields;
+use larkspur_proof::{Height, codec_of_fields};
+use rangemap::RangeSet;
 
 use super::{
     run::Run,
@@ -14,11 +15,29 @@ pub struct Flushed {
     pub(super) next_run: u64,
     /// By rising number.
     pub(super) runs: Vec<Run>,
+    /// The batches whose ids a start could not read. Later runs leave them out (W8).
+    excluded: Vec<Heights>,
 }
 
-codec_of_fields!(Flushed { watermark, next_run, runs });
+codec_of_fields!(Flushed { watermark, next_run, runs, excluded });
+
+#[derive(Clone, Copy)]
+struct Heights {
+    start: Height,
+    end: Height,
+}
+
+codec_of_fields!(Heights { start, end });
 
 impl Flushed {
+    pub fn excluded(&self) -> RangeSet<Height> {
+        self.excluded.iter().filter(|it| it.start < it.end).map(|it| it.start..it.end).collect()
+    }
+
+    pub fn set_excluded(&mut self, heights: &RangeSet<Height>) {
+        self.excluded = heights.iter().map(|it| Heights { start: it.start, end: it.end }).collect();
+    }
+
     pub fn lists(&self, number: u64) -> bool {
         self.runs.binary_search_by_key(&number, |run| run.number).is_ok()
     }

@@ -4,13 +4,13 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, Mutex, RwLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst},
+        atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst},
     },
 };
 
 use larkspur_chain::{IdIndex, IndexFailure};
 use larkspur_proof::{Height, TxId};
-use rangemap::RangeSet;
+use rangemap::RangeMap;
 
 use super::{
     flushed::Flushed,
@@ -41,9 +41,12 @@ struct Shared {
     /// Above every index that a claim has offered.
     end_index: AtomicU64,
     forgetting: Mutex<Forgetting>,
-    /// The heights whose ids belong in the memtable, but could not be read at the start.
-    unrestored: Mutex<RangeSet<Height>>,
-    has_unrestored: AtomicBool,
+    /// The ids of the excluded batches, which go to no run (W8).
+    excluded: Memtable,
+    /// No excluded batch has an id in this second or a later one.
+    excluded_before_s: AtomicU64,
+    /// The excluded batches that await repair, each with a second that all its ids expire before.
+    unrestored: Mutex<RangeMap<Height, u64>>,
     /// The runs that are damaged and not yet rebuilt.
     broken_runs: Mutex<BTreeSet<u64>>,
     /// Held while a run is rebuilt.
@@ -77,12 +80,10 @@ impl Ids {
     pub fn get(&self, id: &TxId) -> Result<Option<u64>, Error> {
         let id = ShortId::of(id);
         let key = self.0.memtable.key(id);
-        // Read first, so that a repair cannot finish between the look-up and this check.
-        let restored = self.check_restored();
         // The memtable comes before the runs: an id leaves it only after its run can be found.
         let index = self.0.memtable.shard(key).get(key);
         match index.map_or_else(|| self.in_runs(id, key), |index| Ok(Some(index)))? {
-            None => restored.map(|()| None),
+            None => self.in_excluded(key),
             found => Ok(found),
         }
     }
@@ -93,11 +94,17 @@ impl Ids {
         (expiry_ms / BUCKET_MS, hash)
     }
 
-    fn check_restored(&self) -> Result<(), Error> {
-        match self.0.has_unrestored.load(SeqCst) {
-            true => Err(self.0.log.damaged("some ids are unknown until their batch is repaired")),
-            false => Ok(()),
+    fn in_excluded(&self, key: Key) -> Result<Option<u64>, Error> {
+        if key.bucket >= self.0.excluded_before_s.load(SeqCst) {
+            return Ok(None);
         }
+        // Held throughout, so that a repair cannot finish between the look-up and the check.
+        let unrestored = self.0.unrestored.lock().expect(NO_PANIC);
+        let index = self.0.excluded.shard(key).get(key);
+        if index.is_none() && unrestored.iter().any(|(_, &before_s)| key.bucket < before_s) {
+            return Err(self.0.log.damaged("some ids are unknown until their batch is repaired"));
+        }
+        Ok(index)
     }
 
     fn in_runs(&self, id: ShortId, key: Key) -> Result<Option<u64>, Error> {
@@ -132,8 +139,9 @@ impl Ids {
             flushed: RwLock::new(Arc::new(flushed)),
             end_index: end_index.into(),
             forgetting: Mutex::default(),
+            excluded: Memtable::new(seed),
+            excluded_before_s: AtomicU64::new(0),
             unrestored: Mutex::default(),
-            has_unrestored: AtomicBool::new(false),
             broken_runs: Mutex::default(),
             rebuilding: Mutex::default(),
         }))
@@ -145,19 +153,19 @@ impl Ids {
         self.0.memtable.extend(ids.filter(|&id| !covers(watermark, id)));
     }
 
-    /// Records that the ids of these batches could not be restored.
-    pub(crate) fn await_repair_of(&self, heights: RangeSet<Height>) {
-        self.0.has_unrestored.store(!heights.is_empty(), SeqCst);
-        *self.0.unrestored.lock().expect(NO_PANIC) = heights;
+    /// Records that a batch's ids, which expire by `expiry_ms`, are unknown until supplied.
+    pub(crate) fn exclude(&self, height: Height, expiry_ms: u64) {
+        let before_s = expiry_ms / BUCKET_MS + 1;
+        self.0.excluded_before_s.fetch_max(before_s, SeqCst);
+        self.0.unrestored.lock().expect(NO_PANIC).insert(height..height.next(), before_s);
     }
 
-    /// Takes in the ids of a repaired batch, if they were missing.
+    /// Takes in the ids of a batch, if they were unknown.
     pub(crate) fn supply(&self, height: Height, ids: impl Iterator<Item = (ShortId, u64)>) {
         let mut unrestored = self.0.unrestored.lock().expect(NO_PANIC);
-        if unrestored.contains(&height) {
-            self.restore(ids);
+        if unrestored.contains_key(&height) {
+            self.0.excluded.extend(ids);
             unrestored.remove(height..height.next());
-            self.0.has_unrestored.store(!unrestored.is_empty(), SeqCst);
         }
     }
 
@@ -204,13 +212,16 @@ impl Ids {
         self.0.broken_runs.lock().expect(NO_PANIC).contains(&run.number)
     }
 
-    /// The ids of pruned batches are left out. They can never be claimed again (W5).
+    /// The ids of pruned batches are left out. They can never be claimed again (W5). So are those of
+    /// excluded batches, which stay in memory (W8).
     fn rewrite(&self, run: &Run) -> Result<(), Error> {
         let (log, mut slots, mut failure) = (&self.0.log, Vec::new(), None);
         let first = log.last_where(|batch| batch.first_index <= run.first_index)?;
         let (oldest, newest) = (log.catalog().oldest_height, log.catalog().newest_height());
         let first = first.map_or(oldest, |stored| stored.info().height);
-        for height in (first.0..=run.to.height.min(newest).0).map(Height) {
+        let (heights, excluded) =
+            (first.0..=run.to.height.min(newest).0, self.flushed().excluded());
+        for height in heights.map(Height).filter(|height| !excluded.contains(height)) {
             let ids = log.read(height, |stored| match run.from.covers_batch(stored.info()) {
                 true => Ok(Vec::new()),
                 false => log.ids(stored),
@@ -278,13 +289,14 @@ fn covers(watermark: Watermark, (id, index): (ShortId, u64)) -> bool {
 impl IdIndex for Ids {
     fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
         let failed = |error: Error| IndexFailure(error.to_string());
-        self.check_restored().map_err(failed)?;
         let id = ShortId::of(id);
         let key = self.0.memtable.key(id);
         self.0.end_index.fetch_max(index.saturating_add(1), Relaxed);
         // Held throughout, so that the id cannot move from memory to a run between the two looks.
         let mut shard = self.0.memtable.shard(key);
-        Ok(self.in_runs(id, key).map_err(failed)?.is_none() && shard.insert(key, index))
+        Ok(self.in_runs(id, key).map_err(failed)?.is_none()
+            && self.in_excluded(key).map_err(failed)?.is_none()
+            && shard.insert(key, index))
     }
 
     fn may_forget_before(&mut self, expiry_ms: u64) {
@@ -296,6 +308,7 @@ impl IdIndex for Ids {
     }
 
     fn is_complete(&self) -> bool {
-        !self.0.has_unrestored.load(SeqCst) && self.0.broken_runs.lock().expect(NO_PANIC).is_empty()
+        let is_restored = self.0.unrestored.lock().expect(NO_PANIC).is_empty();
+        is_restored && self.0.broken_runs.lock().expect(NO_PANIC).is_empty()
     }
 }

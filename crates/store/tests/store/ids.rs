@@ -211,3 +211,53 @@ fn a_batch_whose_unexpired_ids_are_damaged_denies_no_id_and_waits_for_the_repair
     drop(store);
     assert_known(&mut disk.open(), &batches);
 }
+
+/// The list is recomputed from the transactions, so not even a repair is needed.
+#[test]
+fn a_bad_bit_in_a_list_of_ids_alone_denies_no_id() {
+    let mut log = FIXTURE.log();
+    let mut unexpired = vec![log.append(1000, vec![transaction(5, 99_000)])];
+    unexpired.extend(idle(&mut log, 10));
+    let (with_run, _, expired) = flushed();
+    damage_runs(&with_run);
+    for (disk, batches) in [(with_run, expired), (Disk::with(&unexpired), unexpired)] {
+        disk.flip_in(&batches[0].entries.transactions()[0].id().hash().0[..16]);
+        let mut store = disk.open();
+        assert!(store.ids.is_complete());
+        assert_known(&mut store, &batches);
+        assert!(store.writer.repairer().wants(Height(1)));
+    }
+}
+
+#[test]
+fn unknown_ids_hold_up_neither_later_ids_nor_runs_and_are_never_denied() {
+    let mut log = FIXTURE.log();
+    let mut batch = |second: u64| {
+        log.append(second * 1000, (0..100).map(|n| transaction(n, second * 1000)).collect())
+    };
+    let batches: Vec<_> = (1..=12).map(&mut batch).collect();
+    let disk = Disk::new();
+    let options = Options { run_ids: usize::MAX, ..options() };
+    append(
+        &mut Store::open(disk.path(), FIXTURE.committee.clone(), options).unwrap(),
+        &batches[..2],
+    );
+    let lost = transaction(99, 1000);
+    disk.flip_in(&lost.id().hash().0[..16]);
+    disk.flip_in(lost.bytes());
+
+    append(&mut disk.open(), &batches[2..]);
+    assert!(!disk.files(".ids").is_empty());
+    damage_runs(&disk);
+    let mut store = disk.open();
+    assert_known(&mut store, &batches[1..]);
+    assert!(matches!(store.ids.get(lost.id()), Err(Error::Damaged(_))));
+    assert!(store.ids.claim(transaction(1000, 1999).id(), 0).is_err());
+
+    repair(&store, &batches);
+    assert_known(&mut store, &batches);
+    drop(store);
+    assert_known(&mut disk.open(), &batches);
+    damage_runs(&disk);
+    assert_known(&mut disk.open(), &batches);
+}

@@ -133,6 +133,21 @@ fn a_stale_copy_of_the_manifest_does_not_bring_back_what_was_pruned() {
 }
 
 #[test]
+fn another_stores_log_file_is_kept_though_its_number_is_pruned() {
+    let [disk, other] = [(); 2].map(|()| Disk::with(&CHAIN));
+    let path = disk.files(".log").remove(0);
+    let [own, foreign] = [&path, &other.files(".log")[0]].map(|it| fs::read(it).unwrap());
+    disk.open().reader.prune(Height(20), u64::MAX, u64::MAX);
+    assert!(!path.exists());
+    for (bytes, is_kept) in [(own, false), (foreign, true)] {
+        fs::write(&path, &bytes).unwrap();
+        drop(disk.open());
+        assert!(!path.exists());
+        assert_eq!(disk.has_anywhere(&bytes), is_kept);
+    }
+}
+
+#[test]
 fn a_log_that_is_set_aside_does_not_replace_the_one_before() {
     let disk = Disk::new();
     let mut logs = Vec::new();
