@@ -31,6 +31,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [140](140-label-every-file-and-distrust-read-errors.md) Every file names its store, a failed read is not damage, and a start destroys nothing.
 - [141](141-do-not-let-a-stale-safety-file-vouch.md) A stale safety file cannot vouch for an older state, and a state of any size survives a power loss.
 - [142](142-prune-only-by-what-is-settled.md) The pruning floor is the settled height, so every batch can be either fetched or derived.
+- [143](143-a-lost-batch-blocks-only-its-own-ids.md) A lost batch blocks only the ids that it could hold; and a second attack on storage.
 - [096](096-charge-a-source-for-its-time.md) A member that catches up asks the peers that have kept it waiting least.
 
 ## Admission, overload and fairness
