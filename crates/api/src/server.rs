@@ -8,7 +8,7 @@
 //! |---|---|
 //! | Time on the network threads | A connection and all its calls are one task, which runs only in its party's turns (`session`). |
 //! | Time on other threads | [`Connection::work`] |
-//! | Bytes received and not yet read by a handler | `received` |
+//! | What the transport keeps: unread input, headers, and its tables | `received`, `frames` |
 //! | Requests, their decoded forms, and responses | `bodies` |
 //! | Whatever else a handler keeps | [`Connection::buffer`] |
 
@@ -16,6 +16,7 @@ mod bodies;
 mod calls;
 mod connection;
 mod feeds;
+mod frames;
 mod idle;
 mod received;
 mod session;
@@ -56,6 +57,8 @@ pub const OVERFLOW_CONNECTIONS: usize = 256;
 /// The transport allocates an HTTP/2 frame's claimed length, so this is a cost of each connection.
 const FRAME_BYTES: u32 = 32 << 10;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// Calls that break HTTP/2's rules are garbage. An honest client's late frame can look like one.
+const MAX_BROKEN_CALLS: usize = 32;
 /// Connections that the kernel may hold before they are accepted.
 const BACKLOG: i32 = 4_096;
 /// How long calls in progress may take to finish once the server is told to stop.
@@ -248,6 +251,7 @@ fn http(options: &Options, calls: Calls) -> Builder<Calls> {
         .http2()
         .timer(TokioTimer::new())
         .max_concurrent_streams(options.max_streams)
+        .max_local_error_reset_streams(MAX_BROKEN_CALLS)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_frame_size(FRAME_BYTES)
         .initial_stream_window_size(options.stream_window_bytes())

@@ -336,3 +336,95 @@ async fn a_connection_stays_charged_for_the_most_calls_that_it_has_had_at_once()
     futures::future::join_all((0..200).map(|_| get_from(channel.clone(), "/"))).await;
     until(|| (200 << 10..1 << 20).contains(&server.usage().buffered_bytes)).await;
 }
+
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// The HEADERS frame of a connection's call with this number: a GET of `path`, with more `fields`.
+fn call(number: u32, flags: u8, path: &str, fields: &[u8]) -> Vec<u8> {
+    let block = [b"\x82\x86\x04", &[path.len() as u8][..], path.as_bytes(), fields].concat();
+    frame(1, flags, 2 * number + 1, &block)
+}
+
+/// Sends HTTP/2 frames, and reads nothing.
+async fn send_frames(address: &str, frames: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let preface = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(4, 0, 0, &[])].concat();
+    socket.write_all(&[&preface, frames].concat()).await.unwrap();
+    socket
+}
+
+/// Makes `count` calls one after another, so that the table of calls stays small.
+async fn charge_after_calls(count: u32, frames: impl Fn(u32) -> Vec<u8>, head: usize) -> usize {
+    let (served, mut calls) = mpsc::channel(1);
+    let answer = async move || (served.send(()).await.unwrap(), [("a", "<".repeat(head))]).1;
+    let (server, address) = start(Router::new().fallback(answer), Options::default()).await;
+    let mut socket = send_frames(&address, &[]).await;
+    socket.set_nodelay(true).unwrap();
+    for number in 0..count {
+        socket.write_all(&frames(number)).await.unwrap();
+        calls.recv().await.unwrap();
+    }
+    server.usage().buffered_bytes
+}
+
+#[tokio::test]
+async fn a_connection_is_not_charged_for_ordinary_calls_that_have_ended() {
+    let (server, address) =
+        start(health_and_reflection(SERVICE, || true), Options::default()).await;
+    let channel = connect(&address, 1);
+    for _ in 0..1_000 {
+        assert_eq!(check(&channel, None).await, Ok(()));
+    }
+    assert!(server.usage().buffered_bytes <= 8 << 10, "{:?}", server.usage());
+}
+
+#[tokio::test]
+async fn a_header_block_that_never_ends_is_charged() {
+    let (server, address) = start(Router::new(), Options::default()).await;
+    let endless_value = call(0, 0, "/", b"\0\x01a\x7f\xff\xff\x7f");
+    let frames = [endless_value, frame(9, 0, 1, &[0; 32_000]).repeat(5)].concat();
+    let _socket = send_frames(&address, &frames).await;
+    until(|| server.usage().buffered_bytes >= 2 * 160_000).await;
+}
+
+#[tokio::test]
+async fn many_short_headers_are_charged_for_their_decoded_size() {
+    let (server, address) = start(Router::new(), Options::default()).await;
+    let fields = Vec::from_iter((100..500).flat_map(|it| format!("\0\x03{it}\0").into_bytes()));
+    let _socket = send_frames(&address, &call(0, END_HEADERS, "/", &fields)).await;
+    until(|| server.usage().buffered_bytes >= 400 * 100).await;
+}
+
+#[tokio::test]
+async fn buffers_that_the_table_of_headers_keeps_alive_are_charged() {
+    let indexed_authority = |number| call(number, END_HEADERS | END_STREAM, "/", b"\x41\x01x");
+    let frames = |number| [indexed_authority(number), frame(99, 0, 0, &[0; 32_000])].concat();
+    assert!(charge_after_calls(90, frames, 0).await >= 80 * 32_000);
+}
+
+#[tokio::test]
+async fn calls_that_are_answered_before_their_requests_end_stay_charged() {
+    let frames = |number| call(number, END_HEADERS, "/grpc.Unfinished", &[]);
+    assert!(charge_after_calls(1_000, frames, 0).await >= 900 * 512);
+}
+
+/// The kernel takes some megabytes of them.
+#[tokio::test]
+async fn the_heads_of_responses_that_are_not_read_are_charged() {
+    let frames = |number| call(number, END_HEADERS | END_STREAM, "/", &[]);
+    assert!(charge_after_calls(250, frames, 100_000).await >= 100 * 100_000);
+}
+
+#[tokio::test]
+async fn calls_that_break_the_rules_of_http2_end_their_connection() {
+    let (_, address) = start(Router::new(), Options::default()).await;
+    let forbidden = |number| call(number, END_HEADERS, "/", b"\0\x0aconnection\x01x");
+    let mut socket = send_frames(&address, &Vec::from_iter((0..100).flat_map(forbidden))).await;
+    _ = timeout(Duration::from_secs(40), socket.read_to_end(&mut Vec::new())).await.unwrap();
+}

@@ -43,13 +43,15 @@ pub(super) struct Call {
     connection: Connection,
     max_request_bytes: usize,
     charge: Arc<Mutex<Buffered>>,
+    _head: Arc<Buffered>,
     is_cut_short: Arc<AtomicBool>,
 }
 
 impl Call {
-    pub(super) fn new(connection: Connection, max_request_bytes: usize) -> Self {
+    pub(super) fn new(connection: Connection, head_bytes: usize, max_request_bytes: usize) -> Self {
         let charge = Arc::new(Mutex::new(connection.buffer(CALL_BYTES)));
-        Self { connection, max_request_bytes, charge, is_cut_short: Arc::default() }
+        let _head = Arc::new(connection.buffer(head_bytes));
+        Self { connection, max_request_bytes, charge, _head, is_cut_short: Arc::default() }
     }
 
     /// Whether the request broke off. That is no garbage: it happens when a client cancels a call.

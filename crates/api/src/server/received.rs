@@ -1,10 +1,12 @@
-//! Charges a connection for what the transport has received and no handler has read yet.
+//! Charges a connection for what the transport keeps of it.
 //!
-//! The transport does not say how much that is. So all that comes from the socket is counted, less
+//! The transport does not say how much input waits for a handler. So all that comes from the socket is counted, less
 //! what handlers read. The count returns to zero whenever every request's body has been read to its
 //! present end, which also writes off the headers and pings that no handler ever reads.
 //!
 //! The transport's tables of frames and of calls never shrink, so those are charged at their largest.
+//! It also keeps what is left of header blocks (`frames`), the calls that were answered before their
+//! request had ended, and the heads of responses that the socket has not taken.
 
 use std::{
     io::{self, IoSlice},
@@ -22,21 +24,25 @@ use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::connection::{Buffered, Connection};
+use super::{
+    connection::{Buffered, Connection},
+    frames::{FRAME_HEADER_BYTES, Frames},
+};
 use crate::fair_share::time::{QUANTUM, preempt_after};
 
-const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-/// An HTTP/2 frame starts with a 24-bit length, a type, flags and a stream's number.
-const FRAME_HEADER_BYTES: usize = 9;
-const DATA_FRAME: u8 = 0;
 /// What the transport allocates for each frame that waits, however short.
 const FRAME_SLOT_BYTES: usize = 256;
 /// The same for each call.
 const CALL_SLOT_BYTES: usize = 1_536;
+/// The same for each call that it remembers having reset, and the most that it remembers.
+const RESET_SLOT_BYTES: usize = 768;
+const MAX_RESETS: usize = 8_192;
+/// A connection that is not admitted has no share of memory, and may make the transport keep this much.
+const UNADMITTED_BYTES: usize = 512 << 10;
 
-/// One connection's unread input.
-#[derive(Default)]
+/// What the transport keeps of one connection.
 pub(super) struct Received {
+    max_calls: usize,
     unread: Mutex<Unread>,
     /// How many bodies may have input waiting.
     behind: AtomicUsize,
@@ -48,35 +54,67 @@ struct Unread {
     frames: usize,
     most_frames: usize,
     most_calls: usize,
+    header_bytes: usize,
+    resets: usize,
+    /// Whether the socket left output waiting when it was last offered some.
+    is_write_blocked: bool,
+    /// The responses since all output was last written, and the longest of their heads.
+    unsent_heads: usize,
+    longest_head_bytes: usize,
     /// `None` until the connection is admitted. Until then every request is refused and dropped.
     charge: Option<Buffered>,
 }
 
 impl Received {
+    pub(super) fn new(max_calls: usize) -> Self {
+        Self { max_calls, unread: Mutex::default(), behind: AtomicUsize::new(0) }
+    }
+
     pub(super) fn charge_to(&self, connection: &Connection) {
         self.unread.lock().charge = Some(connection.buffer(0));
     }
 
-    /// Brings the charge up to date, at the end of a turn in which there were this many `calls`.
-    pub(super) fn settle(&self, calls: usize) {
-        let Unread { bytes, frames, most_frames, most_calls, charge } = &mut *self.unread.lock();
-        if self.behind.load(Relaxed) == 0 {
-            (*bytes, *frames) = (0, 0);
+    /// Notes a response that is handed to the transport.
+    pub(super) fn note_response(&self, head_bytes: usize) {
+        let mut unread = self.unread.lock();
+        unread.unsent_heads = self.max_calls.min(unread.unsent_heads + 1);
+        unread.longest_head_bytes = unread.longest_head_bytes.max(head_bytes);
+    }
+
+    /// Notes that the transport has had its turn, and that this many `calls` are now running.
+    pub(super) fn note_turn(&self, calls: usize) {
+        let mut unread = self.unread.lock();
+        if !unread.is_write_blocked {
+            (unread.unsent_heads, unread.longest_head_bytes) = (0, 0);
         }
-        *most_calls = calls.max(*most_calls);
-        let tables = *most_frames * FRAME_SLOT_BYTES + *most_calls * CALL_SLOT_BYTES;
-        charge.iter_mut().for_each(|it| it.resize(*bytes + tables));
+        let open_calls = self.max_calls.min(calls + unread.unsent_heads);
+        unread.most_calls = unread.most_calls.max(open_calls);
+    }
+
+    /// Brings the charge up to date at the end of a turn. False if there is nobody to charge it to.
+    pub(super) fn settle(&self) -> bool {
+        let unread = &mut *self.unread.lock();
+        if self.behind.load(Relaxed) == 0 {
+            (unread.bytes, unread.frames) = (0, 0);
+        }
+        let kept = unread.most_frames * FRAME_SLOT_BYTES
+            + unread.most_calls * CALL_SLOT_BYTES
+            + unread.resets * RESET_SLOT_BYTES
+            + unread.unsent_heads * unread.longest_head_bytes
+            + unread.header_bytes;
+        unread.charge.iter_mut().for_each(|it| it.resize(unread.bytes + kept));
+        unread.charge.is_some() || kept <= UNADMITTED_BYTES
     }
 
     pub(super) fn socket<S>(self: &Arc<Self>, socket: S) -> Socket<S> {
-        Socket { socket, received: self.clone(), frames: FrameCounter::default() }
+        Socket { socket, received: self.clone(), frames: Frames::default() }
     }
 
     pub(super) fn body(self: &Arc<Self>, incoming: Incoming) -> RequestBody {
         let (is_behind, reader) = (AtomicBool::new(false), AtomicWaker::new());
         let progress = Arc::new(Progress { received: self.clone(), is_behind, reader });
         progress.set_behind(true);
-        RequestBody { incoming, progress }
+        RequestBody { incoming, progress, has_ended: false }
     }
 }
 
@@ -84,7 +122,7 @@ impl Received {
 pub(super) struct Socket<S> {
     socket: S,
     received: Arc<Received>,
-    frames: FrameCounter,
+    frames: Frames,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
@@ -97,10 +135,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         let input = &buffer.filled()[before..];
-        let frames = self.frames.count(input);
+        let frames = self.frames.read(input);
         let mut unread = self.received.unread.lock();
         unread.bytes += input.len();
         unread.frames += frames;
+        unread.header_bytes = self.frames.kept_bytes();
         unread.most_frames = unread.most_frames.max(unread.frames);
         Poll::Ready(Ok(()))
     }
@@ -121,8 +160,12 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(preempt_after(2 * QUANTUM, context));
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let written = match preempt_after(2 * QUANTUM, context) {
+            Poll::Ready(()) => Pin::new(&mut self.socket).poll_write_vectored(context, slices),
+            Poll::Pending => Poll::Pending,
+        };
+        self.received.unread.lock().is_write_blocked = written.is_pending();
+        written
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -130,7 +173,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+        let flushed = Pin::new(&mut self.socket).poll_flush(context);
+        self.received.unread.lock().is_write_blocked = flushed.is_pending();
+        flushed
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -138,44 +183,21 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
     }
 }
 
-/// Finds the DATA frames in a connection's input. HTTP/1 has none.
-#[derive(Default)]
-struct FrameCounter {
-    /// How much of the preface has matched.
-    preface_bytes: usize,
-    is_http1: bool,
-    header: Vec<u8>,
-    payload_left: usize,
-}
-
-impl FrameCounter {
-    fn count(&mut self, mut input: &[u8]) -> usize {
-        let preface = take(&mut input, HTTP2_PREFACE.len() - self.preface_bytes);
-        self.is_http1 |= !HTTP2_PREFACE[self.preface_bytes..].starts_with(preface);
-        self.preface_bytes += preface.len();
-        let mut frames = 0;
-        while !self.is_http1 && !input.is_empty() {
-            self.payload_left -= take(&mut input, self.payload_left).len();
-            let missing = FRAME_HEADER_BYTES - self.header.len();
-            self.header.extend_from_slice(take(&mut input, missing));
-            if let [high, middle, low, kind, _, _, _, _, _] = self.header[..] {
-                self.payload_left = u32::from_be_bytes([0, high, middle, low]) as usize;
-                frames += usize::from(kind == DATA_FRAME);
-                self.header.clear();
-            }
-        }
-        frames
-    }
-}
-
-fn take<'a>(input: &mut &'a [u8], most: usize) -> &'a [u8] {
-    input.split_off(..most.min(input.len())).unwrap_or_default()
-}
-
 /// A request's body, which tells its connection how far it has been read.
 pub(super) struct RequestBody {
     incoming: Incoming,
     progress: Arc<Progress>,
+    has_ended: bool,
+}
+
+/// The transport resets a call whose request is left unfinished.
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        if !self.has_ended && !self.incoming.is_end_stream() {
+            let resets = &mut self.progress.received.unread.lock().resets;
+            *resets = MAX_RESETS.min(*resets + 1);
+        }
+    }
 }
 
 /// The waker that a body leaves with the transport, which wakes it when more input has come.
@@ -218,6 +240,7 @@ impl RequestBody {
         self.progress.set_behind(false);
         let waker = Waker::from(self.progress.clone());
         let polled = Pin::new(&mut self.incoming).poll_frame(&mut Context::from_waker(&waker));
+        self.has_ended |= matches!(polled, Poll::Ready(None | Some(Err(_))));
         let Some(frame) = ready!(polled).transpose()? else { return Poll::Ready(Ok(None)) };
         self.progress.set_behind(true);
         let chunk = frame.into_data().unwrap_or_default();

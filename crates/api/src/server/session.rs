@@ -43,6 +43,8 @@ use crate::{
 
 /// How long a connection that is not wanted is kept, to be told why or to authenticate.
 const NOTICE: Duration = Duration::from_secs(3);
+/// What a map of headers allocates for each one that it has room for.
+const HEADER_SLOT_BYTES: usize = 112;
 
 /// What all of a server's connections share.
 pub(super) struct Shared {
@@ -76,7 +78,7 @@ impl Session {
             Some((lease, connection)) => (Some(lease), Some(connection)),
             None => (shared.overflow.lease(party, 1, cancel(&endings.closed)), None),
         };
-        let received = Arc::new(Received::default());
+        let received = Arc::new(Received::new(shared.options.max_streams as usize));
         admission.1.iter().for_each(|connection| received.charge_to(connection));
         Self {
             draining: shared.stopping.child_token(),
@@ -141,9 +143,11 @@ impl Session {
             let polled = poll_fn(|context| {
                 let polled = time.spend(|| transport.as_mut().poll(context));
                 running.extend(calls.take_new());
-                let most_calls = running.len();
+                self.received.note_turn(running.len());
                 time.spend(|| while running.poll_next_unpin(context) == Poll::Ready(Some(())) {});
-                self.received.settle(most_calls);
+                if !self.received.settle() {
+                    self.endings.closed.cancel();
+                }
                 Poll::Ready(polled)
             });
             if let Poll::Ready(ended) = polled.await {
@@ -192,6 +196,7 @@ impl Session {
         if is_http1 && self.endings.dismissed.is_cancelled() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
+        self.received.note_response(head_bytes(response.headers()));
         Ok(response)
     }
 
@@ -206,7 +211,8 @@ impl Session {
             let why = "The server has no connection free, and this address has its share of them.";
             return Err(Refusal::new(Code::Overloaded, why));
         };
-        let call = Call::new(connection.clone(), (options.max_request_bytes)(head.uri.path()));
+        let max_request_bytes = (options.max_request_bytes)(head.uri.path());
+        let call = Call::new(connection.clone(), head_bytes(&head.headers), max_request_bytes);
         let body = match is_grpc {
             true => call.read_messages(body),
             false => call.read_whole(body).await?,
@@ -235,6 +241,12 @@ impl Session {
         }
         admission.1.clone()
     }
+}
+
+/// The memory that headers take once they are decoded.
+fn head_bytes(headers: &HeaderMap) -> usize {
+    let text: usize = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+    text + headers.capacity().max(headers.len()) * HEADER_SLOT_BYTES
 }
 
 /// A gRPC call that fails at once has its status among its headers. `tonic` itself refuses a
