@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all};
-use larkspur_api::{Code, Retry, v1};
+use larkspur_api::{Code, Refusal, Retry, v1};
 use larkspur_client::{Outcome, Route};
 use larkspur_harness::{cluster::Options, faults::Action};
 use larkspur_proof::{MemberId, NetworkId, SecretKey, Transaction, TransactionDraft, codec::Codec};
@@ -170,6 +170,11 @@ async fn clients_that_read_nothing_hold_up_nobody() {
     }
     fill_files(&stage).await;
     serve_a_light_client(&stage, TARGET, "beside clients that read nothing", || true).await;
+    // Had its requests been garbage, the client would have been gone, and nothing tested.
+    for stream in &mut streams {
+        let mut refused = stream.get_mut().message().await.unwrap().unwrap().refused;
+        assert_eq!(Refusal::from(refused.remove(0).refusal.unwrap()).code, Code::WrongNetwork);
+    }
     drop((feeds, streams));
     see_it_recover(stage).await;
 }
