@@ -7,6 +7,7 @@
 //! | what | how it is charged |
 //! |---|---|
 //! | Time on the network threads | A connection and all its calls are one task, which runs only in its party's turns (`session`). |
+//! | Time to accept a connection | It has no source yet, so it is spent on a thread of its own ([`Listening`]). |
 //! | Time on other threads | [`Connection::work`] |
 //! | What the transport keeps: unread input, headers, and its tables | `received`, `frames` |
 //! | Requests, their decoded forms, and responses | `bodies` |
@@ -18,6 +19,7 @@ mod connection;
 mod feeds;
 mod frames;
 mod idle;
+mod listening;
 mod received;
 mod session;
 mod standard;
@@ -32,20 +34,21 @@ use larkspur_proof::Committee;
 use tokio::{
     net::TcpListener,
     runtime,
-    sync::oneshot,
+    sync::{mpsc, oneshot},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 
 use self::{
     calls::Calls,
     connection::{Endings, Pools},
-    session::{Session, Shared},
+    session::{Arrival, Session, Shared},
 };
 pub use self::{
     connection::{Buffered, Connection, Limits, MAX_PARTY_THREADS},
     feeds::Feeds,
+    listening::{Callers, Listening},
     standard::{health_and_reflection, with_fallbacks},
     task::in_own_task,
     tls::{Tls, TlsError},
@@ -59,8 +62,8 @@ const FRAME_BYTES: u32 = 32 << 10;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// Calls that break HTTP/2's rules are garbage. An honest client's late frame can look like one.
 const MAX_BROKEN_CALLS: usize = 32;
-/// Connections that the kernel may hold before they are accepted.
-const BACKLOG: i32 = 4_096;
+/// New connections on their way to the network threads. Others wait on the listener's thread.
+const WAITING_ARRIVALS: usize = 64;
 /// How long calls in progress may take to finish once the server is told to stop.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -158,32 +161,35 @@ impl Server {
         router: Router,
         stop: impl Future<Output = ()>,
     ) {
-        _ = socket2::SockRef::from(&listener).listen(BACKLOG);
         if let Ok(address) = listener.local_addr() {
             tracing::info!(%address, paths = paths(&router).join(" "), "serving");
         }
-        let (mut stop, mut tasks, mut next_id) = (pin!(stop), JoinSet::new(), 0);
+        let (shared, (sender, mut arrivals)) = (self.0.clone(), mpsc::channel(WAITING_ARRIVALS));
+        let listening = Listening::start(listener, |it| accept(it, shared, router, sender));
+        let (mut stop, mut tasks) = (pin!(stop), JoinSet::new());
         loop {
             tokio::select! {
                 () = &mut stop => break,
                 Some(_) = tasks.join_next() => {}
-                accepted = listener.accept() => match accepted {
-                    Ok((socket, address)) => {
-                        let session = Session::new(self.0.clone(), router.clone(), next_id, address);
-                        tasks.spawn(session.run(socket));
-                        next_id += 1;
-                    }
-                    Err(error) => {
-                        // Most likely no file descriptor is left, so wait before retrying.
-                        tracing::warn!(%error, "cannot accept a connection");
-                        sleep(Duration::from_millis(20)).await;
-                    }
-                },
+                Some(arrival) = arrivals.recv() => drop(tasks.spawn(Session::run(arrival))),
             }
         }
-        drop(listener);
+        drop((listening, arrivals));
         self.0.stopping.cancel();
         _ = timeout(GRACE, async { while tasks.join_next().await.is_some() {} }).await;
+    }
+}
+
+async fn accept(
+    callers: Callers,
+    shared: Arc<Shared>,
+    router: Router,
+    arrivals: mpsc::Sender<Arrival>,
+) {
+    for id in 0.. {
+        let (socket, address) = callers.next().await;
+        let session = Session::new(shared.clone(), router.clone(), id, address);
+        tokio::spawn(session.arrive(socket, arrivals.clone()));
     }
 }
 

@@ -18,7 +18,10 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use larkspur_api::{
     Code, Refusal, member_token,
-    server::{Connection, Limits, Options, Reserved, Server, health_and_reflection, serve_admin},
+    server::{
+        Connection, Limits, OVERFLOW_CONNECTIONS, Options, Reserved, Server, health_and_reflection,
+        serve_admin,
+    },
 };
 use larkspur_proof::{MemberId, SecretKey, fixtures::Fixture};
 use tokio::{
@@ -427,4 +430,16 @@ async fn calls_that_break_the_rules_of_http2_end_their_connection() {
     let forbidden = |number| call(number, END_HEADERS, "/", b"\0\x0aconnection\x01x");
     let mut socket = send_frames(&address, &Vec::from_iter((0..100).flat_map(forbidden))).await;
     _ = timeout(Duration::from_secs(40), socket.read_to_end(&mut Vec::new())).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_address_that_keeps_connecting_is_turned_away_without_the_clients_thread() {
+    let options = Options { limits: TWO_CONNECTIONS, ..Options::default() };
+    let (_, address) = start(health_and_reflection(SERVICE, || true), options).await;
+    assert_eq!(check(&connect(&address, 2), None).await, Ok(()));
+    // These calls block the only thread of this test's runtime.
+    let connect = |_| std::net::TcpStream::connect(&address).unwrap();
+    let sockets = Vec::from_iter((0..OVERFLOW_CONNECTIONS + 100).map(connect));
+    sockets[50].set_read_timeout(Some(Duration::from_secs(40))).unwrap();
+    assert_eq!(std::io::read_to_string(&sockets[50]).unwrap(), "");
 }

@@ -23,6 +23,8 @@ use crate::{
 pub(super) const CALL_BYTES: usize = 32 << 10;
 /// A lease changes in steps of this size, so that most charges do not take the pool's lock.
 const LEASE_STEP_BYTES: usize = 4 << 10;
+/// About as many new connections as can begin in one turn.
+const PARTY_ARRIVALS: usize = 16;
 /// The most threads that one party can keep busy, however many its class has.
 pub const MAX_PARTY_THREADS: usize = 4;
 
@@ -55,6 +57,8 @@ pub(super) struct Pools {
 /// What all of one party's connections share.
 pub(super) struct Share {
     pub(super) time: Account,
+    /// One for each connection that has left the listener's thread, and has not had a turn yet.
+    pub(super) arrivals: Arc<Semaphore>,
     threads: Arc<Semaphore>,
 }
 
@@ -86,7 +90,8 @@ impl Pools {
                 shares.retain(|_, share| share.strong_count() > 0);
             }
             let threads = Arc::new(Semaphore::new(self.party_threads));
-            let share = Arc::new(Share { time: Account::default(), threads });
+            let arrivals = Arc::new(Semaphore::new(PARTY_ARRIVALS));
+            let share = Arc::new(Share { time: Account::default(), arrivals, threads });
             shares.insert(party, Arc::downgrade(&share));
             share
         })

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    sync::{OwnedSemaphorePermit, mpsc},
     time::sleep,
 };
 use tokio_util::sync::CancellationToken;
@@ -71,6 +72,13 @@ pub(super) struct Session {
     received: Arc<Received>,
 }
 
+/// A connection on its way from the listener's thread to the network threads.
+pub(super) struct Arrival {
+    session: Session,
+    socket: std::net::TcpStream,
+    permit: OwnedSemaphorePermit,
+}
+
 impl Session {
     pub(super) fn new(shared: Arc<Shared>, router: Router, id: u64, address: SocketAddr) -> Self {
         let (endings, party) = (Endings::default(), address.into());
@@ -93,10 +101,21 @@ impl Session {
         }
     }
 
-    pub(super) async fn run(self, socket: TcpStream) {
-        let (session, calls) = (Arc::new(self), Calls::default());
+    /// Waits on the listener's thread until the address's earlier connections have had a turn.
+    pub(super) async fn arrive(self, socket: std::net::TcpStream, arrivals: mpsc::Sender<Arrival>) {
+        let permit = self.address_share.arrivals.clone().acquire_owned();
+        let room = async { Some((permit.await.ok()?, arrivals.reserve().await.ok()?)) };
+        if let Some(Some((permit, place))) = self.endings.closed.run_until_cancelled(room).await {
+            place.send(Arrival { session: self, socket, permit });
+        }
+    }
+
+    pub(super) async fn run(Arrival { session, socket, permit }: Arrival) {
+        let Ok(socket) = TcpStream::from_std(socket) else { return };
+        let (session, calls) = (Arc::new(session), Calls::default());
         let (socket, idle) = idle::watch(socket, session.shared.options.idle_timeout);
         let transport = async {
+            drop(permit);
             // Tuning fails only for a socket that is already broken, which its first use will show.
             _ = crate::socket::tune(socket.inner());
             match &session.shared.options.tls {

@@ -8,6 +8,7 @@ use larkspur_protocol::PROTOCOL_VERSION;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
+    runtime::Handle,
     time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -34,6 +35,15 @@ pub struct Call {
     /// The caller draws it for each link, so that connections of different links are never paired.
     pub link_id: u64,
     pub stream: Stream,
+}
+
+impl Call {
+    /// Makes `runtime` the one that watches the socket.
+    pub fn moved_to(mut self, runtime: &Handle) -> Result<Self, HandshakeError> {
+        let (socket, _inside) = (self.stream.get_mut().0.get_mut(), runtime.enter());
+        *socket = TcpStream::from_std(socket2::SockRef::from(&*socket).try_clone()?.into())?;
+        Ok(self)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -12,10 +12,18 @@ mod tls;
 
 use std::{sync::Arc, time::Duration};
 
-use larkspur_api::fair_share::Pool;
+use larkspur_api::{
+    fair_share::Pool,
+    server::{Callers, Listening},
+};
 use larkspur_proof::{Committee, MemberId};
 use larkspur_protocol::{Event, Load, Message, Recipient};
-use tokio::{net::TcpListener, sync::mpsc, time::sleep};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::Handle,
+    sync::mpsc,
+    time::sleep,
+};
 use tokio_util::sync::CancellationToken;
 
 use self::{
@@ -83,7 +91,14 @@ impl Links {
                 tokio::spawn(dial(link, handshaker.clone(), address));
             }
         }
-        tokio::spawn(accept(listener, handshaker, callers.into()));
+        // Anyone can ask for handshakes, so they must not share a thread with the replica.
+        let links = Handle::current();
+        let listening =
+            Listening::start(listener, move |it| accept(it, handshaker, callers.into(), links));
+        tokio::spawn(async move {
+            let _listening = listening;
+            std::future::pending::<()>().await;
+        });
         Self { queues, gates }
     }
 
@@ -187,23 +202,21 @@ async fn serve(
 }
 
 async fn accept(
-    listener: TcpListener,
+    port: Callers,
     handshaker: Arc<Handshaker>,
     callers: Arc<[mpsc::Sender<Call>]>,
+    links: Handle,
 ) {
     let handshakes = Pool::transient(MAX_HANDSHAKES);
     loop {
-        let Ok((socket, address)) = listener.accept().await else {
-            sleep(REDIAL.0).await;
-            continue;
-        };
-        let (handshaker, callers) = (handshaker.clone(), callers.clone());
+        let (socket, address) = port.next().await;
+        let (handshaker, callers, links) = (handshaker.clone(), callers.clone(), links.clone());
         let displaced = CancellationToken::new();
         let revoke = displaced.clone();
         let lease = handshakes.lease(address.into(), 1, move || revoke.cancel());
         tokio::spawn(displaced.run_until_cancelled_owned(async move {
-            let Some(_lease) = lease else { return };
-            match handshaker.accept(socket).await {
+            let (Some(_lease), Ok(socket)) = (lease, TcpStream::from_std(socket)) else { return };
+            match handshaker.accept(socket).await.and_then(|call| call.moved_to(&links)) {
                 Ok(call) => {
                     if let Some(caller) = callers.get(call.peer.index()) {
                         _ = caller.try_send(call);

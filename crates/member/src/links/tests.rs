@@ -7,7 +7,6 @@ use larkspur_protocol::Rank;
 use prometheus_client::registry::Registry;
 use tokio::{
     io::{AsyncReadExt, copy},
-    net::TcpStream,
     sync::Notify,
     time::timeout,
 };
@@ -156,4 +155,19 @@ async fn a_connection_left_from_an_earlier_attempt_is_not_paired() {
     assert!(futures::FutureExt::now_or_never(pairing.next()).is_none());
     assert!(sender.try_send(bulk).is_ok());
     assert!(timeout(DEADLINE, pairing.next()).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_handshake_takes_no_time_from_the_thread_of_the_links() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let _answerer = End::start(ANSWERER, listener, address);
+    let dial = move || {
+        let keys = Keys::from_seeds(Fixture::seed(CALLER.0), Fixture::seed(CALLER.0));
+        let caller = Handshaker::new(Fixture::new(4).committee, &keys);
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(caller.dial(ANSWERER, &address.to_string())).map(drop)
+    };
+    // This blocks the only thread of this test's runtime.
+    std::thread::spawn(dial).join().unwrap().unwrap();
 }
