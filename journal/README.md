@@ -43,6 +43,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [090](090-one-fairness-policy.md) One policy shares every resource among addresses, and the ledger reserves capacity for members.
 - [153](153-charge-time-and-memory-to-their-source.md) Every public port charges time and memory to the address that causes them, and every endpoint has an attack.
 - [154](154-three-ways-past-fair-admission.md) Admission: a shared rate, a newcomer's start and an idle flow's savings each let one client delay another.
+- [155](155-attack-the-transport.md) A second attack on the ports went beneath the endpoints: HTTP/2's own memory, accepting, and peers' handshakes.
 - [091](091-allocate-by-bytes-received.md) Servers allocate memory for the bytes received, never for a length that a client claims.
 - [092](092-ten-thousand-connections.md) A server at its limit refuses the newcomer, and one member serves ten thousand connections.
 - [115](115-admission-as-one-pure-component.md) Admission is one pure component, which refuses only a backlog that keeps growing.
