@@ -52,7 +52,9 @@ The rule stays, and now covers these.
 | HTTP/1.1 pipelining, and chunks of one byte | 11 |
 | 10,000 streams that ask for heartbeats, and send forgeries | 9 |
 
-Nor did these at a follower: zero windows, a huge HPACK table for responses, slow heads and bodies, and TLS hellos, whole or unfinished. The most that we
+Those figures are from `7e381a4`. After the changes the worst was 31 ms, for SETTINGS.
+
+These did no harm at a follower: zero windows, a huge HPACK table for responses, slow heads and bodies, and TLS hellos, whole or unfinished. The most that we
 could make it keep without charge was 86 KiB for each connection. A flood of `/metrics` left `/livez` at 6 ms.
 
 A follower and the payments example caught up beside a source that replayed the log at its own pace, or 2.2 or 60 s late, and gave
