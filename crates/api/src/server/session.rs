@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    sync::{OwnedSemaphorePermit, mpsc},
     time::sleep,
 };
 use tokio_util::sync::CancellationToken;
@@ -43,6 +44,8 @@ use crate::{
 
 /// How long a connection that is not wanted is kept, to be told why or to authenticate.
 const NOTICE: Duration = Duration::from_secs(3);
+/// What a map of headers allocates for each one that it has room for.
+const HEADER_SLOT_BYTES: usize = 112;
 
 /// What all of a server's connections share.
 pub(super) struct Shared {
@@ -69,6 +72,13 @@ pub(super) struct Session {
     received: Arc<Received>,
 }
 
+/// A connection on its way from the listener's thread to the network threads.
+pub(super) struct Arrival {
+    session: Session,
+    socket: std::net::TcpStream,
+    permit: OwnedSemaphorePermit,
+}
+
 impl Session {
     pub(super) fn new(shared: Arc<Shared>, router: Router, id: u64, address: SocketAddr) -> Self {
         let (endings, party) = (Endings::default(), address.into());
@@ -76,7 +86,7 @@ impl Session {
             Some((lease, connection)) => (Some(lease), Some(connection)),
             None => (shared.overflow.lease(party, 1, cancel(&endings.closed)), None),
         };
-        let received = Arc::new(Received::default());
+        let received = Arc::new(Received::new(shared.options.max_streams as usize));
         admission.1.iter().for_each(|connection| received.charge_to(connection));
         Self {
             draining: shared.stopping.child_token(),
@@ -91,10 +101,21 @@ impl Session {
         }
     }
 
-    pub(super) async fn run(self, socket: TcpStream) {
-        let (session, calls) = (Arc::new(self), Calls::default());
+    /// Waits on the listener's thread until the address's earlier connections have had a turn.
+    pub(super) async fn arrive(self, socket: std::net::TcpStream, arrivals: mpsc::Sender<Arrival>) {
+        let permit = self.address_share.arrivals.clone().acquire_owned();
+        let room = async { Some((permit.await.ok()?, arrivals.reserve().await.ok()?)) };
+        if let Some(Some((permit, place))) = self.endings.closed.run_until_cancelled(room).await {
+            place.send(Arrival { session: self, socket, permit });
+        }
+    }
+
+    pub(super) async fn run(Arrival { session, socket, permit }: Arrival) {
+        let Ok(socket) = TcpStream::from_std(socket) else { return };
+        let (session, calls) = (Arc::new(session), Calls::default());
         let (socket, idle) = idle::watch(socket, session.shared.options.idle_timeout);
         let transport = async {
+            drop(permit);
             // Tuning fails only for a socket that is already broken, which its first use will show.
             _ = crate::socket::tune(socket.inner());
             match &session.shared.options.tls {
@@ -141,9 +162,11 @@ impl Session {
             let polled = poll_fn(|context| {
                 let polled = time.spend(|| transport.as_mut().poll(context));
                 running.extend(calls.take_new());
-                let most_calls = running.len();
+                self.received.note_turn(running.len());
                 time.spend(|| while running.poll_next_unpin(context) == Poll::Ready(Some(())) {});
-                self.received.settle(most_calls);
+                if !self.received.settle() {
+                    self.endings.closed.cancel();
+                }
                 Poll::Ready(polled)
             });
             if let Poll::Ready(ended) = polled.await {
@@ -192,6 +215,7 @@ impl Session {
         if is_http1 && self.endings.dismissed.is_cancelled() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
+        self.received.note_response(head_bytes(response.headers()));
         Ok(response)
     }
 
@@ -206,7 +230,8 @@ impl Session {
             let why = "The server has no connection free, and this address has its share of them.";
             return Err(Refusal::new(Code::Overloaded, why));
         };
-        let call = Call::new(connection.clone(), (options.max_request_bytes)(head.uri.path()));
+        let max_request_bytes = (options.max_request_bytes)(head.uri.path());
+        let call = Call::new(connection.clone(), head_bytes(&head.headers), max_request_bytes);
         let body = match is_grpc {
             true => call.read_messages(body),
             false => call.read_whole(body).await?,
@@ -235,6 +260,12 @@ impl Session {
         }
         admission.1.clone()
     }
+}
+
+/// The memory that headers take once they are decoded.
+fn head_bytes(headers: &HeaderMap) -> usize {
+    let text: usize = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+    text + headers.capacity().max(headers.len()) * HEADER_SLOT_BYTES
 }
 
 /// A gRPC call that fails at once has its status among its headers. `tonic` itself refuses a
