@@ -39,7 +39,7 @@ impl Context {
         }
     }
 
-    /// Serves blocks or contents of this size, if the peer's bucket is at least half full (F4).
+    /// Serves blocks or contents of this size, if the peer's bucket for serving allows it (F4).
     pub fn serve(&mut self, to: MemberId, bytes: usize, message: NonVoting) {
         if self.buckets.servable().contains(to) {
             self.buckets.on_served(to, bytes);

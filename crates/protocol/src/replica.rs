@@ -26,7 +26,7 @@ use crate::{
     message::NonVoting,
     pace::Pace,
     pacemaker::{Observations, Pacemaker},
-    peers::{Buckets, LINK_TOKENS, PROOF_TOKENS, Peers},
+    peers::{Buckets, PROOF_TOKENS, Peers},
     proposer::{Proposer, Timing},
     sync::{self, Fetcher, Joining},
     time::Timekeeper,
@@ -318,7 +318,7 @@ impl Replica {
     fn on_link_up(&mut self, peer: MemberId) {
         let (cx, to) = (&mut self.cx, Recipient::One(peer));
         cx.peers.link_up(peer, cx.clock.now_ms);
-        cx.buckets.take(peer, LINK_TOKENS);
+        cx.buckets.on_link_up(peer, cx.clock.now_ms);
         cx.outbox.send(to, NonVoting::Complaint(self.pacemaker.on_link_up(peer)));
         cx.outbox.send(to, NonVoting::TimeRequest(cx.clock.now_ms));
         cx.outbox.send(to, self.joining.request());
@@ -448,7 +448,7 @@ impl Replica {
         let known =
             safety.signer().high_qc().ballot.block.height.max(safety.highest_shown_height());
         let behind_blocks = known.0.saturating_sub(safety.tree().height().0);
-        cx.buckets.step(&cx.clock, behind_blocks);
+        cx.buckets.step(&cx.clock, behind_blocks, cx.peers.absent(now_ms));
         cx.peers.count_as_silent(cx.buckets.lately_throttled());
 
         let slept_ms = now_ms - std::mem::replace(&mut self.stepped_ms, now_ms);

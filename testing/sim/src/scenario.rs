@@ -167,6 +167,8 @@ pub enum Fault {
     Partition,
     /// Nothing passes between the targets and this member, though the links seem up.
     SilentLink(MemberId),
+    /// The others charge the targets for 128 MiB that they never sent, and so throttle them wrongly.
+    Overcharge,
     /// The links between the targets and the rest are down.
     LinksDown,
     /// The targets hear nothing, or nothing of one kind.

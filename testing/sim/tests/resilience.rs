@@ -7,7 +7,7 @@ use larkspur_proof::{MemberId, MemberSet};
 use larkspur_sim::{
     Answer,
     Attack::{self, *},
-    Fault, Flood, Options, Outcome, Scenario, run,
+    Fault, Flood, LastWrite, Options, Outcome, Scenario, run,
 };
 
 /// The median and the longest latency that P3 allows.
@@ -145,6 +145,18 @@ fn with_f_members_down_one_silent_link_stops_no_certificates() {
     let scenario = calm.with(500, 1, &dead, Fault::Death).with(3_000, 6_000, &ends[..1], silent);
     let answers = play(&scenario).answers;
     assert_within(latency_ms(&answers, all_but(&scenario, &ends), 3_000..8_000), P3_MS);
+}
+
+/// Every quorum needs the wronged member, so it is read all the same (F3). It follows the protocol,
+/// and counts as Byzantine only because the oracle lets no honest member be throttled.
+#[test]
+fn with_f_members_down_a_member_that_is_wrongly_throttled_stops_nothing() {
+    let calm = continent(7, 9);
+    let (dead, wronged) = (calm.leaders([3, 4]), calm.leaders([5]));
+    let crashed = calm.with(500, 8_500, &dead, Fault::Crash(LastWrite::Kept));
+    let scenario = crashed.with(3_000, 1, &wronged, Fault::Overcharge).attacked_by(&wronged, &[]);
+    let answers = play(&scenario).answers;
+    assert_within(latency_ms(&answers, all_but(&scenario, &dead), 3_000..8_000), P3_MS);
 }
 
 /// The leader and the next `count - 1` get the fault together. Only the first must be waited for, as

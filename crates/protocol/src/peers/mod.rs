@@ -5,13 +5,15 @@ mod buckets;
 
 use larkspur_proof::{MemberId, MemberSet};
 
-pub use self::buckets::{Buckets, LINK_TOKENS, PROOF_TOKENS};
+pub use self::buckets::{Buckets, PROOF_TOKENS};
 use crate::clock::Clock;
 
 /// How long a peer that was caught misbehaving is ignored.
 pub const BAN_MS: u64 = 60_000;
 /// How long a peer that says it cannot lead is believed. It repeats itself well before.
 const UNABLE_MS: u64 = 1_500;
+/// A peer that has left a ping unanswered for this long is not merely busy.
+const ABSENT_MS: u64 = 2_000;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -82,6 +84,17 @@ impl Peers {
             }
         }
         to_ping
+    }
+
+    /// The silent peers that a quorum cannot count on (F3).
+    pub fn absent(&self, now_ms: u64) -> MemberSet {
+        let is_absent = |member: &MemberId| {
+            let peer = &self.peers[member.index()];
+            peer.linked_since_ms.is_none()
+                || peer.banned_until_ms > now_ms
+                || peer.pinged_ms.is_some_and(|(first_ms, _)| first_ms + ABSENT_MS <= now_ms)
+        };
+        self.silent.iter().filter(is_absent).collect()
     }
 
     /// Until the next survey.

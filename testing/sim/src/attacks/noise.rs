@@ -152,7 +152,7 @@ impl MessageSpam {
     /// Empties its token bucket at one member, and spends somewhat more, in the cheapest way.
     fn overdraw(context: &mut Context) {
         let to = context.honest.iter().last().expect("there is an honest member");
-        let bytes = 2 * Load::lane_limit(&context.committee).bytes + (32 << 20);
+        let bytes = Load::lane_limit(&context.committee).bytes + (32 << 20);
         context.messages.extend(std::iter::repeat_n((to, Message::Pong), bytes / (2 << 10)));
     }
 

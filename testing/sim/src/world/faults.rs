@@ -1,7 +1,7 @@
 //! Beginning and ending faults, and keeping the faulty members within f.
 
 use larkspur_proof::MemberSet;
-use larkspur_protocol::{Event, Write};
+use larkspur_protocol::{Event, Message, Write};
 
 use super::{World, host::Amnesia};
 use crate::{Fault, LastWrite, Path, Target, disk::Disk, network::Condition};
@@ -58,6 +58,14 @@ impl World<'_> {
                     host.snapshot = Some((host.disk.clone(), host.signing_history.clone()));
                 }
                 Fault::Retire => self.send_event(0, host, Event::Retire),
+                Fault::Overcharge => {
+                    let member = self.hosts[host].address.member;
+                    for other in (0..self.hosts.len()).filter(|&other| other != host) {
+                        // Each costs 2 KiB (F1).
+                        let pong = || Event::Message(member, Message::Pong);
+                        (0..64 << 10).for_each(|_| self.send_event(0, other, pong()));
+                    }
+                }
                 _ => {}
             }
         }

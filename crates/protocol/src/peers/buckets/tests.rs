@@ -15,8 +15,12 @@ fn buckets(members: u8) -> (Buckets, usize) {
 }
 
 fn step(buckets: &mut Buckets, steady_ms: u64, behind_blocks: u64) -> MemberSet {
-    buckets.step(&Clock::new(Now { steady_ms, unix_ms: 0 }), behind_blocks);
+    buckets.step(&at(steady_ms), behind_blocks, NOBODY);
     buckets.throttled()
+}
+
+fn at(steady_ms: u64) -> Clock {
+    Clock::new(Now { steady_ms, unix_ms: 0 })
 }
 
 fn full_block(lane: MemberId) -> [BundleRef; 8] {
@@ -32,6 +36,20 @@ fn a_flooder_is_read_at_3_mib_a_second_and_is_silent_throughout() {
             read_mib += 1;
         }
         assert!(now_ms < 1_000 || buckets.lately_throttled().contains(PEER), "{now_ms}");
+    }
+    assert!((290..=310).contains(&read_mib), "{read_mib}");
+}
+
+#[test]
+fn a_flooder_that_keeps_making_new_links_is_read_at_3_mib_a_second() {
+    let ((mut buckets, _), mut read_mib) = (buckets(31), 0);
+    for now_ms in (0..100_000).step_by(10) {
+        if !step(&mut buckets, now_ms, 0).contains(PEER) {
+            // A link and what comes over it make up one MiB.
+            buckets.on_link_up(PEER, now_ms);
+            buckets.take(PEER, MIB - LINK_TOKENS);
+            read_mib += 1;
+        }
     }
     assert!((290..=310).contains(&read_mib), "{read_mib}");
 }
@@ -69,10 +87,12 @@ fn a_peer_with_a_full_lane_that_fetches_a_third_of_the_log_is_always_read_and_se
 fn a_full_lane_may_come_again_on_a_new_link_every_ten_seconds() {
     for members in [4, 31, 100] {
         let (mut buckets, lane_bytes) = buckets(members);
+        buckets.on_link_up(PEER, 0);
         buckets.take(PEER, lane_bytes);
         for now_ms in (0..600_000).step_by(RELINK_MS) {
             step(&mut buckets, now_ms, 0);
-            buckets.take(PEER, LINK_TOKENS + lane_bytes);
+            buckets.on_link_up(PEER, now_ms);
+            buckets.take(PEER, lane_bytes);
             assert_eq!(step(&mut buckets, now_ms, 0), NOBODY);
         }
     }
@@ -82,7 +102,7 @@ fn a_full_lane_may_come_again_on_a_new_link_every_ten_seconds() {
 fn an_hour_of_quiet_buys_no_greater_flood() {
     let (mut buckets, _) = buckets(31);
     step(&mut buckets, 3_600_000, 0);
-    buckets.take(PEER, 27 * MIB);
+    buckets.take(PEER, 18 * MIB);
     assert!(step(&mut buckets, 3_600_000, 0).contains(PEER));
 }
 
@@ -93,7 +113,7 @@ fn a_peer_that_asks_for_too_much_is_refused_but_may_still_fill_its_lane() {
         buckets.on_served(PEER, MIB);
         served_mib += 1;
     }
-    assert_eq!(served_mib, 53);
+    assert_eq!(served_mib, 13);
     buckets.take(PEER, lane_bytes);
     assert_eq!(step(&mut buckets, 0, 0), NOBODY);
 }
@@ -111,16 +131,31 @@ fn ten_peers_that_ask_for_the_most_leave_an_eleventh_its_share() {
         }
         served_mib
     };
-    assert_eq!(served_mib(11), served_mib(1));
-    assert!((1_100..1_300).contains(&served_mib(11)), "{}", served_mib(11));
+    let (alone, among_eleven) = (served_mib(1), served_mib(11));
+    assert!((6_300..6_500).contains(&alone), "{alone}");
+    assert!((10.0..13.0).contains(&(6_400.0 / among_eleven as f64)), "{among_eleven}");
 }
 
-/// So a quorum is read again, even if every judgement was wrong and nothing is sequenced.
+#[test]
+fn a_quorum_is_always_read_and_leaves_out_the_worst() {
+    let (mut buckets, _) = buckets(31);
+    (1..=3).for_each(|peer| buckets.take(MemberId(peer), usize::from(peer) * 100 * MIB));
+    let mut throttled_without = |count: u8| {
+        buckets.step(&at(0), 0, (20..20 + count).map(MemberId).collect());
+        buckets.throttled()
+    };
+    assert_eq!(throttled_without(7), MemberSet(0b1110));
+    assert_eq!(throttled_without(9), MemberSet(0b1000));
+    assert_eq!(throttled_without(10), NOBODY);
+    // What they sent while they were needed is not held against them.
+    assert_eq!(throttled_without(0), NOBODY);
+}
+
 #[test]
 fn throttling_ends_by_itself() {
     let (mut buckets, _) = buckets(31);
-    (0..31).for_each(|peer| buckets.take(MemberId(peer), 28 * MIB));
-    assert_eq!(step(&mut buckets, 0, 0).len(), 31);
+    (0..10).for_each(|peer| buckets.take(MemberId(peer), 19 * MIB));
+    assert_eq!(step(&mut buckets, 0, 0).len(), 10);
     assert_eq!(step(&mut buckets, THROTTLE_MS, 0), NOBODY);
     step(&mut buckets, 2 * THROTTLE_MS, 0);
     assert_eq!(buckets.lately_throttled(), NOBODY);
