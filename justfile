@@ -67,6 +67,7 @@ rust: (install "cargo-nextest" "0.9.143")
 simulate:
     cargo build --locked --release --package larkspur-sim
     nice target/release/larkspur-sim campaign --seeds 5500
+    nice target/release/larkspur-sim campaign --from 2000000000 --seeds 1000
     nice target/release/larkspur-sim search --runs 1000
     nice testing/sim/plant-bugs
     nice testing/fuzz/plant-bugs

@@ -173,7 +173,7 @@ impl Scenario {
             let at_ms = rng.within(0..=self.healed_ms - 1);
             let longest_ms = rng.one_of(&[30, 300, 1_500, 1_500, self.healed_ms]);
             let for_ms = rng.within(1..=longest_ms).min(self.healed_ms - at_ms);
-            let fault = fault(rng.one_of(&kinds), rng);
+            let fault = fault(rng.one_of(&kinds), self.seed, rng);
             let target = match fault {
                 Fault::WrongClock(by_ms) if by_ms.abs() > 10_000 => Target::Members(far_off),
                 _ => self.draw_target(rng),
@@ -182,7 +182,7 @@ impl Scenario {
             // A member is at its weakest just after a fault, so the next often comes then.
             let again_ms = at_ms + for_ms + rng.within(0..=300);
             if rng.percent(30) && again_ms + 50 < self.healed_ms {
-                let fault = self::fault(rng.one_of(&kinds), rng);
+                let fault = self::fault(rng.one_of(&kinds), self.seed, rng);
                 let is_bearable = !matches!(fault, Fault::WrongClock(_));
                 let again = Planned { at_ms: again_ms, for_ms: rng.within(1..=50), target, fault };
                 self.faults.extend(is_bearable.then_some(again));
@@ -257,9 +257,12 @@ fn delays_ms(rng: &mut Rng) -> Vec<Vec<u64>> {
     (0..4).map(|_| (0..4).map(|_| rng.within(1..=longest_ms)).collect()).collect()
 }
 
-fn fault(kind: u64, rng: &mut Rng) -> Fault {
+fn fault(kind: u64, seed: u64, rng: &mut Rng) -> Fault {
     let last_write = rng.one_of(&[LastWrite::Lost, LastWrite::Torn, LastWrite::Kept]);
-    let messages = rng.percent(70).then(|| rng.one_of(Kind::ALL));
+    // As with attacks, a new kind of message must not change what the other seeds draw.
+    let ordinary = &Kind::ALL[..Kind::Acknowledgement as usize];
+    let kinds = if Scenario::BANDWIDTH_SEEDS.contains(&seed) { Kind::ALL } else { ordinary };
+    let messages = rng.percent(70).then(|| rng.one_of(kinds));
     match kind {
         1 => Fault::Crash(last_write),
         2 => Fault::CrashWhileVoting(last_write),

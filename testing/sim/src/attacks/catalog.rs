@@ -57,12 +57,6 @@ listed! {
         CensorRecovery,
         /// Shows the next leader a false last block, so that its early proposals extend that.
         FalseLastBlock,
-        /// Lists every honest member as down, and hands over past the next honest leader.
-        SkipHonestLeader,
-        /// Says that it cannot lead, and shows only the victims blocks that skip views.
-        SplitSkip,
-        /// Says now and then that it cannot lead, and comes back as a leader is about to skip it.
-        Flap,
         /// Never proposes the victims' lanes.
         CensorLanes,
         /// Never proposes the ledger's rounds.
@@ -130,6 +124,12 @@ listed! {
         SelectiveAcknowledgements,
         /// Says that it has committed every block, before any has a QC.
         FalseCommits,
+        /// Lists every honest member as down, and hands over past the next honest leader.
+        SkipHonestLeader,
+        /// Says that it cannot lead, and shows only the victims blocks that skip views.
+        SplitSkip,
+        /// Says now and then that it cannot lead, and comes back as a leader is about to skip it.
+        Flap,
     }
 }
 

@@ -92,6 +92,40 @@ impl Terms {
 }
 
 impl LivenessBound {
+    /// When a duty that arose at `since_ms` must be done: by the proven bound, and on links without a
+    /// limit by the measured one too.
+    pub fn deadline_ms(
+        duty: Duty,
+        scenario: &Scenario,
+        given: Circumstances,
+        (since_ms, timely_since_ms): (u64, u64),
+    ) -> u64 {
+        let by = |it: Self| since_ms.max(timely_since_ms + it.recovery_ms) + it.stall_ms;
+        let proven_ms = by(Self::of(duty, scenario, given));
+        match scenario.bandwidth_mbit {
+            None => proven_ms.min(by(Self::measured(duty, scenario, given))),
+            Some(_) => proven_ms,
+        }
+    }
+
+    /// A bound that was fitted to runs. It is the tighter one where the proof must allow for honest
+    /// leaders that fail, for a backoff, or for a transaction that expires.
+    fn measured(duty: Duty, scenario: &Scenario, given: Circumstances) -> Self {
+        let (tuning, faulty) = (scenario.tuning, scenario.max_faulty() as u64);
+        let delay_ms = scenario.delays_ms.iter().flatten().copied().max().unwrap_or(0);
+        let hop_ms = delay_ms + 2 * scenario.work_ms;
+        let deadline_ms = (tuning.timeout_ms * 4 / 5).max(10 * delay_ms) + 4 * scenario.work_ms;
+        let fills_blocks = scenario.traffic.burst >= 1_000;
+        let load_ms = if fills_blocks { tuning.timeout_ms } else { 0 };
+        let view_ms = deadline_ms * 22 / 5 + 5 * load_ms + tuning.block_ms + 4 * hop_ms + 60;
+        let term_ms = tuning.term_ms.max(tuning.idle_ms) + deadline_ms + load_ms + 2 * hop_ms;
+        let views = given.faulty_leaders + 1;
+        let stall_ms = views * (view_ms + if duty == Duty::Vote { term_ms } else { 0 });
+        let backoff_ms = given.failed_views.saturating_sub(faulty) * tuning.timeout_ms / 2;
+        let recovery_ms = given.recovery_ms(faulty, hop_ms, views * term_ms);
+        Self { stall_ms, recovery_ms: recovery_ms + views * backoff_ms.min(5_000) }
+    }
+
     /// Theorem 2: a bundle is committed within 3δ + D/2 + k (D + 3δ) + T, and certified δ and a fetch
     /// later. Where D may be less than T, Theorem 1 says how many views fail before it has grown.
     pub fn of(duty: Duty, scenario: &Scenario, given: Circumstances) -> Self {
@@ -124,20 +158,20 @@ impl LivenessBound {
             }
             Duty::Confirm | Duty::Accept => once_ms,
         };
+        Self { stall_ms, recovery_ms: given.recovery_ms(faulty, hop_ms, views * term_ms) }
+    }
+}
 
+impl Circumstances {
+    /// How long members may take to get in sync after `T`.
+    fn recovery_ms(self, faulty: u64, hop_ms: u64, terms_ms: u64) -> u64 {
         // Round trips and syncs that were measured before `T` are believed for three seconds.
         let mut recovery_ms = 3_000;
         // Each faulty peer can waste one request for batches, which has a second. After that a
         // round trip brings 32 batches at least, although 144 are asked for at a time (R10).
-        recovery_ms += faulty * 1_000 + given.missing_batches.div_ceil(32) * 2 * hop_ms;
+        recovery_ms += faulty * 1_000 + self.missing_batches.div_ceil(32) * 2 * hop_ms;
         // Each faulty leader can keep a recovery nonce out for its whole term (R3).
-        recovery_ms += if given.is_recovering { views * term_ms } else { 0 };
-        Self { stall_ms, recovery_ms }
-    }
-
-    /// When a duty that arose at `since_ms` must be done.
-    pub fn deadline_ms(self, since_ms: u64, timely_since_ms: u64) -> u64 {
-        since_ms.max(timely_since_ms + self.recovery_ms) + self.stall_ms
+        recovery_ms + if self.is_recovering { terms_ms } else { 0 }
     }
 }
 

@@ -151,13 +151,11 @@ impl World<'_> {
         }
         let is_recovering = timely.impaired.contains(self.hosts[host].address.member);
         for (duty, since_ms) in duties {
-            let bound = LivenessBound::of(
-                duty,
-                self.scenario,
-                Circumstances { is_recovering, ..timely.given },
-            );
+            let given = Circumstances { is_recovering, ..timely.given };
             let since_ms = since_ms.max(timely.since_ms);
-            let allowed_ms = bound.deadline_ms(since_ms, timely.since_ms) - since_ms;
+            let times_ms = (since_ms, timely.since_ms);
+            let allowed_ms =
+                LivenessBound::deadline_ms(duty, self.scenario, given, times_ms) - since_ms;
             let stall = Stall { lasted_ms: self.now_ms - since_ms, allowed_ms };
             let worst = self.outcome.stalls.entry(duty).or_default();
             *worst = std::cmp::max_by_key(*worst, stall, |it| it.permille());
