@@ -48,22 +48,27 @@ fn row(lane: u8, height: Height) -> impl Iterator<Item = u8> {
 
 /// Requires that each lane of each block was checked by its own member, by members up to the group
 /// that ends `after` it in its row, and by no other. In any one block, a late member may find the
-/// lane decided already, but every place in the row must have checked in some block.
+/// lane decided already, but every place in the row must have checked that lane in some block.
 fn assert_checkers(outcome: &Outcome, after: impl Fn(u8, Height) -> u8) {
     let mut places_by_last = BTreeMap::<u8, BTreeSet<u8>>::new();
     for lane in 0..SIZE {
+        let mut places_of_lane = BTreeSet::new();
         let blocks =
             outcome.checkers.range((MemberId(lane), Height(0))..(MemberId(lane), BEFORE_ROUND));
         assert!(blocks.clone().count() > 0, "lane {lane} was never checked");
-        for (&(_, height), checkers) in blocks {
+        for (&(_, height), checkers) in blocks.clone() {
             let places =
                 (0..).zip(row(lane, height)).filter(|&(_, it)| checkers.contains(MemberId(it)));
             let (places, last) = (Vec::from_iter(places.map(|it| it.0)), after(lane, height));
             let is_right =
                 places[0] == 0 && (last + 1 - THIRD..=last).contains(places.last().unwrap());
             assert!(is_right, "{places:?} checked lane {lane} at {height}");
+            places_of_lane.extend(places.iter().copied());
             places_by_last.entry(last).or_default().extend(places);
         }
+        let least = blocks.map(|(&(_, height), _)| after(lane, height)).min().unwrap();
+        let is_whole = (0..=least).all(|place| places_of_lane.contains(&place));
+        assert!(is_whole, "only {places_of_lane:?} ever checked lane {lane}");
     }
     for (last, places) in places_by_last {
         assert_eq!(places, (0..=last).collect());

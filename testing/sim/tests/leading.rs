@@ -67,12 +67,14 @@ fn the_first_block_after_a_tc_waits_for_its_pace() {
     for fault in [Fault::Retire, Fault::Mute(Some(Kind::Proposal))] {
         scenario = scenario.with(0, 3_000, &[0, 2], fault);
     }
-    let scenario = scenario.with(0, 3_000, &[1], Fault::Deaf(Some(Kind::Complaint)));
-    let outcome = played(&scenario);
-    assert!(outcome.coverage.count(Path::Tc) > 40);
-    let times_ms = Vec::from_iter(outcome.published.values().map(|it| it.header.log_time_ms));
-    let shortest_ms = times_ms.windows(2).map(|pair| pair[1] - pair[0]).min().unwrap();
-    assert!(shortest_ms >= scenario.tuning.block_ms, "{shortest_ms} ms");
+    let deaf = scenario.clone().with(0, 3_000, &[1], Fault::Deaf(Some(Kind::Complaint)));
+    let outcomes = [played(&scenario), played(&deaf)];
+    assert!(outcomes[1].coverage.count(Path::Tc) > 40);
+    for outcome in outcomes {
+        let times_ms = Vec::from_iter(outcome.published.values().map(|it| it.header.log_time_ms));
+        let shortest_ms = times_ms.windows(2).map(|pair| pair[1] - pair[0]).min().unwrap();
+        assert!(shortest_ms >= scenario.tuning.block_ms, "{shortest_ms} ms");
+    }
 }
 
 /// All say that they cannot lead, and no block gets a QC.
