@@ -17,6 +17,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [161](161-one-token-bucket-for-each-peer.md) One token bucket for each peer replaces that budget and three other meters.
 - [077](077-keep-no-blocks-far-past-the-log.md) A member that is far behind drops proposals, to bound its memory.
 - [121](121-long-terms-and-complaints.md) The present pacemaker: terms of 10 s, complaints that bind nobody, and one deadline.
+- [164](164-keep-every-fault-test-as-strict.md) A review of every fault test that the new liveness design changed, and the limits on peers that it brought back.
 - [162](162-skip-down-leaders-at-the-handover.md) A handover skips the next leaders if they are down, and why Byzantine members gain nothing by it.
 
 ## Storage and recovery
