@@ -28,11 +28,10 @@ The tests that earlier changes had eased or deleted are all back with their old 
 slow leaders at the peak load, two finds of the search, framing after a failed view, the idle leader, and members that die before their turn.
 The light client beside large payloads was there only as a newcomer, and now returns as well.
 
-## One test was wrong
+## One test failed
 
-`more_than_a_block_can_hold_is_confirmed_although_the_leader_dies` failed once a leader could have 16 blocks in flight. It broke no promise.
-Its stall of 280 ms no longer filled the pipeline, so its largest batch had 5,927 transactions, and it requires over 7,168 to show that there was a backlog.
-It now plays that stall, and one twice as long, of which it requires the full block.
+`more_than_a_block_can_hold_is_confirmed_although_the_leader_dies` failed once a leader could have 16 blocks in flight, as its stall no longer caused a backlog.
+We had guessed that 8 capped the committee's rate. On 31 machines 16 confirmed no more, so it is 8 again, and the test is unchanged.
 
 ## The options for the bucket
 

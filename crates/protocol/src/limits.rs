@@ -4,7 +4,7 @@
 /// The most unsequenced bundles in one lane. Further transactions wait for a bundle.
 pub const LANE_BUNDLES: usize = 256;
 /// How far a leader proposes past its highest QC. Voters allow twice as much.
-pub const PIPELINE_BLOCKS: u64 = 16;
+pub const PIPELINE_BLOCKS: u64 = 8;
 /// How many blocks the next leader proposes before the QC that starts its view.
 pub const EARLY_BLOCKS: usize = 4;
 /// How far past the certified log a leader proposes bundles. Voters allow twice as much, and wait
