@@ -61,6 +61,9 @@ impl Proposer {
         (mempool, voter, fetcher): (&mut Mempool, &mut Voter, &mut Fetcher),
         timing: Timing,
     ) {
+        if may_yet_be_handed_over(cx, voter, timing.pacemaker) {
+            return;
+        }
         while let Some(parent) = parent_to_extend(cx, safety, voter, fetcher)
             && let next = (&*parent, voter.view())
             && let Some(block) = self.next_block(cx, safety, mempool, voter, next, timing)
@@ -138,7 +141,12 @@ impl Proposer {
         let waited_from_ms = voter.proposed_ms().max(entered_ms);
         let is_uncommitted =
             parent.ballot.block.height > safety.committed_state().ballot.block.height;
+        // If the handover came after a TC, voters take the early blocks only with a new one (E3).
+        let high = safety.signer().high_qc().ballot;
+        let is_handover_late =
+            safety.view_began_by_tc() && high.view < view && high.view_after() == voter.view();
         let takes_over = parent.ballot.view_after() < view
+            || (is_handover_late && !is_early)
             || (is_uncommitted && clock.passed(waited_from_ms, pacemaker.deadline_ms() / 2));
         let has_work = !bundles.is_empty() || round.is_some() || !self.recovery_nonces.is_empty();
         // Another leader's block was made some time before it was seen here.
@@ -168,6 +176,16 @@ impl Proposer {
                 .collect(),
         }))
     }
+}
+
+/// Early proposals (E3): whether this member leads by a TC, and must wait before it proposes afresh.
+/// A voter that entered the view by a QC has voted for the early blocks, and can vote for no others.
+/// That voter's QC is here within three message delays of the TC (T1).
+fn may_yet_be_handed_over(cx: &Context, voter: &mut Voter, pacemaker: &Pacemaker) -> bool {
+    voter.leader() == cx.me
+        && voter.newest().is_none()
+        && voter.early_blocks().next().is_some()
+        && !cx.clock.passed(pacemaker.entered_ms(), pacemaker.deadline_ms() / 4)
 }
 
 /// The state after the block that this member should extend now, if it should.

@@ -348,7 +348,7 @@ impl Replica {
             voter.set_aside(from, block);
             voter.accept_early(cx, safety, fetcher);
         } else if block.is_within_limits() {
-            voter.accept(cx, safety, fetcher, block);
+            voter.accept_with_early(cx, safety, fetcher, block);
         }
         Ok(())
     }

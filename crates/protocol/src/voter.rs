@@ -155,8 +155,35 @@ impl Voter {
 
     /// Early proposals (E3): what a leader sent early counts once its view has begun, if it extends
     /// the block that handed over. If that was a false one, or a TC came instead, the leader
-    /// proposes afresh.
+    /// proposes afresh. So after a TC a voter waits for the leader to extend them, as Byzantine members
+    /// may have shown the QC to that voter alone.
     pub fn accept_early(&mut self, cx: &Context, safety: &mut Safety, fetcher: &Fetcher) {
+        let has_handed_over = safety.signer().high_qc().view_after() == self.view;
+        if !safety.view_began_by_tc() || (has_handed_over && self.leader == cx.me) {
+            self.take_early(cx, safety, fetcher);
+        }
+    }
+
+    /// Takes a block that was proposed once its view had begun, after any early ones that it extends.
+    pub fn accept_with_early(
+        &mut self,
+        cx: &Context,
+        safety: &mut Safety,
+        fetcher: &Fetcher,
+        block: Arc<Block>,
+    ) {
+        if self.proposals.is_empty() && self.early_blocks().any(|it| it.id() == block.parent) {
+            self.take_early(cx, safety, fetcher);
+        }
+        self.accept(cx, safety, fetcher, block);
+    }
+
+    /// What the leader sent early for this view, and has not been taken.
+    pub fn early_blocks(&mut self) -> impl Iterator<Item = &Arc<Block>> {
+        self.early.of(self.leader).iter().filter(|it| it.view == self.view)
+    }
+
+    fn take_early(&mut self, cx: &Context, safety: &mut Safety, fetcher: &Fetcher) {
         let (view, high) = (self.view, safety.signer().high_qc().ballot);
         while let Some(block) = self.early.of(self.leader).pop_back_if(|it| it.view <= view) {
             // A member can miss the QC that handed over, and learn of the view from a later one.
