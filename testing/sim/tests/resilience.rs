@@ -225,3 +225,10 @@ fn links_that_are_nearly_full_carry_all_that_is_offered() {
     let carried = carried_percent(90);
     assert!(carried >= 88, "{carried}%");
 }
+
+/// Each attacker's view would take the next one with it, so the deadline would grow for ever (T6).
+#[test]
+fn a_last_block_whose_qc_comes_late_costs_the_next_leader_nothing() {
+    let scenario = attacked(4, 60, &[LateHandover]);
+    assert_within(withstand(&Scenario { delays_ms: vec![vec![20]], ..scenario }), P3_MS);
+}

@@ -8,7 +8,7 @@ use larkspur_protocol::Tuning;
 use super::{
     Behavior, LARGE_BYTES, SMALL_BYTES,
     availability::{self, Holders, ScarceBundles, ServeNothing},
-    framing, hidden_qc, lanes, leaders, noise,
+    framing, hidden_qc, lanes, late_handover, leaders, noise,
     private::{DecoyVotes, PrivateBundles},
     reports, rotation, selection, signers, skips,
     sync::{SlowSource, Tactic},
@@ -130,6 +130,8 @@ listed! {
         SelectiveAcknowledgements,
         /// Says that it has committed every block, before any has a QC.
         FalseCommits,
+        /// Hides its last block's QC until the next leader starts from a TC, then shows one voter.
+        LateHandover,
     }
 }
 
@@ -256,6 +258,7 @@ impl Attack {
                 Box::new(rotation::BlameLeaders),
             ],
             Self::FalseCommits => vec![Box::new(signers::FalseCommits)],
+            Self::LateHandover => vec![Box::<late_handover::LateHandover>::default()],
         }
     }
 }

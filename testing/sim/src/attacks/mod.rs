@@ -7,6 +7,7 @@ mod catalog;
 mod framing;
 mod hidden_qc;
 mod lanes;
+mod late_handover;
 mod leaders;
 mod noise;
 pub mod policy;
