@@ -232,3 +232,9 @@ fn a_last_block_whose_qc_comes_late_costs_the_next_leader_nothing() {
     let scenario = attacked(4, 60, &[LateHandover]);
     assert_within(withstand(&Scenario { delays_ms: vec![vec![20]], ..scenario }), P3_MS);
 }
+
+/// The bundles are available, so 1 MiB does not bound them, though to a voter they look optimistic (L7).
+#[test]
+fn bundles_that_only_the_leader_knows_to_be_available_cost_it_no_view() {
+    assert_within(withstand(&limited(1_000, attacked(19, 8, &[LeaderServes, Abstain]))), P3_MS);
+}

@@ -14,7 +14,7 @@ use crate::{
     Recipient,
     clock::Clock,
     context::{Context, pick},
-    mempool::Mempool,
+    mempool::{Mempool, OPTIMISTIC_BYTES},
     message::NonVoting,
     peers::PROOF_TOKENS,
 };
@@ -71,6 +71,8 @@ pub struct Fetcher {
     /// Blocks that were found to lack their round.
     missing_rounds: BTreeMap<BlockId, Attempts>,
     bundles: BundleRequests,
+    /// The bundles that the current step has left to the leader, and their size.
+    left_to_leader: (BTreeSet<BundleRef>, usize),
 }
 
 impl Fetcher {
@@ -79,6 +81,7 @@ impl Fetcher {
             missing_blocks: BTreeMap::new(),
             missing_rounds: BTreeMap::new(),
             bundles: BundleRequests::new(size),
+            left_to_leader: Default::default(),
         }
     }
 
@@ -112,6 +115,7 @@ impl Fetcher {
     /// Asks for the blocks that this step missed, and forgets all that it did not miss.
     pub fn end_step(&mut self, cx: &mut Context, safety: &Safety, leader: MemberId) {
         self.bundles.end_step();
+        self.left_to_leader = Default::default();
         self.missing_blocks.retain(|_, (_, missed)| std::mem::take(missed));
         for (&id, (attempts, _)) in &mut self.missing_blocks {
             if attempts.is_due(&cx.clock) {
@@ -171,17 +175,21 @@ impl Fetcher {
     ) {
         let contents = safety.tree().get(&id).expect("it is linked").contents();
         let (block, heard) = (contents.block(), cx.peers.heard());
-        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        let leader = MemberSet::from_iter([leader(&cx.committee, block.view)]);
+        let (voters, mut requests) = (safety.voters_for(id), BTreeMap::<_, Vec<_>>::new());
         for name in contents.empty_places().into_iter().map(|place| block.bundles[place]) {
-            let sources = || {
-                let mut holders = MemberSet(mempool.holders(&name).0 | safety.voters_for(id).0);
-                // If all but the leader may be lying, it is optimistic, and the leader answers for it (L8).
-                let leader = MemberSet::from_iter([leader(&cx.committee, block.view)]);
-                if MemberSet(holders.0 & !leader.0).len() <= cx.committee.max_faulty() {
-                    holders = leader;
+            let mut holders = MemberSet(mempool.holders(&name).0 | voters.0);
+            // If all but the leader may be lying, it may be optimistic, and the leader answers for it.
+            // Only so much can be (L8), so beyond that the others are asked all the same.
+            let others = MemberSet(holders.0 & !leader.0);
+            if others.len() <= cx.committee.max_faulty() {
+                let (names, bytes) = &mut self.left_to_leader;
+                if *bytes + name.load.bytes <= OPTIMISTIC_BYTES && names.insert(name) {
+                    *bytes += name.load.bytes;
                 }
-                Sources { holders, likely: safety.signer().high_qc().signers }
-            };
+                holders = if names.contains(&name) || others.is_empty() { leader } else { others };
+            }
+            let sources = || Sources { holders, likely: safety.signer().high_qc().signers };
             let asked = self.bundles.want(&cx.clock, (name, deadline_ms), (cx.me, heard), sources);
             asked.into_iter().for_each(|peer| requests.entry(peer).or_default().push(name));
         }

@@ -17,6 +17,9 @@ const STUCK_MS: u64 = 2_000;
 pub enum Holders {
     /// The leader and some others, who differ from lane to lane. The bundles are small.
     WithLeader,
+    /// The leader and the lowest numbers. The bundles are large, and only the leader is shown the
+    /// attackers' acknowledgements, so to the others they look optimistic (L8).
+    ShownToLeader,
     /// Never the leader. Only a few honest members are shown the attackers' acknowledgements.
     WithoutLeader,
     /// The lowest numbers for half of the attackers, and the highest for the rest. The bundles are
@@ -55,6 +58,10 @@ impl ScarceBundles {
                 honest.rotate_left(shift);
                 honest.splice(..0, Some(self.view.1).filter(|&it| context.honest.contains(it)));
             }
+            Holders::ShownToLeader => {
+                honest.extend(Some(self.view.1).filter(|&it| context.honest.contains(it)));
+                honest.extend(self.followers(context));
+            }
             Holders::WithoutLeader => honest.extend(self.followers(context)),
             Holders::Halves => {
                 honest.extend(context.honest.iter());
@@ -67,7 +74,13 @@ impl ScarceBundles {
     fn acknowledge(&self, context: &mut Context, name: BundleRef) {
         if self.holders != Holders::WithoutLeader {
             let held = Acknowledgements { held: vec![name], ..Acknowledgements::default() };
-            return context.broadcast(&Message::Acknowledgements(held));
+            let held = Message::Acknowledgements(held);
+            if self.holders != Holders::ShownToLeader {
+                context.broadcast(&held);
+            } else if context.honest.contains(self.view.1) {
+                context.messages.push((self.view.1, held));
+            }
+            return;
         }
         // With f+1 the bundle is due at those members, and with fewer it must not be (L5).
         let shown = 1 + self.view.0.0 as usize % (context.committee.max_faulty() + 1);
@@ -116,7 +129,8 @@ impl Behavior for ScarceBundles {
             return;
         }
         self.next = Some((cursor.next(), context.unix_ms));
-        let bytes = if self.holders == Holders::Halves { LARGE_BYTES } else { SMALL_BYTES };
+        let is_large = matches!(self.holders, Holders::Halves | Holders::ShownToLeader);
+        let bytes = if is_large { LARGE_BYTES } else { SMALL_BYTES };
         let bundle = context.bundle(cursor, bytes);
         let mut recipients = MemberSet(self.honest_holders(context).0 | context.attackers().0);
         recipients.remove(context.me);

@@ -132,6 +132,8 @@ listed! {
         FalseCommits,
         /// Hides its last block's QC until the next leader starts from a TC, then shows one voter.
         LateHandover,
+        /// Gives large bundles to the leader and f others, and acknowledges them to the leader only.
+        LeaderServes,
     }
 }
 
@@ -259,6 +261,7 @@ impl Attack {
             ],
             Self::FalseCommits => vec![Box::new(signers::FalseCommits)],
             Self::LateHandover => vec![Box::<late_handover::LateHandover>::default()],
+            Self::LeaderServes => vec![scarce(Holders::ShownToLeader), serve_nothing],
         }
     }
 }
