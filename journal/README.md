@@ -20,6 +20,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [158](158-acknowledge-bundles-and-keep-one-deadline.md) Liveness rests on acknowledged bundles and one deadline. Two designs, and what broke in each proof.
 - [159](159-steer-the-window-by-the-queue.md) The window is steered by the queue at a quorum, with no fitted rate or delay.
 - [162](162-skip-down-leaders-at-the-handover.md) A handover skips the next leaders if they are down, and why Byzantine members gain nothing by it.
+- [163](163-attack-the-built-liveness-rules.md) New attackers on the built rules: a QC that came late split a view, and a leader could be made to serve without limit.
 
 ## Storage and recovery
 
