@@ -22,6 +22,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [121](121-long-terms-and-complaints.md) The present pacemaker: terms of 10 s, complaints that bind nobody, and one deadline.
 - [164](164-keep-every-fault-test-as-strict.md) A review of every fault test that the new liveness design changed, and the limits on peers that it brought back.
 - [162](162-skip-down-leaders-at-the-handover.md) A handover skips the next leaders if they are down, and why Byzantine members gain nothing by it.
+- [163](163-attack-the-built-liveness-rules.md) New attackers on the built rules: a QC that came late split a view, and a leader could be made to serve without limit.
 
 ## Storage and recovery
 

@@ -8,7 +8,7 @@ use larkspur_protocol::Tuning;
 use super::{
     Behavior, LARGE_BYTES, SMALL_BYTES,
     availability::{self, Holders, ScarceBundles, ServeNothing},
-    framing, hidden_qc, lanes, leaders, noise,
+    framing, hidden_qc, lanes, late_handover, leaders, noise,
     private::{DecoyVotes, PrivateBundles},
     reports, rotation, selection, signers, skips,
     sync::{SlowSource, Tactic},
@@ -130,6 +130,10 @@ listed! {
         SplitSkip,
         /// Says now and then that it cannot lead, and comes back as a leader is about to skip it.
         Flap,
+        /// Hides its last block's QC until the next leader starts from a TC, then shows one voter.
+        LateHandover,
+        /// Gives large bundles to the leader and f others, and acknowledges them to the leader only.
+        LeaderServes,
     }
 }
 
@@ -256,6 +260,8 @@ impl Attack {
                 Box::new(rotation::BlameLeaders),
             ],
             Self::FalseCommits => vec![Box::new(signers::FalseCommits)],
+            Self::LateHandover => vec![Box::<late_handover::LateHandover>::default()],
+            Self::LeaderServes => vec![scarce(Holders::ShownToLeader), serve_nothing],
         }
     }
 }
