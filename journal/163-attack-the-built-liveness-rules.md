@@ -26,7 +26,7 @@ alone. It finds them available, so 1 MiB does not bound them. The other voters s
 - If the attackers also claim to hold those bundles (`leader-serves,abstain,false-complaints`), voters try them one by one, as under `halves`. That replaced three honest leaders of 19 in 8 s, before the second fix.
 - **False demand.** Bundles that can never be acknowledged count as a lane's demand, so f honest members can be made to allow honest lanes less than the others do. With 13 members and 150,000
   transactions a second in one lane, the median went from 228 to 762 ms, and a tenth were not confirmed. We expected it to depose leaders too, as a member's own bundle is due without reports (L5).
-  It did not in ten runs of 13 to 31 members: the lane's limit seems to keep the wait just under the deadline.
+  It did not in any run, with 13 to 31 members: the lane's limit seems to keep the wait just under the deadline.
 
 ## What only reading covered
 
