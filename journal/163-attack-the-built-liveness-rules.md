@@ -21,9 +21,12 @@ Afterwards, 48 runs of a minute showed the QC to any honest member, from 40 ms b
 alone. It finds them available, so 1 MiB does not bound them. The other voters saw only f holders beside the leader, and so asked it for everything (L7). With 19 members at
 1 Gbit/s it served about 130 MB in 1.5 s, and all three honest leaders lost their views. A voter now leaves only 1 MiB to the leader at a time, and asks the other holders for the rest. None is then replaced.
 
+**A round that a leader may not absorb yet.** Seed 1026 broke the bound with no attack on rounds. A round is due as soon as it comes, but B3 kept a leader from absorbing it until its own
+clock reached the close. So nine honest leaders whose clocks were behind by more than the deadline lost their views. A leader now moves log time up to the close, by at most 1 s, and none does.
+
 ## What is still open
 
-- If the attackers also claim to hold those bundles (`leader-serves,abstain,false-complaints`), voters try them one by one, as under `halves`. That replaced three honest leaders of 19 in 8 s, before the second fix.
+- If the attackers also claim to hold those bundles (`leader-serves,abstain,false-complaints`), voters try them one by one, as under `halves`. That replaced three honest leaders of 19 in 8 s, with the second fix or without.
 - **False demand.** Bundles that can never be acknowledged count as a lane's demand, so f honest members can be made to allow honest lanes less than the others do. With 13 members and 150,000
   transactions a second in one lane, the median went from 228 to 762 ms, and a tenth were not confirmed. We expected it to depose leaders too, as a member's own bundle is due without reports (L5).
   It did not in any run, with 13 to 31 members: the lane's limit seems to keep the wait just under the deadline.

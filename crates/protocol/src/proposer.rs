@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use larkspur_chain::{
-    Block, ChainState, RecoveryNonce, View, interleave, leader, rules::VIEW_BLOCKS,
+    Block, ChainState, RecoveryNonce, View, interleave, leader,
+    rules::{LOG_TIME_AHEAD_MS, VIEW_BLOCKS},
 };
 use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
@@ -129,8 +130,11 @@ impl Proposer {
         let is_last = must_hand_over || (has_room && clock.passed(entered_ms, tuning.term_ms));
         let log_time_ms = timing.unix_ms.max(parent.log_time_ms.saturating_add(1));
 
+        // A round is due at once (T4), so a leader whose clock is a little behind moves log time up to
+        // its close (B3). It goes half as far ahead as voters allow, as their clocks may be behind too.
+        let latest_ms = log_time_ms.max(timing.unix_ms.saturating_add(LOG_TIME_AHEAD_MS / 2));
         let inbox = mempool.inbox(parent.round.next()).map(|inbox| &inbox.round.header);
-        let round = inbox.filter(|round| has_room && round.closed_ms <= log_time_ms).cloned();
+        let round = inbox.filter(|round| has_room && round.closed_ms <= latest_ms).cloned();
         let Selection { bundles, is_full } = match has_room {
             true => mempool.select(safety, parent, clock.now_ms),
             false => Selection::default(),
@@ -168,7 +172,7 @@ impl Proposer {
             view,
             parent: parent.ballot.block,
             views_ended: if is_last { pacemaker.views_to_end(view, cx.clock.now_ms) } else { 0 },
-            log_time_ms,
+            log_time_ms: log_time_ms.max(round.as_ref().map_or(0, |round| round.closed_ms)),
             round,
             bundles: interleave(&cx.committee, height, &bundles),
             recovery_nonces: nonces

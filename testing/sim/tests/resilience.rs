@@ -250,3 +250,9 @@ fn a_last_block_whose_qc_comes_late_costs_the_next_leader_nothing() {
 fn bundles_that_only_the_leader_knows_to_be_available_cost_it_no_view() {
     assert_within(withstand(&limited(1_000, attacked(19, 8, &[LeaderServes, Abstain]))), P3_MS);
 }
+
+/// Clocks are up to a second behind the ledger's, so a round is due before it has closed by them (B3).
+#[test]
+fn a_leader_whose_clock_is_behind_absorbs_a_round_in_time() {
+    assert_eq!(play(&Scenario::draw(1026)).deposed.len(), 0);
+}
