@@ -250,3 +250,9 @@ fn a_last_block_whose_qc_comes_late_costs_the_next_leader_nothing() {
 fn bundles_that_only_the_leader_knows_to_be_available_cost_it_no_view() {
     assert_within(withstand(&limited(1_000, attacked(19, 8, &[LeaderServes, Abstain]))), P3_MS);
 }
+
+#[test]
+fn links_that_are_offered_more_than_they_can_carry_stay_full() {
+    let carried = carried_percent(150);
+    assert!(carried >= 80, "{carried}%");
+}
