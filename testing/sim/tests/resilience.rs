@@ -256,3 +256,10 @@ fn bundles_that_only_the_leader_knows_to_be_available_cost_it_no_view() {
 fn a_leader_whose_clock_is_behind_absorbs_a_round_in_time() {
     assert_eq!(play(&Scenario::draw(1026)).deposed.len(), 0);
 }
+
+#[test]
+#[test]
+fn links_that_are_offered_more_than_they_can_carry_stay_full() {
+    let carried = carried_percent(150);
+    assert!(carried >= 80, "{carried}%");
+}
