@@ -24,6 +24,10 @@ alone. It finds them available, so 1 MiB does not bound them. The other voters s
 **A round that a leader may not absorb yet.** Seed 1026 broke the bound with no attack on rounds. A round is due as soon as it comes, but B3 kept a leader from absorbing it until its own
 clock reached the close. So nine honest leaders whose clocks were behind by more than the deadline lost their views. A leader now moves log time up to the close, by at most 1 s, and none does.
 
+**A handover that is never committed (`hidden-qc`).** An existing test failed once these fixes had shifted its timing. The next leader saw the last block's QC, but most voters
+had timed out first, so they sent no order votes. The leader was idle, and waited half a deadline before it proposed again (E5), while for the others a commit was already due.
+That contradicts step 4 of the proof. A leader that inherits an uncommitted block now proposes at once. This fix has not been attacked.
+
 ## What is still open
 
 - If the attackers also claim to hold those bundles (`leader-serves,abstain,false-complaints`), voters try them one by one, as under `halves`. That replaced three honest leaders of 19 in 8 s, with the second fix or without.
