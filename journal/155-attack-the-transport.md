@@ -62,6 +62,11 @@ their staleness meanwhile. With a source 1 s late, the follower stayed up to 1.7
 
 Honest traffic lost nothing: beside 10,000 idle connections from one address, of which none was closed, 60,000 of 60,000 transactions were confirmed.
 
+## What we got wrong
+
+One malformed transaction made a whole stream garbage. The audit sends a few among thousands of good ones, and found 22 of those unanswered when the
+connection closed, which breaks P4. A stream is now garbage only once its malformed transactions outnumber the others by 32.
+
 ## What is left
 
 An address that sends 1.5 kB on each connection before it hangs up, 13,000 times a second, still made new connections wait 315 ms. Connecting and hanging up at an admin port

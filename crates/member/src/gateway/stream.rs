@@ -16,6 +16,10 @@ use super::{
     waiters::now_ms,
 };
 
+/// A stream is garbage once it is mostly malformed. One bad transaction must not cost the good ones
+/// around it their answers (P4).
+const MAX_EXCESS_MALFORMED: u32 = 32;
+
 /// Numbers a client's transactions, and gives each exactly one answer.
 pub(super) struct Stream {
     shared: Arc<Shared>,
@@ -25,6 +29,8 @@ pub(super) struct Stream {
     flow: Option<Flow>,
     received: u64,
     answered: u64,
+    /// By how many its malformed transactions have lately outnumbered the others.
+    excess_malformed: u32,
     /// When the next heartbeat is due, if the client has asked for them.
     heartbeat_at: Option<tokio::time::Instant>,
 }
@@ -42,6 +48,7 @@ impl Stream {
             flow: None,
             received: 0,
             answered: 0,
+            excess_malformed: 0,
             heartbeat_at,
         };
         if let Some(token) = headers.get(AUTHORIZATION).and_then(|it| token::bearer(it.as_bytes()))
@@ -74,7 +81,7 @@ impl Stream {
 
     /// How many of the first transactions have been admitted, and why the others have not.
     fn admit(&mut self, transactions: &[Bytes]) -> Result<(usize, Option<Refusal>), Refusal> {
-        let Self { shared, answers, credential, received, .. } = self;
+        let Self { shared, answers, credential, received, excess_malformed, .. } = self;
         let (client, terms) = credential.terms(&shared.policy, now_ms())?;
         let connection = answers.connection();
         let flow = Flow { client, address: bits(connection.origin()), connection: connection.id };
@@ -88,10 +95,13 @@ impl Stream {
             let ticket = Ticket::new(answers, route, number, bytes.len(), arrived);
             match parse(bytes, &shared.committee) {
                 Ok(transaction) => {
+                    *excess_malformed = excess_malformed.saturating_sub(1);
                     queued.push((Submission { transaction, ticket, refusing }, bytes.len()));
                 }
                 Err(refusal) => {
-                    if refusal.code.is_garbage() {
+                    *excess_malformed =
+                        excess_malformed.saturating_add(refusal.code.is_garbage().into());
+                    if *excess_malformed > MAX_EXCESS_MALFORMED {
                         connection.dismiss();
                     }
                     answers::refuse([ticket], refusal);

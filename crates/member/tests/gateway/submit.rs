@@ -58,6 +58,18 @@ async fn a_bad_transaction_gets_its_own_code_and_disturbs_no_other() {
     assert_eq!(stream.outcomes().await, Vec::from_iter(expected));
 }
 
+/// A connection that has sent garbage is closed within 3 s.
+#[tokio::test]
+async fn one_malformed_transaction_does_not_cost_the_stream_its_connection() {
+    let mut rig = Rig::new();
+    let (good, mut stream) = (rig.transactions(1), rig.stream().await);
+    stream.send_bytes(vec![Bytes::from_static(b"cut short"), good[0].bytes().clone()]).await;
+    rig.take(1).await;
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    rig.certify(&good);
+    assert_eq!(stream.outcomes().await, [Err(Code::Malformed), Ok(at(0, 0))]);
+}
+
 #[tokio::test]
 async fn every_forgery_in_a_crowd_is_found_and_none_displaces_the_real_one() {
     let mut rig = Rig::new();
