@@ -258,7 +258,6 @@ fn a_leader_whose_clock_is_behind_absorbs_a_round_in_time() {
 }
 
 #[test]
-#[test]
 fn links_that_are_offered_more_than_they_can_carry_stay_full() {
     let carried = carried_percent(150);
     assert!(carried >= 80, "{carried}%");
