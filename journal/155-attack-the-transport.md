@@ -67,6 +67,10 @@ Honest traffic lost nothing: beside 10,000 idle connections from one address, of
 One malformed transaction made a whole stream garbage. The audit sends a few among thousands of good ones, and found 22 of those unanswered when the
 connection closed, which breaks P4. A stream is now garbage only once its malformed transactions outnumber the others by 32.
 
+A third attack erased the charge for pinned buffers. The transport drops a header block whose stream depends on itself, while our copy of its table decoded it.
+600 connections kept 1 MiB each, uncharged. Reading the transport's decoder showed one more way to part the two: an unfinished block that is malformed. Both break
+HTTP/2's rules, so such a connection is now charged the most that a table can pin. Copying a library's state remains fragile. It would be better for the transport to copy those headers.
+
 ## What is left
 
 An address that sends 1.5 kB on each connection before it hangs up, 13,000 times a second, still made new connections wait 315 ms. Connecting and hanging up at an admin port

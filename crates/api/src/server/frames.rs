@@ -37,6 +37,9 @@ pub(super) struct Frames {
     payload_at: usize,
     longest_block_bytes: usize,
     table: HeaderTable,
+    expects_continuation: bool,
+    /// Whether the transport may have dropped a header block, so that its table differs from this one.
+    has_lost_track: bool,
 }
 
 impl Frames {
@@ -56,11 +59,13 @@ impl Frames {
                 self.payload_left = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.payload_at = self.block.len();
                 data_frames += usize::from(kind == DATA);
+                self.has_lost_track |= self.expects_continuation != (kind == CONTINUATION);
+                self.expects_continuation = has_fields(kind) && flags & END_HEADERS == 0;
             }
             let payload = take(&mut input, self.payload_left);
             self.payload_left -= payload.len();
             self.table.bytes_since_pseudo_header += payload.len();
-            if kind == HEADERS || kind == CONTINUATION {
+            if has_fields(kind) {
                 self.extend_block(kind, flags, payload);
             }
             if self.payload_left == 0 {
@@ -70,9 +75,12 @@ impl Frames {
         data_frames
     }
 
-    /// The memory that header blocks, past and unfinished, make the transport keep.
+    /// The memory that header blocks, past and unfinished, make the transport keep. It drops a block
+    /// without decoding all of it only if the client breaks HTTP/2's rules, which is charged as the worst case.
     pub(super) fn kept_bytes(&self) -> usize {
-        BLOCK_COPIES * self.longest_block_bytes + self.table.pinned_bytes
+        let worst_bytes = MAX_DYNAMIC_ENTRIES * READ_BUFFER_BYTES;
+        let pinned_bytes = if self.has_lost_track { worst_bytes } else { self.table.pinned_bytes };
+        BLOCK_COPIES * self.longest_block_bytes + pinned_bytes
     }
 
     fn extend_block(&mut self, kind: u8, flags: u8, payload: &[u8]) {
@@ -84,7 +92,10 @@ impl Frames {
         if kind == HEADERS {
             let mut fields = &self.block[self.payload_at..];
             let padding = take(&mut fields, usize::from(flags & PADDED != 0));
-            take(&mut fields, if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 });
+            let priority =
+                take(&mut fields, if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 });
+            // A stream may not depend on itself.
+            self.has_lost_track |= stream_number(priority) == stream_number(&self.header[5..]);
             let start = self.block.len() - fields.len();
             let padding = padding.first().map_or(0, |&bytes| fields.len().min(bytes.into()));
             self.block.truncate(self.block.len() - padding);
@@ -141,6 +152,15 @@ impl HeaderTable {
     }
 }
 
+fn has_fields(kind: u8) -> bool {
+    kind == HEADERS || kind == CONTINUATION
+}
+
+/// The top bit is not part of the number.
+fn stream_number(bytes: &[u8]) -> Option<u32> {
+    bytes.first_chunk().map(|&bytes| u32::from_be_bytes(bytes) << 1 >> 1)
+}
+
 /// Takes one of HPACK's strings.
 fn begins_with_colon(input: &mut &[u8]) -> Option<bool> {
     let is_huffman = input.first()? & 0x80 != 0;
@@ -183,6 +203,27 @@ mod tests {
         });
         assert_eq!(whole, in_bytes);
         whole
+    }
+
+    #[test]
+    fn a_header_block_that_the_transport_may_drop_releases_no_charge() {
+        let evictions = b"\x40\x01a\0".repeat(MAX_DYNAMIC_ENTRIES);
+        let whole = frame(HEADERS, END_HEADERS, &evictions);
+        let depending_on = |stream: &[u8]| {
+            frame(HEADERS, END_HEADERS | PRIORITY, &[stream, &[0], &evictions].concat())
+        };
+        for (input, may_be_dropped) in [
+            (whole.clone(), false),
+            (depending_on(&[0, 0, 0, 3]), false),
+            (depending_on(&[0, 0, 0, 1]), true),
+            (depending_on(&[0x80, 0, 0, 1]), true),
+            ([frame(HEADERS, 0, b"\x41\x01x"), whole].concat(), true),
+        ] {
+            let mut frames = Frames::default();
+            frames.read(&[PREFACE, &input].concat());
+            let worst_bytes = MAX_DYNAMIC_ENTRIES * READ_BUFFER_BYTES;
+            assert_eq!(frames.kept_bytes() >= worst_bytes, may_be_dropped);
+        }
     }
 
     #[test]
