@@ -7,7 +7,7 @@ Since `9d58cb7` the core was split, and the pacemaker, the flow control, the lin
 ## What we measured
 
 31 members, `continent`, 40,000 a second, the two commits alternately. Pairs are p50/p99 in ms. The new commit's reports from separate machines are
-[with the performance page](../docs/performance/committee), and the others are [here](133).
+[in one folder](133/fc2e0a4), and the others are [here](133).
 
 | | `9d58cb7` | `fc2e0a4` |
 |---|---|---|

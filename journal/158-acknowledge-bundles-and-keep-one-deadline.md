@@ -54,6 +54,30 @@ Options that we dropped on paper:
 The pacemaker is now PBFT's one timer: a member complains when some work has been due for a deadline. It takes observations and returns decisions, and has a table of tests.
 [Liveness](../docs/spec/liveness.md) has the proof, and [160](160-hold-the-simulator-to-the-proof.md) how the simulator holds every run to it.
 
+## What we measured
+
+All runs had 31 four-core machines on `continent`, with `larkspur host`. The machines lost 5 to 8% of their CPU to neighbours, and eleven of them failed within
+40 minutes. The builds ran in turn, with leaders from the same regions. Figures are p50/p99 in ms
+([reports of the new build](../docs/performance/committee), and [the rest](158)).
+
+| flags | `99910d6` | `b99c5e8` |
+|---|---|---|
+| `--seconds 12` | 160/198, 161/202, 164/210 | 159/224, 161/212, 165/213 |
+| `--seconds 12 --down 10 --down-region 1` | 205/267, 224/1,080 | 221/332, 207/256 |
+| `--seconds 7 --rate 400000`, confirmed a second | 263,000, 251,000, 251,000 | 307,000, 313,000, 305,000 |
+
+A third pair with ten down had no quorum, as one more machine had failed. The median is unchanged. With all up, p99 is 1 to 13% worse, and CPU 5% dearer in the one pair that has it.
+
+These are single short runs of `c6fbd26`, before the fixes of [163](163-attack-the-built-liveness-rules.md) and [164](164-keep-every-fault-test-as-strict.md). Nothing was refused or unknown.
+
+| case | seconds | p50/p99 | longest gap, ms |
+|---|---|---|---|
+| ten frozen, the leader among them | 14 | 242/576 | 356 |
+| `private-bundles,decoy-votes,instant-handover,false-complaints`, which used to halt it | 15 | 279/833 | 236 |
+| `flood-bundles` | 12 | 421/1,626 | 261 |
+
+We wanted a smaller protocol, and did not get one. Without tests and comments its crate went from 4,732 lines to 5,145, and from 96 constants to 97. The specification went from 64 rules to 66.
+
 ## What we guessed wrong
 
 - We expected the second design to win.

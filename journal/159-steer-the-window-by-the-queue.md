@@ -27,3 +27,24 @@ queue. The window is that and 30 ms more. [Flow control](../docs/flow-control.md
 | Open it to eight blocks | A backlog filled every block that a leader may have in flight. | Seven. |
 
 The second and third showed only on 31 machines.
+
+## What it still misses
+
+The cap is higher, but version 0.1, which has no window, does better. These are single runs of 7 s on 31 machines, in turn ([reports](159)). One of the four load machines
+failed, so they judge the other three regions: 199,000 of 250,000 a second, and 320,000 of 400,000.
+
+| build | `--rate 250000`: p50/p99, and in the last second | `--rate 400000`: confirmed a second, of 320,000 |
+|---|---|---|
+| `9d58cb7`, version 0.1 | 224/666, 208/283 | 319,000 |
+| `c6fbd26` | 402/1,579, 322/469 | 224,000 |
+| the same, with 4 MiB of optimistic bundles for 1 | 310/1,216, 230/350 | 313,000 |
+
+An earlier run of `c6fbd26` at 250,000, before we replaced the six machines with the least CPU, gave 673/2,053. We see two causes, and have isolated only the first.
+
+- **Optimism runs out.** At 250,000 a second, 1 MiB is about 10 ms of traffic, so nearly every bundle waits for a quorum's acknowledgements. With 4 MiB the wait for a
+  block fell from 123 to 84 ms. We kept 1 MiB, as a leader may have to serve it to twenty voters within its deadline. 4 MiB would take 670 ms at 1 Gbit/s.
+  The way out is probably to spread that serving over other members.
+- **The window narrows before the CPU is full.** A quorum's queue was 20 to 35 ms with a quarter of the CPU idle, and the window stayed near what the rate needed. So the
+  backlog from a cold start drained slowly. We have not tried a longer queue than 30 ms.
+
+We also guessed that 8 blocks in flight were a cap, and tried 16: `c6fbd26` has that. It confirmed no more, and `b99c5e8` has 8 again.
