@@ -11,9 +11,10 @@ const RUNS: u64 = 4_000;
 #[test]
 fn no_caller_makes_safety_break_a_rule() {
     let target = TARGETS.iter().find(|it| it.name == "hostile_caller").expect("it is listed");
-    let runs = env::var("LARKSPUR_FUZZ_RUNS").map_or(RUNS, |runs| runs.parse().expect("a number"));
+    let number = |name, or| env::var(name).map_or(or, |it| it.parse().expect("a number"));
+    let (first, runs) = (number("LARKSPUR_FUZZ_FROM", 0), number("LARKSPUR_FUZZ_RUNS", RUNS));
     let mut with_shares = 0;
-    for seed in 0..runs {
+    for seed in first..first + runs {
         let mut input = [0; 2_048];
         ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut input);
         let outcome = panic::catch_unwind(|| (target.run)(&input));
