@@ -50,7 +50,10 @@ Reading the code found three more flaws, each now fixed:
   posts and forcing stopped. With the default retention it takes a network quiet enough that this file spans an hour.
   If the ledger began a new file whenever a round closed, the newest would hold only unsettled batches, which nobody prunes.
   That is not built, and needs files that are not allocated in advance.
-- In another, a follower set its damaged log aside and read again from the first batch. It stopped at a batch that nobody had any more.
+- A later attack, of 152 rounds, found no false death and no second position. But with a retention of 1 s it zeroed two blocks, which held the references of a pruned batch and of
+  a later one with a long-lived transaction. The bound on the first one's expiry then seems to include the second's, and the ledger took no further post. Keeping each batch's
+  last expiry with the ledger's two copies of its header would avoid that. It is not built.
+- In one run, a follower set its damaged log aside and read again from the first batch. It stopped at a batch that nobody had any more.
 - A ledger that is started on an empty directory still signs its rounds anew.
 
 ## What we got wrong
