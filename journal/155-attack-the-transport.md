@@ -68,8 +68,10 @@ One malformed transaction made a whole stream garbage. The audit sends a few amo
 connection closed, which breaks P4. A stream is now garbage only once its malformed transactions outnumber the others by 32.
 
 A third attack erased the charge for pinned buffers. The transport drops a header block whose stream depends on itself, while our copy of its table decoded it.
-600 connections kept 1 MiB each, uncharged. Reading the transport's decoder showed one more way to part the two: an unfinished block that is malformed. Both break
-HTTP/2's rules, so such a connection is now charged the most that a table can pin. Copying a library's state remains fragile. It would be better for the transport to copy those headers.
+600 connections kept 1 MiB each, uncharged. We listed the ways to part the two tables, and a fourth attack found two more within minutes:
+a PUSH_PROMISE, and an empty name at the end of a frame. Each took a server past 2 GiB with 640 connections. So we turned the rule round. The copy follows only a header block
+that is one whole HEADERS frame, which is all that honest clients send. After anything else, a connection is charged the most that a table can pin.
+Copying a library's state remains fragile. It would be better for the transport to copy those headers, or to keep no table.
 
 ## What is left
 

@@ -7,6 +7,7 @@ const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 pub(super) const FRAME_HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
+const PUSH_PROMISE: u8 = 5;
 const CONTINUATION: u8 = 9;
 const END_HEADERS: u8 = 0x04;
 const PADDED: u8 = 0x08;
@@ -37,8 +38,8 @@ pub(super) struct Frames {
     payload_at: usize,
     longest_block_bytes: usize,
     table: HeaderTable,
-    expects_continuation: bool,
-    /// Whether the transport may have dropped a header block, so that its table differs from this one.
+    /// Whether the transport's table may differ from this one. The two agree only while each header
+    /// block is one HEADERS frame that can be decoded, and whose stream does not depend on itself.
     has_lost_track: bool,
 }
 
@@ -59,13 +60,13 @@ impl Frames {
                 self.payload_left = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.payload_at = self.block.len();
                 data_frames += usize::from(kind == DATA);
-                self.has_lost_track |= self.expects_continuation != (kind == CONTINUATION);
-                self.expects_continuation = has_fields(kind) && flags & END_HEADERS == 0;
+                self.has_lost_track |=
+                    kind == PUSH_PROMISE || (kind == HEADERS && flags & END_HEADERS == 0);
             }
             let payload = take(&mut input, self.payload_left);
             self.payload_left -= payload.len();
             self.table.bytes_since_pseudo_header += payload.len();
-            if has_fields(kind) {
+            if kind == HEADERS || kind == CONTINUATION {
                 self.extend_block(kind, flags, payload);
             }
             if self.payload_left == 0 {
@@ -75,8 +76,7 @@ impl Frames {
         data_frames
     }
 
-    /// The memory that header blocks, past and unfinished, make the transport keep. It drops a block
-    /// without decoding all of it only if the client breaks HTTP/2's rules, which is charged as the worst case.
+    /// The memory that header blocks, past and unfinished, make the transport keep.
     pub(super) fn kept_bytes(&self) -> usize {
         let worst_bytes = MAX_DYNAMIC_ENTRIES * READ_BUFFER_BYTES;
         let pinned_bytes = if self.has_lost_track { worst_bytes } else { self.table.pinned_bytes };
@@ -94,7 +94,6 @@ impl Frames {
             let padding = take(&mut fields, usize::from(flags & PADDED != 0));
             let priority =
                 take(&mut fields, if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 });
-            // A stream may not depend on itself.
             self.has_lost_track |= stream_number(priority) == stream_number(&self.header[5..]);
             let start = self.block.len() - fields.len();
             let padding = padding.first().map_or(0, |&bytes| fields.len().min(bytes.into()));
@@ -103,7 +102,12 @@ impl Frames {
         }
         if flags & END_HEADERS != 0 {
             let mut fields = &self.block[..];
-            while self.table.read_field(&mut fields).is_some() {}
+            while !fields.is_empty() {
+                if self.table.read_field(&mut fields).is_none() {
+                    self.has_lost_track = true;
+                    break;
+                }
+            }
             self.block.clear();
         }
     }
@@ -120,7 +124,7 @@ struct HeaderTable {
 }
 
 impl HeaderTable {
-    /// `None` at the end of the block, or where it cannot be decoded, which ends the connection.
+    /// `None` if it cannot be decoded.
     fn read_field(&mut self, fields: &mut &[u8]) -> Option<()> {
         let (index_bits, is_inserted) = match fields.first()?.leading_zeros() {
             0 => return integer(fields, 7).map(drop),
@@ -150,10 +154,6 @@ impl HeaderTable {
         self.pinned_bytes += pinned.unwrap_or(0);
         self.entries.push_front(pinned.map(|bytes| bytes as u32));
     }
-}
-
-fn has_fields(kind: u8) -> bool {
-    kind == HEADERS || kind == CONTINUATION
 }
 
 /// The top bit is not part of the number.
@@ -218,6 +218,12 @@ mod tests {
             (depending_on(&[0, 0, 0, 1]), true),
             (depending_on(&[0x80, 0, 0, 1]), true),
             ([frame(HEADERS, 0, b"\x41\x01x"), whole].concat(), true),
+            (
+                [frame(HEADERS, 0, b"\x40\0\0"), frame(CONTINUATION, END_HEADERS, b"")].concat(),
+                true,
+            ),
+            (frame(PUSH_PROMISE, END_HEADERS, b"\0\0\0\x02\x41\x01x"), true),
+            (frame(HEADERS, END_HEADERS, b"\x7e\x01y"), true),
         ] {
             let mut frames = Frames::default();
             frames.read(&[PREFACE, &input].concat());
