@@ -35,13 +35,11 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 pub struct Status {
     /// The last batch that it has checked and stored. Unsigned, so prune only by `final_round`.
     pub posted_height: Height,
-    /// The same, unless it has lost its newest batches (G17). Post the one after this.
-    pub stored_height: Height,
     /// The newest final round, verified.
     pub final_round: Option<FinalRound>,
     /// How long a round lasts.
     pub round_length: Duration,
-    /// Batches that are damaged on its disk, and that it wants posted again.
+    /// Batches that are damaged or lost on its disk, and that it wants posted again.
     pub damaged: Range<Height>,
 }
 
@@ -171,7 +169,6 @@ impl BaseLedger {
         let damaged = from..from.plus(u64::from(status.damaged_count).min(MAX_POST_BATCHES as u64));
         Ok(Status {
             posted_height: Height(status.posted_height),
-            stored_height: Height(status.posted_height.saturating_sub(status.lost_batches)),
             final_round,
             round_length,
             damaged,

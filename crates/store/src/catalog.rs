@@ -53,6 +53,8 @@ pub struct Catalog {
     tail_file: u64,
     /// The lowest height that is not pruned. It means nothing while there is no batch.
     pub oldest_height: Height,
+    /// The heights reach at least this far, even if the newest batches are lost (W17).
+    pub outlined_height: Option<Height>,
     pub summaries: VecDeque<Summary>,
     /// The batches whose certificates are in the newest file.
     pub recent: Vec<CertifiedRef>,
@@ -86,7 +88,7 @@ impl Catalog {
     }
 
     pub fn heights(&self) -> Option<RangeInclusive<Height>> {
-        Some(self.oldest_height..=self.newest()?.height)
+        Some(self.oldest_height..=self.newest().map(|it| it.height).max(self.outlined_height)?)
     }
 
     pub fn holds(&self, height: Height) -> bool {

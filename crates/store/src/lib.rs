@@ -4,7 +4,7 @@
 //! The log is a sequence of files, and a file is a sequence of frames. One [`Writer::commit`]
 //! appends one frame and, in parallel, overwrites the two copies of the safety state. Damage is
 //! repaired, not fatal: derived data is rebuilt, and a damaged batch is replaced through the
-//! [`Repairer`]. `docs/spec/storage.md` gives the layouts, and numbers the rules (W1 to W16) that
+//! [`Repairer`]. `docs/spec/storage.md` gives the layouts, and numbers the rules (W1 to W17) that
 //! the code cites. To audit what survives, read `safety/found.rs`, `writer.rs`, `replay.rs` and
 //! `open.rs`.
 
@@ -25,6 +25,7 @@ mod maintenance;
 mod manifest;
 mod open;
 mod options;
+mod outline;
 mod reader;
 mod reads;
 mod record;
@@ -40,8 +41,9 @@ mod writer;
 pub use error::{Damage, Error, OpenError};
 pub use identity::StoreId;
 pub use ids::Ids;
-pub use open::Store;
+pub use open::{Opening, Store};
 pub use options::{Options, ResumesFrom};
+pub use outline::Outline;
 pub use reader::Reader;
 pub use repair::Repairer;
 pub use safety::SafetyWriter;

@@ -4,7 +4,7 @@
 use std::{
     collections::VecDeque,
     sync::{
-        Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard,
+        Arc, Mutex, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard,
         atomic::{AtomicU64, Ordering::SeqCst},
         mpsc::SyncSender,
     },
@@ -21,7 +21,9 @@ use crate::{
     error::{Damage, Error, NO_PANIC, UnlessDamaged},
     frame::{self, Extent, FoundFrame, LogId},
     identity::StoreId,
+    ids::BUCKET_MS,
     manifest::Manifest,
+    outline::Outline,
     reads::read_file,
     record::{self, BatchInfo, BatchMetadata, BatchRef, CertifiedRef, RecordRef, ShortId},
     tail::Preamble,
@@ -62,6 +64,7 @@ pub struct Log {
     pub retention: Mutex<Retention>,
     /// The highest file in which a read has failed. The writer appends no more to it.
     pub damaged_file: AtomicU64,
+    pub outline: OnceLock<Outline>,
     catalog: RwLock<Catalog>,
     /// The indexes read last, by the file that lists them.
     cache: Mutex<VecDeque<(u64, Arc<[CertifiedRef]>)>>,
@@ -70,7 +73,7 @@ pub struct Log {
 
 impl Log {
     pub fn new(directory: Arc<Directory>, manifest: &Manifest, wake: SyncSender<()>) -> Self {
-        let (retention, damaged_file, cache) = Default::default();
+        let (retention, damaged_file, outline, cache) = Default::default();
         let catalog = RwLock::new(Catalog::starting_at(manifest.first_file));
         Self {
             directory,
@@ -78,6 +81,7 @@ impl Log {
             id: manifest.log_id,
             retention,
             damaged_file,
+            outline,
             catalog,
             cache,
             wake,
@@ -140,8 +144,21 @@ impl Log {
         stored.ok_or_else(|| self.damaged(format!("no index lists batch {height}")))
     }
 
+    /// An id that expires later is not in the batch at `height` (W8).
+    ///
+    /// Members must agree on ids that differ only within a second, so without an outline this is
+    /// the end of a second. With one it is exact, because the batch may be lost for good, and the
+    /// next may hold an id that expires a millisecond later (W17).
+    pub fn last_possible_expiry_ms(&self, height: Height) -> Result<u64, Error> {
+        match self.outline.get() {
+            Some(outline) => (outline.last_expiry_ms)(height),
+            None => Ok((self.expiry_bound_ms(height)? / BUCKET_MS * BUCKET_MS)
+                .saturating_add(BUCKET_MS - 1)),
+        }
+    }
+
     /// No id in the batch at `height` expires later, even if no index lists that batch.
-    pub fn expiry_bound_ms(&self, height: Height) -> Result<u64, Error> {
+    fn expiry_bound_ms(&self, height: Height) -> Result<u64, Error> {
         if let Some(stored) = self.locate(height).unless_damaged()? {
             return Ok(stored.info().last_expiry_ms);
         }
@@ -161,7 +178,8 @@ impl Log {
 
     /// No id in a certified batch expires later.
     pub fn latest_expiry_ms(&self) -> Result<u64, Error> {
-        let (mut height, mut latest_ms) = (self.catalog().newest_height(), 0);
+        let newest = self.catalog().heights().map(|heights| *heights.end());
+        let (mut height, mut latest_ms) = (newest.unwrap_or_default(), 0);
         while self.catalog().holds(height) {
             match self.locate(height).unless_damaged()? {
                 Some(Stored::InLog(it)) => return Ok(latest_ms.max(it.latest_expiry_ms())),

@@ -16,7 +16,7 @@ use crate::{
     block_file::BlockFile,
     catalog::Summary,
     directory::{Directory, Kind},
-    error::{At, Error, NO_PANIC},
+    error::{At, Error, NO_PANIC, UnlessDamaged},
     ids::{Ids, Watermark},
     log::{Log, Retention},
     manifest::Manifest,
@@ -91,6 +91,7 @@ impl Maintenance {
                 prepare_file(&self.log.directory, next, self.options.file_bytes)?;
                 progress.prepared_file.store(next, SeqCst);
             }
+            self.exclude_what_broken_runs_lack()?;
             self.ids.rebuild_broken_runs()?;
             self.flush_ids()?;
             // Pruning goes by the expiry of ids, and takes the batches that a broken run needs.
@@ -106,6 +107,23 @@ impl Maintenance {
             }
             let _ = woken.recv_timeout(PERIOD);
         }
+    }
+
+    /// W17: a damaged batch may be lost for good, so a damaged run is rebuilt without its ids.
+    fn exclude_what_broken_runs_lack(&mut self) -> Result<(), Error> {
+        if self.log.outline.get().is_none() || !self.ids.has_broken_runs() {
+            return Ok(());
+        }
+        let (excluded, mut lacking) =
+            (self.manifest.flushed.excluded(), self.log.catalog().missing.clone());
+        excluded.iter().for_each(|run| lacking.remove(run.clone()));
+        if lacking.is_empty() || self.ids.exclude(&lacking).unless_damaged_or_unread()?.is_none() {
+            return Ok(());
+        }
+        self.manifest.flushed.set_excluded(&(&excluded | &lacking));
+        self.manifest.save(&self.log.directory)?;
+        self.ids.adopt(self.manifest.flushed.clone());
+        Ok(())
     }
 
     /// Moves expired ids to a run, if they take up memory, slow a restart or hold up pruning (W7).

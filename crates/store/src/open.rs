@@ -21,12 +21,14 @@ use crate::{
     maintenance::{Maintenance, MaintenanceThread, prepare_file},
     manifest::Manifest,
     options::Options,
+    outline::Outline,
     reader::Reader,
     repair::Repairer,
     replay::{Replayed, Witness, replay},
     restore::restore_ids,
     safety::{Contents, Found, LogPosition, SafetyWriter},
     scrub::ScrubThread,
+    tail::Tail,
     writer::{Head, Writer},
 };
 
@@ -71,11 +73,41 @@ impl Store {
         committee: Arc<Committee>,
         options: Options,
     ) -> Result<Self, OpenError> {
+        Opening::begin(dir, &committee, options)?.finish(None)
+    }
+
+    /// Moves the log and its indexes to `set-aside/`, so that the next [`Store::open`] finds an
+    /// empty log. The safety state stays.
+    pub fn set_aside(dir: impl AsRef<Path>) -> Result<(), OpenError> {
+        Ok(Directory::lock(dir.as_ref())?.set_log_aside()?)
+    }
+}
+
+/// A store whose log has been read, and not yet changed. Its owner can compare it with files of
+/// its own before it supplies an [`Outline`].
+pub struct Opening {
+    log: Arc<Log>,
+    woken: mpsc::Receiver<()>,
+    manifest: Manifest,
+    options: Options,
+    replayed: Replayed,
+    /// No write of the safety state has had a higher number.
+    last_sequence: u64,
+    state: Option<Bytes>,
+}
+
+impl Opening {
+    /// The first half of [`Store::open`].
+    pub fn begin(
+        dir: impl AsRef<Path>,
+        committee: &Committee,
+        options: Options,
+    ) -> Result<Self, OpenError> {
         let directory = Arc::new(Directory::lock(dir.as_ref())?);
         let identified = identify(&directory, committee.fingerprint(), options.owner)?;
         let is_new = identified.manifest.is_none();
-        let mut manifest = intact_manifest(&directory, &identified, &committee)?;
-        let Identified { store, owner, safety, .. } = identified;
+        let mut manifest = intact_manifest(&directory, &identified, committee)?;
+        let safety = identified.safety;
 
         let (wake, woken) = mpsc::sync_channel(1);
         let log = Arc::new(Log::new(directory.clone(), &manifest, wake));
@@ -88,13 +120,35 @@ impl Store {
             log_end: saved_end.unwrap_or_default().max(noted_end),
             safety_sequence: safety.newest.as_ref().filter(|_| safety.is_current).map(|it| it.0),
         };
-        let Replayed { last_frame, first_height, tail, recovered } =
-            replay(&log, &manifest, witness, options.resumes_from)?;
+        let replayed = replay(&log, &manifest, witness, options.resumes_from)?;
+        let last_frame = replayed.last_frame;
         let log_end = last_frame.map(|frame| frame.end()).unwrap_or_default();
         check_log_end(&directory, log_end, witness.log_end, note_damage)?;
         let log_sequence = last_frame.map_or(0, |frame| frame.safety_sequence);
         let (last_sequence, state) =
             current_safety_state(&directory, safety, &mut manifest, log_sequence, is_new)?;
+        Ok(Self { log, woken, manifest, options, replayed, last_sequence, state })
+    }
+
+    /// Serves the batches that were found.
+    pub fn reader(&self) -> Reader {
+        Reader(self.log.clone())
+    }
+
+    /// The safety state, unless it is lost or was never saved.
+    pub fn safety_state(&self) -> Option<&Bytes> {
+        self.state.as_ref()
+    }
+
+    /// The second half of [`Store::open`]. An `outline` must name every batch that was found.
+    pub fn finish(self, outline: Option<Outline>) -> Result<Store, OpenError> {
+        let Self { log, woken, mut manifest, options, mut replayed, last_sequence, state } = self;
+        if let Some(outline) = outline {
+            adopt_outline(&log, &mut replayed, outline)?;
+        }
+        let Replayed { last_frame, first_height, tail, recovered } = replayed;
+        let log_end = last_frame.map(|frame| frame.end()).unwrap_or_default();
+        let (directory, store, owner) = (log.directory.clone(), manifest.store, manifest.owner);
         match log.catalog().newest() {
             None => (manifest.oldest_height, manifest.flushed) = (Height(0), Flushed::default()),
             newest => manifest.flushed.roll_back_to(newest),
@@ -141,14 +195,29 @@ impl Store {
             maintenance: MaintenanceThread::spawn(maintenance, woken)?,
             failure: None,
         };
-        Ok(Self { writer, reader: Reader(log), ids, recovered })
+        Ok(Store { writer, reader: Reader(log), ids, recovered })
     }
+}
 
-    /// Moves the log and its indexes to `set-aside/`, so that the next [`Store::open`] finds an
-    /// empty log. The safety state stays.
-    pub fn set_aside(dir: impl AsRef<Path>) -> Result<(), OpenError> {
-        Ok(Directory::lock(dir.as_ref())?.set_log_aside()?)
+/// W17: the batches that the outline has beyond the log await repair, and the log goes on after them.
+fn adopt_outline(log: &Log, replayed: &mut Replayed, outline: Outline) -> Result<(), Error> {
+    let (newest, found) = (outline.newest, replayed.tail.certified);
+    if newest < found || replayed.first_height > Height(1) {
+        return Err(Error::Misfit("the log has batches that its outline does not"));
     }
+    log.outline.get_or_init(|| outline);
+    if newest > found {
+        let damage = log.damaged(format!("batches {} to {newest} are lost", found.next()));
+        log.directory.report(&damage, "they must be fetched again");
+        // A batch that has lost its certificate is fetched again whole.
+        replayed.tail = Tail { certified: newest, ..Tail::default() };
+        replayed.recovered = Recovered::default();
+        replayed.first_height = Height(1);
+        let mut catalog = log.catalog_mut();
+        (catalog.oldest_height, catalog.outlined_height) = (Height(1), Some(newest));
+        catalog.missing.insert(found.next()..newest.next());
+    }
+    Ok(())
 }
 
 /// The manifest that was found, or else a new one. Without its manifest, a log cannot be read.

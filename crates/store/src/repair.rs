@@ -57,9 +57,17 @@ impl Repairer {
     /// history through a repair. Offer a run of batches from the highest down, since each header
     /// names the one before.
     pub fn repair(&self, batch: &Batch) -> Result<bool, Error> {
+        let height = batch.header().height;
+        let expected = if self.wants(height) { self.expected_digest(height)? } else { None };
+        expected.map_or(Ok(false), |expected| self.repair_as(batch, expected))
+    }
+
+    /// As [`Self::repair`], for an owner that keeps the chain of headers itself, and has the digest
+    /// `expected` at this height. The batches may come in any order.
+    pub fn repair_as(&self, batch: &Batch, expected: Digest) -> Result<bool, Error> {
         let (_writing, header) = (self.writing.lock(), batch.header());
         let height = header.height;
-        if !self.wants(height) || self.expected_digest(height)? != Some(header.digest()) {
+        if !self.wants(height) || expected != header.digest() {
             return Ok(false);
         }
         self.log.write_replacement(batch)?;

@@ -37,9 +37,9 @@ pub fn restore_ids(
         log.catalog().heights().map_or(Height(0)..Height(0), |it| *it.start()..it.end().next());
     catalog::remove(&mut excluded, Height(0)..held.start);
     catalog::remove(&mut excluded, held.end..Height(u64::MAX));
-    for run in missing {
-        if log.locate(run.start).unless_damaged()?.is_none() {
-            excluded.insert(run);
+    for height in missing.iter().flat_map(|run| run.start.0..run.end.0).map(Height) {
+        if log.locate(height).unless_damaged()?.is_none() {
+            excluded.insert(height..height.next());
         }
     }
     let mut batches = unflushed_batches(log, manifest.flushed.watermark)?;
@@ -53,13 +53,7 @@ pub fn restore_ids(
             Ok::<_, Error>(())
         })
     })?;
-    for height in excluded.iter().flat_map(|run| run.start.0..run.end.0).map(Height) {
-        ids.exclude(height, log.expiry_bound_ms(height)?);
-        if let Some(found) = log.read(height, |stored| log.ids(stored)).unless_damaged()?.flatten()
-        {
-            ids.supply(height, found.into_iter());
-        }
-    }
+    ids.exclude(&excluded)?;
     manifest.flushed.set_excluded(&excluded);
     ids.adopt(manifest.flushed.clone());
     Ok(ids)

@@ -1,6 +1,6 @@
-//! Posted batches. The ledger's own file of headers says what the posted log is. The batches
-//! themselves are kept in the same store that members use, never pruned, and are fetched again if
-//! that store loses them.
+//! Posted batches. The ledger's own file of headers says what the posted log is, and holds all that
+//! the ledger needs in order to go on without a batch (G17). The batches themselves are kept in the
+//! same store that members use, never pruned, and are fetched again if that store loses them.
 
 use std::{
     sync::{Arc, Mutex},
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use larkspur_chain::{IdIndex, IndexFailure, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{
     Batch, CertifiedHeader, Digest, Header, Height, Position, RoundHeader, TxId, codec::Codec,
-    merkle,
+    codec_of_fields, merkle,
 };
 use larkspur_store::{Ids, Reader, Repairer, Store, Writer};
 
@@ -20,12 +20,34 @@ use super::{
     header_tree::HeaderTree,
     mirror::{FRAME_BYTES, Mirror},
 };
-use crate::{Archive, Rejection, poster::Source as _};
+use crate::Archive;
 
-/// A record of `headers`. They are all of one size, so a height gives the offset.
-pub(super) const HEADER_BYTES: u64 = FRAME_BYTES + 253;
+/// A [`HeaderRecord`]. They are all of one size, so a height gives the offset.
+pub(super) const HEADER_BYTES: u64 = FRAME_BYTES + 253 + 8;
 /// Rebuilding the tree reads every header, so failed look-ups may not set it off more often.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
+
+/// What is kept twice of each batch.
+pub(super) struct HeaderRecord {
+    pub(super) header: Header,
+    /// The latest expiry of its transactions, or 0 if it has none.
+    pub(super) last_expiry_ms: u64,
+}
+
+codec_of_fields!(HeaderRecord { header, last_expiry_ms });
+
+impl HeaderRecord {
+    fn of(batch: &Batch) -> Self {
+        let expiries = batch.entries.transactions().iter().map(|it| it.id().expiry_ms());
+        Self { header: batch.header().clone(), last_expiry_ms: expiries.max().unwrap_or(0) }
+    }
+
+    pub(super) fn at(headers: &Mirror, height: Height) -> Result<Self, DiskError> {
+        let before = present(height.0.checked_sub(1), height)?;
+        let record = Self::from_bytes(headers.read(before * HEADER_BYTES)?)?;
+        present(Some(record).filter(|record| record.header.height == height), height)
+    }
+}
 
 /// Reads posted batches. Ask only for what has been synced: its absence counts as damage.
 #[derive(Clone)]
@@ -34,8 +56,6 @@ pub(crate) struct Batches {
     reader: Reader,
     ids: Ids,
     pub(crate) repairer: Repairer,
-    /// The store loses its newest batches only at a start, so it has all that came after this.
-    posted_at_start: Height,
     pub(super) tree: Arc<HeaderTree>,
     /// When a look-up last had the tree rebuilt.
     tree_rebuilt: Arc<Mutex<Option<Instant>>>,
@@ -43,42 +63,13 @@ pub(crate) struct Batches {
 
 impl Batches {
     /// The height of the last header.
-    pub(super) fn posted(&self) -> Height {
+    pub(crate) fn posted(&self) -> Height {
         Height(self.headers.end() / HEADER_BYTES)
     }
 
-    /// The height of the store's last batch. Does not block.
-    pub(crate) fn stored(&self) -> Height {
-        self.reader.newest()
-    }
-
-    /// How many of the last posted batches the store has lost. Does not block.
-    pub(crate) fn lost(&self) -> u64 {
-        self.posted_at_start.0.saturating_sub(self.stored().0)
-    }
-
-    pub(crate) fn is_lost(&self, height: Height) -> bool {
-        height <= self.posted_at_start && height > self.stored()
-    }
-
-    /// Whether a batch after `height` is known to be lost or damaged. Does not block.
+    /// Whether a batch after `height` is known to await repair. Does not block.
     pub(crate) fn lacks_any_after(&self, height: Height) -> bool {
-        let damaged = self.repairer.wanted(Height(u64::MAX), 1);
-        damaged.is_some_and(|(newest, _)| newest > height)
-            || (self.lost() > 0 && self.posted_at_start > height)
-    }
-
-    /// Passes on what a search of the store finds. Finding nothing proves nothing while the store
-    /// has lost batches.
-    fn search<T>(
-        &self,
-        search: impl FnOnce() -> Result<Option<T>, larkspur_store::Error>,
-    ) -> Result<Option<T>, DiskError> {
-        // Counted first, so that the last batch cannot return between the search and the count.
-        match (self.lost(), search()?) {
-            (lost @ 1.., None) => Err(DiskError::Damaged(format!("{lost} batches await repair"))),
-            (_, found) => Ok(found),
-        }
+        self.repairer.wanted(Height(u64::MAX), 1).is_some_and(|(newest, _)| newest > height)
     }
 
     pub(crate) fn batch(&self, height: Height) -> Result<Batch, DiskError> {
@@ -94,7 +85,7 @@ impl Batches {
     }
 
     pub(crate) fn header(&self, height: Height) -> Result<Header, DiskError> {
-        header_in(&self.headers, height)
+        Ok(HeaderRecord::at(&self.headers, height)?.header)
     }
 
     /// The batch and the entry that give `id` its position, among the batches up to `last`.
@@ -103,9 +94,7 @@ impl Batches {
         id: &TxId,
         last: &Header,
     ) -> Result<Option<(Batch, u32)>, DiskError> {
-        let Some(index) =
-            self.search(|| self.ids.get(id))?.filter(|&index| index < last.end_index())
-        else {
+        let Some(index) = self.ids.get(id)?.filter(|&index| index < last.end_index()) else {
             return Ok(None);
         };
         let batch = self.batch(present(self.reader.height_of_index(index)?, last.height)?)?;
@@ -122,8 +111,7 @@ impl Batches {
         position: Position,
         last: &Header,
     ) -> Result<Option<(Batch, u32)>, DiskError> {
-        let height = self.search(|| self.reader.height_of_position(position))?;
-        let height = height.filter(|&at| at <= last.height);
+        let height = self.reader.height_of_position(position)?.filter(|&at| at <= last.height);
         let batch = height.map(|height| self.batch(height)).transpose()?;
         Ok(batch.map(|batch| {
             let entry = position.offset - batch.header().first.offset;
@@ -181,12 +169,6 @@ impl Batches {
     }
 }
 
-pub(super) fn header_in(headers: &Mirror, height: Height) -> Result<Header, DiskError> {
-    let before = present(height.0.checked_sub(1), height)?;
-    let header = Header::from_bytes(headers.read(before * HEADER_BYTES)?)?;
-    present(Some(header).filter(|header| header.height == height), height)
-}
-
 fn present<T>(found: Option<T>, height: Height) -> Result<T, DiskError> {
     found.ok_or_else(|| DiskError::Damaged(format!("the log does not reach batch {height}")))
 }
@@ -201,11 +183,10 @@ pub(crate) struct BatchWriter {
 }
 
 impl BatchWriter {
-    /// `headers` must have been resumed, and must name every batch in `store`.
+    /// `headers` must have been resumed, and be the outline of `store`.
     pub(super) fn new(store: Store, headers: Arc<Mirror>, tree: HeaderTree) -> Self {
         let Store { writer, reader, ids, .. } = store;
         let batches = Batches {
-            posted_at_start: Height(headers.end() / HEADER_BYTES),
             headers,
             reader,
             ids,
@@ -220,33 +201,13 @@ impl BatchWriter {
         &self.batches
     }
 
-    /// Repair (G17): takes back a posted batch if the store has lost it, and says whether it has.
-    /// The caller has checked that its header is the posted one.
-    pub(crate) fn restore(&mut self, batch: &Batch) -> Result<bool, Rejection> {
-        let (found, posted) = (batch.header().height, self.appended());
-        if found <= posted {
-            return Ok(false);
-        }
-        if found > posted.next() {
-            return Err(Rejection::Gap { found, posted });
-        }
-        // A claim that fails cannot be taken back, so first see that the index can answer.
-        for (_, transaction) in batch.entries.live() {
-            self.batches.ids.get(transaction.id()).map_err(unreadable)?;
-        }
-        self.append(batch)?;
-        Ok(true)
-    }
-
     /// Syncs the new headers, and then the batches, so that the store is never ahead of the headers.
     pub(super) fn sync(&mut self, committed: &CommitPoint) -> Result<(), DiskError> {
         self.failure.clone().map_or(Ok(()), Err)?;
-        let posted = self.batches.posted();
-        let new = self.unsynced.iter().map(Batch::header).filter(|header| header.height > posted);
-        let new: Vec<_> = new.cloned().collect();
+        let new: Vec<_> = self.unsynced.iter().map(HeaderRecord::of).collect();
         self.batches.headers.append(&new)?;
-        for header in &new {
-            assert_eq!(FRAME_BYTES + header.to_bytes().len() as u64, HEADER_BYTES);
+        for record @ HeaderRecord { header, .. } in &new {
+            assert_eq!(FRAME_BYTES + record.to_bytes().len() as u64, HEADER_BYTES);
             self.batches.tree.put(header).or_else(|_| self.batches.rebuild_tree(Height(1)))?;
         }
         let mut records = Vec::new();
@@ -263,11 +224,6 @@ impl BatchWriter {
         point: &CommitPoint,
     ) -> Result<(), DiskError> {
         Ok(self.writer.commit(&Write { records, safety_state: point.to_bytes().into() })?)
-    }
-
-    /// The height of the last batch that the store has, or will have after the next sync.
-    fn appended(&self) -> Height {
-        self.batches.stored().plus(self.unsynced.len() as u64)
     }
 
     fn claim_ids(&mut self, batch: &Batch) -> Result<(), IndexFailure> {
@@ -289,7 +245,7 @@ fn unreadable(error: impl std::fmt::Display) -> IndexFailure {
 
 impl Archive for BatchWriter {
     fn index_of(&self, id: &TxId) -> Result<Option<u64>, IndexFailure> {
-        self.batches.search(|| self.batches.ids.get(id)).map_err(unreadable)
+        self.batches.ids.get(id).map_err(unreadable)
     }
 
     fn digest_at(&self, height: Height) -> Result<Digest, IndexFailure> {
@@ -300,9 +256,6 @@ impl Archive for BatchWriter {
     }
 
     fn append(&mut self, batch: &Batch) -> Result<(), IndexFailure> {
-        if batch.header().height != self.appended().next() {
-            return Err(unreadable("the batches before this one must be posted again first"));
-        }
         self.claim_ids(batch).inspect_err(|failure| self.failure = Some(failure.clone()))?;
         self.unsynced.push(batch.clone());
         Ok(())

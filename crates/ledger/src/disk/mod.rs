@@ -2,7 +2,7 @@
 //!
 //! | name | holds | if it is damaged |
 //! |---|---|---|
-//! | `headers.0`, `.1` | the header of every posted batch | the other copy has it |
+//! | `headers.0`, `.1` | the header and the last expiry of every posted batch | the other copy has it |
 //! | `forced.0`, `.1` | forced transactions | the other copy has it |
 //! | `rounds.0`, `.1` | final rounds | the other copy has it |
 //! | `batches/` | posted batches, the index of their ids, and the commit point | posters have the batches |

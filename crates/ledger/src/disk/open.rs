@@ -3,11 +3,11 @@
 use std::{path::Path, sync::Arc};
 
 use larkspur_proof::{Committee, Height, Round, codec::Codec};
-use larkspur_store::{Options, ResumesFrom, Store};
+use larkspur_store::{Damage, Opening, Options, Outline, ResumesFrom};
 
 use super::{
     At, BatchWriter, CommitPoint, Disk, DiskError, Rounds, Scrubber,
-    batches::{HEADER_BYTES, header_in},
+    batches::{HEADER_BYTES, HeaderRecord},
     header_tree::HeaderTree,
     label::{self, Kind, Label, LedgerId},
     mirror::Mirror,
@@ -45,6 +45,8 @@ impl Disk {
         let forced_end = rounds.forced.find_end(open_start, committed_forced)?;
         let posted = posted_height(dir, &headers, &store, settled, saved)?;
 
+        let store = store.finish(Some(outline(dir, headers.clone(), posted)))?;
+
         // A round is written only once all that it covers, and the round before, have been synced.
         let synced_rounds = committed_rounds.max(round.0.saturating_sub(1) * ROUND_BYTES);
         let synced_headers = saved.map_or(settled, |point| point.posted);
@@ -56,9 +58,6 @@ impl Disk {
         let mut batches = BatchWriter::new(store, headers.clone(), tree);
         let committed = CommitPoint { ledger, posted, round, forced_end };
         batches.commit(Vec::new(), &committed)?;
-        if let lost @ 1.. = batches.reader().lost() {
-            tracing::warn!(lost, %posted, "the newest batches are lost, and must be posted again");
-        }
 
         let _scrubber =
             Scrubber::spawn([rounds.rounds.clone(), rounds.forced.clone(), headers]).at(dir)?;
@@ -70,7 +69,7 @@ impl Disk {
 }
 
 /// The store creates `dir` durably, and its lock guards the other files.
-fn open_store(dir: &Path, committee: &Arc<Committee>, is_used: bool) -> Result<Store, DiskError> {
+fn open_store(dir: &Path, committee: &Arc<Committee>, is_used: bool) -> Result<Opening, DiskError> {
     let path = dir.join(STORE);
     // A volume that is not mounted is likelier than a lost one, and members have pruned old batches.
     if is_used && !path.try_exists().at(&path)? {
@@ -79,19 +78,29 @@ fn open_store(dir: &Path, committee: &Arc<Committee>, is_used: bool) -> Result<S
     }
     // A damaged newest batch is repaired in place, as long as its header is intact.
     let options = Options { resumes_from: ResumesFrom::Header, ..Options::default() };
-    Ok(Store::open(path, committee.clone(), options)?)
+    Ok(Opening::begin(path, committee, options)?)
 }
 
 /// `None` if the store is new, or has lost its safety state.
 fn saved_commit_point(
     dir: &Path,
-    store: &Store,
+    store: &Opening,
     labelled: Option<LedgerId>,
 ) -> Result<Option<CommitPoint>, DiskError> {
-    let Some(bytes) = store.recovered.safety_state.clone() else { return Ok(None) };
+    let Some(bytes) = store.safety_state().cloned() else { return Ok(None) };
     let point = CommitPoint::from_bytes(bytes).ok();
     let point = point.filter(|point| labelled.is_none_or(|ledger| ledger == point.ledger));
     point.map(Some).ok_or_else(|| DiskError::Misplaced(dir.join(STORE)))
+}
+
+/// With this, the store can do without any of the batches up to `posted` (G17).
+fn outline(dir: &Path, headers: Arc<Mirror>, posted: Height) -> Outline {
+    let path = dir.to_owned();
+    let last_expiry_ms = move |height| match HeaderRecord::at(&headers, height) {
+        Ok(record) => Ok(record.last_expiry_ms),
+        Err(error) => Err(Damage { path: path.clone(), what: error.to_string() }.into()),
+    };
+    Outline { newest: posted, last_expiry_ms: Box::new(last_expiry_ms) }
 }
 
 /// The last header to keep. Headers are written before their batches, so those beyond both the
@@ -99,18 +108,19 @@ fn saved_commit_point(
 fn posted_height(
     dir: &Path,
     headers: &Mirror,
-    store: &Store,
+    store: &Opening,
     settled: Height,
     saved: Option<CommitPoint>,
 ) -> Result<Height, DiskError> {
-    let stored = store.reader.newest();
+    let reader = store.reader();
+    let stored = reader.newest();
     let needed = settled.max(stored).max(saved.map(|point| point.posted).unwrap_or_default());
     let end_of = |height: Height| height.0.saturating_mul(HEADER_BYTES);
     let intact = headers.find_end(end_of(settled), end_of(needed))?;
     // Each header names the one before, so the newest vouches for the whole store.
-    if let Some(heights) = store.reader.heights()
+    if let Some(heights) = reader.heights()
         && (*heights.start() > Height(1)
-            || store.reader.header(stored)? != Some(header_in(headers, stored)?))
+            || reader.header(stored)? != Some(HeaderRecord::at(headers, stored)?.header))
     {
         return Err(DiskError::Misplaced(dir.join(STORE)));
     }

@@ -2,7 +2,7 @@
 //!
 //! Members poll the ledger in rotation (G14). One that finds it behind starts posting, and goes on
 //! until its turn ends or the ledger shows that another poster is active (G15). No peer is trusted:
-//! a poster compares only the ledger's stored height with the batches that it holds itself.
+//! a poster compares only the ledger's posted height with the batches that it holds itself.
 
 mod schedule;
 
@@ -104,11 +104,11 @@ impl<S: Source> Poster<S> {
         sleep(schedule.grace).await;
         self.status = self.ledger.status().await?;
         self.repost_damaged().await?;
-        if self.status.stored_height >= due {
+        if self.status.posted_height >= due {
             return Ok(());
         }
         // One probe first (G15), so that little is wasted if the ledger is merely catching up.
-        let from = self.status.stored_height.next();
+        let from = self.status.posted_height.next();
         let probe = self.read(from, schedule.probe_bytes.min(POST_BYTES)).await?;
         if probe.is_empty() {
             return Ok(());
@@ -123,7 +123,7 @@ impl<S: Source> Poster<S> {
     }
 
     /// Repair (G17): posts again the batches that are damaged on the ledger's disk. The highest
-    /// goes first, because the ledger checks each against the header after it.
+    /// goes first, because the newest hold the unexpired ids that posts and forcing wait for.
     async fn repost_damaged(&mut self) -> Result<(), Refusal> {
         let damaged = self.status.damaged.clone();
         for height in (damaged.start.0..damaged.end.0).rev().map(Height) {
@@ -141,7 +141,7 @@ impl<S: Source> Poster<S> {
 
     /// Posts batches as they come, without waiting for answers, until the turn is over (G15).
     async fn take_turn(&mut self, interval: Duration) -> Result<(), Refusal> {
-        let (started, mut next) = (Instant::now(), self.status.stored_height.next());
+        let (started, mut next) = (Instant::now(), self.status.posted_height.next());
         let (mut posts, mut unanswered_bytes, mut overlaps) = (JoinSet::new(), 0, 0);
         let (mut ticks, mut due) = (tokio::time::interval(interval), self.source.newest());
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);

@@ -66,7 +66,7 @@ async fn metrics(State(ledger): State<Arc<Ledger>>) -> Result<impl IntoResponse,
     ] {
         registry.register(name, help, counter.clone());
     }
-    let damaged = ledger.batches.repairer.missing_batches() + ledger.batches.lost();
+    let damaged = ledger.batches.repairer.missing_batches();
     let closed_ms = tip.final_round.as_ref().map_or(0, |round| round.header.closed_ms);
     for (name, help, value) in [
         ("round", "The last final round", tip.round().0),

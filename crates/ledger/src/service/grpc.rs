@@ -37,7 +37,6 @@ impl Grpc {
         let (damaged_from, damaged_count) = wanted.unwrap_or_default();
         let tip = self.0.tip.borrow();
         v1::LedgerStatus {
-            lost_batches: self.0.batches.lost(),
             damaged_from: damaged_from.0,
             damaged_count: damaged_count.into(),
             posted_height: tip.posted.height.0,

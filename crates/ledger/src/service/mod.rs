@@ -87,7 +87,7 @@ impl Service {
         }
         let (disk, state) = Disk::open(&data, &committee)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
-        let queued = watch::Sender::new(batches.stored());
+        let queued = watch::Sender::new(batches.posted());
         let writer = Writer::new(state, disk, key.clone())?;
         let (sender, commands) = mpsc::channel(writer::QUEUE_LEN);
         let options = capacity::server_options(&committee, tls);

@@ -49,15 +49,17 @@ impl Ledger {
             // Consecutive heights (G2): a repeat costs one read, and no hashing.
             let stored =
                 (Height(1)..=posted).contains(&height).then(|| self.batches.header(height));
-            let is_wanted = self.batches.repairer.wants(height);
-            let is_held = !is_wanted && !self.batches.is_lost(height);
-            if is_held && stored.transpose()?.is_some_and(|it| it == certified.header) {
+            let is_posted = stored.transpose()?.is_some_and(|it| it == certified.header);
+            if is_posted && !self.batches.repairer.wants(height) {
                 continue;
             }
             certified.verify(&self.committee)?;
             let batch = Batch::from_bytes(encoding)?;
-            // Repair (G17): a damaged batch is replaced by a copy from anyone.
-            if !(is_wanted && self.batches.repairer.repair(&batch).map_err(DiskError::from)?) {
+            if is_posted {
+                // Repair (G17): a damaged or lost batch is replaced by a copy from anyone.
+                let repaired = self.batches.repairer.repair_as(&batch, certified.header.digest());
+                repaired.map_err(DiskError::from)?;
+            } else {
                 batches.push(batch);
             }
         }

@@ -115,8 +115,7 @@ impl Writer {
     fn post(&mut self, batches: &[Batch]) -> Result<u32, Rejection> {
         batches.iter().try_fold(0, |repeats, batch| {
             let accepted = self.state.accept(batch, &mut self.disk.batches)?;
-            let is_repeat = accepted == Accepted::Repeat && !self.disk.batches.restore(batch)?;
-            Ok(repeats + u32::from(is_repeat))
+            Ok(repeats + u32::from(accepted == Accepted::Repeat))
         })
     }
 

@@ -179,6 +179,93 @@ async fn an_old_batch_that_nobody_can_repair_stops_neither_posts_nor_forcing() {
     }
 }
 
+/// Zeroes the block of the store's log that holds this batch's transaction.
+fn zero_block_of(ledger: &TestLedger, batch: &Batch) {
+    let part = transaction(batch).bytes();
+    edit(ledger, LOG_FILE, |bytes| {
+        let at = bytes.windows(part.len()).position(|window| window == part).unwrap();
+        bytes[at / 4096 * 4096..][..4096].fill(0);
+    });
+}
+
+/// Four settled batches. Members have pruned the first, and still hold the others.
+struct PartlyPruned {
+    ledger: TestLedger,
+    log: fixtures::Log,
+    batches: [Batch; 4],
+    /// The pruned transaction's expiry, which is the start of a second.
+    expiry_ms: u64,
+}
+
+impl PartlyPruned {
+    async fn stopped() -> Self {
+        let mut ledger = TestLedger::new();
+        let (expiry_ms, mut log) = (now_ms() / 1_000 * 1_000 - 60_000, ledger.fixture.log());
+        let [pruned, early] = [0, 1].map(|ms| ledger.fixture.transaction(ms, expiry_ms - ms));
+        let [lasting, last] = ledger.transactions();
+        let batches = [(4, pruned), (3, lasting), (2, early), (1, last)]
+            .map(|(before_ms, transaction)| log.append(expiry_ms - before_ms, vec![transaction]));
+        for batch in &batches {
+            ledger.post(&[batch]).await.unwrap();
+        }
+        ledger.close().await;
+        ledger.stop();
+        Self { ledger, log, batches, expiry_ms }
+    }
+
+    async fn assert_it_goes_on(self) {
+        let Self { mut ledger, mut log, batches, expiry_ms } = self;
+        ledger.start().unwrap();
+        assert_eq!(ledger.force(transaction(&batches[1])).await, Err(Code::Internal));
+        for batch in batches[1..].iter().rev() {
+            _ = ledger.post(&[batch]).await;
+        }
+        // Members may sequence what expires a millisecond after all that they have pruned.
+        let (posted, [forced]) =
+            (ledger.fixture.transaction(2, expiry_ms + 1), ledger.transactions());
+        assert_eq!(ledger.post(&[&log.append(expiry_ms, vec![posted.clone()])]).await, Ok(0));
+        assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
+        assert_eq!(ledger.close().await.round.header.settled_height, Height(5));
+        for _ in 0..2 {
+            let held = batches[1..].iter().map(transaction).chain([&posted]);
+            for (offset, transaction) in (1..).zip(held) {
+                assert_eq!(ledger.force(transaction).await, Ok(Settled(at(0, offset))));
+            }
+            let pruned = transaction(&batches[0]);
+            assert_eq!(crate::absence::absence(&ledger, pruned).await, Err(Code::Internal));
+            assert_eq!(ledger.inclusion_at(at(0, 0)).await, Err(Code::Internal));
+            assert_eq!(ledger.metric("damaged_batches").await, 1);
+            ledger.restart();
+        }
+        // A watcher that never prunes turns up.
+        ledger.post(&[&batches[0]]).await.unwrap();
+        assert_eq!(ledger.inclusion(transaction(&batches[0])).await, Ok(Settled(at(0, 0))));
+    }
+}
+
+#[tokio::test]
+async fn it_goes_on_without_its_newest_log_file_or_its_store_although_members_have_pruned() {
+    let losses: [fn(&TestLedger); 2] = [
+        |ledger| fs::remove_file(ledger.file(LOG_FILE)).unwrap(),
+        |ledger| {
+            fs::remove_dir_all(ledger.file("batches")).unwrap();
+            fs::create_dir(ledger.file("batches")).unwrap();
+        },
+    ];
+    for lose in losses {
+        let stage = PartlyPruned::stopped().await;
+        lose(&stage.ledger);
+        stage.assert_it_goes_on().await;
+    }
+}
+
+#[tokio::test]
+async fn a_pruned_batch_that_is_lost_does_not_take_on_the_expiry_of_a_lost_neighbour() {
+    let stage = PartlyPruned::stopped().await;
+    stage.batches[..2].iter().for_each(|batch| zero_block_of(&stage.ledger, batch));
+    stage.assert_it_goes_on().await;
+}
+
 /// Members may prune a batch once it is settled, and theirs would be the only copies.
 #[tokio::test]
 async fn a_posted_batch_does_not_settle_while_it_is_lost_or_damaged() {

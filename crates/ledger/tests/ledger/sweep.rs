@@ -218,7 +218,7 @@ impl Moment {
             for height in (status.damaged.start.0..status.damaged.end.0).rev() {
                 _ = ledger.post(&[&self.batches[height as usize - 1]]).await;
             }
-            let rest = Vec::from_iter(&self.batches[status.stored_height.0 as usize..]);
+            let rest = Vec::from_iter(&self.batches[status.posted_height.0 as usize..]);
             let is_done = ledger.post(&rest).await.is_ok();
             // Reading every batch finds the damage that the scrubber has not reached yet.
             for batch in &self.batches {

@@ -10,7 +10,7 @@ use std::{
 
 use larkspur_chain::{IdIndex, IndexFailure};
 use larkspur_proof::{Height, TxId};
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 
 use super::{
     flushed::Flushed,
@@ -45,7 +45,7 @@ struct Shared {
     excluded: Memtable,
     /// No excluded batch has an id in this second or a later one.
     excluded_before_s: AtomicU64,
-    /// The excluded batches that await repair, each with a second that all its ids expire before.
+    /// The excluded batches that await repair, each with the last expiry that it could hold.
     unrestored: Mutex<RangeMap<Height, u64>>,
     /// The runs that are damaged and not yet rebuilt.
     broken_runs: Mutex<BTreeSet<u64>>,
@@ -83,7 +83,7 @@ impl Ids {
         // The memtable comes before the runs: an id leaves it only after its run can be found.
         let index = self.0.memtable.shard(key).get(key);
         match index.map_or_else(|| self.in_runs(id, key), |index| Ok(Some(index)))? {
-            None => self.in_excluded(key),
+            None => self.in_excluded(id, key),
             found => Ok(found),
         }
     }
@@ -94,14 +94,14 @@ impl Ids {
         (expiry_ms / BUCKET_MS, hash)
     }
 
-    fn in_excluded(&self, key: Key) -> Result<Option<u64>, Error> {
+    fn in_excluded(&self, id: ShortId, key: Key) -> Result<Option<u64>, Error> {
         if key.bucket >= self.0.excluded_before_s.load(SeqCst) {
             return Ok(None);
         }
         // Held throughout, so that a repair cannot finish between the look-up and the check.
         let unrestored = self.0.unrestored.lock().expect(NO_PANIC);
         let index = self.0.excluded.shard(key).get(key);
-        if index.is_none() && unrestored.iter().any(|(_, &before_s)| key.bucket < before_s) {
+        if index.is_none() && unrestored.iter().any(|(_, &last_ms)| id.expiry_ms <= last_ms) {
             return Err(self.0.log.damaged("some ids are unknown until their batch is repaired"));
         }
         Ok(index)
@@ -153,11 +153,18 @@ impl Ids {
         self.0.memtable.extend(ids.filter(|&id| !covers(watermark, id)));
     }
 
-    /// Records that a batch's ids, which expire by `expiry_ms`, are unknown until supplied.
-    pub(crate) fn exclude(&self, height: Height, expiry_ms: u64) {
-        let before_s = expiry_ms / BUCKET_MS + 1;
-        self.0.excluded_before_s.fetch_max(before_s, SeqCst);
-        self.0.unrestored.lock().expect(NO_PANIC).insert(height..height.next(), before_s);
+    /// Keeps the ids of these batches in memory. Those that cannot be read are unknown until supplied.
+    pub(crate) fn exclude(&self, heights: &RangeSet<Height>) -> Result<(), Error> {
+        let log = &self.0.log;
+        for height in heights.iter().flat_map(|run| run.start.0..run.end.0).map(Height) {
+            let last_ms = log.last_possible_expiry_ms(height)?;
+            self.0.excluded_before_s.fetch_max(last_ms / BUCKET_MS + 1, SeqCst);
+            self.0.unrestored.lock().expect(NO_PANIC).insert(height..height.next(), last_ms);
+            if let Some(found) = log.read(height, |it| log.ids(it)).unless_damaged()?.flatten() {
+                self.supply(height, found.into_iter());
+            }
+        }
+        Ok(())
     }
 
     /// Takes in the ids of a batch, if they were unknown.
@@ -206,6 +213,10 @@ impl Ids {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn has_broken_runs(&self) -> bool {
+        !self.0.broken_runs.lock().expect(NO_PANIC).is_empty()
     }
 
     fn is_broken(&self, run: &Run) -> bool {
@@ -295,7 +306,7 @@ impl IdIndex for Ids {
         // Held throughout, so that the id cannot move from memory to a run between the two looks.
         let mut shard = self.0.memtable.shard(key);
         Ok(self.in_runs(id, key).map_err(failed)?.is_none()
-            && self.in_excluded(key).map_err(failed)?.is_none()
+            && self.in_excluded(id, key).map_err(failed)?.is_none()
             && shard.insert(key, index))
     }
 
@@ -309,6 +320,6 @@ impl IdIndex for Ids {
 
     fn is_complete(&self) -> bool {
         let is_restored = self.0.unrestored.lock().expect(NO_PANIC).is_empty();
-        is_restored && self.0.broken_runs.lock().expect(NO_PANIC).is_empty()
+        is_restored && !self.has_broken_runs()
     }
 }

@@ -9,4 +9,4 @@ mod watermark;
 
 pub(crate) use flushed::Flushed;
 pub use index::Ids;
-pub(crate) use watermark::Watermark;
+pub(crate) use watermark::{BUCKET_MS, Watermark};

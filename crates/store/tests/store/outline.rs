@@ -1,0 +1,102 @@
+//! A store whose owner keeps an outline goes on without any of its batches (W17).
+
+use std::fs;
+
+use larkspur_proof::{Batch, Height};
+use larkspur_store::{Opening, Outline, Store};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::support::*;
+
+fn last_expiry_ms(batch: &Batch) -> u64 {
+    ids_of(batch).map(|(id, _)| id.expiry_ms()).max().unwrap_or(0)
+}
+
+fn open(disk: &Disk, batches: &[Batch]) -> Store {
+    let expiries = Vec::from_iter(batches.iter().map(last_expiry_ms));
+    let outline = Outline {
+        newest: Height(batches.len() as u64),
+        last_expiry_ms: Box::new(move |height| Ok(expiries[height.0 as usize - 1])),
+    };
+    let opening = Opening::begin(disk.path(), &FIXTURE.committee, options()).unwrap();
+    opening.finish(Some(outline)).unwrap()
+}
+
+/// Deletes a file of batches or ids, or zeroes a block of it.
+fn strike(disk: &Disk, rng: &mut StdRng) {
+    let files = [".log", ".ids", ".batch"].map(|suffix| disk.files(suffix)).concat();
+    let Some(path) = files.choose(rng) else { return };
+    if rng.random() {
+        return fs::remove_file(path).unwrap();
+    }
+    edit(path, |bytes| {
+        let block = rng.random_range(0..=bytes.len() / 4096);
+        bytes.chunks_mut(4096).nth(block).unwrap_or_default().fill(0);
+    });
+}
+
+/// Offers a copy of each batch, after a read that finds any damage.
+fn offer(store: &Store, copies: &[Batch]) {
+    for batch in copies {
+        _ = store.reader.batch(batch.header().height);
+        store.writer.repairer().repair_as(batch, batch.header().digest()).unwrap();
+    }
+}
+
+/// Others hold only the last five batches, which have every id that expires as late as the next's.
+#[test]
+fn whatever_is_lost_it_denies_no_id_and_takes_the_next_batch() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let (disk, rng) = (Disk::new(), &mut StdRng::seed_from_u64(seed));
+        for end in (0..CHAIN.len()).step_by(5) {
+            let (past, next) = (&CHAIN[..end], &CHAIN[end..end + 5]);
+            let (pruned, held) = past.split_at(end.saturating_sub(5));
+            let mut store = open(&disk, past);
+            offer(&store, held);
+            let latest_pruned_ms = pruned.iter().map(last_expiry_ms).max().unwrap_or(0);
+            let absent = transaction(u64::MAX, latest_pruned_ms + 1);
+            wait_until(|| {
+                offer(&store, held);
+                matches!(store.ids.get(absent.id()), Ok(None))
+            });
+            for (id, index) in past.iter().flat_map(ids_of) {
+                assert!(store.ids.get(id).ok().is_none_or(|found| found == Some(index)));
+            }
+            for (id, _) in next.iter().flat_map(ids_of) {
+                wait_until(|| {
+                    offer(&store, held);
+                    matches!(store.ids.get(id), Ok(None))
+                });
+            }
+            append(&mut store, next);
+            drop(store);
+            (0..rng.random_range(0..4)).for_each(|_| strike(&disk, rng));
+        }
+        let store = open(&disk, &CHAIN);
+        offer(&store, &CHAIN);
+        for (id, index) in CHAIN.iter().flat_map(ids_of) {
+            wait_until(|| store.ids.get(id).is_ok());
+            assert_eq!(store.ids.get(id).unwrap(), Some(index));
+        }
+    }
+}
+
+#[test]
+fn a_damaged_run_is_rebuilt_without_a_batch_that_nobody_can_repair() {
+    let disk = Disk::new();
+    append(&mut open(&disk, &[]), &CHAIN);
+    let lost = &CHAIN[0].entries.transactions()[0];
+    disk.flip_in(&lost.id().hash().0[..16]);
+    disk.flip_in(lost.bytes());
+    disk.files(".ids").iter().for_each(|run| fs::remove_file(run).unwrap());
+
+    let store = open(&disk, &CHAIN);
+    let later = transaction(u64::MAX, last_expiry_ms(&CHAIN[0]) + 1);
+    wait_until(|| matches!(store.ids.get(later.id()), Ok(None)));
+    assert!(store.ids.get(lost.id()).is_err());
+    offer(&store, &CHAIN[..1]);
+    assert_eq!(store.ids.get(lost.id()).unwrap(), Some(0));
+    drop(store);
+    assert_eq!(open(&disk, &CHAIN).ids.get(lost.id()).unwrap(), Some(0));
+}
