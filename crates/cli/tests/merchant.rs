@@ -165,6 +165,18 @@ fn a_file_is_replaced_whole_or_not_at_all() {
 }
 
 #[test]
+fn overwrite_replaces_a_dangling_link_and_a_file_with_the_longest_name() {
+    let (shop, longest) = (Shop::new(), "n".repeat(255));
+    std::os::unix::fs::symlink("not-there-yet", shop.dir.path().join("link")).unwrap();
+    shop.write(&longest, b"old".into());
+    let replaced = ["link", &longest].map(|name| {
+        shop.run(&format!("submit x --sign-only --overwrite --out {name}")).0 == 0
+            && Transaction::from_bytes(fs::read(shop.dir.path().join(name)).unwrap()).is_ok()
+    });
+    assert_eq!(replaced, [true; 2]);
+}
+
+#[test]
 fn commands_fail_when_no_member_is_up() {
     let shop = Shop::new();
     assert_eq!(["status", "status 0:0", "submit hello"].map(|it| shop.run(it).0), [1; 3]);

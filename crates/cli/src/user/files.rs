@@ -93,25 +93,34 @@ fn write_named(folder: &Path, id: &TxId, extension: &str, bytes: &[u8]) -> anyho
 /// Returns once the file and its name would survive a power loss. A file is replaced whole or not
 /// at all, because it may be the only copy of a transaction.
 fn write_durably(path: &Path, bytes: &[u8], may_replace: bool) -> io::Result<()> {
-    let replaced = fs::metadata(path).ok().filter(|_| may_replace);
+    let replaced = match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        old => Some(old?).filter(|_| may_replace),
+    };
     match replaced {
         // A device, such as /dev/stdout.
         Some(old) if !old.is_file() => return fs::write(path, bytes),
         Some(old) => {
             let path = fs::canonicalize(path)?;
-            let next = path.with_added_extension(format!("{:08x}", rand::random::<u32>()));
+            // Its name does not grow with the file's, which may be as long as a name can be.
+            let next = path.with_file_name(format!("larkspur-{:08x}.new", rand::random::<u32>()));
             let written = write_new(&next, bytes)
                 .and_then(|()| fs::set_permissions(&next, old.permissions()))
                 .and_then(|()| fs::rename(&next, path));
             written.inspect_err(|_| _ = fs::remove_file(&next))?;
         }
+        // Nothing is there to lose. A link that leads nowhere is followed, as by a shell.
+        None if may_replace => write_synced(File::create(path)?, bytes)?,
         None => write_new(path, bytes)?,
     }
     File::open(fs::canonicalize(path)?.with_file_name("."))?.sync_all()
 }
 
 fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create_new(path)?;
+    write_synced(File::create_new(path)?, bytes)
+}
+
+fn write_synced(mut file: File, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes).and_then(|()| file.sync_all())
 }
 
