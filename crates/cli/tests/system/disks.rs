@@ -2,14 +2,15 @@
 
 use std::{
     fs::{self, File},
+    io::Read,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use larkspur_client::{Code, Outcome, Route};
-use larkspur_harness::{cluster::Options, faults::Action};
-use larkspur_proof::{Height, MemberId, MemberSet, Preconfirmation};
+use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
+use larkspur_proof::{Height, MemberId, MemberSet, Preconfirmation, codec::Codec};
 use rustix::{
     fs::{FallocateFlags, fallocate, statvfs},
     process::{Resource, Rlimit, prlimit},
@@ -201,6 +202,58 @@ async fn a_member_that_was_away_while_its_peers_pruned_catches_up_from_the_ledge
     stage.prove_that_it_signs(VICTIM).await;
     assert!(!stage.log(VICTIM).contains(RECOVERING));
     stage.finish().await;
+}
+
+/// Nobody can serve their newest batch, so each must derive it again from what it has not pruned.
+#[tokio::test]
+async fn members_that_have_just_pruned_and_all_lose_their_newest_certificate_carry_on() {
+    let keeping = vec![Setting::new("retention_seconds", 3_600)];
+    let mut stage = Stage::start(Options { settings: keeping, ..committee_of(4) }).await;
+    // Each start begins a log file, and only whole files are pruned.
+    for _ in 0..3 {
+        stage.status_once(VICTIM, "has a batch", |status| status.certified.is_some()).await;
+        let before = stage.status(VICTIM).await.certified;
+        stage.status_once(VICTIM, "has another", |status| status.certified != before).await;
+        stage.hit_all(Action::Kill).await;
+        stage.hit_all(Action::Restart).await;
+        stage.cluster.wait_until_ready().await.unwrap();
+    }
+    let round = stage.round().await.round;
+    stage.round_once("all that is settled", |it| it.settled_head.round > round).await;
+    stage.hit(Action::Kill, VICTIM).await;
+    stage.hit_all(Action::LedgerStall).await;
+    let last_round = stage.round().await.round;
+    while stage.till.confirm(1).await[0].position().round < last_round {}
+    stage.till.confirm(1).await;
+    stage.hit_all(Action::Kill).await;
+
+    for member in [0, 1, 2].map(MemberId) {
+        // Alone, it certifies nothing after it has pruned.
+        stage.configure(member, |config| config.retention_seconds = 0);
+        stage.hit(Action::Restart, member).await;
+        let status = stage.status_once(member, "prunes", |it| it.oldest_height > Height(1)).await;
+        let data = stage.config(member).data;
+        until("it deletes a file", async || !data.join("000000000001.log").exists()).await;
+        stage.hit(Action::Kill, member).await;
+        flip_last_bit_of(&data, &status.certified.unwrap().to_bytes());
+    }
+    stage.hit_all(Action::Restart).await;
+    stage.till.confirm(1).await;
+    assert!(stage.log(MemberId(0)).contains(DAMAGE));
+    stage.finish().await;
+}
+
+/// Damages the place in a member's log that holds `part`.
+fn flip_last_bit_of(data: &Path, part: &[u8]) {
+    let find = |path: PathBuf| {
+        let mut used = Vec::new();
+        File::open(&path).ok()?.take(4 << 20).read_to_end(&mut used).ok()?;
+        Some((used.windows(part.len()).position(|window| window == part)?, path))
+    };
+    let files = fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path());
+    let mut logs = files.filter(|path| path.extension().is_some_and(|it| it == "log"));
+    let (at, path) = logs.find_map(find).unwrap();
+    overwrite(&path, (at + part.len() - 1) as u64, &[part[part.len() - 1] ^ 1]);
 }
 
 fn free_mib(dir: &Path) -> u64 {
