@@ -1,9 +1,14 @@
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use larkspur_api::server::Tls;
-use larkspur_ledger::{Config, Service};
+use larkspur_ledger::{Config, DiskError, Service, ServiceError};
 
-use crate::common::{Advise, CommitteeArg, Result, bind, reserve_descriptors, stop_signal};
+use crate::common::{CommitteeArg, Failure, Result, bind, reserve_descriptors, stop_signal};
+
+/// Members try to reach the ledger every 250 ms, so this leaves time for a distant one to connect.
+const SIGNING_DELAY: Duration = Duration::from_secs(2);
+const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
+    would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
 
 /// Run the stand-in base ledger, which settles certified batches and takes forced transactions
 #[derive(clap::Args)]
@@ -13,7 +18,7 @@ pub struct Args {
     /// The ledger's key file, as `larkspur setup ledger` writes it
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The ledger's directory. It is made if missing, and only ever grows
+    /// The ledger's directory, as `larkspur setup ledger` or `larkspur init` made it
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Where to serve gRPC and HTTP/JSON
@@ -44,10 +49,11 @@ pub async fn run(args: Args) -> Result {
         key: larkspur_ledger::load_key(&args.key)?,
         data: args.data,
         round_length: args.round_seconds,
+        signing_delay: SIGNING_DELAY.min(args.round_seconds / 2),
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,
     })
-    .advise("check the flags and the disk. Never start an existing network's ledger on an empty directory")?;
+    .map_err(|error| advised(error, "check the flags and the disk"))?;
     reserve_descriptors(service.max_connections())?;
     let api = bind(args.listen).await?;
     let admin = match args.admin_listen {
@@ -56,7 +62,16 @@ pub async fn run(args: Args) -> Result {
     };
     let stop = stop_signal()?;
     tracing::info!(address = %api.local_addr()?, "the ledger is serving");
-    service.serve(api, admin, stop).await.advise("repair the disk, and start the ledger again")
+    let served = service.serve(api, admin, stop).await;
+    served.map_err(|error| advised(error, "repair the disk, and start the ledger again"))
+}
+
+fn advised(error: ServiceError, otherwise: &'static str) -> Failure {
+    let advice = match error {
+        ServiceError::Disk(DiskError::NotSetUp(_) | DiskError::OutOfDate(..)) => WRONG_DIRECTORY,
+        _ => otherwise,
+    };
+    Failure::from(error).advise(advice)
 }
 
 fn seconds(text: &str) -> anyhow::Result<Duration> {

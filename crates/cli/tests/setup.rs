@@ -134,6 +134,31 @@ fn a_transaction_that_no_member_takes_is_saved_and_can_be_forced() {
 }
 
 #[test]
+fn the_ledger_signs_neither_from_an_empty_directory_nor_from_an_old_copy() {
+    follow_guide(
+        JOINED,
+        "export LARKSPUR_COMMITTEE=committee.json
+         ledger='larkspur ledger --key ledger/ledger.key --listen 127.0.1.5:7000 --round-seconds 4'
+         refused 1 'not the directory that set-up made' timeout 20 $ledger --data elsewhere
+         refused 1 'never replaced' larkspur setup ledger --dir ledger --data new --url http://a
+         test ! -e elsewhere; test ! -e new
+         cp -r ledger/data old
+         $ledger --data ledger/data & running=$!
+         until curl -s 127.0.1.5:7000; do sleep 0.2; done
+         for me in alder birch cedar; do larkspur member --config $me/member.toml & done
+         until larkspur submit first --out first.lkpc --overwrite; do sleep 1; done
+         larkspur status first.lkpc --wait
+         until larkspur submit again --json | grep -E '\"[1-9][0-9]*:[0-9]+\"'; do sleep 1; done
+         kill $running; wait $running
+         refused 1 'old is out of date' timeout 60 $ledger --data old
+         $ledger --data ledger/data &
+         until curl -s 127.0.1.5:7000; do sleep 0.2; done
+         larkspur submit last --out last.lkpc
+         larkspur status last.lkpc --wait",
+    );
+}
+
+#[test]
 fn keys_found_once_even_if_all_else_is_lost() {
     let more = format!(
         "mv alder lost; mkdir alder; cp -p lost/member.key alder

@@ -4,12 +4,13 @@
 use std::{
     ops::Range,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use larkspur_api::{
@@ -22,11 +23,14 @@ use larkspur_proof::{
 use tokio::{task::spawn_blocking, time::sleep};
 use tonic::{Request, Streaming};
 
+use crate::SEEN_ROUND_HEADER;
+
 /// The most batches in one post. Each costs the ledger a certificate's check, however small it is.
 pub const MAX_POST_BATCHES: usize = 256;
 
 /// With Linux's default buffers, one connection carries at most 4 MiB in a round trip.
 const BULK_CONNECTIONS: usize = 4;
+const NO_PANIC: &str = "nothing panics while the lock is held";
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 
@@ -62,6 +66,8 @@ pub struct BaseLedger {
     /// Separate from `client`, so that no small call waits behind batches.
     bulk: Arc<[LedgerClient<Channel>]>,
     bulk_calls: Arc<AtomicUsize>,
+    /// The newest round that it has verified, which it shows in every call (G22).
+    newest_round: Arc<Mutex<Option<FinalRound>>>,
 }
 
 impl BaseLedger {
@@ -69,7 +75,8 @@ impl BaseLedger {
     pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, ChannelError> {
         let bulk = (0..BULK_CONNECTIONS).map(|_| ledger_client(url)).collect::<Result<_, _>>()?;
         let client = ledger_client(url)?;
-        Ok(Self { committee, member: None, client, bulk, bulk_calls: Arc::default() })
+        let (bulk_calls, newest_round) = Default::default();
+        Ok(Self { committee, member: None, client, bulk, bulk_calls, newest_round })
     }
 
     /// Authenticates every call as `member`, to be served from reserved capacity (rule G16).
@@ -83,7 +90,21 @@ impl BaseLedger {
             let token = member_token::sign(&self.committee, *member, identity);
             request.metadata_mut().insert("authorization", token.parse().expect("it is ASCII"));
         }
+        if let Some(round) = &*self.newest_round.lock().expect(NO_PANIC) {
+            let shown = BASE64_STANDARD.encode(round.to_bytes()).parse().expect("it is ASCII");
+            request.metadata_mut().insert(SEEN_ROUND_HEADER, shown);
+        }
         request
+    }
+
+    /// Checks a round's signature, and remembers the newest.
+    fn verify_round(&self, round: &FinalRound) -> Result<(), Refusal> {
+        round.verify(&self.committee)?;
+        let mut newest = self.newest_round.lock().expect(NO_PANIC);
+        if newest.as_ref().is_none_or(|newest| newest.header.round < round.header.round) {
+            *newest = Some(round.clone());
+        }
+        Ok(())
     }
 
     pub(crate) fn committee(&self) -> &Committee {
@@ -153,7 +174,7 @@ impl BaseLedger {
         };
         let bytes = call.message().await?.ok_or(Code::Unreachable)?.inbox;
         let inbox = off_thread(|| Ok(Inbox::from_bytes(bytes)?)).await?;
-        inbox.round.verify(&self.committee)?;
+        self.verify_round(&inbox.round)?;
         if inbox.round.header.round != round {
             return Err(Refusal::new(Code::BadData, "the ledger sent another round"));
         }
@@ -163,7 +184,7 @@ impl BaseLedger {
     fn verify_status(&self, status: v1::LedgerStatus) -> Result<Status, Refusal> {
         let final_round = Some(status.final_round).filter(|bytes| !bytes.is_empty());
         let final_round = final_round.map(FinalRound::from_bytes).transpose()?;
-        final_round.iter().try_for_each(|round| round.verify(&self.committee))?;
+        final_round.iter().try_for_each(|round| self.verify_round(round))?;
         let round_length = Duration::from_millis(status.round_ms);
         let from = Height(status.damaged_from);
         let damaged = from..from.plus(u64::from(status.damaged_count).min(MAX_POST_BATCHES as u64));

@@ -1,6 +1,6 @@
 //! What Larkspur needs from a base ledger, and the stand-in service.
 //!
-//! `docs/spec/ledger.md` numbers the rules (G1 to G20) that the code cites. [`LedgerState`] applies
+//! `docs/spec/ledger.md` numbers the rules (G1 to G22) that the code cites. [`LedgerState`] applies
 //! them, and [`Service`] adds storage and networking. Members use only
 //! [`BaseLedger`], [`poster`] and [`refetch`].
 
@@ -16,9 +16,9 @@ mod state;
 
 pub use archive::{Archive, MemoryArchive};
 pub use base_ledger::{BaseLedger, MAX_POST_BATCHES, Posted, Status};
-pub use disk::DiskError;
+pub use disk::{DiskError, create_directory};
 pub use key::{generate_key, load_key, load_seed};
 pub use larkspur_store::key_file::KeysError;
 pub use rejection::Rejection;
-pub use service::{Config, Service, ServiceError};
+pub use service::{Config, SEEN_RECEIPT_HEADER, SEEN_ROUND_HEADER, Service, ServiceError};
 pub use state::{Accepted, Forced, LedgerState};

@@ -173,6 +173,7 @@ impl Layout {
         let ledger = self.ledger();
         fs::create_dir_all(&ledger).doing_to("create", &ledger)?;
         let key = larkspur_ledger::generate_key(&self.ledger_key()).map_err(failed)?;
+        larkspur_ledger::create_directory(&self.ledger_data(), &key).map_err(failed)?;
         let issuer = larkspur_ledger::generate_key(&self.dir.join(ISSUER_FILE)).map_err(failed)?;
         let keys: Vec<_> = plan.members.iter().map(|_| Keys::generate()).collect();
         let entry = |(number, (keys, (endpoints, _))): (usize, (&Keys, &(Endpoints, _)))| {
@@ -248,6 +249,11 @@ impl Layout {
     /// The ledger's folder.
     pub fn ledger(&self) -> PathBuf {
         self.folder(Node::Ledger)
+    }
+
+    /// The ledger's directory.
+    pub fn ledger_data(&self) -> PathBuf {
+        self.ledger().join("data")
     }
 
     /// The ledger's key file.

@@ -1,6 +1,9 @@
 //! An operator's first step: its keys, and the entry that it publishes.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
 use larkspur_member::Keys;
@@ -29,12 +32,15 @@ pub struct MemberArgs {
     url: String,
 }
 
-/// Step 1, for the ledger: make its key, and the entry to publish
+/// Step 1, for the ledger: make its key, its directory, and the entry to publish
 #[derive(clap::Args)]
 pub struct LedgerArgs {
     /// Where to write ledger.key and entry.json
     #[arg(long)]
     dir: PathBuf,
+    /// The directory that `larkspur ledger --data` will use. The key never gets another [default: data, in --dir]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
     /// Where members and clients will reach it
     #[arg(long, value_parser = url)]
     url: String,
@@ -52,6 +58,11 @@ pub fn ledger(args: LedgerArgs, output: Output) -> Result {
     create_dir(&args.dir).advise(KEEP_KEYS)?;
     let path = args.dir.join("ledger.key");
     let key = larkspur_ledger::generate_key(&path).advise(KEEP_KEYS)?;
+    // Only a new key gets a directory (G21), so one that could not get it is of no use.
+    let data = args.data.unwrap_or_else(|| args.dir.join("data"));
+    larkspur_ledger::create_directory(&data, &key)
+        .inspect_err(|_| _ = fs::remove_file(&path))
+        .advise("give --data an empty directory that you can write to")?;
     publish(&LedgerEntry { key, url: args.url }, &path, output)
 }
 

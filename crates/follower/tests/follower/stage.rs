@@ -94,11 +94,14 @@ impl Stage {
         let api;
         (api, file.ledger.url) = listen().await;
         let committee = Arc::new(Committee::new(file).unwrap());
+        let data = dir.path().join("ledger");
+        larkspur_ledger::create_directory(&data, &fixture.ledger.public()).unwrap();
         let service = Service::open(larkspur_ledger::Config {
             committee: committee.clone(),
             key: fixture.ledger.clone(),
-            data: dir.path().join("ledger"),
+            data,
             round_length: Duration::from_millis(200),
+            signing_delay: Duration::ZERO,
             min_free_disk_bytes: 0,
             tls: None,
         });

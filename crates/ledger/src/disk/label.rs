@@ -6,7 +6,7 @@ use std::{
     path::Path,
 };
 
-use larkspur_proof::codec_of_fields;
+use larkspur_proof::{PublicKey, codec_of_fields};
 
 use super::{At, DiskError, mirror};
 
@@ -16,13 +16,27 @@ const VERSION: u8 = 2;
 /// The magic, the version, the kind, the ledger's id, and a checksum of those.
 pub(super) const LABEL_BYTES: usize = 4 + 1 + 1 + 16 + 4;
 
-/// Drawn at random for each new directory.
+/// Names one directory: the first half of it is the start of the ledger's key, and the rest is random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LedgerId {
-    pub(super) random: [u8; 16],
+    pub(super) bytes: [u8; 16],
 }
 
-codec_of_fields!(LedgerId { random });
+codec_of_fields!(LedgerId { bytes });
+
+impl LedgerId {
+    const KEY_BYTES: usize = 8;
+
+    pub(super) fn new(key: &PublicKey) -> Self {
+        let mut bytes: [u8; 16] = rand::random();
+        bytes[..Self::KEY_BYTES].copy_from_slice(&key.0[..Self::KEY_BYTES]);
+        Self { bytes }
+    }
+
+    pub(super) fn is_of(self, key: &PublicKey) -> bool {
+        self.bytes.starts_with(&key.0[..Self::KEY_BYTES])
+    }
+}
 
 /// What a file's records are.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +66,7 @@ pub(super) struct Label {
 
 impl Label {
     pub(super) fn encode(self) -> [u8; LABEL_BYTES] {
-        let fields = [&MAGIC[..], &[VERSION, self.kind as u8], &self.ledger.random].concat();
+        let fields = [&MAGIC[..], &[VERSION, self.kind as u8], &self.ledger.bytes].concat();
         let sum = crc32fast::hash(&fields).to_be_bytes();
         [fields, sum.into()].concat().try_into().expect("the fields have fixed sizes")
     }
@@ -85,7 +99,7 @@ fn claimed_ledger(path: &Path, kind: Kind) -> Result<Option<LedgerId>, DiskError
     if !fields.starts_with(MAGIC) || sum != crc32fast::hash(fields).to_be_bytes() {
         return Ok(None);
     }
-    let ledger = LedgerId { random: *fields.last_chunk().expect("the id is the last field") };
+    let ledger = LedgerId { bytes: *fields.last_chunk().expect("the id is the last field") };
     let fits = Label { ledger, kind }.encode() == label;
     if fits { Ok(Some(ledger)) } else { Err(DiskError::Misplaced(path.into())) }
 }

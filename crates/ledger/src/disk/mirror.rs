@@ -227,7 +227,7 @@ mod tests {
     use super::{super::label::LedgerId, *};
 
     fn mirror(dir: &Path, ledger: u8, kind: Kind) -> Mirror {
-        Mirror::open(dir, Label { ledger: LedgerId { random: [ledger; 16] }, kind }).unwrap()
+        Mirror::open(dir, Label { ledger: LedgerId { bytes: [ledger; 16] }, kind }).unwrap()
     }
 
     /// A mirror with the records 1 and 2, of 9 bytes each.

@@ -20,6 +20,7 @@ mod open;
 mod recovery;
 mod rounds;
 mod scrub;
+mod validity;
 
 use std::{
     fs::File,
@@ -31,11 +32,14 @@ use std::{
 use larkspur_chain::IndexFailure;
 use larkspur_proof::{FinalRound, Round, Transaction};
 
+pub use self::validity::create_directory;
 pub(crate) use self::{
     batches::{BatchWriter, Batches},
     rounds::Rounds,
 };
 use self::{commit_point::CommitPoint, scrub::Scrubber};
+
+const STORE: &str = "batches";
 
 /// Why the ledger cannot start, or has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +62,12 @@ pub enum DiskError {
     /// The file or directory is intact, but does not belong under this name.
     #[error("{0} belongs elsewhere, to another ledger or to another version: move it away")]
     Misplaced(PathBuf),
+    /// The directory is missing, is empty, or was made for another key (G21).
+    #[error("{0} is not the directory that set-up made for this ledger's key")]
+    NotSetUp(PathBuf),
+    /// The ledger was shown its own signature on something that the directory does not have (G22).
+    #[error("{0} is out of date: the ledger has signed {1}, which this directory does not have")]
+    OutOfDate(PathBuf, String),
 }
 
 impl From<larkspur_proof::Error> for DiskError {
@@ -70,6 +80,7 @@ impl From<larkspur_proof::Error> for DiskError {
 pub(crate) struct Disk {
     /// It comes first, so that it stops before the store releases the directory's lock.
     _scrubber: Scrubber,
+    dir: PathBuf,
     pub(crate) batches: BatchWriter,
     rounds: Arc<Rounds>,
     /// Where the open round's transactions start in `forced`.
@@ -87,6 +98,11 @@ impl Disk {
     pub(crate) fn last_round(&self) -> Result<Option<FinalRound>, DiskError> {
         let last = self.rounds.last();
         (last > Round(0)).then(|| self.rounds.get(last)).transpose()
+    }
+
+    /// Records that the ledger has signed what was `shown`, and that this directory lacks it.
+    pub(crate) fn mark_out_of_date(&self, shown: String) -> DiskError {
+        validity::mark_out_of_date(&self.dir, shown)
     }
 
     /// Adds a transaction to the open round. It is written with the next sync.

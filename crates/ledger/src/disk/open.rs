@@ -6,29 +6,26 @@ use larkspur_proof::{Committee, Height, Round, codec::Codec};
 use larkspur_store::{Damage, Opening, Options, Outline, ResumesFrom};
 
 use super::{
-    At, BatchWriter, CommitPoint, Disk, DiskError, Rounds, Scrubber,
+    At, BatchWriter, CommitPoint, Disk, DiskError, Rounds, STORE, Scrubber,
     batches::{HEADER_BYTES, HeaderRecord},
     header_tree::HeaderTree,
-    label::{self, Kind, Label, LedgerId},
+    label::{Kind, Label, LedgerId},
     mirror::Mirror,
     recovery,
     rounds::ROUND_BYTES,
+    validity,
 };
 use crate::{LedgerState, poster::Source as _};
 
-const STORE: &str = "batches";
-
 impl Disk {
-    /// Opens or creates the directory, and rebuilds the ledger state as it stood at the last sync.
+    /// Opens the directory, and rebuilds the ledger state as it stood at the last sync.
     pub(crate) fn open(
         dir: &Path,
         committee: &Arc<Committee>,
     ) -> Result<(Self, LedgerState), DiskError> {
-        let labelled = label::identify(dir)?;
-        let store = open_store(dir, committee, labelled.is_some())?;
-        let saved = saved_commit_point(dir, &store, labelled)?;
-        let ledger = labelled.or(saved.map(|point| point.ledger));
-        let ledger = ledger.unwrap_or_else(|| LedgerId { random: rand::random() });
+        let ledger = validity::check(dir, &committee.file().ledger.key)?;
+        let store = open_store(dir, committee)?;
+        let saved = saved_commit_point(dir, &store, ledger)?;
         let open = |kind| Mirror::open(dir, Label { ledger, kind }).map(Arc::new);
         let headers = open(Kind::Headers)?;
         let rounds = Arc::new(Rounds { rounds: open(Kind::Rounds)?, forced: open(Kind::Forced)? });
@@ -61,18 +58,18 @@ impl Disk {
 
         let _scrubber =
             Scrubber::spawn([rounds.rounds.clone(), rounds.forced.clone(), headers]).at(dir)?;
-        let unsynced_forced = Vec::new();
-        let disk = Self { _scrubber, batches, rounds, open_start, unsynced_forced, committed };
+        let (dir, unsynced_forced) = (dir.to_owned(), Vec::new());
+        let disk = Self { _scrubber, dir, batches, rounds, open_start, unsynced_forced, committed };
         let state = recovery::state(&disk, committee)?;
         Ok((disk, state))
     }
 }
 
-/// The store creates `dir` durably, and its lock guards the other files.
-fn open_store(dir: &Path, committee: &Arc<Committee>, is_used: bool) -> Result<Opening, DiskError> {
+/// The store's lock guards the other files.
+fn open_store(dir: &Path, committee: &Arc<Committee>) -> Result<Opening, DiskError> {
     let path = dir.join(STORE);
     // A volume that is not mounted is likelier than a lost one, and members have pruned old batches.
-    if is_used && !path.try_exists().at(&path)? {
+    if !path.try_exists().at(&path)? {
         let advice = "put it back, or create it empty to have members post what they still hold";
         return Err(DiskError::Damaged(format!("{} is missing: {advice}", path.display())));
     }
@@ -85,11 +82,11 @@ fn open_store(dir: &Path, committee: &Arc<Committee>, is_used: bool) -> Result<O
 fn saved_commit_point(
     dir: &Path,
     store: &Opening,
-    labelled: Option<LedgerId>,
+    ledger: LedgerId,
 ) -> Result<Option<CommitPoint>, DiskError> {
     let Some(bytes) = store.safety_state().cloned() else { return Ok(None) };
     let point = CommitPoint::from_bytes(bytes).ok();
-    let point = point.filter(|point| labelled.is_none_or(|ledger| ledger == point.ledger));
+    let point = point.filter(|point| point.ledger == ledger);
     point.map(Some).ok_or_else(|| DiskError::Misplaced(dir.join(STORE)))
 }
 

@@ -9,10 +9,12 @@ mod inbox_shares;
 mod inclusion;
 mod json;
 mod posting;
+mod rollback;
 mod writer;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
+use axum::middleware::from_fn_with_state;
 use futures::FutureExt;
 use larkspur_api::{
     Code, Refusal,
@@ -23,10 +25,11 @@ use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot, watch},
     task::{JoinError, spawn_blocking},
-    time::{Instant, MissedTickBehavior, interval_at},
+    time::{Instant, MissedTickBehavior, interval_at, sleep_until},
 };
 use tower_http::cors::CorsLayer;
 
+pub use self::rollback::{SEEN_RECEIPT_HEADER, SEEN_ROUND_HEADER};
 use self::{
     admin::Metrics,
     capacity::Capacity,
@@ -40,10 +43,13 @@ pub struct Config {
     pub committee: Arc<Committee>,
     /// The secret of the committee file's ledger key.
     pub key: SecretKey,
-    /// Its directory, made if missing.
+    /// Its directory, which [`crate::create_directory`] made.
     pub data: PathBuf,
     /// How long a round lasts.
     pub round_length: Duration,
+    /// For this long after a start it signs nothing new, so that callers can show it that its
+    /// directory is out of date (G22).
+    pub signing_delay: Duration,
     /// With less free disk than this, posts are refused, so that forcing and rounds can go on.
     pub min_free_disk_bytes: u64,
     /// Serve the API over TLS.
@@ -76,9 +82,10 @@ pub struct Service {
 }
 
 impl Service {
-    /// Opens or creates the directory. It blocks.
+    /// Opens the directory. It blocks.
     pub fn open(config: Config) -> Result<Self, ServiceError> {
-        let Config { committee, key, data, round_length, min_free_disk_bytes, tls } = config;
+        let Config { committee, key, data, round_length, signing_delay, min_free_disk_bytes, tls } =
+            config;
         if key.public() != committee.file().ledger.key {
             return Err(ServiceError::WrongKey);
         }
@@ -96,6 +103,7 @@ impl Service {
             committee,
             key,
             round_length,
+            signs_from: Instant::now() + signing_delay,
             min_free_disk_bytes,
             batches,
             rounds,
@@ -113,7 +121,7 @@ impl Service {
         self.options.limits.connections + reserved
     }
 
-    /// Serves and closes rounds until `stop` resolves, or a write fails.
+    /// Serves and closes rounds until `stop` resolves, a write fails, or the directory proves out of date.
     pub async fn serve(
         self,
         api: TcpListener,
@@ -132,6 +140,7 @@ impl Service {
         .shared();
         let router = http::router(ledger.clone())
             .merge(grpc::router(ledger.clone()))
+            .layer(from_fn_with_state(ledger.clone(), rollback::check_shown))
             // No request is authorised by a cookie, so any web page may call.
             .layer(CorsLayer::permissive().max_age(Duration::from_secs(3_600)));
         let api = server::serve(api, router, options, stopped.clone());
@@ -149,6 +158,7 @@ struct Ledger {
     committee: Arc<Committee>,
     key: SecretKey,
     round_length: Duration,
+    signs_from: Instant,
     min_free_disk_bytes: u64,
     batches: Batches,
     rounds: Arc<Rounds>,
@@ -167,7 +177,11 @@ impl Ledger {
         command: impl FnOnce(oneshot::Sender<T>) -> Command,
     ) -> Result<T, Refusal> {
         let (to, answer) = oneshot::channel();
-        self.commands.send(command(to)).await.map_err(|_| Code::ShuttingDown)?;
+        let command = command(to);
+        if command.signs() && Instant::now() < self.signs_from {
+            sleep_until(self.signs_from).await;
+        }
+        self.commands.send(command).await.map_err(|_| Code::ShuttingDown)?;
         Ok(answer.await.map_err(|_| Code::ShuttingDown)?)
     }
 

@@ -29,7 +29,16 @@ pub(super) enum Command {
     Close(oneshot::Sender<()>),
     /// Stalls, or resumes.
     Stall(bool, oneshot::Sender<()>),
+    /// The ledger has signed this, and the directory does not have it (G22).
+    Halt(String),
     Stop,
+}
+
+impl Command {
+    /// Whether it may lead to a signature on something new.
+    pub(super) fn signs(&self) -> bool {
+        matches!(self, Self::Force(..) | Self::Close(_) | Self::Stall(false, _))
+    }
 }
 
 /// The ledger as of its last sync. Nothing newer is shown to any reader.
@@ -104,6 +113,7 @@ impl Writer {
                         self.stall(stalled)?;
                         self.answer(to, ());
                     }
+                    Command::Halt(shown) => return Err(self.disk.mark_out_of_date(shown)),
                     Command::Stop => return self.sync(),
                 }
             }

@@ -8,6 +8,7 @@ mod posters;
 mod posting;
 mod repair;
 mod restart;
+mod rollback;
 mod snapshot;
 mod support;
 mod sweep;

@@ -36,11 +36,12 @@ pub enum Proven {
 pub struct TestLedger {
     pub fixture: Fixture,
     pub round_length: Duration,
+    pub signing_delay: Duration,
     pub min_free_disk_bytes: u64,
     dir: tempfile::TempDir,
     /// Kept across restarts, so that nobody else can take the ports.
     listeners: [TcpListener; 2],
-    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    running: Option<(oneshot::Sender<()>, JoinHandle<Result<(), ServiceError>>)>,
 }
 
 impl TestLedger {
@@ -55,8 +56,16 @@ impl TestLedger {
     pub fn with(fixture: Fixture, round_length: Duration) -> Self {
         let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let dir = tempfile::tempdir().unwrap();
-        let mut ledger =
-            Self { fixture, round_length, min_free_disk_bytes: 0, dir, listeners, running: None };
+        larkspur_ledger::create_directory(dir.path(), &fixture.ledger.public()).unwrap();
+        let mut ledger = Self {
+            fixture,
+            round_length,
+            signing_delay: Duration::ZERO,
+            min_free_disk_bytes: 0,
+            dir,
+            listeners,
+            running: None,
+        };
         ledger.start().unwrap();
         ledger
     }
@@ -67,6 +76,7 @@ impl TestLedger {
             key: self.fixture.ledger.clone(),
             data: self.dir.path().to_owned(),
             round_length: self.round_length,
+            signing_delay: self.signing_delay,
             min_free_disk_bytes: self.min_free_disk_bytes,
             tls: None,
         })?;
@@ -77,7 +87,7 @@ impl TestLedger {
                 listener.set_nonblocking(true).unwrap();
                 tokio::net::TcpListener::from_std(listener).unwrap()
             });
-            service.serve(api, Some(admin), async { _ = stopped.await }).await.unwrap();
+            service.serve(api, Some(admin), async { _ = stopped.await }).await
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         self.running = Some((stop, thread::spawn(move || runtime.block_on(serve))));
@@ -87,8 +97,15 @@ impl TestLedger {
     pub fn stop(&mut self) {
         if let Some((stop, thread)) = self.running.take() {
             drop(stop);
-            thread.join().unwrap();
+            thread.join().unwrap().unwrap();
         }
+    }
+
+    /// Waits until it stops by itself, and says why.
+    pub async fn failure(&mut self) -> ServiceError {
+        let (_stop, thread) = self.running.take().unwrap();
+        eventually("it stops", async || thread.is_finished()).await;
+        thread.join().unwrap().unwrap_err()
     }
 
     pub fn restart(&mut self) {

@@ -121,7 +121,7 @@ pub const STORE_FILES: Target = Target {
 
 static LEDGER: LazyLock<Snapshot> = LazyLock::new(|| {
     let dir = tempfile::tempdir().expect("there is a temporary directory");
-    Ledger::start(dir.path()).expect("it is empty").fill();
+    Ledger::create(dir.path()).fill();
     Snapshot::of(dir.path())
 });
 

@@ -39,7 +39,7 @@ pub const LEDGER_API: Target = Target {
 
 pub static LEDGER: LazyLock<(Ledger, TempDir)> = LazyLock::new(|| {
     let dir = tempfile::tempdir().expect("there is a temporary directory");
-    let ledger = Ledger::start(dir.path()).expect("it is empty");
+    let ledger = Ledger::create(dir.path());
     ledger.fill();
     (ledger, dir)
 });
@@ -52,12 +52,19 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    pub fn create(dir: &Path) -> Self {
+        let key = SAMPLE.fixture.ledger.public();
+        larkspur_ledger::create_directory(dir, &key).expect("it is empty");
+        Self::start(dir).expect("it is new")
+    }
+
     pub fn start(dir: &Path) -> Result<Self, ServiceError> {
         let service = Service::open(Config {
             committee: committee().clone(),
             key: SAMPLE.fixture.ledger.clone(),
             data: dir.to_owned(),
             round_length: Duration::from_secs(86_400),
+            signing_delay: Duration::ZERO,
             min_free_disk_bytes: 0,
             tls: None,
         })?;

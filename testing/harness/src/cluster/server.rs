@@ -74,7 +74,7 @@ impl Server {
         surroundings: &Surroundings,
     ) -> Self {
         let layout = surroundings.layout;
-        let (data, snapshot) = (layout.ledger().join("data"), layout.ledger().join("snapshot"));
+        let (data, snapshot) = (layout.ledger_data(), layout.ledger().join("snapshot"));
         let flags: [(_, OsString); _] = [
             ("--committee", layout.committee_of(Node::Ledger).into()),
             ("--key", layout.ledger_key().into()),
