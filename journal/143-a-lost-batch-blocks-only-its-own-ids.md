@@ -44,17 +44,16 @@ Reading the code found three more flaws, each now fixed:
 - After a failed sync, Linux may serve bytes that it will never write. A restarted ledger would have acknowledged them. It now writes
   them again. The test shows the write; we did not reproduce the kernel's behaviour.
 
-## What is still open
+## What it left open
 
-- One run lost the ledger's whole newest log file, whose first batches the members had pruned. The store cannot skip heights, so
+All but the third were fixed later, in [167](167-keep-the-last-expiry-with-the-header.md) and [168](168-sign-only-from-the-directory-that-set-up-made.md).
+
+- One run lost the ledger's whole newest log file, whose first batches the members had pruned. The store could not skip heights, so
   posts and forcing stopped. With the default retention it takes a network quiet enough that this file spans an hour.
-  If the ledger began a new file whenever a round closed, the newest would hold only unsettled batches, which nobody prunes.
-  That is not built, and needs files that are not allocated in advance.
 - A later attack, of 152 rounds, found no false death and no second position. But with a retention of 1 s it zeroed two blocks, which held the references of a pruned batch and of
-  a later one with a long-lived transaction. The bound on the first one's expiry then seems to include the second's, and the ledger took no further post. Keeping each batch's
-  last expiry with the ledger's two copies of its header would avoid that. It is not built.
+  a later one with a long-lived transaction. The bound on the first one's expiry then included the second's, and the ledger took no further post.
 - In one run, a follower set its damaged log aside and read again from the first batch. It stopped at a batch that nobody had any more.
-- A ledger that is started on an empty directory still signs its rounds anew.
+- A ledger that was started on an empty directory signed its rounds anew.
 
 ## What we got wrong
 
