@@ -39,3 +39,7 @@ they already did after the loss of an older file. We have not measured the loss 
 - A start excluded a range of damaged batches only if the first of them had no reference. With a gap after a damaged batch, that would have denied
   the gap's ids. Each height is now judged alone.
 - A test that deletes and zeroes random files found that our first version refused a log that ended in a batch without its certificate.
+  It then passed 300 seeds; the suite runs 12.
+
+With four members as real processes, pruning after 1 s and nearly idle, we struck the ledger eight times: its newest log file twice, its whole store
+twice, and about 60% of that file's blocks four times. Each time a new payment and an unexpired one settled, and forcing worked.

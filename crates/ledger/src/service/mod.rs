@@ -195,7 +195,7 @@ impl Ledger {
         connection.work(move || work(&ledger)).await
     }
 
-    /// A restart must not postpone the open round, or repeated restarts could starve forcing.
+    /// A restart must not begin the open round again, or repeated restarts could starve forcing.
     async fn close_rounds(&self) {
         let last_closed_ms =
             self.tip.borrow().final_round.as_ref().map(|last| last.header.closed_ms);

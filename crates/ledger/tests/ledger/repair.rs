@@ -260,6 +260,19 @@ async fn it_goes_on_without_its_newest_log_file_or_its_store_although_members_ha
 }
 
 #[tokio::test]
+async fn lost_batches_that_follow_a_damaged_one_deny_no_id() {
+    let (mut ledger, batches) = settled().await;
+    ledger.stop();
+    lose_from(&ledger, transaction(&batches[2]).bytes());
+    // Its certificate is damaged, but its ids can still be read.
+    flip_in(&ledger, &batches[1].certified.to_bytes());
+    ledger.start().unwrap();
+    assert_eq!(ledger.force(transaction(&batches[2])).await, Err(Code::Internal));
+    run_poster_until_repaired(&ledger, &batches[..3]).await;
+    assert_all_settle(&ledger, &batches).await;
+}
+
+#[tokio::test]
 async fn a_pruned_batch_that_is_lost_does_not_take_on_the_expiry_of_a_lost_neighbour() {
     let stage = PartlyPruned::stopped().await;
     stage.batches[..2].iter().for_each(|batch| zero_block_of(&stage.ledger, batch));

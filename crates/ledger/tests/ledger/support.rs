@@ -33,6 +33,8 @@ pub enum Proven {
     Posted(Position),
 }
 
+type Serving = JoinHandle<Result<(), ServiceError>>;
+
 pub struct TestLedger {
     pub fixture: Fixture,
     pub round_length: Duration,
@@ -41,7 +43,7 @@ pub struct TestLedger {
     dir: tempfile::TempDir,
     /// Kept across restarts, so that nobody else can take the ports.
     listeners: [TcpListener; 2],
-    running: Option<(oneshot::Sender<()>, JoinHandle<Result<(), ServiceError>>)>,
+    running: Option<(oneshot::Sender<()>, Serving)>,
 }
 
 impl TestLedger {
