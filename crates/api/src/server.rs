@@ -9,7 +9,7 @@
 //! | Time on the network threads | A connection and all its calls are one task, which runs only in its party's turns (`session`). |
 //! | Time to accept a connection | It has no source yet, so it is spent on a thread of its own ([`Listening`]). |
 //! | Time on other threads | [`Connection::work`] |
-//! | What the transport keeps: unread input, headers, and its tables | `received`, `frames` |
+//! | Unread input, and what the HTTP libraries keep | They are given input only in forms that leave little behind (`socket`, `http2`), and the rest is in a `tally`. |
 //! | Requests, their decoded forms, and responses | `bodies` |
 //! | Whatever else a handler keeps | [`Connection::buffer`] |
 
@@ -18,18 +18,21 @@ mod calls;
 mod connection;
 mod feeds;
 mod frames;
+mod hpack;
+mod http2;
 mod idle;
 mod listening;
-mod received;
+mod request_body;
 mod session;
+mod socket;
 mod standard;
+mod tally;
 mod task;
 mod tls;
 
 use std::{io, net::SocketAddr, pin::pin, sync::Arc, thread, time::Duration};
 
 use axum::Router;
-use hyper_util::{rt::TokioTimer, server::conn::auto::Builder};
 use larkspur_proof::Committee;
 use tokio::{
     net::TcpListener,
@@ -40,11 +43,6 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use self::{
-    calls::Calls,
-    connection::{Endings, Pools},
-    session::{Arrival, Session, Shared},
-};
 pub use self::{
     connection::{Buffered, Connection, Limits, MAX_PARTY_THREADS},
     feeds::Feeds,
@@ -53,15 +51,16 @@ pub use self::{
     task::in_own_task,
     tls::{Tls, TlsError},
 };
+use self::{
+    connection::{Endings, Pools},
+    session::{Arrival, Session, Shared},
+};
 use crate::{MAX_SUBMIT_BYTES, fair_share::Pool};
 
 /// The most connections that a server keeps beyond its limit, in order to refuse them explicitly.
 pub const OVERFLOW_CONNECTIONS: usize = 256;
-/// The transport allocates an HTTP/2 frame's claimed length, so this is a cost of each connection.
+/// The longest HTTP/2 frame, and the longest head of a request as it is encoded.
 const FRAME_BYTES: u32 = 32 << 10;
-const MAX_HEADER_BYTES: u32 = 16 << 10;
-/// Calls that break HTTP/2's rules are garbage. An honest client's late frame can look like one.
-const MAX_BROKEN_CALLS: usize = 32;
 /// New connections on their way to the network threads. Others wait on the listener's thread.
 const WAITING_ARRIVALS: usize = 64;
 /// How long calls in progress may take to finish once the server is told to stop.
@@ -244,23 +243,4 @@ fn paths(router: &Router) -> Vec<String> {
     paths.sort();
     paths.dedup();
     paths
-}
-
-fn http(options: &Options, calls: Calls) -> Builder<Calls> {
-    let mut builder = Builder::new(calls);
-    builder
-        .http1()
-        .timer(TokioTimer::new())
-        .header_read_timeout(options.idle_timeout)
-        .max_buf_size(FRAME_BYTES as usize);
-    builder
-        .http2()
-        .timer(TokioTimer::new())
-        .max_concurrent_streams(options.max_streams)
-        .max_local_error_reset_streams(MAX_BROKEN_CALLS)
-        .max_header_list_size(MAX_HEADER_BYTES)
-        .max_frame_size(FRAME_BYTES)
-        .initial_stream_window_size(options.stream_window_bytes())
-        .initial_connection_window_size(options.window_bytes);
-    builder
 }

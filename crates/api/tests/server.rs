@@ -323,14 +323,6 @@ async fn a_feed_is_charged_for_its_last_message_until_it_has_made_the_next() {
 }
 
 #[tokio::test]
-async fn frames_of_one_byte_are_charged_for_their_places_in_the_transport() {
-    let router = Router::new().fallback(async |_unread: Body| future::pending::<()>().await);
-    let (server, address) = start(router, Options::default()).await;
-    send(&address, stream::repeat(vec![0]).take(2_000));
-    until(|| server.usage().buffered_bytes >= 2_000 * 256).await;
-}
-
-#[tokio::test]
 async fn a_connection_stays_charged_for_the_most_calls_that_it_has_had_at_once() {
     let all_there = Arc::new(tokio::sync::Barrier::new(200));
     let router = Router::new().route("/", get(async move || _ = all_there.wait().await));
@@ -388,27 +380,11 @@ async fn a_connection_is_not_charged_for_ordinary_calls_that_have_ended() {
 }
 
 #[tokio::test]
-async fn a_header_block_that_never_ends_is_charged() {
-    let (server, address) = start(Router::new(), Options::default()).await;
-    let endless_value = call(0, 0, "/", b"\0\x01a\x7f\xff\xff\x7f");
-    let frames = [endless_value, frame(9, 0, 1, &[0; 32_000]).repeat(5)].concat();
-    let _socket = send_frames(&address, &frames).await;
-    until(|| server.usage().buffered_bytes >= 2 * 160_000).await;
-}
-
-#[tokio::test]
 async fn many_short_headers_are_charged_for_their_decoded_size() {
     let (server, address) = start(Router::new(), Options::default()).await;
     let fields = Vec::from_iter((100..500).flat_map(|it| format!("\0\x03{it}\0").into_bytes()));
     let _socket = send_frames(&address, &call(0, END_HEADERS, "/", &fields)).await;
     until(|| server.usage().buffered_bytes >= 400 * 100).await;
-}
-
-#[tokio::test]
-async fn buffers_that_the_table_of_headers_keeps_alive_are_charged() {
-    let indexed_authority = |number| call(number, END_HEADERS | END_STREAM, "/", b"\x41\x01x");
-    let frames = |number| [indexed_authority(number), frame(99, 0, 0, &[0; 32_000])].concat();
-    assert!(charge_after_calls(90, frames, 0).await >= 80 * 32_000);
 }
 
 #[tokio::test]

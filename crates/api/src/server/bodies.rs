@@ -23,8 +23,8 @@ use prost::encoding::{WireType, decode_key, decode_varint};
 use tonic::Status;
 
 use super::{
-    connection::{Buffered, CALL_BYTES, Connection},
-    received::RequestBody,
+    connection::{Buffered, CALL_BYTES, Connection, Held},
+    request_body::RequestBody,
 };
 use crate::{
     Code, Refusal,
@@ -207,7 +207,9 @@ impl HttpBody for Metered {
         let polled = Pin::new(&mut self.body).poll_frame(context);
         polled.map_ok(|frame| {
             frame.map_data(|bytes| {
-                self.last = self.call.connection.hold(bytes);
+                // A short part keeps alive the buffer in which it was made, for which the call pays.
+                let charges = (self.call.connection.buffer(bytes.len()), self.call.clone());
+                self.last = Held::bytes(bytes, charges);
                 self.last.clone()
             })
         })

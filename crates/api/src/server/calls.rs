@@ -3,7 +3,6 @@
 use std::{future::poll_fn, mem, sync::Arc, task::ready};
 
 use futures::{FutureExt, future::BoxFuture};
-use hyper::rt::Executor;
 use parking_lot::Mutex;
 
 use crate::fair_share::time::{QUANTUM, preempt_after};
@@ -16,14 +15,12 @@ impl Calls {
     pub(super) fn take_new(&self) -> Vec<BoxFuture<'static, ()>> {
         mem::take(&mut self.0.lock())
     }
-}
 
-impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Calls {
-    fn execute(&self, call: F) {
+    pub(super) fn start(&self, call: impl Future + Send + 'static) {
         let mut call = Box::pin(call);
         let preemptible = poll_fn(move |context| {
             ready!(preempt_after(QUANTUM, context));
-            call.poll_unpin(context)
+            call.poll_unpin(context).map(drop)
         });
         self.0.lock().push(preemptible.boxed());
     }

@@ -165,7 +165,8 @@ impl Connection {
 
     /// Charges the connection for `bytes` until the last clone or slice of the result is dropped.
     pub fn hold(&self, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(Held { _charge: self.buffer(bytes.len()), bytes })
+        let charge = self.buffer(bytes.len());
+        Held::bytes(bytes, charge)
     }
 
     /// Runs a job that reads the disk or computes for long, off the network threads.
@@ -199,12 +200,20 @@ impl Connection {
     }
 }
 
-struct Held {
+/// Bytes that keep a guard alive.
+pub(super) struct Held<G> {
     bytes: Bytes,
-    _charge: Buffered,
+    _guard: G,
 }
 
-impl AsRef<[u8]> for Held {
+impl<G: Send + 'static> Held<G> {
+    /// `guard` is dropped with the last clone or slice of the result.
+    pub(super) fn bytes(bytes: Bytes, guard: G) -> Bytes {
+        Bytes::from_owner(Self { bytes, _guard: guard })
+    }
+}
+
+impl<G> AsRef<[u8]> for Held<G> {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }

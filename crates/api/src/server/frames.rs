@@ -1,253 +1,195 @@
-//! Reads a connection's HTTP/2 input ahead of the transport, to learn what the transport will keep.
+//! Rewrites a client's HTTP/2 frames (RFC 9113) into the few forms that the library is given.
+//!
+//! | the client sends | the library gets |
+//! |---|---|
+//! | A request's header block, in any frames | One HEADERS frame that uses no dynamic table (`hpack`) |
+//! | A request's trailers, which no handler reads | An empty DATA frame |
+//! | DATA | The same bytes, in frames too short to make its buffer grow |
+//! | RST_STREAM, SETTINGS, PING, GOAWAY, WINDOW_UPDATE | The same frame |
+//! | PRIORITY, or an unknown type | Nothing |
+//! | Anything else, or anything malformed or too long | Nothing more, as the connection ends |
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
-const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+use parking_lot::Mutex;
+
+use super::{FRAME_BYTES, hpack::Table, tally::grown_buffers};
+
+pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 /// A frame starts with a 24-bit length, a type, flags and a stream's number.
-pub(super) const FRAME_HEADER_BYTES: usize = 9;
+const HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
 const PUSH_PROMISE: u8 = 5;
+const PING: u8 = 6;
+const GOAWAY: u8 = 7;
+const WINDOW_UPDATE: u8 = 8;
 const CONTINUATION: u8 = 9;
+const END_STREAM: u8 = 0x01;
 const END_HEADERS: u8 = 0x04;
 const PADDED: u8 = 0x08;
 const PRIORITY: u8 = 0x20;
 const PRIORITY_BYTES: usize = 5;
-/// An unfinished header block is in a growing buffer here, and in another in the transport.
-const BLOCK_COPIES: usize = 4;
-/// The largest buffer into which the transport reads.
-const READ_BUFFER_BYTES: usize = 2 * super::FRAME_BYTES as usize;
-/// HPACK's static table begins with the pseudo-headers, and its dynamic table follows it.
-const STATIC_PSEUDO_HEADERS: usize = 14;
-const STATIC_ENTRIES: usize = 61;
-/// The dynamic table has 4 KiB, and an entry counts at least 32 bytes.
-const MAX_DYNAMIC_ENTRIES: usize = 128;
-/// The first seven bits of a Huffman-coded string that begins with a colon.
-const HUFFMAN_COLON: u8 = 0b101_1100;
+/// With its header, half of the buffer into which the library reads.
+const DATA_PIECE_BYTES: usize = (4 << 10) - HEADER_BYTES;
+/// The library has a table of frames that wait, which never shrinks. It is emptied after this many.
+const FRAMES_PER_TURN: usize = 24;
 
-/// The frames of one connection. HTTP/1 has none.
+/// The stream of each HEADERS and DATA frame that the library was given in this turn.
+pub(super) type Delivered = Arc<Mutex<Vec<u32>>>;
+
+/// Something that no honest client sends.
+#[derive(Debug, thiserror::Error)]
+#[error("the client sent a malformed or oversized HTTP/2 frame")]
+pub(super) struct Garbage;
+
+#[derive(Clone, Copy)]
+struct Header {
+    kind: u8,
+    flags: u8,
+    stream: u32,
+}
+
+/// The frames of one connection, after its preface.
 #[derive(Default)]
 pub(super) struct Frames {
-    /// How much of the preface has matched.
-    preface_bytes: usize,
-    is_http1: bool,
-    header: Vec<u8>,
-    payload_left: usize,
-    /// The header block so far, and where the present frame's payload begins in it.
-    block: Vec<u8>,
-    payload_at: usize,
-    longest_block_bytes: usize,
-    table: HeaderTable,
-    /// Whether the transport's table may differ from this one. The two agree only while each header
-    /// block is one HEADERS frame that can be decoded, and whose stream does not depend on itself.
-    has_lost_track: bool,
+    delivered: Delivered,
+    table: Table,
+    /// The HEADERS frame whose block has not ended, and the block so far.
+    unfinished: Option<(Header, Vec<u8>)>,
+    newest_stream: u32,
+    /// Of the frames that could not be cut.
+    longest_bytes: usize,
 }
 
 impl Frames {
-    /// Takes in more input, and returns how many DATA frames begin in it.
-    pub(super) fn read(&mut self, mut input: &[u8]) -> usize {
-        let preface = take(&mut input, PREFACE.len() - self.preface_bytes);
-        self.is_http1 |= !PREFACE[self.preface_bytes..].starts_with(preface);
-        self.preface_bytes += preface.len();
-        let mut data_frames = 0;
-        while !self.is_http1 && !input.is_empty() {
-            let missing = FRAME_HEADER_BYTES - self.header.len();
-            let header = take(&mut input, missing);
-            self.header.extend_from_slice(header);
-            self.table.bytes_since_pseudo_header += header.len();
-            let [high, middle, low, kind, flags, _, _, _, _] = self.header[..] else { break };
-            if missing > 0 {
-                self.payload_left = u32::from_be_bytes([0, high, middle, low]) as usize;
-                self.payload_at = self.block.len();
-                data_frames += usize::from(kind == DATA);
-                self.has_lost_track |=
-                    kind == PUSH_PROMISE || (kind == HEADERS && flags & END_HEADERS == 0);
-            }
-            let payload = take(&mut input, self.payload_left);
-            self.payload_left -= payload.len();
-            self.table.bytes_since_pseudo_header += payload.len();
-            if kind == HEADERS || kind == CONTINUATION {
-                self.extend_block(kind, flags, payload);
-            }
-            if self.payload_left == 0 {
-                self.header.clear();
-            }
-        }
-        data_frames
+    pub(super) fn delivered(&self) -> Delivered {
+        self.delivered.clone()
     }
 
-    /// The memory that header blocks, past and unfinished, make the transport keep.
+    /// Whether the library has had all the frames that it may have in one turn.
+    pub(super) fn is_turn_full(&self) -> bool {
+        self.delivered.lock().len() >= FRAMES_PER_TURN
+    }
+
+    /// The memory that is kept here, and that long frames have made the library keep.
     pub(super) fn kept_bytes(&self) -> usize {
-        let worst_bytes = MAX_DYNAMIC_ENTRIES * READ_BUFFER_BYTES;
-        let pinned_bytes = if self.has_lost_track { worst_bytes } else { self.table.pinned_bytes };
-        BLOCK_COPIES * self.longest_block_bytes + pinned_bytes
+        let block_bytes = self.unfinished.as_ref().map_or(0, |(_, block)| block.capacity());
+        self.table.allocated_bytes() + block_bytes + grown_buffers(self.longest_bytes)
     }
 
-    fn extend_block(&mut self, kind: u8, flags: u8, payload: &[u8]) {
-        self.block.extend_from_slice(payload);
-        self.longest_block_bytes = self.longest_block_bytes.max(self.block.len());
-        if self.payload_left > 0 {
-            return;
+    /// Rewrites the first frame of `input`, and returns its length. `None` if it is not all there.
+    pub(super) fn rewrite(
+        &mut self,
+        input: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Option<usize>, Garbage> {
+        let Some((&[high, middle, low, kind, flags, stream @ ..], rest)) =
+            input.split_first_chunk::<HEADER_BYTES>()
+        else {
+            return Ok(None);
+        };
+        let length = u32::from_be_bytes([0, high, middle, low]);
+        if length > FRAME_BYTES {
+            return Err(Garbage);
         }
-        if kind == HEADERS {
-            let mut fields = &self.block[self.payload_at..];
-            let padding = take(&mut fields, usize::from(flags & PADDED != 0));
-            let priority =
-                take(&mut fields, if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 });
-            self.has_lost_track |= stream_number(priority) == stream_number(&self.header[5..]);
-            let start = self.block.len() - fields.len();
-            let padding = padding.first().map_or(0, |&bytes| fields.len().min(bytes.into()));
-            self.block.truncate(self.block.len() - padding);
-            self.block.drain(..start);
-        }
-        if flags & END_HEADERS != 0 {
-            let mut fields = &self.block[..];
-            while !fields.is_empty() {
-                if self.table.read_field(&mut fields).is_none() {
-                    self.has_lost_track = true;
-                    break;
-                }
+        let Some(payload) = rest.get(..length as usize) else { return Ok(None) };
+        // The top bit is not part of the number.
+        let header = Header { kind, flags, stream: u32::from_be_bytes(stream) << 1 >> 1 };
+        self.rewrite_whole(header, payload, output).ok_or(Garbage)?;
+        Ok(Some(HEADER_BYTES + payload.len()))
+    }
+
+    fn rewrite_whole(
+        &mut self,
+        header: Header,
+        payload: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Option<()> {
+        let (first, block) = match (header.kind, self.unfinished.take()) {
+            (HEADERS, None) => (header, fields(header.flags, payload)?.to_vec()),
+            (CONTINUATION, Some((first, mut block))) if first.stream == header.stream => {
+                block.extend_from_slice(payload);
+                (block.len() <= FRAME_BYTES as usize).then_some((first, block))?
             }
-            self.block.clear();
+            (CONTINUATION | PUSH_PROMISE, _) | (_, Some(_)) => return None,
+            // Padding counts in flow control, so it must reach the library as it is.
+            (DATA, None) if header.flags & PADDED == 0 => {
+                self.deliver_data(header, payload, output);
+                return Some(());
+            }
+            (DATA | RST_STREAM | SETTINGS | PING | GOAWAY | WINDOW_UPDATE, None) => {
+                self.longest_bytes = self.longest_bytes.max(payload.len());
+                self.deliver(header, payload, output);
+                return Some(());
+            }
+            (_, None) => return Some(()),
+        };
+        if header.flags & END_HEADERS == 0 {
+            self.unfinished = Some((first, block));
+            return Some(());
         }
+        self.deliver_block(first, &block, output)
     }
-}
 
-/// The transport copies other headers into HPACK's dynamic table (RFC 7541), but an entry for a
-/// pseudo-header such as `:path` keeps alive the whole buffer into which it was read.
-#[derive(Default)]
-struct HeaderTable {
-    /// Newest first. For a pseudo-header, the part of its buffer that no older entry pays for.
-    entries: VecDeque<Option<u32>>,
-    pinned_bytes: usize,
-    bytes_since_pseudo_header: usize,
-}
-
-impl HeaderTable {
-    /// `None` if it cannot be decoded.
-    fn read_field(&mut self, fields: &mut &[u8]) -> Option<()> {
-        let (index_bits, is_inserted) = match fields.first()?.leading_zeros() {
-            0 => return integer(fields, 7).map(drop),
-            1 => (6, true),
-            2 => return integer(fields, 5).map(drop),
-            _ => (4, false),
-        };
-        let is_pseudo_header = match integer(fields, index_bits)? {
-            0 => begins_with_colon(fields)?,
-            index @ ..=STATIC_ENTRIES => index <= STATIC_PSEUDO_HEADERS,
-            index => self.entries.get(index - STATIC_ENTRIES - 1)?.is_some(),
-        };
-        let value_bytes = integer(fields, 7)?;
-        take(fields, value_bytes);
-        if is_inserted {
-            self.insert(is_pseudo_header);
+    fn deliver_block(
+        &mut self,
+        first: Header,
+        mut block: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Option<()> {
+        let mut fields = Vec::with_capacity(256);
+        while !block.is_empty() {
+            self.table.rewrite_field(&mut block, &mut fields)?;
+            if fields.len() > FRAME_BYTES as usize {
+                return None;
+            }
+        }
+        let flags = first.flags & END_STREAM;
+        if first.stream > self.newest_stream {
+            self.newest_stream = first.stream;
+            self.longest_bytes = self.longest_bytes.max(fields.len());
+            self.deliver(Header { flags: flags | END_HEADERS, ..first }, &fields, output);
+        } else {
+            self.deliver(Header { kind: DATA, flags, ..first }, &[], output);
         }
         Some(())
     }
 
-    fn insert(&mut self, is_pseudo_header: bool) {
-        if self.entries.len() == MAX_DYNAMIC_ENTRIES {
-            self.pinned_bytes -= self.entries.pop_back().flatten().unwrap_or(0) as usize;
+    /// The pieces are about equally long, because the library limits how many tiny ones it takes.
+    fn deliver_data(&self, header: Header, mut payload: &[u8], output: &mut Vec<u8>) {
+        let pieces = payload.len().div_ceil(DATA_PIECE_BYTES);
+        output.reserve(pieces * HEADER_BYTES + payload.len());
+        for pieces_left in (2..=pieces).rev() {
+            let (piece, rest) = payload.split_at(payload.len() / pieces_left);
+            self.deliver(Header { flags: 0, ..header }, piece, output);
+            payload = rest;
         }
-        let pinned = is_pseudo_header
-            .then(|| std::mem::take(&mut self.bytes_since_pseudo_header).min(READ_BUFFER_BYTES));
-        self.pinned_bytes += pinned.unwrap_or(0);
-        self.entries.push_front(pinned.map(|bytes| bytes as u32));
-    }
-}
-
-/// The top bit is not part of the number.
-fn stream_number(bytes: &[u8]) -> Option<u32> {
-    bytes.first_chunk().map(|&bytes| u32::from_be_bytes(bytes) << 1 >> 1)
-}
-
-/// Takes one of HPACK's strings.
-fn begins_with_colon(input: &mut &[u8]) -> Option<bool> {
-    let is_huffman = input.first()? & 0x80 != 0;
-    let length = integer(input, 7)?;
-    let first = take(input, length).first();
-    Some(first.is_some_and(|&it| if is_huffman { it >> 1 == HUFFMAN_COLON } else { it == b':' }))
-}
-
-/// Takes one of HPACK's integers: a prefix of `bits` bits and, if that is full, a varint to add.
-fn integer(input: &mut &[u8], bits: u32) -> Option<usize> {
-    let full = (1 << bits) - 1;
-    let prefix = usize::from(*input.split_off_first()?) & full;
-    let rest = if prefix == full { prost::encoding::decode_varint(input).ok()? } else { 0 };
-    prefix.checked_add(rest.try_into().ok()?)
-}
-
-fn take<'a>(input: &mut &'a [u8], most: usize) -> &'a [u8] {
-    input.split_off(..most.min(input.len())).unwrap_or_default()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn frame(kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
-        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, 1], payload].concat()
+        self.deliver(header, payload, output);
     }
 
-    /// What is pinned by `headers`, if they follow a DATA frame of 1,000 bytes.
-    fn pinned_bytes(headers: &[u8]) -> usize {
-        // `a: b` and then `:authority: x` are inserted, so they have the indexes 63 and 62.
-        let first = frame(HEADERS, END_HEADERS, b"\x40\x01a\x01b\x41\x01x");
-        let input = [&frame(DATA, 0, &[0; 1_000]), headers].concat();
-        let [whole, in_bytes] = [input.len(), 1].map(|length| {
-            let mut frames = Frames::default();
-            frames.read(&[PREFACE, &first].concat());
-            let before = frames.table.pinned_bytes;
-            assert_eq!(input.chunks(length).map(|it| frames.read(it)).sum::<usize>(), 1);
-            frames.table.pinned_bytes - before
-        });
-        assert_eq!(whole, in_bytes);
-        whole
-    }
-
-    #[test]
-    fn a_header_block_that_the_transport_may_drop_releases_no_charge() {
-        let evictions = b"\x40\x01a\0".repeat(MAX_DYNAMIC_ENTRIES);
-        let whole = frame(HEADERS, END_HEADERS, &evictions);
-        let depending_on = |stream: &[u8]| {
-            frame(HEADERS, END_HEADERS | PRIORITY, &[stream, &[0], &evictions].concat())
-        };
-        for (input, may_be_dropped) in [
-            (whole.clone(), false),
-            (depending_on(&[0, 0, 0, 3]), false),
-            (depending_on(&[0, 0, 0, 1]), true),
-            (depending_on(&[0x80, 0, 0, 1]), true),
-            ([frame(HEADERS, 0, b"\x41\x01x"), whole].concat(), true),
-            (
-                [frame(HEADERS, 0, b"\x40\0\0"), frame(CONTINUATION, END_HEADERS, b"")].concat(),
-                true,
-            ),
-            (frame(PUSH_PROMISE, END_HEADERS, b"\0\0\0\x02\x41\x01x"), true),
-            (frame(HEADERS, END_HEADERS, b"\x7e\x01y"), true),
-        ] {
-            let mut frames = Frames::default();
-            frames.read(&[PREFACE, &input].concat());
-            let worst_bytes = MAX_DYNAMIC_ENTRIES * READ_BUFFER_BYTES;
-            assert_eq!(frames.kept_bytes() >= worst_bytes, may_be_dropped);
+    fn deliver(
+        &self,
+        Header { kind, flags, stream }: Header,
+        payload: &[u8],
+        output: &mut Vec<u8>,
+    ) {
+        if kind == DATA || kind == HEADERS {
+            self.delivered.lock().push(stream);
         }
+        output.reserve(HEADER_BYTES + payload.len());
+        output.extend_from_slice(&(payload.len() as u32).to_be_bytes()[1..]);
+        output.extend([kind, flags]);
+        output.extend(stream.to_be_bytes());
+        output.extend_from_slice(payload);
     }
+}
 
-    #[test]
-    fn only_a_pseudo_header_that_is_inserted_pins_its_buffer_however_it_is_encoded() {
-        let whole = |fields: &[u8]| frame(HEADERS, END_HEADERS, fields);
-        for headers in [
-            whole(b"\x20\x82\x04\x01/\x44\x01/"),
-            whole(b"\x40\x05:path\x01/"),
-            whole(b"\x40\x84\xb9\x58\xd3\x3f\x01/"),
-            whole(b"\x7e\x01y"),
-            frame(HEADERS, END_HEADERS | PADDED | PRIORITY, b"\x02\0\0\0\0\x0f\x44\x01/\0\0"),
-            [frame(HEADERS, PADDED, b"\x01\x44\0"), frame(CONTINUATION, END_HEADERS, b"\x01/")]
-                .concat(),
-        ] {
-            assert!(pinned_bytes(&headers) > 1_000, "{headers:x?}");
-        }
-        for fields in [&b"\x04\x01/"[..], b"\xbe", b"\x7f\x00\x01c", b"\x40\x01c\x03\x44\x01/"] {
-            assert_eq!(pinned_bytes(&whole(fields)), 0, "{fields:x?}");
-        }
-    }
+/// A HEADERS frame's part of its block, without padding and priority.
+fn fields(flags: u8, mut payload: &[u8]) -> Option<&[u8]> {
+    let padding = if flags & PADDED != 0 { *payload.split_off_first()? } else { 0 };
+    let start = if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 };
+    payload.get(start..payload.len().checked_sub(padding.into())?)
 }

@@ -1,7 +1,13 @@
 //! One connection from its acceptance to its end: admission, then each of its requests.
 
 use std::{
-    convert::Infallible, future::poll_fn, io, net::SocketAddr, pin::pin, sync::Arc, task::Poll,
+    convert::Infallible,
+    future::poll_fn,
+    io,
+    net::SocketAddr,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::Poll,
     time::Duration,
 };
 
@@ -13,9 +19,9 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
-use futures::{StreamExt, pending, stream::FuturesUnordered};
-use hyper::{body::Incoming, service::service_fn};
-use hyper_util::rt::TokioIo;
+use futures::{FutureExt, StreamExt, future::BoxFuture, pending, stream::FuturesUnordered};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -23,17 +29,20 @@ use tokio::{
     sync::{OwnedSemaphorePermit, mpsc},
     time::sleep,
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{io::InspectReader, sync::CancellationToken};
 use tonic::Status;
 use tower::ServiceExt;
 
 use super::{
-    Options,
+    FRAME_BYTES, Options,
     bodies::Call,
     calls::Calls,
-    connection::{Connection, Endings, Pools, Share, cancel},
+    connection::{CALL_BYTES, Connection, Endings, Pools, Share, cancel},
+    http2::Http2,
     idle,
-    received::{Received, RequestBody},
+    request_body::RequestBody,
+    socket::Socket,
+    tally::Tally,
 };
 use crate::{
     Code, Refusal,
@@ -69,7 +78,7 @@ pub(super) struct Session {
     admission: Mutex<(Option<Lease>, Option<Connection>)>,
     /// Who pays for its time while it is not admitted.
     address_share: Arc<Share>,
-    received: Arc<Received>,
+    tally: Arc<Tally>,
 }
 
 /// A connection on its way from the listener's thread to the network threads.
@@ -86,8 +95,8 @@ impl Session {
             Some((lease, connection)) => (Some(lease), Some(connection)),
             None => (shared.overflow.lease(party, 1, cancel(&endings.closed)), None),
         };
-        let received = Arc::new(Received::new(shared.options.max_streams as usize));
-        admission.1.iter().for_each(|connection| received.charge_to(connection));
+        let tally = Arc::<Tally>::default();
+        admission.1.iter().for_each(|connection| tally.charge_to(connection));
         Self {
             draining: shared.stopping.child_token(),
             admission: Mutex::new(admission),
@@ -97,7 +106,7 @@ impl Session {
             id,
             address,
             endings,
-            received,
+            tally,
         }
     }
 
@@ -121,6 +130,10 @@ impl Session {
             match &session.shared.options.tls {
                 // Boxed, so that a server without TLS does not pay for its state.
                 Some(tls) => {
+                    let tally = session.tally.clone();
+                    let socket = InspectReader::new(socket, move |input| {
+                        tally.undecrypted_bytes.fetch_add(input.len(), Relaxed);
+                    });
                     Box::pin(async {
                         session.speak_http(tls.acceptor().accept(socket).await?, &calls).await
                     })
@@ -162,9 +175,8 @@ impl Session {
             let polled = poll_fn(|context| {
                 let polled = time.spend(|| transport.as_mut().poll(context));
                 running.extend(calls.take_new());
-                self.received.note_turn(running.len());
                 time.spend(|| while running.poll_next_unpin(context) == Poll::Ready(Some(())) {});
-                if !self.received.settle() {
+                if !self.tally.settle() {
                     self.endings.closed.cancel();
                 }
                 Poll::Ready(polled)
@@ -181,14 +193,33 @@ impl Session {
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         calls: &Calls,
     ) -> io::Result<()> {
-        let session = self.clone();
-        let service = service_fn(move |request: Request<Incoming>| {
-            let request = request.map(|body| session.received.body(body));
-            Box::pin(session.clone().respond(request))
+        let (options, tally) = (&self.shared.options, &self.tally);
+        let mut socket = Socket::new(socket, tally, options.tls.is_some());
+        match self.draining.run_until_cancelled(socket.detect_http2()).await.transpose()? {
+            None => Ok(()),
+            Some(None) => Box::pin(self.speak_http1(socket)).await,
+            Some(Some(delivered)) => {
+                let http2 = Http2 { options, tally, calls, draining: &self.draining, delivered };
+                let serving = http2.serve(socket, |request| self.start_call(request));
+                Box::pin(serving).await.map_err(io::Error::other)
+            }
+        }
+    }
+
+    async fn speak_http1(
+        self: &Arc<Self>,
+        socket: Socket<impl AsyncRead + AsyncWrite + Unpin>,
+    ) -> io::Result<()> {
+        let service = service_fn(|request: Request<Incoming>| {
+            self.tally.unparsed_bytes.store(0, Relaxed);
+            let request = request.map(|body| RequestBody::Http1(body, self.tally.clone()));
+            self.start_call(request).map(Ok::<_, Infallible>)
         });
-        let http = super::http(&self.shared.options, calls.clone());
-        let socket = TokioIo::new(self.received.socket(socket));
-        let mut serving = pin!(http.serve_connection(socket, service));
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new())
+            .header_read_timeout(self.shared.options.idle_timeout)
+            .max_buf_size(FRAME_BYTES as usize);
+        let mut serving = pin!(http.serve_connection(TokioIo::new(socket), service));
         tokio::select! {
             biased;
             () = self.draining.cancelled() => serving.as_mut().graceful_shutdown(),
@@ -197,10 +228,16 @@ impl Session {
         serving.await.map_err(io::Error::other)
     }
 
-    async fn respond(
-        self: Arc<Self>,
-        request: Request<RequestBody>,
-    ) -> Result<Response, Infallible> {
+    /// A call may wait for its first turn, so it is counted from now until it charges for itself.
+    fn start_call(self: &Arc<Self>, request: Request<RequestBody>) -> BoxFuture<'static, Response> {
+        let (session, waiting) = (self.clone(), self.tally.add(CALL_BYTES + head_bytes(&request)));
+        Box::pin(async move {
+            drop(waiting);
+            session.respond(request).await
+        })
+    }
+
+    async fn respond(&self, request: Request<RequestBody>) -> Response {
         // By path, as that and not the content type decides whether `tonic` gets the request.
         let path = request.uri().path();
         let is_grpc = path.starts_with("/larkspur.") || path.starts_with("/grpc.");
@@ -215,8 +252,8 @@ impl Session {
         if is_http1 && self.endings.dismissed.is_cancelled() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        self.received.note_response(head_bytes(response.headers()));
-        Ok(response)
+        self.tally.add_head(response.headers_mut());
+        response
     }
 
     async fn route(
@@ -224,6 +261,7 @@ impl Session {
         request: Request<RequestBody>,
         is_grpc: bool,
     ) -> Result<Response, Refusal> {
+        let head_bytes = head_bytes(&request);
         let (options, (mut head, body)) = (&self.shared.options, request.into_parts());
         let Some(connection) = self.admit(&head.headers) else {
             self.draining.cancel();
@@ -231,7 +269,7 @@ impl Session {
             return Err(Refusal::new(Code::Overloaded, why));
         };
         let max_request_bytes = (options.max_request_bytes)(head.uri.path());
-        let call = Call::new(connection.clone(), head_bytes(&head.headers), max_request_bytes);
+        let call = Call::new(connection.clone(), head_bytes, max_request_bytes);
         let body = match is_grpc {
             true => call.read_messages(body),
             false => call.read_whole(body).await?,
@@ -255,17 +293,19 @@ impl Session {
         let mut admission = self.admission.lock();
         if admission.1.as_ref().is_none_or(|connection| connection.party != party) {
             let (lease, connection) = pools.admit(self.id, self.address, party, &self.endings)?;
-            self.received.charge_to(&connection);
+            self.tally.charge_to(&connection);
             *admission = (Some(lease), Some(connection));
         }
         admission.1.clone()
     }
 }
 
-/// The memory that headers take once they are decoded.
-fn head_bytes(headers: &HeaderMap) -> usize {
+/// The memory that a request's path and headers take once they are decoded.
+fn head_bytes(request: &Request<RequestBody>) -> usize {
+    let (headers, path) = (request.headers(), request.uri().path_and_query());
     let text: usize = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
-    text + headers.capacity().max(headers.len()) * HEADER_SLOT_BYTES
+    let slots = headers.capacity() + 2 * (headers.len() - headers.keys_len());
+    path.map_or(0, |it| it.as_str().len()) + text + slots * HEADER_SLOT_BYTES
 }
 
 /// A gRPC call that fails at once has its status among its headers. `tonic` itself refuses a

@@ -1,0 +1,199 @@
+//! What the HTTP libraries get in place of a client's socket.
+//!
+//! Input waits here, where its size is known, and is handed on a little at a time.
+
+use std::{
+    future::poll_fn,
+    io::{self, IoSlice},
+    mem::MaybeUninit,
+    pin::Pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll, ready},
+};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::{
+    frames::{Delivered, Frames, PREFACE},
+    tally::{Tallied, Tally, grown_buffers},
+};
+use crate::fair_share::time::{QUANTUM, preempt_after};
+
+const READ_BYTES: usize = 32 << 10;
+/// Half of HTTP/1's first buffer, which grows whenever a read fills it.
+const HTTP1_READ_BYTES: usize = 4 << 10;
+/// The most output that TLS keeps while the socket takes none.
+const TLS_OUTPUT_BYTES: usize = 64 << 10;
+
+/// A socket that is not used beyond its connection's turn.
+pub(super) struct Socket<S> {
+    socket: S,
+    tally: Arc<Tally>,
+    input: Queue,
+    /// `None` for HTTP/1.
+    frames: Option<Frames>,
+    /// The rest of the frames that `frames` last made.
+    rewritten: Queue,
+    most_unparsed_bytes: usize,
+    input_charge: Tallied,
+    /// `None` without TLS.
+    output_charge: Option<Tallied>,
+}
+
+/// Bytes that take no memory once they have all been consumed.
+#[derive(Default)]
+struct Queue {
+    bytes: Vec<u8>,
+    consumed: usize,
+}
+
+impl Queue {
+    fn waiting(&self) -> &[u8] {
+        &self.bytes[self.consumed..]
+    }
+
+    fn append(&mut self, bytes: &[u8]) {
+        self.bytes.drain(..self.consumed);
+        self.bytes.extend_from_slice(bytes);
+        self.consumed = 0;
+    }
+
+    fn consume(&mut self, length: usize) {
+        self.consumed += length;
+        if self.waiting().is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    fn move_to(&mut self, buffer: &mut ReadBuf<'_>, most_bytes: usize) -> usize {
+        let length = self.waiting().len().min(buffer.remaining()).min(most_bytes);
+        buffer.put_slice(&self.waiting()[..length]);
+        self.consume(length);
+        length
+    }
+}
+
+impl<S: AsyncRead + Unpin> Socket<S> {
+    pub(super) fn new(socket: S, tally: &Arc<Tally>, is_tls: bool) -> Self {
+        Self {
+            socket,
+            tally: tally.clone(),
+            input: Queue::default(),
+            frames: None,
+            rewritten: Queue::default(),
+            most_unparsed_bytes: 0,
+            input_charge: tally.add(0),
+            output_charge: is_tls.then(|| tally.add(0)),
+        }
+    }
+
+    /// Reads until the protocol is known. `None` means HTTP/1.
+    pub(super) async fn detect_http2(&mut self) -> io::Result<Option<Delivered>> {
+        while !self.input.waiting().starts_with(PREFACE) {
+            if !PREFACE.starts_with(self.input.waiting())
+                || !poll_fn(|context| self.poll_more(context)).await?
+            {
+                return Ok(None);
+            }
+        }
+        self.input.consume(PREFACE.len());
+        self.rewritten.append(PREFACE);
+        Ok(Some(self.frames.insert(Frames::default()).delivered()))
+    }
+
+    /// Adds to `input`. False at the end of the socket.
+    fn poll_more(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
+        let mut space = [MaybeUninit::uninit(); READ_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut space);
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        self.tally.undecrypted_bytes.store(0, Relaxed);
+        self.input.append(buffer.filled());
+        Poll::Ready(Ok(!buffer.filled().is_empty()))
+    }
+
+    fn poll_input(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        while self.rewritten.waiting().is_empty() {
+            ready!(preempt_after(QUANTUM, context));
+            match &mut self.frames {
+                Some(frames) if frames.is_turn_full() => {
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+                Some(frames) => {
+                    let rewritten = frames.rewrite(self.input.waiting(), &mut self.rewritten.bytes);
+                    if let Some(length) = rewritten.map_err(io::Error::other)? {
+                        self.input.consume(length);
+                        continue;
+                    }
+                }
+                None if self.input.waiting().is_empty() => {}
+                None => {
+                    let length = self.input.move_to(buffer, HTTP1_READ_BYTES);
+                    let unparsed = self.tally.unparsed_bytes.fetch_add(length, Relaxed) + length;
+                    self.most_unparsed_bytes = self.most_unparsed_bytes.max(unparsed);
+                    return Poll::Ready(Ok(()));
+                }
+            }
+            if !ready!(self.poll_more(context))? {
+                break;
+            }
+        }
+        self.rewritten.move_to(buffer, usize::MAX);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let polled = self.poll_input(context, buffer);
+        let bytes = self.input.bytes.capacity()
+            + self.rewritten.bytes.capacity()
+            + self.frames.as_ref().map_or(0, Frames::kept_bytes)
+            + grown_buffers(self.most_unparsed_bytes);
+        self.input_charge.resize(bytes);
+        polled
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    /// The transport reads first, so writing has a second quantum, which reading cannot take.
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        ready!(preempt_after(2 * QUANTUM, context));
+        self.output_charge.iter_mut().for_each(|it| it.resize(TLS_OUTPUT_BYTES));
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.socket).poll_flush(context))?;
+        self.output_charge.iter_mut().for_each(|it| it.resize(0));
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
