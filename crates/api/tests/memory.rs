@@ -192,16 +192,19 @@ async fn long_frames_of_any_type_leave_no_uncharged_buffer() {
     for (kind, stream) in [(UNKNOWN, 0), (DATA, 1), (SETTINGS, 0)] {
         let mut scale = Scale::http2().await;
         scale.send(call(0, END_HEADERS, "/grpc.Read", &[])).await;
-        // As DATA, each is one message. The buffer doubles when a frame begins near its start.
-        for length in [8_100u32, 16_200, 32_700, 32_760, 32_766] {
-            let payload = |length: u32| match kind {
-                DATA => {
-                    [&[0][..], &(length - 5).to_be_bytes(), &vec![7; length as usize - 5]].concat()
-                }
-                _ => vec![0; length as usize],
-            };
-            let frames = [96, length, length].map(|it| frame(kind, 0, stream, &payload(it)));
-            scale.send(frames.into_iter().flatten().collect()).await;
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        let mut next = || {
+            // As SETTINGS its length is a multiple of 6, and as DATA it is one message.
+            let length = 6 * random.random_range(1..5_460u32);
+            let mut payload = vec![0; length as usize];
+            if kind == DATA {
+                payload[1..5].copy_from_slice(&(length - 5).to_be_bytes());
+            }
+            frame(kind, 0, stream, &payload)
+        };
+        for _ in 0..50 {
+            let frames = (0..6).flat_map(|_| next()).collect();
+            scale.send(frames).await;
         }
         scale.close().await;
     }
@@ -259,7 +262,7 @@ async fn calls_that_are_cancelled_while_they_wait_for_the_window_are_charged() {
 async fn calls_that_are_cancelled_are_not_charged_afterwards() {
     let mut scale = Scale::http2().await;
     for first in (0..2_000).step_by(4) {
-        let calls = (first..first + 4).flat_map(|it| call(it, END_HEADERS, "/grpc.Read", &[]));
+        let calls = (first..first + 4).flat_map(|it| call(it, END_HEADERS, "/grpc.Unread", &[]));
         scale.send(calls.collect()).await;
         scale.send((first..first + 4).flat_map(cancel).collect()).await;
     }
