@@ -7,6 +7,7 @@ pub mod fair_share;
 pub mod json;
 pub mod member_token;
 mod refusal;
+#[cfg(feature = "server")]
 pub mod server;
 pub mod socket;
 pub mod token;

@@ -15,8 +15,10 @@ use parking_lot::Mutex;
 
 use super::tally::{Tallied, Tally};
 
-/// Short frames are joined up to this length.
-const CHUNK_BYTES: usize = 16 << 10;
+/// Frames are joined up to this length.
+const CHUNK_BYTES: usize = 32 << 10;
+/// A frame this long is probably part of a long message, so room is made for a whole chunk.
+const LONG_FRAME_BYTES: usize = 3 << 10;
 
 pub(super) enum RequestBody {
     Http1(Incoming, Arc<Tally>),
@@ -82,17 +84,13 @@ impl Inbox {
     }
 
     fn append(&mut self, data: &[u8]) {
-        match self.chunks.back_mut() {
-            Some(last) if last.len() + data.len() <= CHUNK_BYTES => {
-                self.waiting_bytes -= last.capacity();
-                last.extend_from_slice(data);
-                self.waiting_bytes += last.capacity();
-            }
-            _ => {
-                self.chunks.push_back(data.to_vec());
-                self.waiting_bytes += data.len();
-            }
-        }
+        let last = self.chunks.pop_back_if(|last| last.len() + data.len() <= CHUNK_BYTES);
+        self.waiting_bytes -= last.as_ref().map_or(0, Vec::capacity);
+        let capacity = if data.len() < LONG_FRAME_BYTES { 0 } else { CHUNK_BYTES };
+        let mut chunk = last.unwrap_or_else(|| Vec::with_capacity(capacity));
+        chunk.extend_from_slice(data);
+        self.waiting_bytes += chunk.capacity();
+        self.chunks.push_back(chunk);
     }
 
     fn poll_chunk(&mut self, context: &Context<'_>) -> Poll<Result<Option<Bytes>, h2::Error>> {

@@ -12,6 +12,7 @@ use std::{
 };
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_util::io::poll_read_buf;
 
 use super::{
     frames::{Delivered, Frames, PREFACE},
@@ -19,7 +20,10 @@ use super::{
 };
 use crate::fair_share::time::{QUANTUM, preempt_after};
 
+/// Input is first read onto the stack, so that a connection which sends little takes little.
 const READ_BYTES: usize = 32 << 10;
+/// The buffer of a connection that sends more than that at once.
+const BULK_READ_BYTES: usize = 128 << 10;
 /// Half of HTTP/1's first buffer, which grows whenever a read fills it.
 const HTTP1_READ_BYTES: usize = 4 << 10;
 /// The most output that TLS keeps while the socket takes none.
@@ -52,10 +56,11 @@ impl Queue {
         &self.bytes[self.consumed..]
     }
 
-    fn append(&mut self, bytes: &[u8]) {
+    /// The waiting bytes, to append to.
+    fn compacted(&mut self) -> &mut Vec<u8> {
         self.bytes.drain(..self.consumed);
-        self.bytes.extend_from_slice(bytes);
         self.consumed = 0;
+        &mut self.bytes
     }
 
     fn consume(&mut self, length: usize) {
@@ -97,18 +102,25 @@ impl<S: AsyncRead + Unpin> Socket<S> {
             }
         }
         self.input.consume(PREFACE.len());
-        self.rewritten.append(PREFACE);
+        self.rewritten.bytes = PREFACE.to_vec();
         Ok(Some(self.frames.insert(Frames::default()).delivered()))
     }
 
     /// Adds to `input`. False at the end of the socket.
     fn poll_more(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
-        let mut space = [MaybeUninit::uninit(); READ_BYTES];
-        let mut buffer = ReadBuf::uninit(&mut space);
-        ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        let (socket, input) = (Pin::new(&mut self.socket), self.input.compacted());
+        let before = input.len();
+        if input.capacity() < READ_BYTES {
+            let mut space = [MaybeUninit::uninit(); READ_BYTES];
+            let mut buffer = ReadBuf::uninit(&mut space);
+            ready!(socket.poll_read(context, &mut buffer))?;
+            input.extend_from_slice(buffer.filled());
+        } else {
+            input.reserve_exact(BULK_READ_BYTES - before);
+            ready!(poll_read_buf(socket, context, input))?;
+        }
         self.tally.undecrypted_bytes.store(0, Relaxed);
-        self.input.append(buffer.filled());
-        Poll::Ready(Ok(!buffer.filled().is_empty()))
+        Poll::Ready(Ok(input.len() > before))
     }
 
     fn poll_input(
