@@ -139,7 +139,7 @@ impl Call {
     fn append(&self, buffer: &mut Vec<u8>, bytes: &[u8], max_length: usize, other_bytes: usize) {
         let length = buffer.len() + bytes.len();
         if length > buffer.capacity() {
-            let capacity = (2 * buffer.len()).min(max_length).max(length);
+            let capacity = length.next_power_of_two().min(max_length).max(length);
             self.charge.lock().resize(CALL_BYTES + other_bytes + capacity);
             buffer.reserve_exact(capacity - buffer.len());
         }

@@ -17,7 +17,7 @@ use super::{FRAME_BYTES, hpack::Table, tally::grown_buffers};
 
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 /// A frame starts with a 24-bit length, a type, flags and a stream's number.
-const HEADER_BYTES: usize = 9;
+pub(super) const HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
@@ -86,20 +86,16 @@ impl Frames {
         input: &[u8],
         output: &mut Vec<u8>,
     ) -> Result<Option<usize>, Garbage> {
-        let Some((&[high, middle, low, kind, flags, stream @ ..], rest)) =
-            input.split_first_chunk::<HEADER_BYTES>()
-        else {
-            return Ok(None);
-        };
-        let length = u32::from_be_bytes([0, high, middle, low]);
-        if length > FRAME_BYTES {
+        let Some(length) = length(input) else { return Ok(None) };
+        if length > HEADER_BYTES + FRAME_BYTES as usize {
             return Err(Garbage);
         }
-        let Some(payload) = rest.get(..length as usize) else { return Ok(None) };
+        let frame = input.get(..length).and_then(<[u8]>::split_first_chunk::<HEADER_BYTES>);
+        let Some((&[_, _, _, kind, flags, stream @ ..], payload)) = frame else { return Ok(None) };
         // The top bit is not part of the number.
         let header = Header { kind, flags, stream: u32::from_be_bytes(stream) << 1 >> 1 };
         self.rewrite_whole(header, payload, output).ok_or(Garbage)?;
-        Ok(Some(HEADER_BYTES + payload.len()))
+        Ok(Some(length))
     }
 
     fn rewrite_whole(
@@ -185,6 +181,12 @@ impl Frames {
         output.extend(stream.to_be_bytes());
         output.extend_from_slice(payload);
     }
+}
+
+/// The length of the frame with which `input` begins, header included.
+pub(super) fn length(input: &[u8]) -> Option<usize> {
+    let &[high, middle, low] = input.first_chunk()?;
+    Some(HEADER_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize)
 }
 
 /// A HEADERS frame's part of its block, without padding and priority.

@@ -15,15 +15,15 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::io::poll_read_buf;
 
 use super::{
-    frames::{Delivered, Frames, PREFACE},
+    frames::{self, Delivered, Frames, HEADER_BYTES, PREFACE},
     tally::{Tallied, Tally, grown_buffers},
 };
 use crate::fair_share::time::{QUANTUM, preempt_after};
 
 /// Input is first read onto the stack, so that a connection which sends little takes little.
 const READ_BYTES: usize = 32 << 10;
-/// The buffer of a connection that sends more than that at once.
-const BULK_READ_BYTES: usize = 128 << 10;
+/// A longer frame is read straight into its buffer.
+const SHORT_FRAME_BYTES: usize = 4 << 10;
 /// Half of HTTP/1's first buffer, which grows whenever a read fills it.
 const HTTP1_READ_BYTES: usize = 4 << 10;
 /// The most output that TLS keeps while the socket takes none.
@@ -110,13 +110,16 @@ impl<S: AsyncRead + Unpin> Socket<S> {
     fn poll_more(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
         let (socket, input) = (Pin::new(&mut self.socket), self.input.compacted());
         let before = input.len();
-        if input.capacity() < READ_BYTES {
+        let frame_bytes = self.frames.as_ref().and_then(|_| frames::length(input)).unwrap_or(0);
+        if frame_bytes <= SHORT_FRAME_BYTES {
             let mut space = [MaybeUninit::uninit(); READ_BYTES];
             let mut buffer = ReadBuf::uninit(&mut space);
             ready!(socket.poll_read(context, &mut buffer))?;
+            input.reserve_exact(buffer.filled().len());
             input.extend_from_slice(buffer.filled());
         } else {
-            input.reserve_exact(BULK_READ_BYTES - before);
+            // With the next header, so that a run of long frames is never moved.
+            input.reserve_exact(frame_bytes + HEADER_BYTES - before);
             ready!(poll_read_buf(socket, context, input))?;
         }
         self.tally.undecrypted_bytes.store(0, Relaxed);
