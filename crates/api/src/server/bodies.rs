@@ -36,6 +36,9 @@ use crate::{
 const PREFIX_BYTES: usize = 5;
 /// A field takes two bytes to send, and about this many to decode and keep in a growing list.
 const FIELD_BYTES: usize = 64;
+/// Up to this size a buffer is always a power of two. The allocator has separate pages for each size
+/// of short buffer, so a client that could choose the size could leave many pages almost empty.
+const ROUNDED_BYTES: usize = 128 << 10;
 
 /// The memory of one call, which stays charged until its request and its response have both ended.
 #[derive(Clone)]
@@ -139,7 +142,8 @@ impl Call {
     fn append(&self, buffer: &mut Vec<u8>, bytes: &[u8], max_length: usize, other_bytes: usize) {
         let length = buffer.len() + bytes.len();
         if length > buffer.capacity() {
-            let capacity = length.next_power_of_two().min(max_length).max(length);
+            let capacity =
+                length.next_power_of_two().min(max_length.max(ROUNDED_BYTES)).max(length);
             self.charge.lock().resize(CALL_BYTES + other_bytes + capacity);
             buffer.reserve_exact(capacity - buffer.len());
         }
