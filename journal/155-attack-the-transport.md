@@ -75,9 +75,9 @@ Copying a library's state remains fragile. It would be better for the transport 
 
 ## What is left
 
-**A fifth attack broke the limit on memory again, and this is not fixed.** Pseudo-headers in Huffman code pin the decoder's scratch buffers, which are larger than what we charge.
+**A fifth attack broke the limit on memory again.** Pseudo-headers in Huffman code pin the decoder's scratch buffers, which were larger than what we charged.
 And frames of an unknown type grow the read buffer, to about 230 KiB for each connection, with no charge. With 1,000 connections that did both, the ledger reached 2,235 MiB.
-Estimating a library's memory from outside has now failed three times in a row, so it should be replaced. Each connection is one task, so a counting allocator could charge what that task really allocates.
+Estimating a library's memory from outside had failed three times in a row, so [journal 165](165-leave-the-http2-library-nothing-to-keep.md) replaced it, and those attacks no longer work.
 
 An address that sends 1.5 kB on each connection before it hangs up, 13,000 times a second, still made new connections wait 315 ms. Connecting and hanging up at an admin port
 made a new connection's `/livez` wait 228 ms. The kernel has one queue for a port, and only a firewall can divide that among addresses.

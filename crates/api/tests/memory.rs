@@ -27,7 +27,7 @@ static ALLOCATOR: Cap<System> = Cap::new(System, usize::MAX);
 /// The allocator counts the whole process.
 static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
 
-/// What the threat model says that a connection can take without charge.
+/// What a connection can take without charge. The threat model rounds it up.
 const UNCHARGED_BYTES: usize = 96 << 10;
 
 const DATA: u8 = 0;
