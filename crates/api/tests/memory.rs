@@ -30,6 +30,7 @@ static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
 /// What a connection can take without charge. The threat model rounds it up.
 const UNCHARGED_BYTES: usize = 96 << 10;
 
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
@@ -77,6 +78,7 @@ fn router() -> Router {
         .route("/long", get(async || vec![0; 70_000]))
         .route("/echo", get(async |headers: HeaderMap| headers))
         .route("/drip", get(drip))
+        .route("/grpc.Dropped", any(future::pending::<()>))
         .route("/grpc.Read", any(drain))
         .route("/grpc.Unread", any(async |_unread: Body| future::pending::<()>().await))
 }
@@ -107,7 +109,7 @@ impl Scale {
 
     async fn http2() -> Self {
         let mut scale = Self::http1().await;
-        let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+        let preface = PREFACE.to_vec();
         scale
             .send([preface, frame(SETTINGS, 0, 0, &[]), frame(SETTINGS, 1, 0, &[])].concat())
             .await;
@@ -185,6 +187,20 @@ async fn pseudo_headers_in_huffmans_code_keep_no_buffer_alive() {
         let short = frame(HEADERS, WHOLE, 2 * number + 1, indexed);
         scale.send([short, call(number + 1, WHOLE, "/", &long)].concat()).await;
     }
+}
+
+/// A read buffer doubles when a frame that begins near its start does not fit in the rest.
+#[tokio::test]
+async fn unknown_frames_do_not_make_a_buffer_grow() {
+    let mut scale = Scale::http1().await;
+    let mut input = [PREFACE, &frame(SETTINGS, 0, 0, &[])].concat();
+    let mut lengths = vec![8_192 - 9];
+    for size in [8_192, 16_384, 32_768] {
+        lengths.extend([100, size - 50, size - 70]);
+    }
+    lengths.extend([32_761, 32_777, 30_000, 30_000]);
+    input.extend(lengths.into_iter().flat_map(|it| frame(UNKNOWN, 0, 0, &vec![0; it - 9])));
+    scale.send(input).await;
 }
 
 #[tokio::test]
@@ -275,8 +291,7 @@ async fn input_that_was_never_read_does_not_use_up_the_window() {
     let mut scale = Scale::http2().await;
     for number in 0..100 {
         let data = frame(DATA, 0, 2 * number + 1, &[0; 30_000]);
-        scale.send([call(number, END_HEADERS, "/grpc.Unread", &[]), data].concat()).await;
-        scale.send(cancel(number)).await;
+        scale.send([call(number, END_HEADERS, "/grpc.Dropped", &[]), data].concat()).await;
     }
 }
 
