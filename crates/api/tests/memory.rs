@@ -359,6 +359,11 @@ async fn random_frames_leave_no_more_than_a_constant_uncharged() {
         println!("seed {seed}");
         while calls < 100 && scale.try_send(random_frames(&mut random, &mut calls)).await {
             steps += 1;
+            // An open call is charged generously, which could hide what the connection keeps.
+            if steps % 20 == 0 {
+                scale.try_send((calls.saturating_sub(20)..calls).flat_map(cancel).collect()).await;
+                scale.try_send(Vec::new()).await;
+            }
         }
         scale.close().await;
     }
