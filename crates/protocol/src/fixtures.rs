@@ -67,8 +67,8 @@ impl Member {
             voter: Voter::new(&committee, View(1)),
             proposer: Proposer::default(),
             pacemaker: Pacemaker::new(committee.clone(), me, tuning, (View(1), 0)),
-            mempool: Mempool::new(&committee, me, 0),
-            fetcher: Fetcher::new(SIZE),
+            mempool: Mempool::new(&committee, 0),
+            fetcher: Fetcher::new(&committee, me),
             cx: Context {
                 clock: Clock::new(Now::default()),
                 rng: ChaCha20Rng::from_seed([0; 32]),
@@ -108,8 +108,8 @@ impl Member {
             Block { view, parent, views_ended, log_time_ms, round, bundles, recovery_nonces };
         let id = block.id();
         voter.accept(cx, safety, fetcher, Arc::new(block));
-        let Some(path) = fetcher.link(cx, safety, id) else { return false };
-        fetcher.gather(cx, safety, mempool, (id, 0));
+        let Some(path) = fetcher.link(safety, id) else { return false };
+        fetcher.gather(cx, safety, mempool, id);
         voter.vote(cx, safety, pacemaker, &path, unix_ms);
         safety.signer().voted().block == id
     }

@@ -211,7 +211,7 @@ fn parent_to_extend(
         None if high.view < view && signer.voted().view < view => high.block,
         _ => return None,
     };
-    fetcher.link(cx, safety, parent)?;
+    fetcher.link(safety, parent)?;
     let state = safety.tree().state(&parent)?;
     (state.ballot.view < view || !state.ballot.is_last()).then(|| state.clone())
 }

@@ -94,7 +94,7 @@ impl Replica {
         let rng = ChaCha20Rng::from_rng(&mut cx.rng);
         let safety = Safety::new(SafetySetup { committee, me, keys, verify, ids, recovered, rng })?;
         Ok(Self {
-            mempool: Mempool::new(&cx.committee, me, cx.rng.next_u64()),
+            mempool: Mempool::new(&cx.committee, cx.rng.next_u64()),
             proposer: Proposer::default(),
             voter: Voter::new(&cx.committee, safety.view()),
             pacemaker: Pacemaker::new(
@@ -105,7 +105,7 @@ impl Replica {
             ),
             checker: Checker::default(),
             certification: Certification::default(),
-            fetcher: Fetcher::new(cx.committee.size()),
+            fetcher: Fetcher::new(&cx.committee, me),
             joining: Joining::new(&mut cx),
             time: Timekeeper::new(&cx.committee),
             announced: Rank::default(),
@@ -166,7 +166,7 @@ impl Replica {
         self.watch_peers();
         self.certification.certify(&mut self.cx, &mut self.safety)?;
         self.catch_up()?;
-        self.forget_dropped_blocks();
+        self.checker.forget_dropped_blocks(self.safety.tree());
         if is_caught_up(&self.safety) {
             self.commit()?;
             // A block that is sequenced can get no vote, and its leader may still need this one.
@@ -184,7 +184,8 @@ impl Replica {
             self.mempool.acknowledge(&self.cx, &self.safety, self.pacemaker.deadline_ms() / 2);
             self.propose();
             self.vote();
-            self.fetcher.end_step(&mut self.cx, &self.safety, self.voter.leader());
+            let timing = (self.voter.leader(), self.pacemaker.measured_ms());
+            self.fetcher.end_step(&mut self.cx, &self.safety, timing);
         }
         self.judge_leader();
         self.certification.repeat_shares(&self.cx, &mut self.safety);
@@ -226,7 +227,7 @@ impl Replica {
             throttled: cx.buckets.throttled(),
             servable: cx.buckets.servable(),
             lane: self.mempool.lane_load(),
-            lane_share: window.own_share(),
+            lane_share: window.share(cx.me),
             window: window.size(),
             queue_ms: window.queue_ms(),
             qc_height: safety.signer().high_qc().ballot.block.height,
@@ -263,6 +264,7 @@ impl Replica {
     fn route(&mut self, from: MemberId, message: Message) -> Result<(), Misbehaviour> {
         let Self { cx, safety, mempool, fetcher, joining, time, .. } = self;
         let now_ms = cx.clock.now_ms;
+        fetcher.on_answer(cx, from, &message);
         match message {
             Message::Bundle(bundle) => {
                 fetcher.on_direct_bundle(from);
@@ -425,7 +427,7 @@ impl Replica {
             self.voter.enter_view(&self.cx.committee, view);
             self.proposer.enter_view(view);
             self.pacemaker.enter_view(view, self.cx.clock.now_ms);
-            self.forget_dropped_blocks();
+            self.checker.forget_dropped_blocks(self.safety.tree());
         }
         if advance == Advance::Qc {
             self.voter.accept_early(&self.cx, &mut self.safety, &self.fetcher);
@@ -492,7 +494,7 @@ impl Replica {
     }
 
     fn commit(&mut self) -> Result<(), Halt> {
-        self.safety.commit(|block| self.fetcher.on_missing(&self.cx.clock, block))?;
+        self.safety.commit(|block| self.fetcher.on_missing(block))?;
         let mut complete = Vec::from(self.safety.committed().clone());
         complete.retain(|&id| self.prepare(id));
         self.checker.step_in(&mut self.cx, &self.safety, &complete);
@@ -530,7 +532,7 @@ impl Replica {
         let mut seen = Vec::new();
         for tip in self.voter.tips(&self.safety) {
             if !seen.contains(&tip)
-                && let Some(path) = self.fetcher.link(&self.cx, &mut self.safety, tip)
+                && let Some(path) = self.fetcher.link(&mut self.safety, tip)
             {
                 path.iter().for_each(|&id| _ = self.prepare(id));
                 let unix_ms = self.time.agreed_ms(&self.cx);
@@ -542,9 +544,7 @@ impl Replica {
 
     /// Gathers a linked block's contents, and once they are complete begins to check them.
     fn prepare(&mut self, id: BlockId) -> bool {
-        let wanted = (id, self.pacemaker.measured_ms());
-        let is_complete =
-            self.fetcher.gather(&mut self.cx, &mut self.safety, &self.mempool, wanted);
+        let is_complete = self.fetcher.gather(&self.cx, &mut self.safety, &self.mempool, id);
         if is_complete {
             self.checker.begin(&mut self.cx, &mut self.safety, id, self.mempool.window().is_busy());
         }
@@ -603,10 +603,5 @@ impl Replica {
             *announced = committed;
             cx.outbox.send(Recipient::All, NonVoting::Committed(committed));
         }
-    }
-
-    fn forget_dropped_blocks(&mut self) {
-        self.checker.forget_dropped_blocks(self.safety.tree());
-        self.fetcher.forget_dropped_blocks(self.safety.tree());
     }
 }

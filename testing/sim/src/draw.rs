@@ -19,8 +19,11 @@ impl Scenario {
     /// These seeds damage the logs of any number of members, on top of the other faults.
     pub const DAMAGE_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
 
-    /// These seeds limit every member's bandwidth, silence single links, and draw from all attacks.
+    /// These seeds limit every member's bandwidth, silence single links, and draw from more attacks.
     pub const BANDWIDTH_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
+
+    /// Those of them that draw from all attacks, so that adding an attack changes no other seed.
+    pub const ALL_ATTACKS_SEEDS: Range<u64> = 2_500_000_000..3_000_000_000;
 
     /// The scenario of a seed, with at most f members faulty at a time. Terms last a second or
     /// less, except in every eleventh seed, which has the default.
@@ -92,7 +95,9 @@ impl Scenario {
     fn draw_bandwidth(&mut self, rng: &mut Rng) {
         self.bandwidth_mbit = Some(rng.one_of(&[300, 1_000, 10_000]));
         if !self.byzantine.is_empty() {
-            let later = &Attack::ALL[Attack::ORDINARY.len()..];
+            let has_all = Self::ALL_ATTACKS_SEEDS.contains(&self.seed);
+            let end = if has_all { Attack::ALL.len() } else { Attack::FalseDemand as usize };
+            let later = &Attack::ALL[Attack::ORDINARY.len()..end];
             self.attacks.extend((0..rng.within(1..=2)).map(|_| rng.one_of(later)));
         }
         if rng.percent(30) {

@@ -111,6 +111,12 @@ fn overfull_blocks_cost_only_their_leaders_views() {
 }
 
 #[test]
+fn large_bundles_that_half_of_the_members_lack_do_not_choke_slow_links() {
+    let scenario = attacked(13, 10, &[Halves, Abstain, FalseComplaints]);
+    assert_within(withstand(&limited(300, scenario)), (500, 1_500));
+}
+
+#[test]
 fn scarce_bundles_cost_no_honest_leader_its_view() {
     for scarcity in [Scarce, JustInTimeAnswers, SelectiveAcknowledgements] {
         let attacks = [scarcity, FalseAcknowledgements, Abstain, FalseComplaints];
@@ -261,4 +267,27 @@ fn a_leader_whose_clock_is_behind_absorbs_a_round_in_time() {
 fn links_that_are_offered_more_than_they_can_carry_stay_full() {
     let carried = carried_percent(150);
     assert!(carried >= 80, "{carried}%");
+}
+
+#[test]
+fn bundles_that_cannot_be_acknowledged_do_not_slow_a_busy_lane() {
+    let confirmed = |attacks| {
+        let mut calm = attacked(13, 6, attacks);
+        (calm.traffic.gap_ms, calm.signature_us, calm.delays_ms) = (100, 0, vec![vec![35]]);
+        let members = calm.honest().iter().take(1).collect();
+        let flood = Flood { at_ms: 3_000, for_ms: 2_500, members, per_ms: 150, payload_bytes: 300 };
+        let mut answers = play(&Scenario { floods: vec![flood], ..calm }).flood_answers;
+        answers.retain(|it| it.confirmed_ms.is_some());
+        assert_within(latency_ms(&answers, members, 3_000..5_500), P3_MS);
+        answers.len()
+    };
+    let attacks = [InstantHandover, FalseComplaints, FalseDemand];
+    let (without, with) = (confirmed(&attacks[..2]), confirmed(&attacks));
+    assert!(with >= without * 97 / 100, "{with} against {without}");
+}
+
+#[test]
+fn false_holders_of_bundles_that_the_leader_finds_available_cost_it_no_view() {
+    let attacks = [LeaderServes, Abstain, FalseComplaints];
+    assert_within(withstand(&limited(1_000, attacked(19, 8, &attacks))), P3_MS);
 }

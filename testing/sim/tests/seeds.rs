@@ -12,6 +12,14 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_every_attack_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let seeds = Scenario::ALL_ATTACKS_SEEDS.start..Scenario::ALL_ATTACKS_SEEDS.start + 50;
+    let summary = Campaign { seeds, threads, max_failures: 1, options: Options::default() }.run();
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn the_first_seeds_with_limited_bandwidth_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let seeds = Scenario::BANDWIDTH_SEEDS.start..Scenario::BANDWIDTH_SEEDS.start + 150;

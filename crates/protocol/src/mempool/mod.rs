@@ -56,11 +56,11 @@ pub struct Mempool {
 
 /// Reading the state.
 impl Mempool {
-    pub fn new(committee: &Committee, me: MemberId, random: u64) -> Self {
+    pub fn new(committee: &Committee, random: u64) -> Self {
         Self {
             lane: Lane::new(Load::lane_limit(committee), random),
             pool: Pool::new(committee),
-            window: Window::new(me, committee.size()),
+            window: Window::new(committee.size()),
             queueing: Queueing::new(committee),
             inboxes: BTreeMap::new(),
             bundle_seen_ms: None,
@@ -269,11 +269,11 @@ impl Mempool {
         let now_ms = cx.clock.now_ms;
         self.queueing.on_reported(cx.me, queue_ms, now_ms);
         let working = cx.committee.ids().filter(|&member| cx.is_working(member)).collect();
-        let costs = Vec::from_iter(self.pool.lanes.iter().map(PooledLane::costs));
+        let unsequenced = self.pool.lanes.iter().map(PooledLane::acknowledged_cost).sum();
         self.window.on_certified(safety.log().certified_height());
         self.window.step(
             now_ms,
-            &costs,
+            unsequenced,
             (self.queueing.of_quorum_ms(working, now_ms), round_trip_ms),
         );
     }

@@ -48,10 +48,8 @@ impl PooledLane {
         oldest.and_then(|name| self.arrived_ms(name)).is_some_and(|at_ms| at_ms <= then_ms)
     }
 
-    /// The cost of what is acknowledged, and of all that its member has sent.
-    pub fn costs(&self) -> (u64, u64) {
-        let acknowledged = self.acknowledged.load();
-        (cost(acknowledged), cost(acknowledged + self.waiting.load()))
+    pub fn acknowledged_cost(&self) -> u64 {
+        cost(self.acknowledged.load())
     }
 
     /// A lane that forged a signature is not acknowledged for a while.

@@ -2,7 +2,8 @@
 //!
 //! One *window* bounds the uncertified load of all lanes together. Every member sees every bundle
 //! and every certificate, so each works out the window for itself and keeps its own lane to a
-//! max-min fair share of it. All amounts are [costs](cost).
+//! max-min fair share of it. Shares follow what lanes have had certified, which is the same for all
+//! members, and not what they send, which can differ for each. All amounts are [costs](cost).
 //!
 //! As in TCP Vegas and FAST, the window is the rate times the delay without load, plus a short queue. The
 //! queue is timed directly, so the rest of the delay is the base. A slow leader lengthens the base,
@@ -36,7 +37,6 @@ const SAMPLES: usize = 8;
 struct Sample {
     ms: u64,
     certified: u64,
-    own_certified: u64,
     /// These three are integrals over time.
     size: u64,
     uncertified: u64,
@@ -44,19 +44,16 @@ struct Sample {
 }
 
 pub struct Window {
-    me: MemberId,
     size: u64,
     /// For how long the mean queue has been under half of [`QUEUE_MS`].
     quiet_ms: u64,
-    /// The max-min fair share of this member's lane if it wanted all it could get, and that of any
-    /// lane as things are.
-    own_level: u64,
+    /// The max-min fair share of a lane that wants all it can get.
     level: u64,
     /// Each lane's part of each uncertified batch, oldest first, and of all of them together.
     batches: VecDeque<(Height, Vec<u64>)>,
     in_batches: Vec<u64>,
-    /// The most that each lane has lately asked to have uncertified.
-    peaks: Vec<u64>,
+    /// What each lane has had certified, over about [`SAMPLES`] samples.
+    lately: Vec<u64>,
     /// Newest first.
     samples: VecDeque<Sample>,
     filling: Sample,
@@ -65,16 +62,14 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(me: MemberId, lanes: usize) -> Self {
+    pub fn new(lanes: usize) -> Self {
         Self {
-            me,
             size: OPEN,
             quiet_ms: REOPEN_MS,
-            own_level: OPEN,
             level: OPEN,
             batches: VecDeque::new(),
             in_batches: vec![0; lanes],
-            peaks: vec![0; lanes],
+            lately: vec![0; lanes],
             samples: VecDeque::new(),
             filling: Sample::default(),
             last_step: None,
@@ -95,20 +90,21 @@ impl Window {
         self.quiet_ms < REOPEN_MS
     }
 
-    /// How much this member's lane may have unsequenced. Lanes that fill at the same moment cannot
-    /// see each other yet, so it exceeds twice an equal share, or one full block, only by what it
-    /// has just had certified.
-    pub fn own_share(&self) -> u64 {
-        let lately = self.samples.iter().chain([&self.filling]).map(|it| it.own_certified);
-        let at_once = cost(Load::BLOCK_LIMIT).min(2 * self.size / self.peaks.len() as u64);
-        let most = at_once + lately.sum::<u64>();
-        self.own_level.min(most).saturating_sub(self.in_batches[self.me.index()])
+    /// How much a lane may have unsequenced. Lanes that fill at the same moment cannot see each other
+    /// yet, so it exceeds twice an equal share, or one full block, only by what it has just had certified.
+    pub fn share(&self, lane: MemberId) -> u64 {
+        self.uncertified_share(lane).saturating_sub(self.in_batches[lane.index()])
     }
 
     /// How much of a lane this member acknowledges (L4). It is above what an honest lane holds, as
     /// members' windows differ a little. It is what limits a Byzantine lane.
     pub fn allowance(&self, lane: MemberId) -> u64 {
-        (self.level + self.level / 4).saturating_sub(self.in_batches[lane.index()])
+        (self.uncertified_share(lane) * 5 / 4).saturating_sub(self.in_batches[lane.index()])
+    }
+
+    fn uncertified_share(&self, lane: MemberId) -> u64 {
+        let at_once = cost(Load::BLOCK_LIMIT).min(2 * self.size / self.lately.len() as u64);
+        self.level.min(at_once + self.lately[lane.index()])
     }
 
     /// The log has grown by a batch with this much from each lane.
@@ -123,18 +119,13 @@ impl Window {
         while let Some((_, lanes)) = self.batches.pop_front_if(|(height, _)| *height <= certified) {
             self.in_batches.iter_mut().zip(&lanes).for_each(|(all, part)| *all -= part);
             self.filling.certified += lanes.iter().sum::<u64>();
-            self.filling.own_certified += lanes[self.me.index()];
+            self.lately.iter_mut().zip(&lanes).for_each(|(all, part)| *all += part);
         }
     }
 
-    /// Takes how much of each lane is unsequenced, as what is acknowledged and all that was sent,
-    /// and a quorum's queue and round trip. Works out the shares.
-    pub fn step(
-        &mut self,
-        now_ms: u64,
-        unsequenced: &[(u64, u64)],
-        (queue_ms, round_trip_ms): (u64, u64),
-    ) {
+    /// Takes how much is acknowledged and unsequenced, and a quorum's queue and round trip. Works out
+    /// the shares.
+    pub fn step(&mut self, now_ms: u64, unsequenced: u64, (queue_ms, round_trip_ms): (u64, u64)) {
         if let Some((then_ms, uncertified, queue_ms)) = self.last_step {
             // A member that was paused has seen nothing of that time.
             let passed_ms = (now_ms - then_ms).min(SAMPLE_MS * SAMPLES as u64);
@@ -146,23 +137,18 @@ impl Window {
         if self.filling.ms >= SAMPLE_MS.max(round_trip_ms * 2 / 3) {
             self.resize(round_trip_ms);
         }
-        let lanes = unsequenced.iter().zip(&self.in_batches);
-        let uncertified = lanes.clone().map(|((acknowledged, _), batched)| acknowledged + batched);
-        self.last_step = Some((now_ms, uncertified.sum(), queue_ms));
-        for (peak, ((_, sent), batched)) in self.peaks.iter_mut().zip(lanes) {
-            *peak = (sent + batched).max(*peak);
-        }
-        // A lane shows less than it holds, as its newest bundles are still on their way.
-        let mut wanted = Vec::from_iter(self.peaks.iter().map(|peak| 2 * peak));
-        self.level = max_min_level(self.size, wanted.clone());
-        wanted[self.me.index()] = u64::MAX;
-        self.own_level = max_min_level(self.size, wanted);
+        let uncertified = unsequenced + self.in_batches.iter().sum::<u64>();
+        self.last_step = Some((now_ms, uncertified, queue_ms));
+        // Each lane is taken to want twice its usual part of what is in flight, so that it can grow.
+        let all = u128::from(self.lately.iter().sum::<u64>().max(1));
+        let wanted = |&part: &u64| (u128::from(2 * uncertified) * u128::from(part) / all) as u64;
+        self.level = max_min_level(self.size, self.lately.iter().map(wanted).collect());
     }
 
     fn resize(&mut self, round_trip_ms: u64) {
         self.samples.truncate(SAMPLES - 1);
         self.samples.push_front(std::mem::take(&mut self.filling));
-        self.peaks.iter_mut().for_each(|peak| *peak -= peak.div_ceil(8));
+        self.lately.iter_mut().for_each(|part| *part -= part.div_ceil(SAMPLES as u64));
         let ms = self.samples.iter().map(|it| it.ms).sum::<u64>();
         let mean = |of: fn(&Sample) -> u64| self.samples.iter().map(of).sum::<u64>() / ms;
         let (per_ms, queue_ms) = (mean(|it| it.certified), mean(|it| it.queue));

@@ -6,82 +6,34 @@ use std::{
 };
 
 use larkspur_chain::{Block, BlockId, Bundle, BundleRef, leader};
-use larkspur_proof::{Height, Inbox, MemberId, MemberSet};
+use larkspur_proof::{Committee, Height, Inbox, MemberId, MemberSet};
 use larkspur_safety::{BlockTree, Gap, Safety};
 
-use super::bundle_requests::{BundleRequests, Sources};
+use super::requests::{Item, Requests, Want};
 use crate::{
-    Recipient,
-    clock::Clock,
-    context::{Context, pick},
-    mempool::{Mempool, OPTIMISTIC_BYTES},
-    message::NonVoting,
-    peers::PROOF_TOKENS,
+    Message, Recipient, context::Context, mempool::Mempool, message::NonVoting, peers::PROOF_TOKENS,
 };
 
-/// A block or a round that is missing is usually on its way, so the first request waits this long.
-const FIRST_REQUEST_MS: u64 = 50;
-/// How long the peers that were asked have, before more are.
-const NEXT_REQUEST_MS: u64 = 200;
 /// The most blocks in one answer.
 const ANSWER_BLOCKS: usize = 32;
 
-/// The requests so far for one missing block or round.
-#[derive(Clone, Copy, Debug)]
-struct Attempts {
-    count: u32,
-    /// When it was last asked for, or else when it was found missing.
-    since_ms: u64,
-    asked: MemberSet,
-}
-
-impl Attempts {
-    fn none(clock: &Clock) -> Self {
-        Self { count: 0, since_ms: clock.now_ms, asked: MemberSet::default() }
-    }
-
-    fn is_due(&self, clock: &Clock) -> bool {
-        clock
-            .passed(self.since_ms, if self.count == 0 { FIRST_REQUEST_MS } else { NEXT_REQUEST_MS })
-    }
-
-    /// Whom to ask now: one peer, then two more and then four at a time, and nobody again until all
-    /// have been asked. They are taken from the `likely` holders first, the likeliest first.
-    fn next_peers(&mut self, cx: &mut Context, likely: &[MemberSet]) -> MemberSet {
-        let (heard, mut peers) = (cx.peers.heard(), MemberSet::default());
-        if heard.0 & !self.asked.0 == 0 {
-            self.asked = MemberSet::default();
-        }
-        for _ in 0..1 << self.count.min(2) {
-            let mut fresh = likely.iter().chain([&heard]).map(|it| it.0 & heard.0 & !self.asked.0);
-            let fresh = MemberSet(fresh.find(|&members| members != 0).unwrap_or(0));
-            let Some(peer) = pick(&mut cx.rng, fresh) else { break };
-            peers.insert(peer);
-            self.asked.insert(peer);
-        }
-        (self.count, self.since_ms) = (self.count.saturating_add(1), cx.clock.now_ms);
-        cx.clock.wake_in(NEXT_REQUEST_MS);
-        peers
-    }
-}
-
 pub struct Fetcher {
     /// Blocks being fetched, each with whether the current step has missed it.
-    missing_blocks: BTreeMap<BlockId, (Attempts, bool)>,
-    /// Blocks that were found to lack their round.
-    missing_rounds: BTreeMap<BlockId, Attempts>,
-    bundles: BundleRequests,
-    /// The bundles that the current step has left to the leader, and their size.
-    left_to_leader: (BTreeSet<BundleRef>, usize),
+    missing_blocks: BTreeMap<BlockId, bool>,
+    /// The contents that the current step has missed, oldest block first.
+    missing_contents: Vec<Want>,
+    /// The lanes whose last bundle had to be fetched.
+    withheld: MemberSet,
+    requests: Requests,
 }
 
 impl Fetcher {
-    pub fn new(size: usize) -> Self {
+    pub fn new(committee: &Committee, me: MemberId) -> Self {
         Self {
             missing_blocks: BTreeMap::new(),
-            missing_rounds: BTreeMap::new(),
-            bundles: BundleRequests::new(size),
-            left_to_leader: Default::default(),
+            missing_contents: Vec::new(),
+            withheld: MemberSet::default(),
+            requests: Requests::new(committee, me),
         }
     }
 
@@ -94,38 +46,62 @@ impl Fetcher {
     }
 
     /// Has a block fetched, for as long as each step says again that it is missing.
-    pub fn on_missing(&mut self, clock: &Clock, id: BlockId) {
-        self.missing_blocks.entry(id).or_insert((Attempts::none(clock), true)).1 = true;
+    pub fn on_missing(&mut self, id: BlockId) {
+        self.missing_blocks.insert(id, true);
     }
 
     /// The valid chain from the log to `tip`, if it is here. A missing block will be fetched.
-    pub fn link(
-        &mut self,
-        cx: &Context,
-        safety: &mut Safety,
-        tip: BlockId,
-    ) -> Option<Vec<BlockId>> {
+    pub fn link(&mut self, safety: &mut Safety, tip: BlockId) -> Option<Vec<BlockId>> {
         let path = safety.tree_mut().link(tip);
         if let Err(Gap::Missing(id)) = path {
-            self.on_missing(&cx.clock, id);
+            self.on_missing(id);
         }
         path.ok()
     }
 
-    /// Asks for the blocks that this step missed, and forgets all that it did not miss.
-    pub fn end_step(&mut self, cx: &mut Context, safety: &Safety, leader: MemberId) {
-        self.bundles.end_step();
-        self.left_to_leader = Default::default();
-        self.missing_blocks.retain(|_, (_, missed)| std::mem::take(missed));
-        for (&id, (attempts, _)) in &mut self.missing_blocks {
-            if attempts.is_due(&cx.clock) {
-                let likely = [safety.voters_for(id), MemberSet::from_iter([leader])];
-                for peer in attempts.next_peers(cx, &likely).iter() {
+    /// Asks for what this step missed, and forgets all that it did not miss.
+    pub fn end_step(
+        &mut self,
+        cx: &mut Context,
+        safety: &Safety,
+        (leader, deadline_ms): (MemberId, u64),
+    ) {
+        self.missing_blocks.retain(|_, missed| std::mem::take(missed));
+        let blocks = self.missing_blocks.keys().map(|&block| {
+            let holders = safety.voters_for(block);
+            Want { item: Item::Block(block), block, leader, holders, is_on_its_way: true }
+        });
+        let wants = blocks.chain(self.missing_contents.drain(..)).collect();
+        let mut contents = BTreeMap::<_, (Vec<_>, bool)>::new();
+        for (peer, want) in self.requests.plan(&cx.clock, wants, (cx.peers.heard(), deadline_ms)) {
+            match want.item {
+                Item::Block(id) => {
                     let request = NonVoting::BlocksRequest(id, safety.tree().height());
                     cx.outbox.send(Recipient::One(peer), request);
                 }
+                Item::Round(_) => {
+                    cx.buckets.refund(peer, Inbox::MAX_BYTES);
+                    contents.entry((peer, want.block)).or_default().1 = true;
+                }
+                Item::Bundle(name) => {
+                    cx.buckets.refund(peer, name.load.bytes);
+                    contents.entry((peer, want.block)).or_default().0.push(name);
+                }
             }
         }
+        for ((peer, id), (names, round)) in contents {
+            cx.outbox.send(Recipient::One(peer), NonVoting::ContentsRequest(id, names, round));
+        }
+    }
+
+    /// Frees the peer's window, if this is an answer.
+    pub fn on_answer(&mut self, cx: &Context, from: MemberId, message: &Message) {
+        let item = match message {
+            Message::Blocks(blocks, _) if !blocks.is_empty() => Item::Block(blocks[0].id()),
+            Message::FetchedInbox(inbox) => Item::Round(inbox.round.header.round),
+            _ => return,
+        };
+        self.requests.on_answer(from, &item, cx.clock.now_ms);
     }
 
     /// A block proves itself: the first by the hash that was asked for, the rest as its ancestors.
@@ -146,77 +122,40 @@ impl Fetcher {
     /// Call it for older blocks first.
     pub fn gather(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         safety: &mut Safety,
         mempool: &Mempool,
-        (id, deadline_ms): (BlockId, u64),
+        id: BlockId,
     ) -> bool {
         let is_complete =
             |tree: &BlockTree| tree.get(&id).expect("it is linked").contents().is_complete();
+        let round = safety.tree().state(&id).expect("it is linked").round;
         if !is_complete(safety.tree()) {
-            let round = safety.tree().state(&id).expect("it is linked").round;
             safety.tree_mut().fill(id, |name| mempool.bundle(name), mempool.inbox(round));
         }
         if is_complete(safety.tree()) {
             safety.authenticate(id);
             return true;
         }
-        self.request_bundles(cx, safety, mempool, (id, deadline_ms));
-        self.request_round(cx, safety, id);
+        let contents = safety.tree().get(&id).expect("it is linked").contents();
+        let (block, voters) = (contents.block(), safety.voters_for(id));
+        let leader = leader(&cx.committee, block.view);
+        let want =
+            |item, holders, is_on_its_way| Want { item, block: id, leader, holders, is_on_its_way };
+        let sending = MemberSet(cx.peers.heard().0 & !self.withheld.0);
+        let names = contents.empty_places().into_iter().map(|place| block.bundles[place]);
+        let bundles = names.map(|name| {
+            let holders = MemberSet(mempool.holders(&name).0 | voters.0);
+            want(Item::Bundle(name), holders, sending.contains(name.lane))
+        });
+        let round = contents.lacks_inbox().then(|| want(Item::Round(round), voters, true));
+        self.missing_contents.extend(round.into_iter().chain(bundles));
         false
-    }
-
-    fn request_bundles(
-        &mut self,
-        cx: &mut Context,
-        safety: &Safety,
-        mempool: &Mempool,
-        (id, deadline_ms): (BlockId, u64),
-    ) {
-        let contents = safety.tree().get(&id).expect("it is linked").contents();
-        let (block, heard) = (contents.block(), cx.peers.heard());
-        let leader = MemberSet::from_iter([leader(&cx.committee, block.view)]);
-        let (voters, mut requests) = (safety.voters_for(id), BTreeMap::<_, Vec<_>>::new());
-        for name in contents.empty_places().into_iter().map(|place| block.bundles[place]) {
-            let mut holders = MemberSet(mempool.holders(&name).0 | voters.0);
-            // If all but the leader may be lying, it may be optimistic, and the leader answers for it.
-            // Only so much can be (L8), so beyond that the others are asked all the same.
-            let others = MemberSet(holders.0 & !leader.0);
-            if others.len() <= cx.committee.max_faulty() {
-                let (names, bytes) = &mut self.left_to_leader;
-                if *bytes + name.load.bytes <= OPTIMISTIC_BYTES && names.insert(name) {
-                    *bytes += name.load.bytes;
-                }
-                holders = if names.contains(&name) || others.is_empty() { leader } else { others };
-            }
-            let sources = || Sources { holders, likely: safety.signer().high_qc().signers };
-            let asked = self.bundles.want(&cx.clock, (name, deadline_ms), (cx.me, heard), sources);
-            asked.into_iter().for_each(|peer| requests.entry(peer).or_default().push(name));
-        }
-        for (peer, names) in requests {
-            names.iter().for_each(|name| cx.buckets.refund(peer, name.load.bytes));
-            cx.outbox.send(Recipient::One(peer), NonVoting::ContentsRequest(id, names, false));
-        }
-    }
-
-    fn request_round(&mut self, cx: &mut Context, safety: &Safety, id: BlockId) {
-        let contents = safety.tree().get(&id).expect("it is linked").contents();
-        if !contents.lacks_inbox() {
-            return;
-        }
-        let attempts = self.missing_rounds.entry(id).or_insert(Attempts::none(&cx.clock));
-        if attempts.is_due(&cx.clock) {
-            let leader = [leader(&cx.committee, contents.block().view)].into_iter().collect();
-            for peer in attempts.next_peers(cx, &[safety.voters_for(id), leader]).iter() {
-                cx.buckets.refund(peer, Inbox::MAX_BYTES);
-                cx.outbox.send(Recipient::One(peer), NonVoting::ContentsRequest(id, vec![], true));
-            }
-        }
     }
 
     /// A lane's own member has sent a bundle, so its next one is probably on its way too.
     pub fn on_direct_bundle(&mut self, lane: MemberId) {
-        self.bundles.on_direct(lane);
+        self.withheld.remove(lane);
     }
 
     /// Takes a bundle that was asked for. If f+1 members have acknowledged it, an honest one had it
@@ -228,19 +167,16 @@ impl Fetcher {
         from: MemberId,
         (id, bundle): (BlockId, &Arc<Bundle>),
     ) {
-        if !self.bundles.on_fetched(from, bundle.name(), cx.clock.now_ms) {
+        if !self.requests.on_answer(from, &Item::Bundle(*bundle.name()), cx.clock.now_ms) {
             return;
         }
+        self.withheld.insert(bundle.name().lane);
         mempool.on_fetched(bundle);
         if mempool.holders(bundle.name()).len() > cx.committee.max_faulty() {
             tree.fill(id, |name| (name == bundle.name()).then_some(bundle), None);
         } else {
             tree.fill_relayed(id, bundle);
         }
-    }
-
-    pub fn forget_dropped_blocks(&mut self, tree: &BlockTree) {
-        self.missing_rounds.retain(|id, _| tree.get(id).is_some());
     }
 }
 

@@ -8,7 +8,7 @@ use larkspur_protocol::Tuning;
 use super::{
     Behavior, LARGE_BYTES, SMALL_BYTES,
     availability::{self, Holders, ScarceBundles, ServeNothing},
-    framing, hidden_qc, lanes, late_handover, leaders, noise,
+    false_demand, framing, hidden_qc, lanes, late_handover, leaders, noise,
     private::{DecoyVotes, PrivateBundles},
     reports, rotation, selection, signers, skips,
     sync::{SlowSource, Tactic},
@@ -134,6 +134,8 @@ listed! {
         LateHandover,
         /// Gives large bundles to the leader and f others, and acknowledges them to the leader only.
         LeaderServes,
+        /// Makes f honest members allow honest lanes less, and acknowledges to a lane's member only.
+        FalseDemand,
     }
 }
 
@@ -261,6 +263,7 @@ impl Attack {
             ],
             Self::FalseCommits => vec![Box::new(signers::FalseCommits)],
             Self::LateHandover => vec![Box::<late_handover::LateHandover>::default()],
+            Self::FalseDemand => vec![Box::<false_demand::FalseDemand>::default()],
             Self::LeaderServes => vec![scarce(Holders::ShownToLeader), serve_nothing],
         }
     }

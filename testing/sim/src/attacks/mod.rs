@@ -4,6 +4,7 @@
 
 mod availability;
 mod catalog;
+mod false_demand;
 mod framing;
 mod hidden_qc;
 mod lanes;

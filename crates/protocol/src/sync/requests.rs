@@ -1,0 +1,260 @@
+//! Which peer to ask for a missing block, round or bundle, and when (L7).
+//!
+//! Each peer has a small window of open requests, which only its own answers free. So a Byzantine
+//! holder can tie up no more than its own window, while honest ones are asked again as fast as they
+//! answer, on a link of any speed. What is overdue is asked of f+1 holders, which includes an honest
+//! one, but only with room that no first request wants. This is BitTorrent's endgame mode. The
+//! bound on fetching needs nothing more: that fast peers are preferred only saves time.
+
+use std::collections::BTreeMap;
+
+use larkspur_chain::{BlockId, BundleRef, Load};
+use larkspur_proof::{Committee, MemberId, MemberSet, Round};
+
+use crate::{clock::Clock, mempool::OPTIMISTIC_BYTES};
+
+/// A peer is asked for more only while less than this is open, so a full bundle fills its window.
+const WINDOW_BYTES: usize = Load::BUNDLE_LIMIT.bytes / 2;
+
+/// Something that can be fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Item {
+    Block(BlockId),
+    Round(Round),
+    Bundle(BundleRef),
+}
+
+impl Item {
+    /// How much of a window it takes. The size of a block or a round is not known in advance.
+    fn bytes(&self) -> usize {
+        if let Self::Bundle(name) = self { name.load.bytes } else { WINDOW_BYTES }
+    }
+}
+
+/// An item that the current step has found missing.
+#[derive(Clone, Copy)]
+pub struct Want {
+    pub item: Item,
+    /// The block that needs it, and that block's leader.
+    pub block: BlockId,
+    pub leader: MemberId,
+    /// The members that say that they have it.
+    pub holders: MemberSet,
+    /// Whether it may well arrive unasked.
+    pub is_on_its_way: bool,
+}
+
+#[derive(Default)]
+struct Missing {
+    since_ms: u64,
+    first_asked_ms: Option<u64>,
+    /// The peers that have an open request for it.
+    asked: MemberSet,
+}
+
+struct Request {
+    sent_ms: u64,
+    /// Whether the peer had said that it has the item.
+    is_owed: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    open: BTreeMap<Item, Request>,
+    open_bytes: usize,
+    /// The longest that it has lately taken. Each request that it never answers adds a deadline.
+    took_ms: Option<u64>,
+}
+
+pub struct Requests {
+    me: MemberId,
+    max_faulty: usize,
+    missing: BTreeMap<Item, Missing>,
+    peers: Vec<Peer>,
+}
+
+impl Requests {
+    pub fn new(committee: &Committee, me: MemberId) -> Self {
+        let peers = committee.ids().map(|_| Peer::default()).collect();
+        Self { me, max_faulty: committee.max_faulty(), missing: BTreeMap::new(), peers }
+    }
+
+    /// Takes note of an answer, and returns whether the item was missing.
+    pub fn on_answer(&mut self, from: MemberId, item: &Item, now_ms: u64) -> bool {
+        let peer = &mut self.peers[from.index()];
+        if let Some(request) = peer.open.remove(item) {
+            peer.open_bytes -= item.bytes();
+            peer.took_ms = peer.took_ms.map(|it| it * 7 / 8).max(Some(now_ms - request.sent_ms));
+        }
+        self.missing.contains_key(item)
+    }
+
+    /// Takes all that is missing now, most urgent first, and returns whom to ask for what.
+    pub fn plan(
+        &mut self,
+        clock: &Clock,
+        mut wants: Vec<Want>,
+        (heard, deadline_ms): (MemberSet, u64),
+    ) -> Vec<(MemberId, Want)> {
+        let mut before = std::mem::take(&mut self.missing);
+        wants.retain(|want| {
+            let new = || Missing { since_ms: clock.now_ms, ..Missing::default() };
+            !self.missing.contains_key(&want.item) && {
+                let missing = before.remove(&want.item).unwrap_or_else(new);
+                let grace_ms = if want.is_on_its_way { deadline_ms / 8 } else { 0 };
+                clock.passed(self.missing.entry(want.item).or_insert(missing).since_ms, grace_ms)
+            }
+        });
+        self.expire(clock, deadline_ms);
+        let mut planned = Vec::new();
+        // The leader is asked whether or not it has the item, so it may be one copy more.
+        for copies in 1..=self.max_faulty + 2 {
+            wants.retain(|want| {
+                let peer = (self.missing[&want.item].asked.len() < copies)
+                    .then(|| self.ask(clock, want, (heard, deadline_ms)));
+                planned.extend(peer.flatten().map(|peer| (peer, *want)));
+                let first_ms = self.missing[&want.item].first_asked_ms;
+                peer != Some(None) && first_ms.is_some_and(|it| clock.passed(it, deadline_ms / 4))
+            });
+        }
+        planned
+    }
+
+    /// Gives up requests after a deadline. One that was a mere guess ends once it is not needed, or
+    /// a leader could fill honest peers' windows by naming what nobody has.
+    fn expire(&mut self, clock: &Clock, deadline_ms: u64) {
+        for (id, peer) in (0..).map(MemberId).zip(&mut self.peers) {
+            let mut has_missed = false;
+            peer.open.retain(|item, request| {
+                let (is_late, missing) =
+                    (clock.passed(request.sent_ms, deadline_ms), self.missing.get_mut(item));
+                let is_over = is_late || (!request.is_owed && missing.is_none());
+                if is_over {
+                    peer.open_bytes -= item.bytes();
+                    missing.into_iter().for_each(|it| it.asked.remove(id));
+                }
+                has_missed |= is_late;
+                !is_over
+            });
+            if has_missed {
+                peer.took_ms = Some(peer.took_ms.unwrap_or(0) + deadline_ms);
+            }
+        }
+    }
+
+    /// Opens one more request for an item, if a peer that may have it has room.
+    fn ask(
+        &mut self,
+        clock: &Clock,
+        want: &Want,
+        (heard, deadline_ms): (MemberSet, u64),
+    ) -> Option<MemberId> {
+        let missing = self.missing.get_mut(&want.item).expect("it is wanted");
+        // If all other holders may be lying, it may be optimistic, and the leader answers for it (L8).
+        let others = want.holders.iter().filter(|&it| it != want.leader);
+        let answerable = (others.count() <= self.max_faulty).then_some(want.leader);
+        let holders = MemberSet::from_iter(want.holders.iter().chain(answerable));
+        let unasked = MemberSet(heard.0 & !missing.asked.0);
+        let candidates = Some(holders.intersection(unasked)).filter(|it| !it.is_empty());
+        let has_room = |&id: &MemberId| {
+            let window = if answerable == Some(id) { OPTIMISTIC_BYTES } else { WINDOW_BYTES };
+            let peer = &self.peers[id.index()];
+            peer.open_bytes < window && !peer.open.contains_key(&want.item)
+        };
+        // Among equals each member prefers the next after itself, so that not all ask the same.
+        let id = candidates.unwrap_or(unasked).iter().filter(has_room).min_by_key(|&id| {
+            let took_ms = self.peers[id.index()].took_ms.unwrap_or(deadline_ms / 8);
+            (answerable != Some(id), took_ms, id.0.wrapping_sub(self.me.0))
+        })?;
+        let (peer, is_owed) = (&mut self.peers[id.index()], want.holders.contains(id));
+        peer.open.insert(want.item, Request { sent_ms: clock.now_ms, is_owed });
+        peer.open_bytes += want.item.bytes();
+        missing.asked.insert(id);
+        missing.first_asked_ms.get_or_insert(clock.now_ms);
+        clock.wake_in(deadline_ms);
+        Some(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_chain::{Ballot, Cursor};
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+    use crate::Now;
+
+    const FULL: usize = Load::BUNDLE_LIMIT.bytes;
+    /// Of ten members, 0 fetches and 9 leads.
+    const OTHERS: MemberSet = MemberSet(0b11_1111_1110);
+    const SEVEN: MemberSet = MemberSet(0b00_1111_1110);
+
+    fn requests() -> Requests {
+        Requests::new(&Fixture::new(10).committee, MemberId(0))
+    }
+
+    fn bundle(sequence: u64) -> Item {
+        let (cursor, load) =
+            (Cursor { incarnation: 1, sequence }, Load { transactions: 1, bytes: FULL });
+        Item::Bundle(BundleRef { cursor, load, ..BundleRef::default() })
+    }
+
+    /// Whom it asks for which of these full bundles, with a deadline of 400 ms.
+    fn ask(
+        it: &mut Requests,
+        steady_ms: u64,
+        missing: &[u64],
+        holders: MemberSet,
+    ) -> Vec<(u8, u64)> {
+        let (block, leader) = (Ballot::GENESIS.block, MemberId(9));
+        let want =
+            |&nth: &u64| Want { item: bundle(nth), block, leader, holders, is_on_its_way: true };
+        let clock = Clock::new(Now { steady_ms, unix_ms: 0 });
+        let planned = it.plan(&clock, missing.iter().map(want).collect(), (OTHERS, 400));
+        let nth = |want: Want| *missing.iter().find(|&&nth| bundle(nth) == want.item).unwrap();
+        planned.into_iter().map(|(peer, want)| (peer.0, nth(want))).collect()
+    }
+
+    #[test]
+    fn what_is_overdue_is_asked_of_more_than_f_holders_at_once() {
+        let requests = &mut requests();
+        let asked = [0, 49, 50, 149, 150, 200].map(|at_ms| ask(requests, at_ms, &[0], SEVEN).len());
+        assert_eq!(asked, [0, 0, 1, 0, 4, 0]);
+    }
+
+    #[test]
+    fn a_silent_holder_ties_up_only_its_own_window_and_first_requests_go_before_copies() {
+        let (requests, missing) = (&mut requests(), Vec::from_iter(0..9));
+        ask(requests, 0, &missing, SEVEN);
+        assert_eq!(ask(requests, 50, &missing, SEVEN), Vec::from_iter((1..8).zip(0..7)));
+        for peer in 5..8 {
+            requests.on_answer(MemberId(peer), &bundle(u64::from(peer) - 1), 200);
+        }
+        assert_eq!(ask(requests, 200, &[0, 1, 2, 3, 7, 8], SEVEN), [(5, 7), (6, 8), (7, 0)]);
+    }
+
+    #[test]
+    fn a_holder_that_never_answered_comes_last() {
+        let requests = &mut requests();
+        let asked = [(0, 0), (50, 0), (450, 1), (500, 1)]
+            .map(|(at_ms, nth)| ask(requests, at_ms, &[nth], SEVEN));
+        assert_eq!(asked.concat(), [(1, 0), (2, 1)]);
+    }
+
+    #[test]
+    fn the_leader_answers_for_as_much_as_can_be_optimistic_and_other_holders_for_the_rest() {
+        let (requests, missing, three) = (&mut requests(), Vec::from_iter(0..9), MemberSet(0b1110));
+        ask(requests, 0, &missing, three);
+        let peers = Vec::from_iter(ask(requests, 50, &missing, three).iter().map(|it| it.0));
+        assert_eq!(peers, [9, 9, 9, 9, 1, 2, 3]);
+    }
+
+    #[test]
+    fn guesses_at_what_nobody_holds_take_no_room_once_it_is_not_needed() {
+        let (requests, nobody) = (&mut requests(), MemberSet::default());
+        let asked = [0, 50, 150].map(|at_ms| ask(requests, at_ms, &[0], nobody).len());
+        assert_eq!(asked, [0, 1, 4]);
+        ask(requests, 160, &[1], SEVEN);
+        assert_eq!(ask(requests, 210, &[1], SEVEN), [(1, 1)]);
+    }
+}
