@@ -227,7 +227,7 @@ impl Replica {
             throttled: cx.buckets.throttled(),
             servable: cx.buckets.servable(),
             lane: self.mempool.lane_load(),
-            lane_share: window.share(cx.me),
+            lane_share: self.mempool.lane_share(cx, self.time.round_trip_ms()),
             window: window.size(),
             queue_ms: window.queue_ms(),
             qc_height: safety.signer().high_qc().ballot.block.height,

@@ -42,6 +42,12 @@ impl Lane {
         self.load
     }
 
+    pub fn sent_load(&self) -> Load {
+        let mut load = self.load;
+        load -= self.waiting_load;
+        load
+    }
+
     pub fn sent(&self) -> impl Iterator<Item = &Arc<Bundle>> {
         self.sent.iter()
     }

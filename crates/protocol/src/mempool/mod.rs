@@ -32,8 +32,8 @@ use crate::{
 };
 
 /// Optimistic proposals (L8) pause for 1 ms for each this much that had to be served, so that
-/// serving them takes at most 2 MiB a second in the long run.
-const SERVED_BYTES_PER_MS: usize = 2 << 10;
+/// serving them takes at most an eighth of a link of 1 Gbit/s.
+const SERVED_BYTES_PER_MS: usize = 16 << 10;
 
 /// The most bundles of a stuck lane that are sent again at a time. Usually only the first was lost.
 const REPEATED_BUNDLES: usize = 16;
@@ -73,6 +73,13 @@ impl Mempool {
     /// What waits in this member's own lane.
     pub fn lane_load(&self) -> Load {
         self.lane.load()
+    }
+
+    /// The most that it may hold (L6).
+    pub fn lane_share(&self, cx: &Context, round_trip_ms: u64) -> u64 {
+        let interval_ms = cx.pace.stretch(cx.tuning.bundle_ms + cx.tuning.linger_ms);
+        let paced = self.window.paced(cx.me, interval_ms, round_trip_ms);
+        self.window.share(cx.me).min(cost(self.lane.sent_load()) + paced)
     }
 
     pub fn bundle_seen_ms(&self) -> Option<u64> {
@@ -351,8 +358,7 @@ impl Mempool {
     pub fn select(&mut self, safety: &Safety, parent: &ChainState, now_ms: u64) -> Selection {
         let committed = &safety.committed_state().cursors;
         let allowed_bytes = if self.cautious_until_ms <= now_ms { OPTIMISTIC_BYTES } else { 0 };
-        let out_bytes = self.pool.optimistic_bytes(committed, &parent.cursors);
-        self.pool.select(&parent.cursors, allowed_bytes.saturating_sub(out_bytes), now_ms)
+        self.pool.select((committed, &parent.cursors), allowed_bytes, now_ms)
     }
 
     /// A voter that has to fetch an optimistic bundle will want its member's signature, so the
@@ -383,9 +389,9 @@ impl Mempool {
     /// some lane is giving its bundles to the leader alone.
     pub fn on_served(&mut self, cx: &Context, name: &BundleRef) {
         if self.bundle(name).is_some() && !self.is_available(name) {
-            let pause_ms = cx.tuning.block_ms + (name.load.bytes / SERVED_BYTES_PER_MS) as u64;
+            let pause_ms = name.load.bytes.div_ceil(SERVED_BYTES_PER_MS) as u64;
             let until_ms = self.cautious_until_ms.max(cx.clock.now_ms) + pause_ms;
-            self.cautious_until_ms = until_ms.min(cx.clock.now_ms + cx.tuning.term_ms);
+            self.cautious_until_ms = until_ms.min(cx.clock.now_ms + 2 * cx.tuning.timeout_ms);
         }
     }
 }

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use larkspur_proof::{Height, MemberId};
 
-use crate::{Load, admission::cost};
+use crate::{Load, admission::cost, limits::UNCERTIFIED_BLOCKS};
 
 /// With no queue, the window is at least this. Like TCP's initial window, it is only where probing
 /// starts: a smaller one ramps for longer, and a larger one lets more of a sudden overload in.
@@ -25,6 +25,8 @@ const LEAST: u64 = cost(Load::BLOCK_LIMIT) / 2;
 /// The standing queue that a busy committee keeps: a tenth of the median latency that is promised
 /// (P3), which is about one block.
 const QUEUE_MS: u64 = 300 / 10;
+/// A bundle, a proposal, a vote, an order vote and a share.
+const CERTIFICATE_DELAYS: u64 = 5;
 /// After this long without a queue, the overload is over, and the capacity may have changed.
 const REOPEN_MS: u64 = 2_000;
 const SAMPLE_MS: u64 = 50;
@@ -96,6 +98,14 @@ impl Window {
         self.uncertified_share(lane).saturating_sub(self.in_batches[lane.index()])
     }
 
+    /// Pacing: how much of that it may send in `interval_ms`, so that its share is spread over the
+    /// time that a certificate takes. Otherwise a share that is freed at once is sent at once, and
+    /// lanes take turns to fill their links while the others' are idle.
+    pub fn paced(&self, lane: MemberId, interval_ms: u64, round_trip_ms: u64) -> u64 {
+        self.uncertified_share(lane) * interval_ms.max(1)
+            / (CERTIFICATE_DELAYS * round_trip_ms / 2).max(1)
+    }
+
     /// How much of a lane this member acknowledges (L4). It is above what an honest lane holds, as
     /// members' windows differ a little. It is what limits a Byzantine lane.
     pub fn allowance(&self, lane: MemberId) -> u64 {
@@ -162,7 +172,7 @@ impl Window {
         let ideal = ideal.max(per_ms * 2 * round_trip_ms).max(LEAST);
         let newest = self.samples[0];
         self.quiet_ms = if 2 * queue_ms > QUEUE_MS { 0 } else { self.quiet_ms + newest.ms };
-        self.size = if newest.queue > QUEUE_MS * newest.ms {
+        let size = if newest.queue > QUEUE_MS * newest.ms {
             ideal.min(self.size)
         } else if self.is_busy() {
             ideal.max(self.size)
@@ -170,6 +180,9 @@ impl Window {
             let open = OPEN.max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
             ideal.max(open.clamp(self.size - self.size / 32, self.size + self.size / 8))
         };
+        // No more can be uncertified anyway (E2). The rest would wait for a block, which shows as no
+        // queue, until honest leaders missed their deadline.
+        self.size = size.min(UNCERTIFIED_BLOCKS * cost(Load::BLOCK_LIMIT));
     }
 }
 

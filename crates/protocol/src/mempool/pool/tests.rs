@@ -43,7 +43,7 @@ impl Scene {
     }
 
     fn proposed(&mut self, optimistic_bytes: usize) -> Vec<BundleRef> {
-        self.pool.select(&START, optimistic_bytes, 0).bundles
+        self.pool.select((&START, &START), optimistic_bytes, 0).bundles
     }
 
     fn availability(&mut self) -> &mut Availability {
@@ -63,7 +63,7 @@ fn blocks(backlog: impl Fn(MemberId) -> (u64, usize)) -> Vec<Vec<MemberId>> {
         }
     }
     let block = |_| {
-        let bundles = scene.pool.select(&cursors, 0, 0).bundles;
+        let bundles = scene.pool.select((&cursors, &cursors), 0, 0).bundles;
         let take = |name: BundleRef| {
             assert!(cursors[name.lane.index()].admits(name.cursor));
             cursors[name.lane.index()] = name.cursor.next();
