@@ -71,6 +71,14 @@ impl Availability {
         self.available.get(&name.cursor) == Some(name)
     }
 
+    /// Optimistic proposals (L8): how much of a bundle a leader that holds it may have to serve to
+    /// each voter. It shares that with the other holders, of which f may be lying.
+    pub fn at_risk_bytes(&self, name: &BundleRef) -> usize {
+        let holders = self.tally(name).map_or(0, |tally| tally.acknowledged.len());
+        let honest = holders.saturating_sub(self.max_faulty).max(1);
+        if self.is_available(name) { 0 } else { name.load.bytes.div_ceil(honest) }
+    }
+
     /// Counts what a member says of an unsequenced bundle, and returns whether that is news.
     pub fn add(&mut self, from: MemberId, word: Word, name: BundleRef, now_ms: u64) -> bool {
         let named = &mut self.named[from.index()];

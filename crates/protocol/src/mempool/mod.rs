@@ -20,7 +20,7 @@ use self::{
     lane::Lane,
     pool::{Pool, PooledLane},
     queueing::Queueing,
-    window::Window,
+    window::{QUEUE_MS, REOPEN_MS, Window},
 };
 use crate::{
     Acknowledgements, Reason, Recipient, Status,
@@ -28,6 +28,7 @@ use crate::{
     clock::Repeat,
     context::Context,
     lag::{is_far_behind, is_voting},
+    limits::UNCERTIFIED_BLOCKS,
     message::NonVoting,
 };
 
@@ -60,7 +61,9 @@ impl Mempool {
         Self {
             lane: Lane::new(Load::lane_limit(committee), random),
             pool: Pool::new(committee),
-            window: Window::new(committee.size()),
+            // No more can be uncertified anyway (E2). The rest would wait for a block, which shows as
+            // no queue, until honest leaders missed their deadline.
+            window: Window::new(committee.size(), UNCERTIFIED_BLOCKS * cost(Load::BLOCK_LIMIT)),
             queueing: Queueing::new(committee),
             inboxes: BTreeMap::new(),
             bundle_seen_ms: None,
@@ -276,6 +279,10 @@ impl Mempool {
         let now_ms = cx.clock.now_ms;
         self.queueing.on_reported(cx.me, queue_ms, now_ms);
         let working = cx.committee.ids().filter(|&member| cx.is_working(member)).collect();
+        // On full links a proposal overtakes its bundles, and voters fetch what is on its way (L8).
+        if self.queueing.on_links_ms(working, now_ms) > QUEUE_MS {
+            self.cautious_until_ms = now_ms + REOPEN_MS;
+        }
         let unsequenced = self.pool.lanes.iter().map(PooledLane::acknowledged_cost).sum();
         self.window.on_certified(safety.log().certified_height());
         self.window.step(
@@ -358,7 +365,8 @@ impl Mempool {
     pub fn select(&mut self, safety: &Safety, parent: &ChainState, now_ms: u64) -> Selection {
         let committed = &safety.committed_state().cursors;
         let allowed_bytes = if self.cautious_until_ms <= now_ms { OPTIMISTIC_BYTES } else { 0 };
-        self.pool.select((committed, &parent.cursors), allowed_bytes, now_ms)
+        let out_bytes = self.pool.optimistic_bytes(committed, &parent.cursors);
+        self.pool.select(&parent.cursors, allowed_bytes.saturating_sub(out_bytes), now_ms)
     }
 
     /// A voter that has to fetch an optimistic bundle will want its member's signature, so the
@@ -391,7 +399,7 @@ impl Mempool {
         if self.bundle(name).is_some() && !self.is_available(name) {
             let pause_ms = name.load.bytes.div_ceil(SERVED_BYTES_PER_MS) as u64;
             let until_ms = self.cautious_until_ms.max(cx.clock.now_ms) + pause_ms;
-            self.cautious_until_ms = until_ms.min(cx.clock.now_ms + 2 * cx.tuning.timeout_ms);
+            self.cautious_until_ms = until_ms.min(cx.clock.now_ms + REOPEN_MS);
         }
     }
 }

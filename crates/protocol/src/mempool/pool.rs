@@ -57,26 +57,24 @@ impl PooledLane {
         self.barred_until_ms = now_ms + BARRED_MS;
     }
 
-    /// The bundles with which a leader may continue the lane from `from`, each with whether it is
-    /// optimistic.
-    fn run(&self, from: Cursor, now_ms: u64) -> impl Iterator<Item = (&BundleRef, bool)> {
+    /// The bundles with which a leader may continue the lane from `from`.
+    fn run(&self, from: Cursor, now_ms: u64) -> impl Iterator<Item = &BundleRef> {
         let next = move |cursor: Cursor| {
             let optimistic = || {
                 let held = self.acknowledged.names(cursor..).next();
                 held.filter(|name| cursor.admits(name.cursor) && self.barred_until_ms <= now_ms)
             };
-            let available = self.availability.next(cursor).map(|name| (name, false));
-            available.or_else(|| Some((optimistic()?, true)))
+            self.availability.next(cursor).or_else(optimistic)
         };
-        iter::successors(next(from), move |(name, _)| {
+        iter::successors(next(from), move |name| {
             next(name.cursor.next()).filter(|_| name.cursor.next() > name.cursor)
         })
     }
 
-    /// The size of the bundles from `from` to `to` that are not available.
+    /// How much of the bundles from `from` to `to` a leader may have to serve.
     fn optimistic_bytes(&self, from: Cursor, to: Cursor) -> usize {
         let names = self.acknowledged.names(from..to.max(from));
-        names.filter(|name| !self.availability.is_available(name)).map(|it| it.load.bytes).sum()
+        names.map(|name| self.availability.at_risk_bytes(name)).sum()
     }
 }
 
@@ -84,7 +82,6 @@ pub struct Pool {
     pub lanes: Vec<PooledLane>,
     /// For each of a lane's two queues.
     limit: Load,
-    max_faulty: usize,
     /// The lane whose turn it was when a block last became full.
     cut_off: usize,
 }
@@ -106,12 +103,7 @@ impl Pool {
             barred_until_ms: 0,
         };
         let most = Load::lane_limit(committee);
-        Self {
-            lanes: committee.ids().map(lane).collect(),
-            limit: most + most,
-            max_faulty: committee.max_faulty(),
-            cut_off: 0,
-        }
+        Self { lanes: committee.ids().map(lane).collect(), limit: most + most, cut_off: 0 }
     }
 
     /// Adds an unsequenced bundle that came from its own member.
@@ -169,19 +161,21 @@ impl Pool {
         }
     }
 
+    /// How much of the chain between two states is optimistic.
+    pub fn optimistic_bytes(&self, committed: &[Cursor], proposed: &[Cursor]) -> usize {
+        let lanes = self.lanes.iter().zip(committed.iter().zip(proposed));
+        lanes.map(|(lane, (&from, &to))| lane.optimistic_bytes(from, to)).sum()
+    }
+
     /// Selection (L3): every lane first gets an equal share of the block, so a light lane never
     /// waits behind heavy ones. What is left goes round in turns of one full bundle's load,
-    /// starting where the last full block stopped. No f lanes have more than `optimistic_bytes` after
-    /// `committed` that are not available (L8).
+    /// starting where the last full block stopped. At most `optimistic_bytes` are at risk (L8).
     pub fn select(
         &mut self,
-        (committed, cursors): (&[Cursor], &[Cursor]),
-        optimistic_bytes: usize,
+        cursors: &[Cursor],
+        mut optimistic_bytes: usize,
         now_ms: u64,
     ) -> Selection {
-        let lanes = self.lanes.iter().zip(committed.iter().zip(cursors));
-        let mut at_risk =
-            Vec::from_iter(lanes.map(|(lane, (&from, &to))| lane.optimistic_bytes(from, to)));
         let (size, most) = (cursors.len(), Load::BLOCK_LIMIT);
         let share = Load { transactions: most.transactions / size, bytes: most.bytes / size };
         let (mut turn_limit, mut turn_bundles) = (share, (BLOCK_BUNDLES / size).min(TURN_BUNDLES));
@@ -190,15 +184,10 @@ impl Pool {
             let before = bundles.len();
             for index in (0..size).map(|step| (self.cut_off + step) % size) {
                 let mut turn = Load::default();
-                for (name, is_optimistic) in
-                    self.lanes[index].run(cursors[index], now_ms).take(turn_bundles)
-                {
+                for name in self.lanes[index].run(cursors[index], now_ms).take(turn_bundles) {
+                    let at_risk_bytes = self.lanes[index].availability.at_risk_bytes(name);
                     turn += name.load;
-                    let more_bytes = if is_optimistic { name.load.bytes } else { 0 };
-                    let is_too_risky = is_optimistic
-                        && worst_bytes(&at_risk, (index, more_bytes), self.max_faulty)
-                            > optimistic_bytes;
-                    if !turn.fits(turn_limit) || is_too_risky {
+                    if !turn.fits(turn_limit) || at_risk_bytes > optimistic_bytes {
                         break;
                     }
                     load += name.load;
@@ -206,7 +195,7 @@ impl Pool {
                         self.cut_off = index;
                         return Selection { bundles, is_full: true };
                     }
-                    at_risk[index] += more_bytes;
+                    optimistic_bytes -= at_risk_bytes;
                     cursors[index] = name.cursor.next();
                     bundles.push(*name);
                 }
@@ -218,15 +207,6 @@ impl Pool {
         }
         Selection { bundles, is_full: false }
     }
-}
-
-/// What the f lanes with the most at risk have together, with so much more in one lane. A leader
-/// has to serve no more, since honest lanes send their bundles to everyone.
-fn worst_bytes(at_risk: &[usize], (lane, more_bytes): (usize, usize), max_faulty: usize) -> usize {
-    let mut at_risk = at_risk.to_vec();
-    at_risk[lane] += more_bytes;
-    at_risk.sort_unstable();
-    at_risk.iter().rev().take(max_faulty.max(1)).sum()
 }
 
 #[cfg(test)]

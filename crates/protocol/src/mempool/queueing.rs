@@ -77,9 +77,17 @@ impl Queueing {
     /// The queue that a quorum of the `working` members stay within. It is 0 if they are too few,
     /// as nothing is certified then anyway.
     pub fn of_quorum_ms(&self, working: MemberSet, now_ms: u64) -> u64 {
-        let peers = working.iter().map(|member| self.peers[member.index()]);
-        let queues_ms = peers
-            .map(|it| Reverse(it.reported.queue_ms(now_ms).max(it.on_the_way.queue_ms(now_ms))));
+        let both_ms = |it: Peer| it.reported.queue_ms(now_ms).max(it.on_the_way.queue_ms(now_ms));
+        self.within_quorum_ms(working, both_ms)
+    }
+
+    /// The same for the way to them alone.
+    pub fn on_links_ms(&self, working: MemberSet, now_ms: u64) -> u64 {
+        self.within_quorum_ms(working, |it| it.on_the_way.queue_ms(now_ms))
+    }
+
+    fn within_quorum_ms(&self, working: MemberSet, queue_ms: impl Fn(Peer) -> u64) -> u64 {
+        let queues_ms = working.iter().map(|it| Reverse(queue_ms(self.peers[it.index()])));
         nth_highest(queues_ms, self.quorum).map_or(0, |it| it.0)
     }
 }

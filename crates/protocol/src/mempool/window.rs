@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use larkspur_proof::{Height, MemberId};
 
-use crate::{Load, admission::cost, limits::UNCERTIFIED_BLOCKS};
+use crate::{Load, admission::cost};
 
 /// With no queue, the window is at least this. Like TCP's initial window, it is only where probing
 /// starts: a smaller one ramps for longer, and a larger one lets more of a sudden overload in.
@@ -24,11 +24,11 @@ const OPEN_ROUND_TRIPS: u64 = 6;
 const LEAST: u64 = cost(Load::BLOCK_LIMIT) / 2;
 /// The standing queue that a busy committee keeps: a tenth of the median latency that is promised
 /// (P3), which is about one block.
-const QUEUE_MS: u64 = 300 / 10;
+pub const QUEUE_MS: u64 = 300 / 10;
 /// A bundle, a proposal, a vote, an order vote and a share.
 const CERTIFICATE_DELAYS: u64 = 5;
 /// After this long without a queue, the overload is over, and the capacity may have changed.
-const REOPEN_MS: u64 = 2_000;
+pub const REOPEN_MS: u64 = 2_000;
 const SAMPLE_MS: u64 = 50;
 /// Rates are means over this many samples. A sample takes at least two thirds of a round trip, so
 /// that is twice the time in which a change of the window shows.
@@ -47,6 +47,7 @@ struct Sample {
 
 pub struct Window {
     size: u64,
+    most: u64,
     /// For how long the mean queue has been under half of [`QUEUE_MS`].
     quiet_ms: u64,
     /// The max-min fair share of a lane that wants all it can get.
@@ -64,8 +65,9 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(lanes: usize) -> Self {
+    pub fn new(lanes: usize, most: u64) -> Self {
         Self {
+            most,
             size: OPEN,
             quiet_ms: REOPEN_MS,
             level: OPEN,
@@ -180,9 +182,7 @@ impl Window {
             let open = OPEN.max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
             ideal.max(open.clamp(self.size - self.size / 32, self.size + self.size / 8))
         };
-        // No more can be uncertified anyway (E2). The rest would wait for a block, which shows as no
-        // queue, until honest leaders missed their deadline.
-        self.size = size.min(UNCERTIFIED_BLOCKS * cost(Load::BLOCK_LIMIT));
+        self.size = size.min(self.most);
     }
 }
 

@@ -43,7 +43,7 @@ impl Scene {
     }
 
     fn proposed(&mut self, optimistic_bytes: usize) -> Vec<BundleRef> {
-        self.pool.select((&START, &START), optimistic_bytes, 0).bundles
+        self.pool.select(&START, optimistic_bytes, 0).bundles
     }
 
     fn availability(&mut self) -> &mut Availability {
@@ -63,7 +63,7 @@ fn blocks(backlog: impl Fn(MemberId) -> (u64, usize)) -> Vec<Vec<MemberId>> {
         }
     }
     let block = |_| {
-        let bundles = scene.pool.select((&cursors, &cursors), 0, 0).bundles;
+        let bundles = scene.pool.select(&cursors, 0, 0).bundles;
         let take = |name: BundleRef| {
             assert!(cursors[name.lane.index()].admits(name.cursor));
             cursors[name.lane.index()] = name.cursor.next();
@@ -180,4 +180,19 @@ fn a_member_cannot_name_more_bundles_than_it_may_hold() {
         |from, sequence| scene.availability().add(MemberId(from), Word::Report, name(sequence), 0);
     assert_eq!((0..5_000).filter(|&sequence| add(3, sequence)).count(), Queue::MAX_BUNDLES);
     assert!(add(4, 4_999));
+}
+
+#[test]
+fn a_bundle_takes_less_of_a_leaders_optimism_the_more_honest_members_must_hold_it() {
+    for (acknowledged, parts) in [(1, 1), (11, 1), (12, 2), (16, 6), (20, 10)] {
+        let mut scene = Scene::new();
+        let name = scene.arrive(LANE, (1, 0), 60);
+        scene.acknowledge(u64::MAX);
+        scene.say(acknowledged, Word::Acknowledgement, name);
+        let needed_bytes = name.load.bytes / parts;
+        assert_eq!(
+            (scene.proposed(needed_bytes - 1), scene.proposed(needed_bytes)),
+            (vec![], vec![name])
+        );
+    }
 }
