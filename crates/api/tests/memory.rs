@@ -245,6 +245,8 @@ async fn a_header_block_that_never_ends_is_charged_and_then_ends_its_connection(
     let more = || frame(CONTINUATION, 0, 1, &[0; 32_000]);
     let input = [endless_value, more(), more()[..32_000].to_vec()].concat();
     scale.send_unfinished(input).await;
+    // The first 32 KiB are free, and charges are rounded down.
+    assert!(scale.server.usage().buffered_bytes >= 64_000 - (36 << 10));
     scale.socket.write_all(&[0; 9]).await.unwrap();
     _ = timeout(Duration::from_secs(40), scale.socket.read_to_end(&mut Vec::new())).await.unwrap();
 }

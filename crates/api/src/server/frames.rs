@@ -195,3 +195,85 @@ fn fields(flags: u8, mut payload: &[u8]) -> Option<&[u8]> {
     let start = if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 };
     payload.get(start..payload.len().checked_sub(padding.into())?)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WHOLE: u8 = END_STREAM | END_HEADERS;
+
+    fn frame(kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, 1], payload].concat()
+    }
+
+    /// What the library gets for `input`, which must not depend on how it arrives. `None` for garbage.
+    fn rewritten(input: &[u8]) -> Option<Vec<u8>> {
+        let [whole, in_bytes] = [input.len(), 1].map(|length| {
+            let (mut frames, mut waiting, mut output) = (Frames::default(), Vec::new(), Vec::new());
+            for piece in input.chunks(length) {
+                waiting.extend_from_slice(piece);
+                while let Some(length) = frames.rewrite(&waiting, &mut output).ok()? {
+                    waiting.drain(..length);
+                }
+            }
+            Some(output)
+        });
+        assert_eq!(whole, in_bytes);
+        whole
+    }
+
+    #[test]
+    fn the_library_inserts_no_header_however_its_block_is_framed() {
+        let depending_on = |stream: &[u8]| {
+            frame(HEADERS, END_HEADERS | PRIORITY, &[stream, b"\0\x44\x01/"].concat())
+        };
+        for input in [
+            frame(HEADERS, END_HEADERS, b"\x20\x44\x01/"),
+            depending_on(&[0, 0, 0, 3]),
+            depending_on(&[0, 0, 0, 1]),
+            depending_on(&[0x80, 0, 0, 1]),
+            frame(HEADERS, END_HEADERS | PADDED | PRIORITY, b"\x02\0\0\0\0\x0f\x44\x01/\0\0"),
+            [frame(HEADERS, PADDED, b"\x01\x44\0"), frame(CONTINUATION, END_HEADERS, b"\x01/")]
+                .concat(),
+        ] {
+            let expected = frame(HEADERS, END_HEADERS, b"\x04\x01/");
+            assert_eq!(rewritten(&input), Some(expected), "{input:x?}");
+        }
+        let no_name = [frame(HEADERS, 0, b"\x40\0\0"), frame(CONTINUATION, END_HEADERS, b"")];
+        assert_eq!(rewritten(&no_name.concat()), Some(frame(HEADERS, END_HEADERS, &[0; 3])));
+    }
+
+    #[test]
+    fn a_header_block_that_is_out_of_place_or_malformed_is_garbage() {
+        let (whole, unfinished) = (frame(HEADERS, WHOLE, b"\x84"), frame(HEADERS, 0, b"\x41\x01x"));
+        let longest = frame(CONTINUATION, 0, &[0; FRAME_BYTES as usize]);
+        for (number, input) in [
+            [&unfinished[..], &whole].concat(),
+            [&unfinished[..], &frame(99, 0, b"")].concat(),
+            [&unfinished[..], &longest].concat(),
+            frame(CONTINUATION, END_HEADERS, b"\x84"),
+            frame(PUSH_PROMISE, END_HEADERS, b"\0\0\0\x02\x41\x01x"),
+            frame(HEADERS, END_HEADERS, b"\x7e\x01y"),
+            frame(HEADERS, END_HEADERS | PADDED, b"\x02\x84"),
+            frame(HEADERS, END_HEADERS | PRIORITY, &[0; 4]),
+        ]
+        .iter()
+        .enumerate()
+        {
+            assert_eq!(rewritten(input), None, "input {number}");
+        }
+    }
+
+    #[test]
+    fn the_table_and_an_unfinished_block_are_charged() {
+        let mut frames = Frames::default();
+        let mut kept_after = |input: Vec<u8>| {
+            frames.rewrite(&input, &mut Vec::new()).unwrap();
+            frames.kept_bytes()
+        };
+        let value_of_2_000_bytes = [&b"\x41\x7f\xd1\x0e"[..], &[b'x'; 2_000]].concat();
+        let table_bytes = kept_after(frame(HEADERS, WHOLE, &value_of_2_000_bytes));
+        assert!(table_bytes >= 2_000);
+        assert!(kept_after(frame(HEADERS, 0, &[0; 32_000])) >= table_bytes + 32_000);
+    }
+}
