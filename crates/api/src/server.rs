@@ -24,6 +24,7 @@ mod idle;
 mod listening;
 mod request_body;
 mod session;
+mod sizes;
 mod socket;
 mod standard;
 mod tally;

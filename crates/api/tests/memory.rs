@@ -309,6 +309,63 @@ async fn long_heads_and_bodies_in_http1_are_charged() {
     scale.send_unfinished(input.into_bytes()).await;
 }
 
+/// What the process has allocated, once that has stopped changing.
+async fn settled_bytes() -> usize {
+    let (mut allocated, mut quiet_turns) = (0, 0);
+    while quiet_turns < 20 {
+        sleep(Duration::from_millis(2)).await;
+        let before = std::mem::replace(&mut allocated, ALLOCATOR.allocated());
+        quiet_turns = if before == allocated { quiet_turns + 1 } else { 0 };
+    }
+    allocated
+}
+
+/// Otherwise it could leave the allocator's pages of each size almost empty.
+#[tokio::test]
+async fn a_client_cannot_choose_the_size_of_what_stays_allocated() {
+    let filler = |length| vec![b'x'; length];
+    let field = |start: &[u8], length| [start, &string(false, &filler(length))].concat();
+    let waiting = |path: &str, fields: &[u8]| call(0, END_HEADERS, path, fields);
+    let inputs = |length| {
+        let unread = waiting("/grpc.Unread", &[]);
+        [
+            ("frame", frame(UNKNOWN, 0, 0, &filler(8 * length))[..length].to_vec()),
+            ("block", frame(HEADERS, 0, 1, &filler(length))),
+            ("entry", call(0, WHOLE, "/", &field(b"\x41", length))),
+            ("value", waiting("/", &field(b"\0\x01a", length))),
+            ("name", waiting("/", &[field(b"\0", length), vec![0]].concat())),
+            ("path", waiting(&format!("/?{}", "x".repeat(length)), &[])),
+            ("data", [unread, frame(DATA, 0, 1, &filler(length))].concat()),
+        ]
+    };
+    let mut chosen = Vec::new();
+    for ((what, short), (_, long)) in inputs(2_100).into_iter().zip(inputs(3_000)) {
+        let mut allocated = Vec::new();
+        // The first connection also allocates what a process needs only once.
+        for input in [&short, &short, &long] {
+            let mut scale = Scale::http2().await;
+            scale.send(Vec::new()).await;
+            let before = settled_bytes().await;
+            scale.socket.write_all(input).await.unwrap();
+            allocated.push(settled_bytes().await - before);
+            scale.close().await;
+        }
+        chosen.extend((allocated[1].abs_diff(allocated[2]) > 500).then_some((what, allocated)));
+    }
+    assert_eq!(chosen, []);
+}
+
+/// The library's table for responses keeps each short value that a response quotes.
+#[tokio::test]
+async fn a_quoted_header_keeps_no_uncharged_request_alive() {
+    let mut scale = Scale::http2().await;
+    let path = format!("/echo?{}", "x".repeat(9_000));
+    for number in 0..100 {
+        let field = [b"\0\x01a".to_vec(), string(false, number.to_string().as_bytes())].concat();
+        scale.send(call(number, WHOLE, &path, &field)).await;
+    }
+}
+
 fn random_length(random: &mut ChaCha8Rng, most: usize) -> usize {
     random.random_range(0..=most) >> random.random_range(0..10)
 }

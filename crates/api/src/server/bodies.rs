@@ -36,8 +36,7 @@ use crate::{
 const PREFIX_BYTES: usize = 5;
 /// A field takes two bytes to send, and about this many to decode and keep in a growing list.
 const FIELD_BYTES: usize = 64;
-/// Up to this size a buffer is always a power of two. The allocator has separate pages for each size
-/// of short buffer, so a client that could choose the size could leave many pages almost empty.
+/// Up to this size a buffer is always a power of two, for the reason that `sizes` gives.
 const ROUNDED_BYTES: usize = 128 << 10;
 
 /// The memory of one call, which stays charged until its request and its response have both ended.

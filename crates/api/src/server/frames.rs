@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::{FRAME_BYTES, hpack::Table, tally::grown_buffers};
+use super::{FRAME_BYTES, hpack::Table, sizes::UNFINISHED_BYTES, tally::grown_buffers};
 
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 /// A frame starts with a 24-bit length, a type, flags and a stream's number.
@@ -104,11 +104,12 @@ impl Frames {
         payload: &[u8],
         output: &mut Vec<u8>,
     ) -> Option<()> {
-        let (first, block) = match (header.kind, self.unfinished.take()) {
-            (HEADERS, None) => (header, fields(header.flags, payload)?.to_vec()),
-            (CONTINUATION, Some((first, mut block))) if first.stream == header.stream => {
-                block.extend_from_slice(payload);
-                (block.len() <= FRAME_BYTES as usize).then_some((first, block))?
+        let (first, mut block, part) = match (header.kind, self.unfinished.take()) {
+            (HEADERS, None) => {
+                (header, Vec::with_capacity(UNFINISHED_BYTES), fields(header.flags, payload)?)
+            }
+            (CONTINUATION, Some((first, block))) if first.stream == header.stream => {
+                (first, block, payload)
             }
             (CONTINUATION | PUSH_PROMISE, _) | (_, Some(_)) => return None,
             // Padding counts in flow control, so it must reach the library as it is.
@@ -123,6 +124,10 @@ impl Frames {
             }
             (_, None) => return Some(()),
         };
+        if block.len() + part.len() > FRAME_BYTES as usize {
+            return None;
+        }
+        block.extend_from_slice(part);
         if header.flags & END_HEADERS == 0 {
             self.unfinished = Some((first, block));
             return Some(());
@@ -148,8 +153,11 @@ impl Frames {
             self.newest_stream = first.stream;
             self.longest_bytes = self.longest_bytes.max(fields.len());
             self.deliver(Header { flags: flags | END_HEADERS, ..first }, &fields, output);
-        } else {
+        } else if flags == END_STREAM {
             self.deliver(Header { kind: DATA, flags, ..first }, &[], output);
+        } else {
+            // Trailers must end their request.
+            return None;
         }
         Some(())
     }
@@ -184,7 +192,7 @@ impl Frames {
 }
 
 /// The length of the frame with which `input` begins, header included.
-pub(super) fn length(input: &[u8]) -> Option<usize> {
+fn length(input: &[u8]) -> Option<usize> {
     let &[high, middle, low] = input.first_chunk()?;
     Some(HEADER_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize)
 }
@@ -251,6 +259,7 @@ mod tests {
             [&unfinished[..], &whole].concat(),
             [&unfinished[..], &frame(99, 0, b"")].concat(),
             [&unfinished[..], &longest].concat(),
+            [&whole[..], &frame(HEADERS, END_HEADERS, b"")].concat(),
             frame(CONTINUATION, END_HEADERS, b"\x84"),
             frame(PUSH_PROMISE, END_HEADERS, b"\0\0\0\x02\x41\x01x"),
             frame(HEADERS, END_HEADERS, b"\x7e\x01y"),

@@ -8,6 +8,8 @@ use std::collections::VecDeque;
 
 use prost::encoding::decode_varint;
 
+use super::sizes::extend_rounded;
+
 const STATIC_ENTRIES: usize = 61;
 /// The size of a client's table, which we never raise, and what an entry counts beside its text.
 const TABLE_SIZE: usize = 4_096;
@@ -25,12 +27,16 @@ const MAX_INTEGER_BYTES: usize = 5;
 pub(super) struct Table {
     entries: VecDeque<Entry>,
     size: usize,
-    field_bytes: usize,
+    /// Each entry as a literal field without indexing, oldest first: its name, and then its value.
+    fields: Vec<u8>,
+    /// How many bytes have been evicted from the start of `fields`.
+    evicted_bytes: usize,
 }
 
 struct Entry {
-    /// A literal field without indexing: its name, and then its value.
-    field: Box<[u8]>,
+    /// Where its field is, counting the evicted bytes.
+    start: usize,
+    length: usize,
     value_at: usize,
     name_size: usize,
     size: usize,
@@ -38,7 +44,7 @@ struct Entry {
 
 impl Table {
     pub(super) fn allocated_bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<Entry>() + self.field_bytes
+        self.entries.capacity() * size_of::<Entry>() + self.fields.capacity()
     }
 
     /// Takes one field from `block`, and appends it to `output`. `None` if it is malformed.
@@ -47,7 +53,7 @@ impl Table {
             0 => {
                 match integer(block, 7)? {
                     index @ 1..=STATIC_ENTRIES => output.push(0x80 | index as u8),
-                    index => output.extend_from_slice(&self.entry(index)?.field),
+                    index => output.extend_from_slice(self.field(self.entry(index)?)),
                 }
                 return Some(());
             }
@@ -61,7 +67,9 @@ impl Table {
         let value_at = output.len() - start;
         let size = ENTRY_OVERHEAD + name_size + copy_string(block, output)?;
         if is_inserted {
-            self.insert(Entry { field: output[start..].into(), value_at, name_size, size });
+            let field = &output[start..];
+            let start = self.evicted_bytes + self.fields.len();
+            self.insert(Entry { start, length: field.len(), value_at, name_size, size }, field);
         }
         Some(())
     }
@@ -77,7 +85,7 @@ impl Table {
             15..=STATIC_ENTRIES => output.extend([15, index as u8 - 15]),
             _ => {
                 let entry = self.entry(index)?;
-                output.extend_from_slice(&entry.field[..entry.value_at]);
+                output.extend_from_slice(&self.field(entry)[..entry.value_at]);
                 return Some(entry.name_size);
             }
         }
@@ -88,15 +96,25 @@ impl Table {
         self.entries.get(index.checked_sub(STATIC_ENTRIES + 1)?)
     }
 
-    fn insert(&mut self, entry: Entry) {
-        self.size += entry.size;
-        self.field_bytes += entry.field.len();
-        self.entries.push_front(entry);
-        while self.size > TABLE_SIZE
+    fn field(&self, entry: &Entry) -> &[u8] {
+        &self.fields[entry.start - self.evicted_bytes..][..entry.length]
+    }
+
+    /// An entry that is larger than the table only empties it.
+    fn insert(&mut self, entry: Entry, field: &[u8]) {
+        let mut freed_bytes = 0;
+        while self.size + entry.size > TABLE_SIZE
             && let Some(oldest) = self.entries.pop_back()
         {
             self.size -= oldest.size;
-            self.field_bytes -= oldest.field.len();
+            freed_bytes += oldest.length;
+        }
+        self.fields.drain(..freed_bytes);
+        self.evicted_bytes += freed_bytes;
+        if entry.size <= TABLE_SIZE {
+            self.size += entry.size;
+            self.entries.push_front(entry);
+            extend_rounded(&mut self.fields, field);
         }
     }
 }
@@ -121,6 +139,10 @@ fn integer(input: &mut &[u8], bits: u32) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
+    use prost::encoding::encode_varint;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
     fn rewrite(table: &mut Table, mut block: &[u8]) -> Option<Vec<u8>> {
@@ -153,6 +175,30 @@ mod tests {
             [&b"\x80"[..], b"\xbe", b"\x7e\0", b"\x04\x02/", b"\x3f\xe2\x1f", overlong_integer]
         {
             assert_eq!(rewrite(&mut Table::default(), block), None, "{block:x?}");
+        }
+    }
+
+    /// The client's table is a list of fields, each with its true size.
+    #[test]
+    fn every_index_names_the_field_that_the_client_means() {
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        let (mut table, mut client) = (Table::default(), VecDeque::<(Vec<u8>, usize)>::new());
+        for _ in 0..5_000 {
+            let (is_huffman, length) = (random.random(), random.random_range(127..5_000));
+            let length = if random.random_ratio(1, 20) { length } else { 127 + length % 100 };
+            let mut field = vec![1, 127 | u8::from(is_huffman) << 7];
+            encode_varint(length as u64 - 127, &mut field);
+            field.extend((0..length).map(|_| random.random::<u8>()));
+            let bits = if is_huffman { random.random_range(5..=30) } else { 8 };
+            rewrite(&mut table, &[&[0x41], &field[1..]].concat()).unwrap();
+            client.push_front((field, ENTRY_OVERHEAD + ":authority".len() + length * 8 / bits));
+            while client.iter().map(|it| it.1).sum::<usize>() > TABLE_SIZE {
+                client.pop_back();
+            }
+            for (index, (field, _)) in (62..).zip(&client) {
+                assert_eq!(rewrite(&mut table, &[0x80 | index]).as_ref(), Some(field));
+            }
+            assert!(table.fields.capacity() <= 16 << 10);
         }
     }
 

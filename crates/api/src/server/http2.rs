@@ -23,8 +23,10 @@ use std::{
 use axum::{
     body::Body,
     http::{
-        HeaderValue, Request, Response, Uri,
+        HeaderName, HeaderValue, Request, Response, Uri,
         header::{CONTENT_LENGTH, DATE},
+        request::Parts,
+        uri::PathAndQuery,
     },
 };
 use bytes::Bytes;
@@ -47,11 +49,14 @@ use super::{
     connection::Held,
     frames::Delivered,
     request_body::{Inbox, RequestBody},
+    sizes::extend_rounded,
     socket::Socket,
     tally::Tally,
 };
 
 const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// No handler reads a header with a longer name.
+const MAX_NAME_BYTES: usize = 64;
 /// Calls that break HTTP/2's rules are garbage. An honest client's late frame can look like one.
 const MAX_BROKEN_CALLS: usize = 32;
 /// The charge for a stream's place in the library's table, which grows by doubling.
@@ -126,8 +131,7 @@ impl Http2<'_> {
         inboxes: &mut HashMap<u32, Weak<Mutex<Inbox>>>,
     ) -> Request<RequestBody> {
         let (mut head, stream) = request.into_parts();
-        let path = head.uri.path_and_query().and_then(|it| Uri::try_from(it.as_str()).ok());
-        head.uri = path.unwrap_or_default();
+        repack(&mut head, self.tally);
         // Dead entries are swept out whenever the map would otherwise grow.
         if inboxes.len() == inboxes.capacity() {
             inboxes.retain(|_, inbox| inbox.strong_count() > 0);
@@ -136,6 +140,27 @@ impl Http2<'_> {
         let inbox = Arc::new(Mutex::new(Inbox::new(stream, self.tally)));
         inboxes.insert(number, Arc::downgrade(&inbox));
         Request::from_parts(head, RequestBody::Http2(inbox))
+    }
+}
+
+/// Moves a request's path and its headers' values into one buffer, for the reason that `sizes` gives.
+/// Names cannot be moved, so headers with long ones are dropped.
+fn repack(head: &mut Parts, tally: &Arc<Tally>) {
+    let is_long = |name: &&HeaderName| name.as_str().len() > MAX_NAME_BYTES;
+    for name in Vec::from_iter(head.headers.keys().filter(is_long).cloned()) {
+        head.headers.remove(name);
+    }
+    let path = head.uri.path_and_query().map_or("/", PathAndQuery::as_str);
+    let mut text = Vec::new();
+    extend_rounded(&mut text, path.as_bytes());
+    head.headers.values().for_each(|value| extend_rounded(&mut text, value.as_bytes()));
+    // A response that quotes one value keeps all of the buffer alive, even after its call has ended.
+    let charge = tally.add(text.capacity());
+    let mut text = Held::bytes(text.into(), charge);
+    head.uri = Uri::from_maybe_shared(text.split_to(path.len())).unwrap_or_default();
+    for value in head.headers.values_mut() {
+        *value = HeaderValue::from_maybe_shared(text.split_to(value.len()))
+            .expect("these bytes were a valid value");
     }
 }
 

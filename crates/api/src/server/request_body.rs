@@ -13,7 +13,10 @@ use h2::RecvStream;
 use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
 
-use super::tally::{Tallied, Tally};
+use super::{
+    sizes::extend_rounded,
+    tally::{Tallied, Tally},
+};
 
 /// Frames are joined up to this length.
 const CHUNK_BYTES: usize = 32 << 10;
@@ -88,7 +91,7 @@ impl Inbox {
         self.waiting_bytes -= last.as_ref().map_or(0, Vec::capacity);
         let capacity = if data.len() < LONG_FRAME_BYTES { 0 } else { CHUNK_BYTES };
         let mut chunk = last.unwrap_or_else(|| Vec::with_capacity(capacity));
-        chunk.extend_from_slice(data);
+        extend_rounded(&mut chunk, data);
         self.waiting_bytes += chunk.capacity();
         self.chunks.push_back(chunk);
     }

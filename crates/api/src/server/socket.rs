@@ -5,7 +5,6 @@
 use std::{
     future::poll_fn,
     io::{self, IoSlice},
-    mem::MaybeUninit,
     pin::Pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
@@ -15,15 +14,12 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::io::poll_read_buf;
 
 use super::{
-    frames::{self, Delivered, Frames, HEADER_BYTES, PREFACE},
+    frames::{Delivered, Frames, PREFACE},
+    sizes::UNFINISHED_BYTES,
     tally::{Tallied, Tally, grown_buffers},
 };
 use crate::fair_share::time::{QUANTUM, preempt_after};
 
-/// Input is first read onto the stack, so that a connection which sends little takes little.
-const READ_BYTES: usize = 32 << 10;
-/// A longer frame is read straight into its buffer.
-const SHORT_FRAME_BYTES: usize = 4 << 10;
 /// Half of HTTP/1's first buffer, which grows whenever a read fills it.
 const HTTP1_READ_BYTES: usize = 4 << 10;
 /// The most output that TLS keeps while the socket takes none.
@@ -65,6 +61,10 @@ impl Queue {
 
     fn consume(&mut self, length: usize) {
         self.consumed += length;
+        self.free_if_empty();
+    }
+
+    fn free_if_empty(&mut self) {
         if self.waiting().is_empty() {
             *self = Self::default();
         }
@@ -109,21 +109,12 @@ impl<S: AsyncRead + Unpin> Socket<S> {
     /// Adds to `input`. False at the end of the socket.
     fn poll_more(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
         let (socket, input) = (Pin::new(&mut self.socket), self.input.compacted());
-        let before = input.len();
-        let frame_bytes = self.frames.as_ref().and_then(|_| frames::length(input)).unwrap_or(0);
-        if frame_bytes <= SHORT_FRAME_BYTES {
-            let mut space = [MaybeUninit::uninit(); READ_BYTES];
-            let mut buffer = ReadBuf::uninit(&mut space);
-            ready!(socket.poll_read(context, &mut buffer))?;
-            input.reserve_exact(buffer.filled().len());
-            input.extend_from_slice(buffer.filled());
-        } else {
-            // With the next header, so that a run of long frames is never moved.
-            input.reserve_exact(frame_bytes + HEADER_BYTES - before);
-            ready!(poll_read_buf(socket, context, input))?;
-        }
+        input.reserve_exact(UNFINISHED_BYTES - input.len());
+        let read = poll_read_buf(socket, context, input);
+        self.input.free_if_empty();
+        let length = ready!(read)?;
         self.tally.undecrypted_bytes.store(0, Relaxed);
-        Poll::Ready(Ok(input.len() > before))
+        Poll::Ready(Ok(length > 0))
     }
 
     fn poll_input(
