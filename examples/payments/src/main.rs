@@ -75,7 +75,8 @@ struct Run {
 
 fn main() -> Result<()> {
     let logs = tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false);
-    logs.with_max_level(tracing::Level::WARN).init();
+    // Any client can make the HTTP/2 library warn, as often as it likes.
+    logs.with_env_filter("warn,h2=off").init();
     match Cli::parse() {
         Cli::Run(args) => run(args),
         Cli::Audit { data } => audit(&data),

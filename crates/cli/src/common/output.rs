@@ -46,10 +46,12 @@ pub enum LogFormat {
 impl LogFormat {
     /// Sends the process's logs to stderr.
     pub fn install(self) {
-        let filter = EnvFilter::builder()
+        let chosen = EnvFilter::builder()
             .with_env_var("LARKSPUR_LOG")
             .with_default_directive(LevelFilter::INFO.into())
             .from_env_lossy();
+        // These libraries warn of what a client sends, so anyone could fill the disk with their logs.
+        let filter = EnvFilter::new(format!("h2=off,rustls=off,{chosen}"));
         let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
         match self {
             Self::Text => logs.with_ansi(io::stderr().is_terminal()).init(),

@@ -13,6 +13,8 @@ use larkspur_api::{
 use larkspur_harness::{cluster::Options, faults::Action};
 use larkspur_proof::{MemberId, Transaction};
 use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
     task::JoinSet,
     time::{Instant, sleep},
 };
@@ -226,4 +228,20 @@ async fn a_member_follows_the_ledger_while_the_public_holds_every_feed_of_rounds
         status.final_round.as_ref().is_some_and(|round| round.header.round > closed)
     };
     stage.status_once(member, "learns of a newer round", has_newer).await;
+}
+
+/// The HTTP/2 library warns of each answer to a PING that it never sent.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stranger_cannot_fill_the_log() {
+    let stage = Stage::start(committee_of(4)).await;
+    let url = member_url(&stage);
+    let mut socket = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    let start = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let answers = b"\0\0\x08\x06\x01\0\0\0\0unwanted".repeat(2_000);
+    socket.write_all(&[&start[..], &answers].concat()).await.unwrap();
+    socket.shutdown().await.unwrap();
+    within("the member has read them", socket.read_to_end(&mut Vec::new())).await.unwrap();
+    let lines = stage.log(MemberId(0)).lines().count();
+    assert!(lines < 1_000, "{lines} lines");
+    stage.finish().await;
 }
