@@ -54,6 +54,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [154](154-three-ways-past-fair-admission.md) Admission: a shared rate, a newcomer's start and an idle flow's savings each let one client delay another.
 - [155](155-attack-the-transport.md) A second attack on the ports went beneath the endpoints: HTTP/2's own memory, accepting, and peers' handshakes. Its estimate of memory was replaced by 165.
 - [165](165-leave-the-http2-library-nothing-to-keep.md) HTTP/2 input is rewritten and copied out, so that the library keeps nothing that a client chose.
+- [166](166-attack-the-rewritten-transport.md) A third attack on the ports used the allocator's pages and the logs. Buffers now have few sizes, and 2 GiB is still not a bound.
 - [091](091-allocate-by-bytes-received.md) Servers allocate memory for the bytes received, never for a length that a client claims.
 - [092](092-ten-thousand-connections.md) A server at its limit refuses the newcomer, and one member serves ten thousand connections.
 - [115](115-admission-as-one-pure-component.md) Admission is one pure component, which refuses only a backlog that keeps growing.

@@ -7,7 +7,7 @@
 //! | DATA | The same bytes, in frames too short to make its buffer grow |
 //! | RST_STREAM, SETTINGS, PING, GOAWAY, WINDOW_UPDATE | The same frame |
 //! | PRIORITY, or an unknown type | Nothing |
-//! | Anything else, or anything malformed or too long | Nothing more, as the connection ends |
+//! | Anything else, or any other frame that is malformed or too long | Nothing more, as the connection ends |
 
 use std::sync::Arc;
 
