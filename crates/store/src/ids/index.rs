@@ -10,12 +10,13 @@ use std::{
 
 use larkspur_chain::{IdIndex, IndexFailure};
 use larkspur_proof::{Height, TxId};
-use rangemap::{RangeMap, RangeSet};
+use rangemap::RangeSet;
 
 use super::{
     flushed::Flushed,
     memtable::{Key, Memtable, Slot},
     run::{Run, RunWriter},
+    unrestored::Unrestored,
     watermark::{BUCKET_MS, Watermark},
 };
 use crate::{
@@ -45,8 +46,7 @@ struct Shared {
     excluded: Memtable,
     /// No excluded batch has an id in this second or a later one.
     excluded_before_s: AtomicU64,
-    /// The excluded batches that await repair, each with the last expiry that it could hold.
-    unrestored: Mutex<RangeMap<Height, u64>>,
+    unrestored: Mutex<Unrestored>,
     /// The runs that are damaged and not yet rebuilt.
     broken_runs: Mutex<BTreeSet<u64>>,
     /// Held while a run is rebuilt.
@@ -101,7 +101,7 @@ impl Ids {
         // Held throughout, so that a repair cannot finish between the look-up and the check.
         let unrestored = self.0.unrestored.lock().expect(NO_PANIC);
         let index = self.0.excluded.shard(key).get(key);
-        if index.is_none() && unrestored.iter().any(|(_, &last_ms)| id.expiry_ms <= last_ms) {
+        if index.is_none() && unrestored.may_hold(id.expiry_ms) {
             return Err(self.0.log.damaged("some ids are unknown until their batch is repaired"));
         }
         Ok(index)
@@ -159,7 +159,7 @@ impl Ids {
         for height in heights.iter().flat_map(|run| run.start.0..run.end.0).map(Height) {
             let last_ms = log.last_possible_expiry_ms(height)?;
             self.0.excluded_before_s.fetch_max(last_ms / BUCKET_MS + 1, SeqCst);
-            self.0.unrestored.lock().expect(NO_PANIC).insert(height..height.next(), last_ms);
+            self.0.unrestored.lock().expect(NO_PANIC).insert(height, last_ms);
             if let Some(found) = log.read(height, |it| log.ids(it)).unless_damaged()?.flatten() {
                 self.supply(height, found.into_iter());
             }
@@ -170,9 +170,8 @@ impl Ids {
     /// Takes in the ids of a batch, if they were unknown.
     pub(crate) fn supply(&self, height: Height, ids: impl Iterator<Item = (ShortId, u64)>) {
         let mut unrestored = self.0.unrestored.lock().expect(NO_PANIC);
-        if unrestored.contains_key(&height) {
+        if unrestored.remove(height) {
             self.0.excluded.extend(ids);
-            unrestored.remove(height..height.next());
         }
     }
 

@@ -5,6 +5,7 @@ mod flushed;
 mod index;
 mod memtable;
 mod run;
+mod unrestored;
 mod watermark;
 
 pub(crate) use flushed::Flushed;
