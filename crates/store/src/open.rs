@@ -14,7 +14,7 @@ use crate::{
     block_file::BlockFile,
     directory::{Directory, END_NOTE, Kind, SAFETY_FILES},
     end_note::EndNote,
-    error::{Damage, Error, OpenError, UnlessDamaged},
+    error::{Damage, Error, OpenError},
     identity::{Identified, StoreId, identify},
     ids::{Flushed, Ids},
     log::Log,
@@ -177,14 +177,7 @@ impl Opening {
             buffer: Vec::new(),
         };
         head.write_preamble()?;
-        for run in ids.runs() {
-            match run.verify_first_page(&directory) {
-                Err(damage @ Error::Damaged(_)) => {
-                    ids.rebuild(&run, damage).unless_damaged()?;
-                }
-                verified => verified?,
-            }
-        }
+        ids.runs().iter().try_for_each(|run| ids.check(run))?;
 
         let recovered = Recovered { safety_state: state, floor: manifest.floor, ..recovered };
         let maintenance = Maintenance { log: log.clone(), ids: ids.clone(), manifest, options };

@@ -1,10 +1,10 @@
 //! The list of runs, as the manifest keeps it.
 
-use larkspur_proof::{Height, codec_of_fields};
+use larkspur_proof::{Height, codec::Codec, codec_of_fields};
 use rangemap::RangeSet;
 
 use super::{
-    run::Run,
+    run::{Omission, Run},
     watermark::{BUCKET_MS, Watermark},
 };
 use crate::record::BatchInfo;
@@ -36,6 +36,13 @@ impl Flushed {
 
     pub fn set_excluded(&mut self, heights: &RangeSet<Height>) {
         self.excluded = heights.iter().map(|it| Heights { start: it.start, end: it.end }).collect();
+    }
+
+    /// Names the excluded batches up to the end of `run`. It is never all zeros.
+    pub fn omission(&self, run: &Run) -> Omission {
+        let earlier = self.excluded.iter().filter(|it| it.start <= run.to.height);
+        let clipped = earlier.map(|it| Heights { end: it.end.min(run.to.height.next()), ..*it });
+        crc32fast::hash(&Vec::from_iter(clipped).to_bytes()).max(1).to_be_bytes()
     }
 
     pub fn lists(&self, number: u64) -> bool {

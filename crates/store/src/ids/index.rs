@@ -15,7 +15,7 @@ use rangemap::RangeSet;
 use super::{
     flushed::Flushed,
     memtable::{Key, Memtable, Slot},
-    run::{Run, RunWriter},
+    run::{Omission, Run, RunWriter},
     unrestored::Unrestored,
     watermark::{BUCKET_MS, Watermark},
 };
@@ -203,6 +203,25 @@ impl Ids {
         rebuilt
     }
 
+    /// Checks a run at a start, and rebuilds it if it is damaged or lacks batches that the manifest
+    /// may not list as excluded. With an old manifest, their ids would be denied (W14).
+    pub(crate) fn check(&self, run: &Run) -> Result<(), Error> {
+        let directory = &self.0.log.directory;
+        let damage = match run.omission(directory) {
+            Ok(it) if it == Omission::default() || it == self.flushed().omission(run) => {
+                return Ok(());
+            }
+            Ok(_) => {
+                let path = directory.numbered(Kind::Run, run.number);
+                directory.move_aside(vec![path.clone()])?;
+                Error::damaged(&path, "it was rebuilt for another manifest")
+            }
+            Err(damage @ Error::Damaged(_)) => damage,
+            Err(error) => return Err(error),
+        };
+        self.rebuild(run, damage).unless_damaged().map(drop)
+    }
+
     /// Tries again to rebuild the runs that were waiting for a batch.
     pub(crate) fn rebuild_broken_runs(&self) -> Result<(), Error> {
         let _rebuilding = self.0.rebuilding.lock();
@@ -229,8 +248,10 @@ impl Ids {
         let first = log.last_where(|batch| batch.first_index <= run.first_index)?;
         let (oldest, newest) = (log.catalog().oldest_height, log.catalog().newest_height());
         let first = first.map_or(oldest, |stored| stored.info().height);
-        let (heights, excluded) =
-            (first.0..=run.to.height.min(newest).0, self.flushed().excluded());
+        let (heights, flushed) = (first.0..=run.to.height.min(newest).0, self.flushed());
+        let excluded = flushed.excluded();
+        let omits = heights.clone().any(|height| excluded.contains(&Height(height)));
+        let omission = if omits { flushed.omission(run) } else { Omission::default() };
         for height in heights.map(Height).filter(|height| !excluded.contains(height)) {
             let ids = log.read(height, |stored| match run.from.covers_batch(stored.info()) {
                 true => Ok(Vec::new()),
@@ -241,7 +262,7 @@ impl Ids {
             let ids = ids.into_iter().filter(|&id| covers(run.to, id) && !covers(run.from, id));
             slots.extend(ids.map(|(id, index)| Slot { key: self.0.memtable.key(id), index }));
         }
-        failure.map_or_else(|| run.rewrite(&log.directory, slots), Err)
+        failure.map_or_else(|| run.rewrite(&log.directory, slots, omission), Err)
     }
 
     pub(crate) fn expired_in_memory(&self, watermark: Watermark) -> usize {

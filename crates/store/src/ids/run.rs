@@ -22,13 +22,18 @@ use crate::{
 
 const SLOT_BYTES: usize = 32;
 const PAGE_SLOTS: usize = 127;
-/// The slots, the run's id, the page's number, zeros, and the checksum.
+/// The slots, the run's id, the page's number, the [`Omission`], and the checksum.
 const PAGE_BYTES: usize = 4096;
 const LABEL_AT: usize = PAGE_SLOTS * SLOT_BYTES;
+const OMISSION_AT: usize = CHECKSUM_AT - size_of::<Omission>();
 const CHECKSUM_AT: usize = PAGE_BYTES - 4;
 const WRITE_BYTES: usize = 64 * PAGE_BYTES;
 /// Where a run is written again, before it takes the place of the old file.
 const REWRITTEN: &str = "run.next";
+
+/// Zeros if a run's file has the ids of every batch. If it was rebuilt without excluded batches,
+/// this names the list of them that the manifest had then (W14).
+pub type Omission = [u8; 4];
 
 /// What the manifest says about a run.
 #[derive(Clone, Copy)]
@@ -87,10 +92,11 @@ impl Run {
         Ok(self.pages() * PAGE_BYTES as u64)
     }
 
-    /// Fails if the file is missing, is too short, or is not this run's.
-    pub fn verify_first_page(&self, directory: &Directory) -> Result<(), Error> {
+    /// Reads the first page. It fails if the file is missing, is too short, or is not this run's.
+    pub fn omission(&self, directory: &Directory) -> Result<Omission, Error> {
         let (file, path) = self.open(directory)?;
-        self.read_page(&file, &path, 0).map(drop)
+        let page = self.checked_page(&file, &path, 0)?;
+        Ok(std::array::from_fn(|at| page[OMISSION_AT + at]))
     }
 
     fn open(&self, directory: &Directory) -> Result<(File, PathBuf), Error> {
@@ -104,7 +110,12 @@ impl Run {
 
     /// Replaces the file, atomically. There are fewer `slots` than before if some of their batches
     /// have been pruned. Filler then makes up the number, so that the manifest stays true.
-    pub fn rewrite(&self, directory: &Directory, mut slots: Vec<Slot>) -> Result<(), Error> {
+    pub fn rewrite(
+        &self,
+        directory: &Directory,
+        mut slots: Vec<Slot>,
+        omission: Omission,
+    ) -> Result<(), Error> {
         const FILLER: Slot =
             Slot { key: Key { scrambled: [u64::MAX; 2], bucket: u64::MAX }, index: u64::MAX };
         let most = self.last_index.saturating_sub(self.first_index).saturating_add(1);
@@ -115,6 +126,7 @@ impl Run {
         slots.sort_unstable_by_key(|slot| slot.key);
         let next = directory.named(REWRITTEN);
         let mut writer = RunWriter::at(directory, next.clone(), Self { slots: 0, ..*self })?;
+        writer.omission = omission;
         let mut padded =
             slots.into_iter().chain(std::iter::repeat(FILLER)).take(self.slots as usize);
         padded.try_for_each(|slot| writer.push(slot))?;
@@ -128,6 +140,17 @@ impl Run {
     }
 
     fn read_page(&self, file: &File, path: &Path, number: u64) -> Result<Vec<Slot>, Error> {
+        let page = self.checked_page(file, path, number)?;
+        let count = (self.slots - number * PAGE_SLOTS as u64).min(PAGE_SLOTS as u64) as usize;
+        Ok(page.as_chunks().0[..count].iter().map(decode).collect())
+    }
+
+    fn checked_page(
+        &self,
+        file: &File,
+        path: &Path,
+        number: u64,
+    ) -> Result<[u8; PAGE_BYTES], Error> {
         let mut page = [0; PAGE_BYTES];
         read_exact(file, path, &mut page, number * PAGE_BYTES as u64)?;
         if unseal(&page).is_none() {
@@ -136,8 +159,7 @@ impl Run {
         if !page[LABEL_AT..].starts_with(&self.label(number)) {
             return Err(Damage::misplaced(path).into());
         }
-        let count = (self.slots - number * PAGE_SLOTS as u64).min(PAGE_SLOTS as u64) as usize;
-        Ok(page.as_chunks().0[..count].iter().map(decode).collect())
+        Ok(page)
     }
 
     /// Tells an intact page in the wrong place from the right one.
@@ -161,6 +183,7 @@ pub struct RunWriter<'a> {
     path: PathBuf,
     file: BufWriter<File>,
     run: Run,
+    omission: Omission,
     page: Vec<u8>,
 }
 
@@ -187,7 +210,7 @@ impl<'a> RunWriter<'a> {
 
     fn at(directory: &'a Directory, path: PathBuf, run: Run) -> Result<Self, Error> {
         let file = BufWriter::with_capacity(WRITE_BYTES, File::create(&path).at(&path)?);
-        Ok(Self { directory, path, file, run, page: Vec::new() })
+        Ok(Self { directory, path, file, run, omission: Omission::default(), page: Vec::new() })
     }
 
     /// Keys must rise.
@@ -205,7 +228,7 @@ impl<'a> RunWriter<'a> {
     fn end_page(&mut self) -> Result<(), Error> {
         self.page.resize(LABEL_AT, 0);
         self.page.extend(self.run.label((self.run.slots - 1) / PAGE_SLOTS as u64));
-        self.page.resize(CHECKSUM_AT, 0);
+        self.page.extend(self.omission);
         self.page = seal(std::mem::take(&mut self.page));
         self.file.write_all(&self.page).at(&self.path)?;
         self.page.clear();

@@ -1,6 +1,9 @@
 //! A store whose owner keeps an outline goes on without any of its batches (W17).
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use larkspur_proof::{Batch, Height};
 use larkspur_store::{Opening, Outline, Store};
@@ -99,4 +102,46 @@ fn a_damaged_run_is_rebuilt_without_a_batch_that_nobody_can_repair() {
     assert_eq!(store.ids.get(lost.id()).unwrap(), Some(0));
     drop(store);
     assert_eq!(open(&disk, &CHAIN).ids.get(lost.id()).unwrap(), Some(0));
+}
+
+/// One long-lived transaction in a lost batch makes the store ask about every id for a lifetime.
+#[test]
+fn look_ups_keep_up_however_many_batches_are_lost() {
+    const LOST: u64 = 200_000;
+    let last_expiry_ms = |height: Height| Ok(if height.0 == LOST { 2 * LOST } else { height.0 });
+    let outline = Outline { newest: Height(LOST), last_expiry_ms: Box::new(last_expiry_ms) };
+    let disk = Disk::new();
+    let opening = Opening::begin(disk.path(), &FIXTURE.committee, options()).unwrap();
+    let store = opening.finish(Some(outline)).unwrap();
+    let [unknown, absent] = [0, 1].map(|ms| transaction(0, 2 * LOST + ms));
+    assert!(store.ids.get(unknown.id()).is_err());
+    // These take a tenth of a second, or many minutes if each goes through the lost batches.
+    let deadline = Instant::now() + Duration::from_secs(30);
+    for _ in 0..LOST {
+        assert_eq!(store.ids.get(absent.id()).unwrap(), None);
+        assert!(Instant::now() < deadline);
+    }
+}
+
+#[test]
+fn an_old_manifest_does_not_vouch_for_a_run_that_was_rebuilt_without_a_batch() {
+    let disk = Disk::new();
+    append(&mut open(&disk, &[]), &CHAIN);
+    let old = fs::read(disk.file("manifest")).unwrap();
+    let lost = &CHAIN[0].entries.transactions()[0];
+    disk.flip_in(&lost.id().hash().0[..16]);
+    disk.flip_in(lost.bytes());
+    disk.files(".ids").iter().for_each(|run| fs::remove_file(run).unwrap());
+    let store = open(&disk, &CHAIN);
+    let later = transaction(u64::MAX, last_expiry_ms(&CHAIN[0]) + 1);
+    wait_until(|| matches!(store.ids.get(later.id()), Ok(None)));
+    drop(store);
+
+    fs::write(disk.file("manifest"), old).unwrap();
+    fs::remove_file(disk.file("manifest.copy")).unwrap();
+    let store = open(&disk, &CHAIN);
+    assert!(store.ids.get(lost.id()).is_err());
+    offer(&store, &CHAIN[..1]);
+    wait_until(|| store.ids.get(lost.id()).is_ok());
+    assert_eq!(store.ids.get(lost.id()).unwrap(), Some(0));
 }
