@@ -114,9 +114,12 @@ impl Shared {
         self: &Arc<Self>,
         height: Height,
     ) -> Result<Result<Arc<CertifiedHeader>, Refusal>, Error> {
-        match self.off_thread(move |shared| Ok(shared.reader.certified_header(height)?)).await? {
-            Some(certified) => Ok(Ok(certified)),
-            None => Ok(self.archive.certified_at(height, &self.config.committee).await),
+        match self.off_thread(move |shared| Ok(shared.reader.certified_header(height))).await? {
+            Ok(Some(certified)) => Ok(Ok(certified)),
+            Ok(None) => Ok(self.archive.certified_at(height, &self.config.committee).await),
+            // It awaits repair (W6), and the claim can be judged then.
+            Err(larkspur_store::Error::Damaged(_)) => Ok(Err(Code::Internal.into())),
+            Err(error) => Err(error.into()),
         }
     }
 

@@ -29,14 +29,14 @@ impl Shared {
             {
                 compared = height;
             }
-            self.off_thread(move |shared| shared.check_settlement(&round)).await?;
+            self.until_repaired(move |shared| shared.check_settlement(&round)).await?;
         }
     }
 
     /// Checks every round in full once the chain has absorbed it, and prunes what it settles.
     pub(crate) async fn check_absorbed_rounds(self: &Arc<Self>) -> Result<Infallible, Error> {
         self.tip_when(|tip| tip.height > Height(0)).await;
-        let oldest = self.off_thread(|shared| {
+        let oldest = self.until_repaired(|shared| {
             let oldest = shared.reader.heights().map_or(Height(0), |kept| *kept.start());
             Ok(shared.reader.certified_header(oldest)?)
         });
@@ -50,13 +50,30 @@ impl Shared {
                 shared.check_settlement(&inbox.round)?;
                 shared.check_inbox(&inbox)
             };
-            self.off_thread(check).await?;
+            self.until_repaired(check).await?;
             self.checked_round.store(round.0, Relaxed);
             self.checked_closed_ms.store(closed_ms, Relaxed);
             // After an alarm, what the ledger has settled may not be this chain.
             if self.alarms.is_empty() {
                 self.reader.prune(settled, self.retained_from_ms(&self.tip.borrow()), closed_ms);
             }
+        }
+    }
+
+    /// Runs a check that reads the log. A damaged batch is fetched again meanwhile (W6), so the
+    /// check is repeated until it meets none.
+    async fn until_repaired<T: Send + 'static>(
+        self: &Arc<Self>,
+        check: impl Fn(&Self) -> Result<T, Error> + Clone + Send + 'static,
+    ) -> Result<T, Error> {
+        loop {
+            match self.off_thread(check.clone()).await {
+                Err(Error::Log(damage @ larkspur_store::Error::Damaged(_))) => {
+                    tracing::warn!(%damage, "a check waits for the ledger's copy of a batch");
+                }
+                outcome => return outcome,
+            }
+            sleep(self.config.poll_interval).await;
         }
     }
 

@@ -1,7 +1,12 @@
 //! The watcher and the ledger: posting, and a ledger and a committee that disagree.
 
+use std::{fs::File, io::Read, os::unix::fs::FileExt};
+
 use futures::StreamExt;
-use larkspur_proof::{Batch, CertifiedHeader, Entries, FinalRound, Height, Inbox, Position, Round};
+use larkspur_follower::Role;
+use larkspur_proof::{
+    Batch, CertifiedHeader, Entries, FinalRound, Height, Inbox, Position, Round, codec::Codec,
+};
 use serde_json::json;
 
 use crate::stage::{Chain, Stage};
@@ -27,6 +32,32 @@ async fn it_posts_what_no_member_does_and_finds_nothing_wrong() {
     stage.until_settled(&ours).await;
     stage.until_status("checked_round", json!(1)).await;
     assert_eq!((stage.alarms().await, stage.metric("conflicts_total").await), (vec![], 0));
+}
+
+#[tokio::test]
+async fn checks_that_meet_a_damaged_batch_wait_for_its_repair() {
+    let (mut stage, mut ours) = Stage::new().await;
+    // It does not post, so the ledger has no copy until the test gives it one.
+    stage.config.role = Role::Follower;
+    let behind = absorb(ours.add(0..2), &round(&stage, 1).await).clone();
+    stage.serve(0..4, ours.add(2..4));
+    stage.start();
+    stage.until_height(Height(3)).await;
+    stage.stop();
+    let (path, mut log) = (stage.watcher_file("log/000000000001.log"), Vec::new());
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    (&file).take(1 << 20).read_to_end(&mut log).unwrap();
+    let certificate = ours.batches[1].certified.to_bytes();
+    let at = log.windows(certificate.len()).position(|it| it == certificate).unwrap();
+    file.write_all_at(&[!log[at]], at as u64).unwrap();
+
+    // The damaged batch is the one that absorbs the round, and the newest that member 3 shows.
+    stage.show(3..4, &behind);
+    stage.start();
+    stage.until_status("members_answering", json!([0, 1, 2, 3])).await;
+    stage.settle(&ours).await;
+    stage.until_status("checked_round", json!(1)).await;
+    assert_eq!(stage.alarms().await, []);
 }
 
 #[tokio::test]
