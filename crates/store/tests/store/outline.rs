@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use larkspur_proof::{Batch, Height};
+use larkspur_proof::{Batch, Height, Transaction};
 use larkspur_store::{Opening, Outline, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -85,18 +85,24 @@ fn whatever_is_lost_it_denies_no_id_and_takes_the_next_batch() {
     }
 }
 
-#[test]
-fn a_damaged_run_is_rebuilt_without_a_batch_that_nobody_can_repair() {
-    let disk = Disk::new();
-    append(&mut open(&disk, &[]), &CHAIN);
+/// Returns the store once it has done so, and a transaction of that batch.
+fn rebuild_runs_without_first_batch(disk: &Disk) -> (Store, &'static Transaction) {
     let lost = &CHAIN[0].entries.transactions()[0];
     disk.flip_in(&lost.id().hash().0[..16]);
     disk.flip_in(lost.bytes());
     disk.files(".ids").iter().for_each(|run| fs::remove_file(run).unwrap());
 
-    let store = open(&disk, &CHAIN);
+    let store = open(disk, &CHAIN);
     let later = transaction(u64::MAX, last_expiry_ms(&CHAIN[0]) + 1);
     wait_until(|| matches!(store.ids.get(later.id()), Ok(None)));
+    (store, lost)
+}
+
+#[test]
+fn a_damaged_run_is_rebuilt_without_a_batch_that_nobody_can_repair() {
+    let disk = Disk::new();
+    append(&mut open(&disk, &[]), &CHAIN);
+    let (store, lost) = rebuild_runs_without_first_batch(&disk);
     assert!(store.ids.get(lost.id()).is_err());
     offer(&store, &CHAIN[..1]);
     assert_eq!(store.ids.get(lost.id()).unwrap(), Some(0));
@@ -128,13 +134,7 @@ fn an_old_manifest_does_not_vouch_for_a_run_that_was_rebuilt_without_a_batch() {
     let disk = Disk::new();
     append(&mut open(&disk, &[]), &CHAIN);
     let old = fs::read(disk.file("manifest")).unwrap();
-    let lost = &CHAIN[0].entries.transactions()[0];
-    disk.flip_in(&lost.id().hash().0[..16]);
-    disk.flip_in(lost.bytes());
-    disk.files(".ids").iter().for_each(|run| fs::remove_file(run).unwrap());
-    let store = open(&disk, &CHAIN);
-    let later = transaction(u64::MAX, last_expiry_ms(&CHAIN[0]) + 1);
-    wait_until(|| matches!(store.ids.get(later.id()), Ok(None)));
+    let (store, lost) = rebuild_runs_without_first_batch(&disk);
     drop(store);
 
     fs::write(disk.file("manifest"), old).unwrap();
