@@ -66,6 +66,7 @@ impl Ledger {
         connection: &Connection,
         id: TxId,
     ) -> Result<Inclusion, Refusal> {
+        self.wait_for_start_delay().await?;
         // The slot first: if the writer has forgotten it, the tip that is read next has its round.
         let slot = self.ask(|to| Command::Slot(id, to)).await?;
         let inclusion = self.blocking(connection, move |ledger| ledger.of_id(id, slot)).await?;
@@ -77,6 +78,7 @@ impl Ledger {
         connection: &Connection,
         position: Position,
     ) -> Result<Inclusion, Refusal> {
+        self.wait_for_start_delay().await?;
         let inclusion = self.blocking(connection, move |ledger| ledger.at(position)).await?;
         Ok(inclusion.ok_or(Code::NotFound)?)
     }

@@ -47,8 +47,8 @@ pub struct Config {
     pub data: PathBuf,
     /// How long a round lasts.
     pub round_length: Duration,
-    /// For this long after a start it signs nothing new, so that callers can show it that its
-    /// directory is out of date (G22).
+    /// For this long after a start it signs nothing new and answers no look-up, so that callers
+    /// can show it that its directory is out of date (G22).
     pub signing_delay: Duration,
     /// With less free disk than this, posts are refused, so that forcing and rounds can go on.
     pub min_free_disk_bytes: u64,
@@ -178,11 +178,19 @@ impl Ledger {
     ) -> Result<T, Refusal> {
         let (to, answer) = oneshot::channel();
         let command = command(to);
-        if command.signs() && Instant::now() < self.signs_from {
-            sleep_until(self.signs_from).await;
+        if command.signs() {
+            self.wait_for_start_delay().await?;
         }
         self.commands.send(command).await.map_err(|_| Code::ShuttingDown)?;
         Ok(answer.await.map_err(|_| Code::ShuttingDown)?)
+    }
+
+    /// G22: callers get this long to show that the directory is an old copy. It fails if one has.
+    async fn wait_for_start_delay(&self) -> Result<(), Refusal> {
+        if Instant::now() < self.signs_from {
+            sleep_until(self.signs_from).await;
+        }
+        if self.commands.is_closed() { Err(Code::ShuttingDown.into()) } else { Ok(()) }
     }
 
     /// Runs `work` off the network threads, at `connection`'s expense.

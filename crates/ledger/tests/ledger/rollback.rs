@@ -117,3 +117,19 @@ async fn neither_what_it_has_signed_nor_a_forgery_stops_it() {
     assert_eq!(show(&ledger, SEEN_ROUND_HEADER, &receipt).await, Err(Code::Malformed));
     assert_eq!(ledger.force(&last).await, Ok(Receipt(at(3, 0))));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_old_copy_does_not_deny_what_it_lacks_before_it_can_be_stopped() {
+    let mut ledger = TestLedger::new();
+    let (old, [forced]) = (Snapshot::of(&ledger), ledger.transactions());
+    ledger.force(&forced).await.unwrap();
+    ledger.close().await;
+    old.put_back(&mut ledger);
+    ledger.signing_delay = Duration::from_secs(5);
+    ledger.start().unwrap();
+    let wait = Duration::from_millis(500);
+    let by_id = tokio::time::timeout(wait, ledger.inclusion(&forced));
+    let by_position = tokio::time::timeout(wait, ledger.inclusion_at(at(1, 0)));
+    let (by_id, by_position) = tokio::join!(by_id, by_position);
+    assert_eq!((by_id.ok(), by_position.ok()), (None, None));
+}
