@@ -125,7 +125,7 @@ async fn an_old_copy_does_not_deny_what_it_lacks_before_it_can_be_stopped() {
     ledger.force(&forced).await.unwrap();
     ledger.close().await;
     old.put_back(&mut ledger);
-    ledger.signing_delay = Duration::from_secs(5);
+    ledger.signing_delay = BY_HAND;
     ledger.start().unwrap();
     let wait = Duration::from_millis(500);
     let by_id = tokio::time::timeout(wait, ledger.inclusion(&forced));
