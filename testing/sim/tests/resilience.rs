@@ -291,3 +291,32 @@ fn false_holders_of_bundles_that_the_leader_finds_available_cost_it_no_view() {
     let attacks = [LeaderServes, Abstain, FalseComplaints];
     assert_within(withstand(&limited(1_000, attacked(19, 8, &attacks))), P3_MS);
 }
+
+/// The leader counts each for a third of its size, and voters ask the attackers for it first (L8).
+#[test]
+fn optimistic_bundles_with_false_holders_cost_no_honest_leader_its_view() {
+    let attacks = [ThinlyHeld, Abstain, InstantHandover, FalseComplaints];
+    assert_within(withstand(&limited(1_000, attacked(19, 6, &attacks))), P3_MS);
+}
+
+#[test]
+fn attackers_that_take_all_they_may_be_served_do_not_starve_honest_fetching() {
+    let attacks = [GreedyRequests, Halves, Abstain, InstantHandover];
+    assert_within(withstand(&limited(1_000, attacked(10, 5, &attacks))), P3_MS);
+}
+
+#[test]
+fn holders_that_answer_fast_but_uselessly_cost_no_honest_leader_its_view() {
+    let attacks = [UselessAnswers, Abstain, InstantHandover];
+    assert_within(withstand(&limited(1_000, attacked(13, 6, &attacks))), P3_MS);
+}
+
+/// 40,000 transactions a second for two seconds.
+#[test]
+fn false_queues_and_slow_answers_do_not_narrow_honest_lanes() {
+    let calm = limited(1_000, attacked(10, 5, &[FalseQueue, Halves, Abstain, InstantHandover]));
+    let members = calm.honest();
+    let flood = Flood { at_ms: 3_000, for_ms: 2_000, members, per_ms: 40, payload_bytes: 300 };
+    let outcome = play(&Scenario { floods: vec![flood], ..calm });
+    assert_within(latency_ms(&outcome.flood_answers, members, 3_000..5_000), P3_MS);
+}

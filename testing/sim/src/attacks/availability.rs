@@ -25,6 +25,9 @@ pub enum Holders {
     /// The lowest numbers for half of the attackers, and the highest for the rest. The bundles are
     /// large, so nearly every honest member has to fetch half of each block.
     Halves,
+    /// The leader and the two lowest numbers, which are too few for a quorum. The bundles are large, and
+    /// count for a third of their size (L8).
+    Few,
 }
 
 /// Makes bundles available that as few honest members as possible hold.
@@ -58,7 +61,7 @@ impl ScarceBundles {
                 honest.rotate_left(shift);
                 honest.splice(..0, Some(self.view.1).filter(|&it| context.honest.contains(it)));
             }
-            Holders::ShownToLeader => {
+            Holders::ShownToLeader | Holders::Few => {
                 honest.extend(Some(self.view.1).filter(|&it| context.honest.contains(it)));
                 honest.extend(self.followers(context));
             }
@@ -68,6 +71,7 @@ impl ScarceBundles {
                 honest.rotate_right(nth % 2 * count);
             }
         }
+        let count = if self.holders == Holders::Few { count.min(3) } else { count };
         honest.into_iter().take(count).collect()
     }
 
@@ -129,7 +133,8 @@ impl Behavior for ScarceBundles {
             return;
         }
         self.next = Some((cursor.next(), context.unix_ms));
-        let is_large = matches!(self.holders, Holders::Halves | Holders::ShownToLeader);
+        let is_large =
+            matches!(self.holders, Holders::Halves | Holders::ShownToLeader | Holders::Few);
         let bytes = if is_large { LARGE_BYTES } else { SMALL_BYTES };
         let bundle = context.bundle(cursor, bytes);
         let mut recipients = MemberSet(self.honest_holders(context).0 | context.attackers().0);

@@ -8,7 +8,8 @@ use larkspur_protocol::Tuning;
 use super::{
     Behavior, LARGE_BYTES, SMALL_BYTES,
     availability::{self, Holders, ScarceBundles, ServeNothing},
-    false_demand, framing, hidden_qc, lanes, late_handover, leaders, noise,
+    crossed_answers, false_demand, framing, hidden_qc, lanes, late_handover, leaders, load,
+    lone_commit, noise,
     private::{DecoyVotes, PrivateBundles},
     reports, rotation, selection, signers, skips,
     sync::{SlowSource, Tactic},
@@ -136,6 +137,22 @@ listed! {
         LeaderServes,
         /// Makes f honest members allow honest lanes less, and acknowledges to a lane's member only.
         FalseDemand,
+        /// Lets only the next leader commit its last block, so that this leader sees nothing to do.
+        LoneCommit,
+        /// Saves up large bundles at f+1 honest members, and makes them all due at once.
+        Stockpile,
+        /// Fills honest members' pools with bundles that never get a quorum, to hold the window open.
+        StrandedBundles,
+        /// Asks every honest member for every bundle that it acknowledges.
+        GreedyRequests,
+        /// Gives large bundles to the leader and two others, and acknowledges them to everyone.
+        ThinlyHeld,
+        /// Reports an endless queue, and answers slowly, to narrow the window and slow the pacing.
+        FalseQueue,
+        /// Has one member fetch a bundle for a false block, just before it needs it for the real one.
+        CrossedAnswers,
+        /// Poses as a holder of bundles that look optimistic, and answers at once for the wrong block.
+        UselessAnswers,
     }
 }
 
@@ -165,6 +182,7 @@ impl Attack {
             }
             Self::InstantHandover => Tuning { term_ms: 0, idle_ms: 1, ..honest },
             Self::CensorAndOverstay => Tuning { term_ms: 3_600_000, idle_ms: 100, ..honest },
+            Self::LoneCommit => Tuning { term_ms: lone_commit::TERM_MS, ..honest },
             Self::JustInTime => Tuning { block_ms: honest.timeout_ms / 2, ..honest },
             _ => honest,
         }
@@ -264,6 +282,21 @@ impl Attack {
             Self::FalseCommits => vec![Box::new(signers::FalseCommits)],
             Self::LateHandover => vec![Box::<late_handover::LateHandover>::default()],
             Self::FalseDemand => vec![Box::<false_demand::FalseDemand>::default()],
+            Self::LoneCommit => vec![Box::<lone_commit::LoneCommit>::default()],
+            Self::Stockpile => vec![Box::<load::Stockpile>::default(), serve_nothing],
+            Self::StrandedBundles => vec![Box::<load::StrandedBundles>::default()],
+            Self::GreedyRequests => vec![Box::<load::GreedyRequests>::default()],
+            Self::ThinlyHeld => vec![scarce(Holders::Few), serve_nothing],
+            Self::FalseQueue => vec![Box::new(load::FalseQueue), Box::new(rotation::SlowAnswers)],
+            Self::CrossedAnswers => vec![
+                Box::<crossed_answers::CrossedAnswers>::default(),
+                Box::new(crossed_answers::UselessAnswers),
+            ],
+            Self::UselessAnswers => vec![
+                scarce(Holders::ShownToLeader),
+                Box::new(DecoyVotes),
+                Box::new(crossed_answers::UselessAnswers),
+            ],
             Self::LeaderServes => vec![scarce(Holders::ShownToLeader), serve_nothing],
         }
     }

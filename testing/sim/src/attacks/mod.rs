@@ -4,12 +4,15 @@
 
 mod availability;
 mod catalog;
+mod crossed_answers;
 mod false_demand;
 mod framing;
 mod hidden_qc;
 mod lanes;
 mod late_handover;
 mod leaders;
+mod load;
+mod lone_commit;
 mod noise;
 pub mod policy;
 mod private;

@@ -1,0 +1,132 @@
+//! Attacks on how much honest members must order, serve, or take to be in flight (L5, L6, F4).
+
+use std::collections::BTreeSet;
+
+use larkspur_proof::{MemberId, MemberSet};
+use larkspur_protocol::{BundleRef, Cursor, Event, Load, Message, Qc, Status};
+
+use super::{Behavior, Context, LARGE_BYTES, keep_lanes};
+
+/// The attackers save up for the first half of this time, and release all at once.
+const CYCLE_MS: u64 = 3_000;
+
+/// Sends a large bundle to the first `count` honest members other than the leader.
+fn send_past_leader(context: &mut Context, leader: MemberId, count: usize, cursor: Cursor) {
+    let bundle = Message::Bundle(context.bundle(cursor, LARGE_BYTES));
+    let holders = context.honest.iter().filter(|&it| it != leader).take(count);
+    context.messages.extend(holders.map(|to| (to, bundle.clone())));
+}
+
+/// Has f+1 honest members acknowledge all that its lane is allowed (L4), and then adds the attackers'
+/// acknowledgements and reports. So many blocks' worth becomes due at one moment (L5).
+#[derive(Default)]
+pub struct Stockpile {
+    /// While it saves up: where its lane goes on.
+    next: Option<Cursor>,
+    saved: BTreeSet<BundleRef>,
+}
+
+impl Behavior for Stockpile {
+    fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
+        if let Event::Message(_, Message::Acknowledgements(said)) = event {
+            self.saved.extend(said.held.iter().filter(|it| !context.honest.contains(it.lane)));
+        }
+        !matches!(event, Event::Submit(_))
+    }
+
+    fn on_send(
+        &mut self,
+        context: &mut Context,
+        _: MemberId,
+        mut sent: Message,
+    ) -> Option<Message> {
+        keep_lanes(&mut sent, context.honest);
+        Some(sent)
+    }
+
+    fn on_tick(&mut self, context: &mut Context, status: Status) {
+        if context.unix_ms % CYCLE_MS < CYCLE_MS / 2 {
+            let cursor = self.next.unwrap_or_else(|| context.new_incarnation(0));
+            self.next = Some(cursor.next());
+            send_past_leader(context, status.leader, context.short_of_quorum().len(), cursor);
+        } else if !self.saved.is_empty() {
+            self.next = None;
+            context.broadcast(&Context::vouch_for(
+                std::mem::take(&mut self.saved).into_iter().collect(),
+            ));
+        }
+    }
+}
+
+/// Sends honest members bundles that each open an incarnation, so that no allowance limits them (L4),
+/// and that never get a quorum. Their holders count them as load in flight (L6).
+#[derive(Default)]
+pub struct StrandedBundles {
+    sent_bytes: usize,
+}
+
+impl Behavior for StrandedBundles {
+    fn on_event(&mut self, _: &mut Context, event: &Event) -> bool {
+        !matches!(event, Event::Submit(_))
+    }
+
+    fn on_send(
+        &mut self,
+        context: &mut Context,
+        _: MemberId,
+        mut sent: Message,
+    ) -> Option<Message> {
+        keep_lanes(&mut sent, context.honest);
+        Some(sent)
+    }
+
+    fn on_tick(&mut self, context: &mut Context, status: Status) {
+        let most_bytes = Load::lane_limit(&context.committee).bytes;
+        if status.voting && self.sent_bytes < most_bytes {
+            self.sent_bytes += LARGE_BYTES;
+            let cursor = context.new_incarnation(0);
+            let count = context.honest.len() - 1;
+            send_past_leader(context, status.leader, count, cursor);
+        }
+    }
+}
+
+/// Asks every honest member for every bundle that it acknowledges, which takes all
+/// that the attackers may be served (F4).
+#[derive(Default)]
+pub struct GreedyRequests {
+    held: Vec<(MemberId, BundleRef)>,
+}
+
+impl Behavior for GreedyRequests {
+    fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
+        if let Event::Message(from, Message::Acknowledgements(said)) = event
+            && context.honest.contains(*from)
+        {
+            self.held.extend(said.held.iter().map(|name| (*from, *name)));
+        }
+        true
+    }
+
+    fn on_tick(&mut self, context: &mut Context, _: Status) {
+        let held = std::mem::take(&mut self.held);
+        for to in MemberSet::from_iter(held.iter().map(|it| it.0)).iter() {
+            let names = held.iter().filter(|it| it.0 == to).map(|it| it.1).collect();
+            context
+                .messages
+                .push((to, Message::ContentsRequest(Qc::GENESIS.ballot.block, names, false)));
+        }
+    }
+}
+
+/// Says that work waits without end at this member, so that the worst honest member's queue counts (L6).
+pub struct FalseQueue;
+
+impl Behavior for FalseQueue {
+    fn on_send(&mut self, _: &mut Context, _: MemberId, mut sent: Message) -> Option<Message> {
+        if let Message::Acknowledgements(said) = &mut sent {
+            said.queue_ms = u64::MAX;
+        }
+        Some(sent)
+    }
+}
