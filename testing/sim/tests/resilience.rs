@@ -320,3 +320,12 @@ fn false_queues_and_slow_answers_do_not_narrow_honest_lanes() {
     let outcome = play(&Scenario { floods: vec![flood], ..calm });
     assert_within(latency_ms(&outcome.flood_answers, members, 3_000..5_000), P3_MS);
 }
+
+/// No certificate forms until the victim asks the same holders again (L7).
+#[test]
+fn a_bundle_that_was_fetched_for_a_false_block_is_fetched_again_for_the_real_one() {
+    for size in [4, 7] {
+        let scenario = attacked(size, 10, &[CrossedAnswers]);
+        assert_within(withstand(&Scenario { delays_ms: vec![vec![20]], ..scenario }), P3_MS);
+    }
+}

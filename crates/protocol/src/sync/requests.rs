@@ -86,7 +86,8 @@ impl Requests {
             peer.open_bytes -= item.bytes();
             peer.took_ms = peer.took_ms.map(|it| it * 7 / 8).max(Some(now_ms - request.sent_ms));
         }
-        self.missing.contains_key(item)
+        // The answer may complete another block than the one that needs the item by now.
+        self.missing.get_mut(item).map(|missing| missing.asked.remove(from)).is_some()
     }
 
     /// Takes all that is missing now, most urgent first, and returns whom to ask for what.
