@@ -149,10 +149,10 @@ impl Proposer {
         let high = safety.signer().high_qc().ballot;
         let is_handover_late =
             safety.view_began_by_tc() && high.view < view && high.view_after() == voter.view();
-        // Voters may have timed out before they saw the handover's QC, and then it is never committed.
-        let inherits = is_uncommitted && parent.ballot.view < view;
-        let takes_over = parent.ballot.view_after() < view
-            || ((inherits || is_handover_late) && !is_early)
+        // Voters may have timed out before they saw the handover's QC. Then they have not committed
+        // it, even if this member has.
+        let inherits = parent.ballot.view < view;
+        let takes_over = ((inherits || is_handover_late) && !is_early)
             || (is_uncommitted && clock.passed(waited_from_ms, pacemaker.deadline_ms() / 2));
         let has_work = !bundles.is_empty() || round.is_some() || !self.recovery_nonces.is_empty();
         // Another leader's block was made some time before it was seen here.

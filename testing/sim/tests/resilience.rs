@@ -329,3 +329,11 @@ fn a_bundle_that_was_fetched_for_a_false_block_is_fetched_again_for_the_real_one
         assert_within(withstand(&Scenario { delays_ms: vec![vec![20]], ..scenario }), P3_MS);
     }
 }
+
+/// Clients send so seldom that nothing else makes the next leader propose (E5).
+#[test]
+fn a_last_block_that_only_the_next_leader_commits_costs_it_nothing() {
+    let mut scenario = attacked(4, 40, &[LoneCommit]);
+    scenario.traffic.gap_ms = 3_000;
+    assert_within(withstand(&scenario), P3_MS);
+}
