@@ -41,6 +41,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [143](143-a-lost-batch-blocks-only-its-own-ids.md) A lost batch blocks only the ids that it could hold; and a second attack on storage.
 - [167](167-keep-the-last-expiry-with-the-header.md) The ledger keeps each batch's last expiry twice, and its store may have gaps, so it goes on without any pruned batch.
 - [168](168-sign-only-from-the-directory-that-set-up-made.md) The ledger signs only from the directory that set-up made, and stops when it is shown that this is an old copy.
+- [171](171-attack-fetching-and-the-window.md) An outside attack on fetching and the window: a peer that has answered may be asked again, and a leader always opens its view with a block.
 - [096](096-charge-a-source-for-its-time.md) A member that catches up asks the peers that have kept it waiting least.
 
 ## Admission, overload and fairness
