@@ -55,6 +55,19 @@ fn a_flooder_that_keeps_making_new_links_is_read_at_3_mib_a_second() {
 }
 
 #[test]
+fn a_flooder_that_makes_new_links_even_while_throttled_is_read_no_faster() {
+    let ((mut buckets, _), mut read_mib) = (buckets(31), 0);
+    for now_ms in (0..100_000).step_by(10) {
+        buckets.on_link_up(PEER, now_ms);
+        if !step(&mut buckets, now_ms, 0).contains(PEER) {
+            buckets.take(PEER, MIB);
+            read_mib += 1;
+        }
+    }
+    assert!((1..=310).contains(&read_mib), "{read_mib}");
+}
+
+#[test]
 fn a_lane_that_fills_every_block_is_read_though_this_member_lags_or_its_link_does() {
     let (mut buckets, lane_bytes) = buckets(31);
     for behind_blocks in 1..=500 {
