@@ -15,7 +15,7 @@ pub use channel::{Channel, ChannelError, channel, ledger_client, member_client};
 pub use code::{Code, Retry};
 pub use refusal::{ErrorBody, Refusal};
 
-use larkspur_proof::{Batch, Position, Round};
+use larkspur_proof::{Batch, CertificateKind, Position, Round};
 
 /// The code generated from `proto/larkspur/v1`.
 #[allow(missing_docs, clippy::doc_markdown)]
@@ -37,7 +37,25 @@ pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_mi
 impl v1::SubmitRequest {
     /// A request that submits these transactions, and leaves the stream's token as it is.
     pub fn of(transactions: Vec<prost::bytes::Bytes>) -> Self {
-        Self { transactions, token: String::new() }
+        Self { transactions, ..Self::default() }
+    }
+
+    /// The same request, for certificates of this kind.
+    #[must_use]
+    pub fn asking_for(mut self, kind: CertificateKind) -> Self {
+        self.set_certificate(match kind {
+            CertificateKind::Early => v1::CertificateKind::Early,
+            CertificateKind::Final => v1::CertificateKind::Final,
+        });
+        self
+    }
+
+    /// The kind that it asks for. A final certificate answers a kind that this build does not know.
+    pub fn kind(&self) -> CertificateKind {
+        match v1::CertificateKind::try_from(self.certificate) {
+            Ok(v1::CertificateKind::Early) => CertificateKind::Early,
+            Ok(v1::CertificateKind::Final) | Err(_) => CertificateKind::Final,
+        }
     }
 }
 

@@ -59,7 +59,9 @@ impl From<Error> for Refusal {
             Error::WrongNetwork { .. } | Error::WrongEpoch { .. } => Code::WrongNetwork,
             Error::Oversized { .. } => Code::Oversized,
             Error::BadSignature("transaction") => Code::BadSignature,
-            Error::BadSignature(_) | Error::TooFewSigners { .. } => Code::BadCertificate,
+            Error::BadSignature(_) | Error::TooFewSigners { .. } | Error::NotFinal => {
+                Code::BadCertificate
+            }
             Error::Mismatch(_) | Error::OutsideLifetime { .. } | Error::FutureTime { .. } => {
                 Code::BadData
             }

@@ -1,11 +1,6 @@
-//! Views, and the names by which votes refer to blocks.
+//! The names by which votes refer to blocks.
 
-use larkspur_proof::{Digest, Height, codec_of_fields, counter};
-
-counter!(
-    /// The numbered period in which one leader proposes a chain of blocks.
-    View
-);
+use larkspur_proof::{Digest, Height, Rank, View, codec_of_fields};
 
 /// Names a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,17 +12,6 @@ pub struct BlockId {
 }
 
 codec_of_fields!(BlockId { height, digest });
-
-/// Orders blocks by view, then height.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Rank {
-    /// The block's view.
-    pub view: View,
-    /// The block's height.
-    pub height: Height,
-}
-
-codec_of_fields!(Rank { view, height });
 
 /// What a vote is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

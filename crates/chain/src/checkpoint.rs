@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_proof::{Committee, Header, codec::Codec, codec_of_fields, merkle::History};
+use larkspur_proof::{Committee, Header, Tc, codec::Codec, codec_of_fields, merkle::History};
 
 use crate::{ChainState, HeaderChain, RecoveryNonce};
 
 /// What a member needs beside the log to carry on from a batch. The header commits to it.
 #[derive(Clone, Debug)]
 pub struct Checkpoint {
+    /// The TC that the batch's block contains. It comes first, where a verifier of evidence reads it.
+    pub tc: Option<Arc<Tc>>,
     /// The chain's state after the batch's block.
     pub state: Arc<ChainState>,
     /// The recovery nonces of the batch's block.
@@ -21,15 +23,14 @@ pub struct Checkpoint {
     pub earlier_expiry_ms: u64,
 }
 
-codec_of_fields!(Checkpoint { state, recovery_nonces, history, earlier_expiry_ms });
+codec_of_fields!(Checkpoint { tc, state, recovery_nonces, history, earlier_expiry_ms });
 
 impl Checkpoint {
     /// Reads a batch's checkpoint, if it agrees with the header.
     pub fn of(committee: &Committee, header: &Header, bytes: &Bytes) -> Option<Self> {
         Self::from_bytes(bytes.clone()).ok().filter(|Self { state, history, .. }| {
             state.cursors.len() == committee.size()
-                && (state.ballot.block.height, state.log_time_ms)
-                    == (header.height, header.log_time_ms)
+                && (state.ballot.rank(), state.log_time_ms) == (header.rank(), header.log_time_ms)
                 && (state.round, state.inbox) == (header.round(), header.inbox)
                 && state.closed_ms <= state.log_time_ms
                 && history.root() == header.history_root

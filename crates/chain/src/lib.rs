@@ -30,7 +30,7 @@ mod start;
 mod state;
 mod statement;
 
-pub use ballot::{Ballot, BlockId, Rank, View};
+pub use ballot::{Ballot, BlockId};
 pub use block::{Block, RecoveryNonce};
 pub use bundle::{Bundle, BundleRef, Cursor};
 pub use checkpoint::Checkpoint;
@@ -40,6 +40,7 @@ pub use durable::{
 };
 pub use halt::Halt;
 pub use header_chain::{Discontinuity, HeaderChain};
+pub use larkspur_proof::{Rank, View};
 pub use leaders::{interleave, leader};
 pub use load::Load;
 pub use log::{Derived, Exclusion, Log};

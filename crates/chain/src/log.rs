@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, Entries, Header, Height, MemberSet, Position, Transaction,
-    TxId, Voucher,
+    Batch, CertifiedHeader, Committee, Digest, Entries, Header, Height, MemberSet, Position,
+    Transaction, TxId, Voucher,
     codec::{self, Codec},
 };
 
@@ -169,6 +169,7 @@ impl Log {
         let (recovery_nonces, history) =
             (contents.block().recovery_nonces.clone(), self.chain.history().clone());
         let checkpoint = Checkpoint {
+            tc: None,
             state,
             recovery_nonces,
             history,
@@ -235,6 +236,7 @@ impl Log {
         let header = Header {
             network: self.committee.network(),
             epoch: self.committee.epoch(),
+            view: checkpoint.state.ballot.view,
             height: self.last().height.next(),
             log_time_ms: checkpoint.state.log_time_ms,
             first,
@@ -243,10 +245,12 @@ impl Log {
             first_index: self.last().end_index(),
             parent: self.last().digest(),
             entries_root: entries.tree().root(),
-            signatures: entries.signatures(),
+            signatures: entries.signatures(forced),
             history_root: self.chain.history().root(),
             inbox: checkpoint.state.inbox,
             checkpoint: Batch::checkpoint_digest(&checkpoint_bytes),
+            opened_by: self.last().opened_by,
+            next: Digest::ZERO,
         };
         UncertifiedBatch { header, checkpoint: checkpoint_bytes, entries: Arc::new(entries) }
     }

@@ -58,7 +58,7 @@ impl StartSearch {
 mod tests {
     use std::sync::Arc;
 
-    use larkspur_proof::{codec::Codec, fixtures::Fixture, merkle::History};
+    use larkspur_proof::{Tc, codec::Codec, fixtures::Fixture, merkle::History};
 
     use super::*;
     use crate::{ChainState, RecoveryNonce};
@@ -78,6 +78,7 @@ mod tests {
                 (height, height);
             let (recovery_nonces, history) = (Vec::<RecoveryNonce>::new(), History::default());
             let checkpoint = [
+                None::<Tc>.to_bytes(),
                 state.to_bytes(),
                 recovery_nonces.to_bytes(),
                 history.to_bytes(),

@@ -1,6 +1,6 @@
 //! The three things that members sign for each other with their identity keys.
 
-use larkspur_proof::{Committee, Digest, Domain, codec::Codec};
+use larkspur_proof::{Committee, Digest, Domain, Timeout, codec::Codec};
 
 use crate::{Ballot, Rank, View};
 
@@ -29,11 +29,7 @@ impl Statement {
                 ballot.write(&mut bytes);
                 Domain::new("larkspur/vote/v1")
             }
-            Self::Timeout(view, high) => {
-                view.write(&mut bytes);
-                high.write(&mut bytes);
-                Domain::new("larkspur/timeout/v1")
-            }
+            Self::Timeout(view, high) => return Timeout::statement(committee, *view, *high),
         };
         domain.hash(&bytes)
     }

@@ -65,8 +65,18 @@ pub async fn run(args: Args, output: Output) -> Result {
         ..cluster::Options::new(run.binary()?, members)
     };
     let (down, down_region, ahead_mib) = (run.down, run.down_region, args.load.ahead_mib);
-    let options =
-        bench::Options { cluster, trace, seed, ahead_mib, down, down_region, faults, history };
+    let certificate = args.load.certificate;
+    let options = bench::Options {
+        cluster,
+        trace,
+        seed,
+        ahead_mib,
+        certificate,
+        down,
+        down_region,
+        faults,
+        history,
+    };
     let progress = |text| output.progress(text);
     let report = trial::unless_interrupted(bench::bench(options, &progress)).await?;
     trial::conclude(&report.context("interrupted")??, args.report, output)

@@ -104,7 +104,7 @@ fn verify_offline(payment: &Preconfirmation, committee: &Committee, output: Outp
     let (file, started) = (payment.to_bytes(), Instant::now());
     let (bytes, mut received) = (file.len(), Preconfirmation::from_bytes(file)?);
     let (position, took) = (received.verify(committee)?, started.elapsed());
-    let (what, signers) = (payload(&received), received.certified.certificate.signers.len());
+    let (what, signers) = (payload(&received), received.certified.certificate().signers.len());
     say(
         output,
         format!("   {what:16} is at {position}, say {signers} members ({bytes} bytes, {took:.1?})"),

@@ -7,7 +7,7 @@ use anyhow::anyhow;
 use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_client::{Client, Options};
 use larkspur_follower::Source;
-use larkspur_proof::{CertifiedHeader, Claim, Committee, Evidence, Preconfirmation, codec::Codec};
+use larkspur_proof::{Claim, Committee, ConfirmedHeader, Evidence, Preconfirmation, codec::Codec};
 
 use crate::{
     common::{Advise, CommitteeArg, Exit, Failure, Output, Result},
@@ -60,7 +60,7 @@ pub async fn run(args: Args, output: Output) -> Result {
 
 fn read_claim(path: &Path, committee: &Committee) -> Result<Claim> {
     let bytes = user::read(path)?;
-    if !bytes.starts_with(b"LKPC") && CertifiedHeader::from_bytes(bytes.clone()).is_err() {
+    if !bytes.starts_with(b"LKPC") && ConfirmedHeader::from_bytes(bytes.clone()).is_err() {
         let (name, kind) = (path.display(), user::kind_of(&bytes));
         return Err(Failure::new(
             Exit::Invalid,
@@ -70,9 +70,7 @@ fn read_claim(path: &Path, committee: &Committee) -> Result<Claim> {
     }
     let claim = match bytes.starts_with(b"LK") {
         true => Preconfirmation::from_bytes(bytes).map(Claim::from),
-        false => {
-            CertifiedHeader::from_bytes(bytes).map(|it| Claim { certified: it.into(), entry: None })
-        }
+        false => ConfirmedHeader::from_bytes(bytes).map(Claim::from),
     };
     let claim = claim.and_then(|claim| claim.verify(committee).map(|()| claim));
     claim.map_err(|error| user::invalid(path, &error))

@@ -59,8 +59,18 @@ pub async fn run(args: Args, output: Output) -> Result {
     let ours = args.region.map_or(0..=regions - 1, |region| region..=region);
     let shares = ours.map(|region| (Share { region, part, parts }, Default::default())).collect();
     let (seconds, ahead_mib) = (trace.duration().as_secs_f64(), args.load.ahead_mib);
+    let certificate = args.load.certificate;
     let issuer = layout::issuer_beside(&args.committee.path)?;
-    let options = Options { trace, seed, regions, shares, latest_start: start, ahead_mib, issuer };
+    let options = Options {
+        trace,
+        seed,
+        regions,
+        shares,
+        latest_start: start,
+        ahead_mib,
+        certificate,
+        issuer,
+    };
     let load = Load::prepare(committee, options).await?;
 
     let lead = start.duration_since(SystemTime::now()).context("the start has already passed");

@@ -7,6 +7,7 @@ use larkspur_harness::{
     load::{Burst, Trace, Traffic},
     report::Report,
 };
+use larkspur_proof::CertificateKind;
 
 use crate::common::{Exit, Failure, Output, Result};
 
@@ -32,6 +33,9 @@ pub struct TraceArgs {
     /// The most memory for transactions that are signed before they are due
     #[arg(long, value_name = "MIB", default_value_t = 2048)]
     pub ahead_mib: usize,
+    /// The kind of certificate that clients wait for
+    #[arg(long, value_name = "early|final", default_value_t)]
+    pub certificate: CertificateKind,
 }
 
 impl TraceArgs {

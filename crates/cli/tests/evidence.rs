@@ -194,8 +194,8 @@ async fn twins_of_f_plus_one_members_really_fork_and_the_evidence_names_only_the
     let (to_ann, to_bo) =
         tokio::join!(pay(&east.client, b"all to Ann"), pay(&west.client, b"all to Bo"));
     assert_eq!(to_ann.position(), to_bo.position());
-    let (mut later, early) = (to_bo.clone(), to_ann.certified.header.height);
-    while later.certified.header.height < early.plus(2) || later.id == to_bo.id {
+    let (mut later, early) = (to_bo.clone(), to_ann.certified.header().height);
+    while later.certified.header().height < early.plus(2) || later.id == to_bo.id {
         later = pay(&west.client, b"and more").await;
     }
     for (name, proof) in [("ann", to_ann), ("bo", to_bo), ("later", later)] {
@@ -234,7 +234,7 @@ async fn the_watcher_posts_while_the_committee_is_cut_off_from_the_ledger() {
 
     let (cut_in, _) = settled().await;
     eventually("three rounds", async || (settled().await.0 >= cut_in.plus(3)).then_some(())).await;
-    assert!(settled().await.1 < proof.certified.header.height, "no member can post it");
+    assert!(settled().await.1 < proof.header().height, "no member can post it");
 
     let mut watcher = Process::watcher(dir);
     let honoured = timeout(TIMEOUT, client.wait_honoured(&proof)).await.unwrap().unwrap();

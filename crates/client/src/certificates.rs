@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_proof::{CertifiedHeader, Committee, Digest, Error, Verifier};
+use larkspur_proof::{CertifiedHeader, Committee, ConfirmedHeader, Digest, Error, Verifier};
 use tokio::sync::{Mutex, watch};
 
 /// The recent certificates that have been verified. Clones share them.
@@ -28,10 +28,7 @@ impl Certificates {
     }
 
     /// A verified certificate for the header of `claimed`, as by [`Verifier::adopt`].
-    pub(crate) async fn adopt(
-        &self,
-        claimed: Arc<CertifiedHeader>,
-    ) -> Result<Arc<CertifiedHeader>, Error> {
+    pub(crate) async fn adopt(&self, claimed: ConfirmedHeader) -> Result<ConfirmedHeader, Error> {
         if let Some(known) = self.known.borrow().recall(&claimed) {
             return Ok(known);
         }
@@ -46,6 +43,14 @@ impl Certificates {
             Ok(adopted)
         })
         .await
+    }
+
+    /// [`Self::adopt`], for a final certificate.
+    pub(crate) async fn adopt_final(
+        &self,
+        claimed: Arc<CertifiedHeader>,
+    ) -> Result<Arc<CertifiedHeader>, Error> {
+        self.adopt(claimed.into()).await?.as_final().cloned().ok_or(Error::NotFinal)
     }
 }
 

@@ -81,7 +81,7 @@ impl Inclusion {
     /// The header of its batch. `None` for a forced slot, which may yet turn out to be void.
     pub fn header(&self) -> Option<&Header> {
         match self {
-            Self::Certified(proof) | Self::Posted(proof) => Some(&proof.certified.header),
+            Self::Certified(proof) | Self::Posted(proof) => Some(&proof.header()),
             Self::Accepted(_) | Self::SettledAhead(_) => None,
             Self::Settled(proof) => Some(&proof.header),
         }
@@ -108,7 +108,7 @@ impl Inclusion {
         *self.id() == certified.id
             && match self.header() {
                 Some(header) => {
-                    *header == certified.certified.header && self.position() == certified.position()
+                    header == certified.header() && self.position() == certified.position()
                 }
                 None => certified.position() <= self.position(),
             }
@@ -160,7 +160,7 @@ impl Client {
                 found => inclusion = inclusion.or(found.filter(|found| found.header().is_some())),
             }
         }
-        let header = &certified.certified.header;
+        let header = &certified.header();
         if let Some(round) = round.map(|round| round.header)
             && !matches!(inclusion, Some(Inclusion::Settled(_)))
             && (round.settled_height >= header.height || round.rules_out(header))
@@ -185,7 +185,7 @@ impl Client {
                 let certified = self.settled_header(header.height).await?;
                 let entry =
                     (certified.header == header).then_some(ClaimedEntry { id, entry, path });
-                Ok(Some(Claim { certified, entry }))
+                Ok(Some(Claim { certified: certified.into(), entry }))
             }
         }
     }

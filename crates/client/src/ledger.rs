@@ -114,7 +114,7 @@ impl Client {
         };
         let read = tokio::time::timeout(LEDGER_TIMEOUT, read).await;
         let claimed = Codec::from_bytes(read.map_err(|_| Error::timed_out())??)?;
-        let certified = self.network.certificates.adopt(claimed).await?;
+        let certified = self.network.certificates.adopt_final(claimed).await?;
         if certified.header.height == height { Ok(certified) } else { Err(Error::UNRELATED_PROOF) }
     }
 

@@ -64,7 +64,7 @@ impl Client {
         let status = self.unverified_status(server).await?;
         let answered_in = asked_at.elapsed();
         let certified = match decode_optional(status.certified_header)? {
-            Some(claimed) => Some(self.network.certificates.adopt(claimed).await?),
+            Some(claimed) => Some(self.network.certificates.adopt_final(claimed).await?),
             None => None,
         };
         if let Some(CertifiedHeader { header, .. }) = certified.as_deref() {
@@ -126,7 +126,11 @@ impl Client {
         if !key.matches(&claimed.id, claimed.position()) || claimed.transaction.is_none() {
             return Err(Error::UNRELATED_PROOF);
         }
-        claimed.certified.check_clock(now_ms())?;
+        claimed
+            .certified
+            .as_final()
+            .ok_or(larkspur_proof::Error::NotFinal)?
+            .check_clock(now_ms())?;
         self.verify(claimed).await
     }
 

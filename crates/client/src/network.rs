@@ -10,7 +10,7 @@ use larkspur_api::{
     Channel,
     v1::{ledger_client::LedgerClient, member_client::MemberClient},
 };
-use larkspur_proof::{Committee, MemberId};
+use larkspur_proof::{CertificateKind, Committee, MemberId};
 use tokio::sync::watch;
 
 use crate::{Certificates, Token, feed::NewestSeen};
@@ -27,6 +27,9 @@ pub struct Options {
     /// Followers for feeds to read from, instead of the members. The ledger still supplies what
     /// none of them has. Submissions and look-ups go to the members regardless.
     pub follower_urls: Vec<String>,
+    /// The kind of certificate that submissions wait for. With `Early`, the default, they take
+    /// whichever comes first.
+    pub certificate: CertificateKind,
     /// Every submission ends within this time.
     pub deadline: Duration,
     /// How long a transaction that no member takes is tried again before it ends as refused.
@@ -52,6 +55,7 @@ impl Default for Options {
             ledger_url: None,
             token: None,
             follower_urls: Vec::new(),
+            certificate: CertificateKind::Early,
             deadline: Duration::from_secs(30),
             refuse_after: Duration::from_secs(1),
             hedge_after: Duration::from_millis(300),

@@ -16,7 +16,7 @@ const MAX_HELD: usize = 4096;
 type Key = (Height, Height);
 
 fn key(claim: &Claim) -> Key {
-    (signed_height(claim), claim.certified.header.height)
+    (signed_height(claim), claim.certified.header().height)
 }
 
 fn file_name(claim: &Claim) -> String {

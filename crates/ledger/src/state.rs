@@ -159,7 +159,7 @@ impl LedgerState {
         let same = header.inbox == round.digest()
             && header.forced == round.forced
             && forced.tree().root() == round.forced_root
-            && forced.signatures() == round.forced_signatures;
+            && forced.signatures(round.forced) == round.forced_signatures;
         if same { Ok(()) } else { Err(Rejection::WrongInbox(round.round)) }
     }
 
@@ -239,7 +239,7 @@ impl LedgerState {
             parent: self.last_round.as_ref().map_or(Digest::ZERO, RoundHeader::digest),
             forced: length(self.open.len()),
             forced_root: entries.tree().root(),
-            forced_signatures: entries.signatures(),
+            forced_signatures: entries.signatures(length(self.open.len())),
             settled_height: self.settled.height,
             settled_head: self.settled.end(),
             settled_root: self.settled_root,

@@ -2,7 +2,7 @@
 //! what is in them, for people, and prove nothing.
 
 use larkspur_api::json::base64;
-use larkspur_proof::{CertifiedHeader, Preconfirmation};
+use larkspur_proof::{CertificateKind, Preconfirmation};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -21,19 +21,24 @@ pub struct Confirmation {
     height: u64,
     /// The log time of its batch, in Unix milliseconds.
     log_time_ms: u64,
+    /// The kind of its certificate.
+    #[schema(value_type = String, pattern = "^(early|final)$", example = "early")]
+    certificate: CertificateKind,
     /// The members that signed the certificate.
     signers: Vec<u32>,
 }
 
 impl From<Preconfirmation> for Confirmation {
     fn from(preconfirmation: Preconfirmation) -> Self {
-        let CertifiedHeader { header, certificate, .. } = &*preconfirmation.certified;
+        let (header, certificate) =
+            (preconfirmation.header(), preconfirmation.certified.certificate());
         Self {
             preconfirmation: base64(&preconfirmation),
             id: preconfirmation.id.to_string(),
             position: preconfirmation.position().to_string(),
             height: header.height.0,
             log_time_ms: header.log_time_ms,
+            certificate: preconfirmation.kind(),
             signers: certificate.signers.iter().map(|member| member.0.into()).collect(),
         }
     }

@@ -10,8 +10,9 @@ use crate::{
     merkle::{self, Tree},
 };
 
-const SIGNATURES_DOMAIN: Domain = Domain::new("larkspur/signatures/v1");
-const CHECKPOINT_DOMAIN: Domain = Domain::new("larkspur/carry/v1");
+const SIGNATURES_DOMAIN: Domain = Domain::new("larkspur/signatures/v2");
+const FORCED_SIGNATURE_DOMAIN: Domain = Domain::new("larkspur/forced-signature/v1");
+const CHECKPOINT_DOMAIN: Domain = Domain::new("larkspur/checkpoint/v1");
 
 /// Transactions in their order, and the tree over them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,10 +58,17 @@ impl Entries {
         &self.tree
     }
 
-    /// A hash of all the signatures, in order.
-    pub fn signatures(&self) -> Digest {
+    /// A hash of all the signatures, in order. The first `forced` of them are hashed one at a time,
+    /// so that a ledger can keep their hash up to date without keeping the signatures.
+    pub fn signatures(&self, forced: u32) -> Digest {
+        let mut signatures = self.transactions.iter().map(|transaction| transaction.signature().0);
+        let running =
+            signatures.by_ref().take(forced as usize).fold(Digest::ZERO, |before, next| {
+                FORCED_SIGNATURE_DOMAIN.hash(&[&before.0[..], &next].concat())
+            });
         let mut hasher = Hasher::new(SIGNATURES_DOMAIN);
-        self.transactions.iter().for_each(|transaction| hasher.update(&transaction.signature().0));
+        hasher.update(&running.0);
+        signatures.for_each(|signature| hasher.update(&signature));
         hasher.finish()
     }
 }
@@ -69,9 +77,10 @@ impl Entries {
 /// that takes a committee, and [`CertifiedHeader::verify`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
-    /// The header and its certificate.
+    /// The header and its final certificate.
     pub certified: Arc<CertifiedHeader>,
-    /// The state from which a member can resume at this batch. Only members read it.
+    /// The TC that opened the view, if the batch's block contains one, and then the state from
+    /// which a member can resume at this batch. Only members read the second part.
     pub checkpoint: Bytes,
     /// The entries.
     pub entries: Arc<Entries>,
@@ -101,7 +110,7 @@ impl Batch {
     pub fn preconfirmation(&self, entry: u32) -> Option<Preconfirmation> {
         let transaction = self.entries.transactions.get(entry as usize)?;
         (!self.entries.is_void(entry)).then(|| Preconfirmation {
-            certified: self.certified.clone(),
+            certified: self.certified.clone().into(),
             id: *transaction.id(),
             entry,
             path: self.entries.tree.path(entry as usize),
@@ -133,7 +142,9 @@ impl Codec for Batch {
         if before - input.len() > Self::MAX_BYTES {
             return Err(Error::Malformed("the batch is too large"));
         }
-        if entries.tree.root() != header.entries_root || entries.signatures() != header.signatures {
+        if entries.tree.root() != header.entries_root
+            || entries.signatures(header.forced) != header.signatures
+        {
             return Err(Error::Mismatch("the batch's data"));
         }
         if Self::checkpoint_digest(&checkpoint) != header.checkpoint {

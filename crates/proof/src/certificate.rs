@@ -1,6 +1,72 @@
-//! A quorum's signatures over a header, and the two ways in which they can cover a batch.
+//! A quorum's signatures over a header, and their two kinds.
+//!
+//! A *final* certificate is signed after the header's block has committed, and an *early* one with
+//! the votes that commit it. The log and the ledger take [`CertifiedHeader`], which is always
+//! final. Only pre-confirmations and evidence take [`ConfirmedHeader`], which may be either.
 
-use crate::{Committee, Error, Header, MemberSet, MultiSignature, codec_of_fields, merkle::Path};
+use std::{fmt, str::FromStr, sync::Arc};
+
+use bytes::Bytes;
+
+use crate::{
+    Committee, Digest, Domain, Error, Header, MemberSet, MultiSignature,
+    codec::{Codec, serde_as_text},
+    codec_of_fields,
+    merkle::Path,
+};
+
+const EARLY_DOMAIN: Domain = Domain::new("larkspur/early/v1");
+
+/// The byte after a header, which says what follows.
+const FINAL: u8 = 0;
+const VOUCHED: u8 = 1;
+const EARLY: u8 = 2;
+
+/// When a certificate's shares were signed. With at most f faulty members, both kinds fix a
+/// position for ever. They differ in what it takes to name the culprits when there are more.
+/// The stronger kind is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum CertificateKind {
+    /// With the order votes, which is one message delay and one sync sooner.
+    #[default]
+    Early,
+    /// After the commit.
+    Final,
+}
+
+impl CertificateKind {
+    /// What a share of this kind signs, given the header's digest. The two messages are hashes
+    /// under different tags, so a share of one kind never counts as a share of the other.
+    pub fn message(self, header: &Digest) -> Digest {
+        match self {
+            Self::Early => EARLY_DOMAIN.hash(&header.0),
+            Self::Final => *header,
+        }
+    }
+}
+
+impl fmt::Display for CertificateKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Early => "early",
+            Self::Final => "final",
+        })
+    }
+}
+
+impl FromStr for CertificateKind {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        match text {
+            "early" => Ok(Self::Early),
+            "final" => Ok(Self::Final),
+            _ => Err(Error::Malformed("a kind of certificate is `early` or `final`")),
+        }
+    }
+}
+
+serde_as_text!(CertificateKind);
 
 /// A quorum's BLS signatures over one header, aggregated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,14 +80,17 @@ pub struct Certificate {
 codec_of_fields!(Certificate { signers, signature });
 
 impl Certificate {
-    /// Checks that a quorum of `committee` signed `header`. About a millisecond.
-    pub fn verify(&self, committee: &Committee, header: &Header) -> Result<(), Error> {
+    /// Checks that a quorum of `committee` signed `header` with shares of this kind. About a
+    /// millisecond.
+    pub fn verify(
+        &self,
+        committee: &Committee,
+        kind: CertificateKind,
+        header: &Header,
+    ) -> Result<(), Error> {
         header.check(committee)?;
-        let (signers, quorum) = (self.signers.len(), committee.quorum());
-        if signers < quorum {
-            return Err(Error::TooFewSigners { signers, quorum });
-        }
-        if !committee.signed(self.signers, &header.digest(), &self.signature) {
+        committee.check_quorum(self.signers)?;
+        if !committee.signed(self.signers, &kind.message(&header.digest()), &self.signature) {
             return Err(Error::BadSignature("certificate"));
         }
         Ok(())
@@ -39,7 +108,7 @@ pub struct Voucher {
 
 codec_of_fields!(Voucher { header, path });
 
-/// A header, and the claim that the committee certified it. Trust it only after [`Self::verify`].
+/// A header, and the claim that it has a final certificate. Trust it only after [`Self::verify`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CertifiedHeader {
     /// The header.
@@ -50,15 +119,13 @@ pub struct CertifiedHeader {
     pub certificate: Certificate,
 }
 
-codec_of_fields!(CertifiedHeader { header, voucher, certificate });
-
 impl CertifiedHeader {
     /// How far log time may be ahead of a verifier's clock.
     pub const MAX_CLOCK_ERROR_MS: u64 = 300_000;
 
     /// Checks that `committee` certified the header.
     pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
-        self.certificate.verify(committee, self.signed_header(committee)?)
+        self.certificate.verify(committee, CertificateKind::Final, self.signed_header(committee)?)
     }
 
     /// The header that the certificate must sign, after checking the way from `header` to it.
@@ -78,12 +145,142 @@ impl CertifiedHeader {
     /// Refuses a header that is dated after the verifier's own clock, `now_ms`. A false header is
     /// certain to be exposed only once the settled log reaches its log time.
     pub fn check_clock(&self, now_ms: u64) -> Result<(), Error> {
-        let signed = self.voucher.as_ref().map_or(&self.header, |voucher| &voucher.header);
-        let ahead_ms = signed.log_time_ms.saturating_sub(now_ms);
-        if ahead_ms > Self::MAX_CLOCK_ERROR_MS {
-            Err(Error::FutureTime { ahead_ms })
-        } else {
-            Ok(())
+        check_clock(self.voucher.as_ref().map_or(&self.header, |voucher| &voucher.header), now_ms)
+    }
+}
+
+fn check_clock(signed: &Header, now_ms: u64) -> Result<(), Error> {
+    let ahead_ms = signed.log_time_ms.saturating_sub(now_ms);
+    if ahead_ms > CertifiedHeader::MAX_CLOCK_ERROR_MS {
+        return Err(Error::FutureTime { ahead_ms });
+    }
+    Ok(())
+}
+
+impl Codec for CertifiedHeader {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.header.write(out);
+        out.push(if self.voucher.is_some() { VOUCHED } else { FINAL });
+        self.voucher.iter().for_each(|voucher| voucher.write(out));
+        self.certificate.write(out);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        match ConfirmedHeader::read(input)? {
+            ConfirmedHeader::Final(certified) => Ok(Arc::unwrap_or_clone(certified)),
+            ConfirmedHeader::Early(_) => Err(Error::NotFinal),
         }
+    }
+}
+
+/// A header, and the claim that it has an early certificate. That vouches for no other header.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EarlyHeader {
+    /// The header.
+    pub header: Header,
+    /// The sum of early shares.
+    pub certificate: Certificate,
+}
+
+/// A header with a certificate of either kind. Trust it only after [`Self::verify`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ConfirmedHeader {
+    /// With an early certificate.
+    Early(Arc<EarlyHeader>),
+    /// With a final certificate.
+    Final(Arc<CertifiedHeader>),
+}
+
+impl ConfirmedHeader {
+    /// The kind of its certificate.
+    pub fn kind(&self) -> CertificateKind {
+        match self {
+            Self::Early(_) => CertificateKind::Early,
+            Self::Final(_) => CertificateKind::Final,
+        }
+    }
+
+    /// The header.
+    pub fn header(&self) -> &Header {
+        match self {
+            Self::Early(early) => &early.header,
+            Self::Final(certified) => &certified.header,
+        }
+    }
+
+    /// Its certificate.
+    pub fn certificate(&self) -> &Certificate {
+        match self {
+            Self::Early(early) => &early.certificate,
+            Self::Final(certified) => &certified.certificate,
+        }
+    }
+
+    /// The header with its final certificate, unless it has an early one.
+    pub fn as_final(&self) -> Option<&Arc<CertifiedHeader>> {
+        match self {
+            Self::Early(_) => None,
+            Self::Final(certified) => Some(certified),
+        }
+    }
+
+    /// The later header that a final certificate signs, if it does not sign this one.
+    pub fn voucher(&self) -> Option<&Voucher> {
+        self.as_final()?.voucher.as_ref()
+    }
+
+    /// Checks that `committee` certified the header.
+    pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
+        match self {
+            Self::Early(early) => early.certificate.verify(committee, self.kind(), &early.header),
+            Self::Final(certified) => certified.verify(committee),
+        }
+    }
+
+    /// As [`CertifiedHeader::check_clock`].
+    pub fn check_clock(&self, now_ms: u64) -> Result<(), Error> {
+        check_clock(self.voucher().map_or(self.header(), |voucher| &voucher.header), now_ms)
+    }
+}
+
+impl From<Arc<EarlyHeader>> for ConfirmedHeader {
+    fn from(early: Arc<EarlyHeader>) -> Self {
+        Self::Early(early)
+    }
+}
+
+impl From<Arc<CertifiedHeader>> for ConfirmedHeader {
+    fn from(certified: Arc<CertifiedHeader>) -> Self {
+        Self::Final(certified)
+    }
+}
+
+impl Codec for ConfirmedHeader {
+    fn write(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Final(certified) => certified.write(out),
+            Self::Early(early) => {
+                early.header.write(out);
+                out.push(EARLY);
+                early.certificate.write(out);
+            }
+        }
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        let header = Header::read(input)?;
+        let voucher = match u8::read(input)? {
+            FINAL => None,
+            VOUCHED => Some(Voucher::read(input)?),
+            EARLY => {
+                let certificate = Certificate::read(input)?;
+                return Ok(Self::Early(Arc::new(EarlyHeader { header, certificate })));
+            }
+            found => {
+                return Err(Error::Version { format: "the certificate", found, expected: EARLY });
+            }
+        };
+        let certificate = Certificate::read(input)?;
+        Ok(Self::Final(Arc::new(CertifiedHeader { header, voucher, certificate })))
     }
 }

@@ -221,12 +221,17 @@ impl Committee {
         FINGERPRINT_DOMAIN.hash(&bytes)
     }
 
-    /// Whether `signature` is the sum of the shares of exactly `signers` over a header's digest.
+    /// Whether `signature` is the sum of the shares of exactly `signers` over `message`.
     /// It does not ask for a quorum: see [`crate::Certificate::verify`].
     #[must_use]
-    pub fn signed(&self, signers: MemberSet, header: &Digest, signature: &MultiSignature) -> bool {
+    pub fn signed(&self, signers: MemberSet, message: &Digest, signature: &MultiSignature) -> bool {
         let keys: Option<Vec<_>> = signers.iter().map(|id| self.keys.get(id.index())).collect();
-        keys.is_some_and(|keys| signature.verify(&keys, header))
+        keys.is_some_and(|keys| signature.verify(&keys, message))
+    }
+
+    pub(crate) fn check_quorum(&self, signers: MemberSet) -> Result<(), Error> {
+        let (signers, quorum) = (signers.len(), self.quorum());
+        if signers < quorum { Err(Error::TooFewSigners { signers, quorum }) } else { Ok(()) }
     }
 
     pub(crate) fn check_network(&self, found: NetworkId) -> Result<(), Error> {

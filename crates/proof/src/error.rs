@@ -48,6 +48,9 @@ pub enum Error {
         /// How many must.
         quorum: usize,
     },
+    /// A certificate is early, where only a final one will do.
+    #[error("the certificate is early, and a final one is needed")]
+    NotFinal,
     /// A signature does not verify.
     #[error("the signature of the {0} does not verify")]
     BadSignature(&'static str),

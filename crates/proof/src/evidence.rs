@@ -8,15 +8,15 @@
 use std::{fmt, iter, sync::Arc};
 
 use crate::{
-    CertifiedHeader, Committee, Error, Header, Height, MemberSet, Position, Preconfirmation, TxId,
-    codec::file_of_fields, codec_of_fields, merkle::Path,
+    CertifiedHeader, Committee, ConfirmedHeader, Error, Header, Height, MemberSet, Position,
+    Preconfirmation, TxId, codec::file_of_fields, codec_of_fields, merkle::Path,
 };
 
 /// What one certificate says: a header, and perhaps one entry of its batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Claim {
     /// The header and its certificate.
-    pub certified: Arc<CertifiedHeader>,
+    pub certified: ConfirmedHeader,
     /// Absent if the header is all that is claimed.
     pub entry: Option<ClaimedEntry>,
 }
@@ -36,9 +36,15 @@ pub struct ClaimedEntry {
 
 codec_of_fields!(ClaimedEntry { id, entry, path });
 
+impl From<ConfirmedHeader> for Claim {
+    fn from(certified: ConfirmedHeader) -> Self {
+        Self { certified, entry: None }
+    }
+}
+
 impl From<Arc<CertifiedHeader>> for Claim {
     fn from(certified: Arc<CertifiedHeader>) -> Self {
-        Self { certified, entry: None }
+        ConfirmedHeader::from(certified).into()
     }
 }
 
@@ -53,13 +59,13 @@ impl Claim {
     pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
         self.certified.verify(committee)?;
         let Some(ClaimedEntry { id, entry, path }) = &self.entry else { return Ok(()) };
-        self.certified.header.check_entry(id, *entry, path)
+        self.certified.header().check_entry(id, *entry, path)
     }
 
     /// The headers that the signers answer for: the claim's own, then its voucher's.
     pub fn headers(&self) -> impl Iterator<Item = &Header> {
-        let CertifiedHeader { header, voucher, .. } = &*self.certified;
-        iter::once(header).chain(voucher.as_ref().map(|voucher| &voucher.header))
+        let later = self.certified.voucher().map(|voucher| &voucher.header);
+        iter::once(self.certified.header()).chain(later)
     }
 
     /// Why the two cannot both be true, if they show it. No signature is checked here.
@@ -71,7 +77,7 @@ impl Claim {
 
     fn placed(&self) -> Option<(TxId, Position)> {
         let claimed = self.entry.as_ref()?;
-        Some((claimed.id, self.certified.header.first.plus(claimed.entry)))
+        Some((claimed.id, self.certified.header().first.plus(claimed.entry)))
     }
 }
 
@@ -162,7 +168,7 @@ impl Evidence {
         self.first.verify(committee)?;
         self.second.verify(committee)?;
         let conflict = self.first.conflict_with(&self.second).ok_or(Error::NoConflict)?;
-        let signers = |claim: &Claim| claim.certified.certificate.signers;
+        let signers = |claim: &Claim| claim.certified.certificate().signers;
         Ok(Verdict { conflict, culprits: signers(&self.first).intersection(signers(&self.second)) })
     }
 }

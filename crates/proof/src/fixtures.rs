@@ -66,10 +66,31 @@ impl Fixture {
             .sign(&self.sender)
     }
 
-    /// The sum of these members' shares, whether or not they are a quorum.
+    /// The sum of these members' final shares, whether or not they are a quorum.
     pub fn certificate(&self, header: &Header, signers: impl Iterator<Item = u8>) -> Certificate {
+        self.sum(CertificateKind::Final.message(&header.digest()), signers)
+    }
+
+    /// `header` with the sum of these members' early shares, whether or not they are a quorum.
+    pub fn early(&self, header: &Header, signers: impl Iterator<Item = u8>) -> Arc<EarlyHeader> {
+        let certificate = self.sum(CertificateKind::Early.message(&header.digest()), signers);
+        Arc::new(EarlyHeader { header: header.clone(), certificate })
+    }
+
+    /// These members' timeouts for `view`, each of which names `high`.
+    pub fn tc(&self, view: View, high: Rank, signers: impl Iterator<Item = u8>) -> Tc {
+        let signers: MemberSet = signers.map(MemberId).collect();
+        let statement = Timeout::statement(&self.committee, view, high);
+        let timeout = |member: MemberId| {
+            let signature = self.identities[member.index()].sign(MEMBER_DOMAIN, &statement.0);
+            Timeout { view, high, signature }
+        };
+        Tc { signers, timeouts: signers.iter().map(timeout).collect() }
+    }
+
+    fn sum(&self, message: Digest, signers: impl Iterator<Item = u8>) -> Certificate {
         let signers: Vec<_> = signers.map(MemberId).collect();
-        let share = |member: &MemberId| self.certifiers[member.index()].share(&header.digest());
+        let share = |member: &MemberId| self.certifiers[member.index()].share(&message);
         let shares: Vec<_> = signers.iter().map(share).collect();
         let signature = MultiSignature::sum(&shares).expect("somebody signs");
         Certificate { signers: signers.into_iter().collect(), signature }
@@ -112,15 +133,16 @@ impl Log {
         parent: Digest,
         forced: Vec<Transaction>,
     ) -> Inbox {
+        let count = codec::length(forced.len());
         let entries = Entries::new(forced, Vec::new());
         let header = RoundHeader {
             network: self.fixture.committee.network(),
             round,
             closed_ms,
             parent,
-            forced: codec::length(entries.transactions().len()),
+            forced: count,
             forced_root: entries.tree().root(),
-            forced_signatures: entries.signatures(),
+            forced_signatures: entries.signatures(count),
             settled_height: self.last.height,
             settled_head: self.last.end(),
             settled_root: self.history.root(),
@@ -135,6 +157,7 @@ impl Log {
         let round = &inbox.round.header;
         let entries = Entries::new(inbox.entries.transactions().to_vec(), voids);
         self.append_with(log_time_ms, entries, |header| {
+            header.signatures = round.forced_signatures;
             header.first = Position { round: round.round, offset: 0 };
             header.forced = round.forced;
             header.inbox = round.digest();
@@ -158,7 +181,7 @@ impl Log {
             first_index: self.last.end_index(),
             parent: self.last.digest(),
             entries_root: entries.tree().root(),
-            signatures: entries.signatures(),
+            signatures: entries.signatures(0),
             history_root: self.history.root(),
             checkpoint: Batch::checkpoint_digest(&checkpoint),
             ..self.last.clone()

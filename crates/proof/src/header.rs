@@ -3,13 +3,14 @@
 use bytes::Bytes;
 
 use crate::{
-    Committee, Digest, Domain, Error, Height, NetworkId, Position, Round, Transaction, TxId,
+    Committee, Digest, Domain, Error, Height, NetworkId, Position, Rank, Round, Transaction, TxId,
+    View,
     codec::{self, Codec},
     merkle::{self, Path},
 };
 
-const VERSION: u8 = 1;
-const DOMAIN: Domain = Domain::new("larkspur/header/v1");
+const VERSION: u8 = 2;
+const DOMAIN: Domain = Domain::new("larkspur/header/v2");
 
 /// Fixes a batch's entries, their positions, and everything before them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +19,8 @@ pub struct Header {
     pub network: NetworkId,
     /// The committee's epoch.
     pub epoch: u64,
+    /// The view in which the batch's block was proposed. It never falls with height.
+    pub view: View,
     /// The batch's number, from 1.
     pub height: Height,
     /// Unix milliseconds, rising with height. Expiry is judged by it.
@@ -40,8 +43,13 @@ pub struct Header {
     pub history_root: Digest,
     /// The digest of the ledger's round that opened this segment; zero for round 0.
     pub inbox: Digest,
-    /// The hash of the batch's checkpoint: the state from which a member can resume here.
+    /// The hash of the batch's checkpoint: the TC that opened the view, if its block contains one,
+    /// and then the state from which a member can resume here.
     pub checkpoint: Digest,
+    /// The digest of what ended the epoch before; zero in a network's first epoch.
+    pub opened_by: Digest,
+    /// In an epoch's last header, the fingerprint of the next committee; otherwise zero.
+    pub next: Digest,
 }
 
 impl Header {
@@ -53,6 +61,7 @@ impl Header {
         Self {
             network: committee.network(),
             epoch: committee.epoch(),
+            view: View(0),
             height: Height(0),
             log_time_ms: 0,
             first: Position::default(),
@@ -65,12 +74,19 @@ impl Header {
             history_root: Digest::ZERO,
             inbox: Digest::ZERO,
             checkpoint: Digest::ZERO,
+            opened_by: Digest::ZERO,
+            next: Digest::ZERO,
         }
     }
 
-    /// What members sign.
+    /// What names the header. Members sign a [message](crate::CertificateKind::message) made of it.
     pub fn digest(&self) -> Digest {
         if self.height == Height(0) { Digest::ZERO } else { DOMAIN.hash(&self.to_bytes()) }
+    }
+
+    /// Its view and height.
+    pub fn rank(&self) -> Rank {
+        Rank { view: self.view, height: self.height }
     }
 
     /// The segment that the batch is in.
@@ -117,6 +133,7 @@ impl Header {
         let next_segment = self.first == Position { round: previous.round().next(), offset: 0 };
         self.height == previous.height.next()
             && self.parent == previous.digest()
+            && self.view >= previous.view
             && self.log_time_ms > previous.log_time_ms
             && self.first_index == previous.end_index()
             && (same_segment || next_segment)
@@ -139,7 +156,11 @@ impl Header {
             return later.follows(self);
         }
         let most_slots = |batches: u64| batches.saturating_mul(Self::MAX_SLOTS.into());
-        if time_ms < steps || rounds > steps || slots > most_slots(steps - 1) {
+        if later.view < self.view
+            || time_ms < steps
+            || rounds > steps
+            || slots > most_slots(steps - 1)
+        {
             return false;
         }
         let offset = u64::from(later.first.offset);
@@ -173,6 +194,7 @@ impl Codec for Header {
         VERSION.write(out);
         self.network.write(out);
         self.epoch.write(out);
+        self.view.write(out);
         self.height.write(out);
         self.log_time_ms.write(out);
         self.first.write(out);
@@ -185,6 +207,8 @@ impl Codec for Header {
         self.history_root.write(out);
         self.inbox.write(out);
         self.checkpoint.write(out);
+        self.opened_by.write(out);
+        self.next.write(out);
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
@@ -192,6 +216,7 @@ impl Codec for Header {
         Ok(Self {
             network: Codec::read(input)?,
             epoch: Codec::read(input)?,
+            view: Codec::read(input)?,
             height: Codec::read(input)?,
             log_time_ms: Codec::read(input)?,
             first: Codec::read(input)?,
@@ -204,6 +229,8 @@ impl Codec for Header {
             history_root: Codec::read(input)?,
             inbox: Codec::read(input)?,
             checkpoint: Codec::read(input)?,
+            opened_by: Codec::read(input)?,
+            next: Codec::read(input)?,
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Heights, rounds, positions and member numbers, each with a type of its own.
+//! Heights, views, rounds, positions and member numbers, each with a type of its own.
 
 use std::{fmt, str::FromStr};
 
@@ -58,6 +58,23 @@ counter!(
     #[derive(Serialize, Deserialize)]
     Round
 );
+
+counter!(
+    /// The numbered period in which one leader proposes a chain of blocks.
+    #[derive(Serialize, Deserialize)]
+    View
+);
+
+/// Orders blocks, and the headers that they become, by view and then by height.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    /// The block's view.
+    pub view: View,
+    /// The block's height.
+    pub height: Height,
+}
+
+codec_of_fields!(Rank { view, height });
 
 /// A place in the log, written `1042:17`. Positions sort by round, then offset.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

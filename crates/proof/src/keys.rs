@@ -124,9 +124,9 @@ impl CertifyingSecret {
         MultiSignature(self.0.sign(&self.public().0, POSSESSION_SUITE, &[]).compress())
     }
 
-    /// Signs a header's digest.
-    pub fn share(&self, header: &Digest) -> Share {
-        Share(self.0.sign(&header.0, SIGNATURE_SUITE, &[]).serialize())
+    /// Signs a header's [message](crate::CertificateKind::message).
+    pub fn share(&self, message: &Digest) -> Share {
+        Share(self.0.sign(&message.0, SIGNATURE_SUITE, &[]).serialize())
     }
 }
 
@@ -152,11 +152,11 @@ impl MultiSignature {
         Some(Self(sum.to_signature().compress()))
     }
 
-    /// Whether this is the sum of exactly these keys' shares over `header`.
-    pub(crate) fn verify(&self, keys: &[&ProvenKey], header: &Digest) -> bool {
+    /// Whether this is the sum of exactly these keys' shares over `message`.
+    pub(crate) fn verify(&self, keys: &[&ProvenKey], message: &Digest) -> bool {
         let points: Vec<_> = keys.iter().map(|key| &key.0).collect();
         bls::AggregatePublicKey::aggregate(&points, false)
-            .is_ok_and(|sum| self.is_by(&sum.to_public_key(), SIGNATURE_SUITE, &header.0))
+            .is_ok_and(|sum| self.is_by(&sum.to_public_key(), SIGNATURE_SUITE, &message.0))
     }
 
     fn is_by(&self, key: &bls::PublicKey, suite: &[u8], message: &[u8]) -> bool {

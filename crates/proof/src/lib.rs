@@ -21,20 +21,24 @@ mod keys;
 pub mod merkle;
 mod preconfirmation;
 mod round;
+mod timeout;
 mod transaction;
 
 pub use absence::AbsenceProof;
 pub use batch::{Batch, Entries};
-pub use certificate::{Certificate, CertifiedHeader, Voucher};
+pub use certificate::{
+    Certificate, CertificateKind, CertifiedHeader, ConfirmedHeader, EarlyHeader, Voucher,
+};
 pub use committee::{Committee, CommitteeFile, LedgerEntry, MemberEntry, Parameters};
 pub use error::Error;
 pub use evidence::{Claim, ClaimedEntry, Conflict, Evidence, Verdict};
 pub use hash::{Digest, Domain, Hasher};
 pub use header::Header;
-pub use identifiers::{Height, MemberId, MemberSet, NetworkId, Position, Round};
+pub use identifiers::{Height, MemberId, MemberSet, NetworkId, Position, Rank, Round, View};
 pub use keys::{
     CertifyingKey, CertifyingSecret, MultiSignature, PublicKey, SecretKey, Share, Signature,
 };
 pub use preconfirmation::{Preconfirmation, Verifier};
 pub use round::{FinalRound, ForcedProof, ForcedReceipt, Inbox, RoundHeader, SettlementProof};
+pub use timeout::{MEMBER_DOMAIN, Tc, Timeout};
 pub use transaction::{Transaction, TransactionDraft, TxId, Via};

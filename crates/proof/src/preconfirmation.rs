@@ -3,15 +3,15 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use crate::{
-    CertifiedHeader, Committee, Error, Position, Transaction, TxId, codec::file_of_fields,
-    merkle::Path,
+    CertificateKind, CertifiedHeader, Committee, ConfirmedHeader, Error, Header, Position,
+    Transaction, TxId, codec::file_of_fields, merkle::Path,
 };
 
 /// A certificate, and a Merkle proof that a transaction sits at a position in its batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Preconfirmation {
     /// The batch's header and certificate, shared among the batch's pre-confirmations.
-    pub certified: Arc<CertifiedHeader>,
+    pub certified: ConfirmedHeader,
     /// The transaction's id.
     pub id: TxId,
     /// The transaction's place in the batch, from 0.
@@ -23,9 +23,26 @@ pub struct Preconfirmation {
 }
 
 impl Preconfirmation {
+    /// Its batch's header.
+    pub fn header(&self) -> &Header {
+        self.certified.header()
+    }
+
+    /// Whether its certificate is early or final.
+    pub fn kind(&self) -> CertificateKind {
+        self.certified.kind()
+    }
+
+    /// The same pre-confirmation with a final certificate, or `None` if that is for another header.
+    /// The certificate is not verified here.
+    pub fn upgraded(&self, certified: Arc<CertifiedHeader>) -> Option<Self> {
+        (certified.header == *self.header())
+            .then(|| Self { certified: certified.into(), ..self.clone() })
+    }
+
     /// The position that it claims. Trust it only after [`Self::verify_at`].
     pub fn position(&self) -> Position {
-        self.certified.header.first.plus(self.entry)
+        self.header().first.plus(self.entry)
     }
 
     /// Checks everything, and returns the transaction's position. `now_ms` is the verifier's own
@@ -50,7 +67,7 @@ impl Preconfirmation {
             }
             transaction.verify(committee)?;
         }
-        self.certified.header.check_entry(&self.id, self.entry, &self.path)?;
+        self.header().check_entry(&self.id, self.entry, &self.path)?;
         self.check_sequenceable(committee)?;
         Ok(self.position())
     }
@@ -58,7 +75,7 @@ impl Preconfirmation {
     /// The rule for what gets a position (S3). The ledger judged the expiry of a forced transaction
     /// when it took it, which may have been any time before the batch.
     fn check_sequenceable(&self, committee: &Committee) -> Result<(), Error> {
-        let (header, expiry_ms) = (&self.certified.header, self.id.expiry_ms());
+        let (header, expiry_ms) = (self.header(), self.id.expiry_ms());
         let (log_time_ms, is_forced) = (header.log_time_ms, self.entry < header.forced);
         let lifetime_ms = committee.parameters().max_lifetime_ms.into();
         if expiry_ms.saturating_sub(log_time_ms) > lifetime_ms
@@ -70,7 +87,7 @@ impl Preconfirmation {
     }
 }
 
-file_of_fields!(Preconfirmation, b"LKPC", 1, "a pre-confirmation", {
+file_of_fields!(Preconfirmation, b"LKPC", 2, "a pre-confirmation", {
     certified, id, entry, path, transaction
 });
 
@@ -79,7 +96,7 @@ file_of_fields!(Preconfirmation, b"LKPC", 1, "a pre-confirmation", {
 pub struct Verifier {
     committee: Arc<Committee>,
     /// Newest first. The oldest is forgotten, and would merely be checked again.
-    known: VecDeque<Arc<CertifiedHeader>>,
+    known: VecDeque<ConfirmedHeader>,
 }
 
 impl Verifier {
@@ -96,8 +113,8 @@ impl Verifier {
         preconfirmation.verify_entry(&self.committee)
     }
 
-    /// Accepts exactly what [`CertifiedHeader::verify`] accepts.
-    pub fn verify_header(&mut self, certified: &Arc<CertifiedHeader>) -> Result<(), Error> {
+    /// Accepts exactly what [`ConfirmedHeader::verify`] accepts.
+    pub fn verify_header(&mut self, certified: &ConfirmedHeader) -> Result<(), Error> {
         if !self.known.contains(certified) {
             certified.verify(&self.committee)?;
             self.known.truncate(Self::REMEMBERED - 1);
@@ -109,7 +126,7 @@ impl Verifier {
     /// A verified certificate for the same header as `claimed`: one already known if there is
     /// one, or else `claimed`. Members add up different quorums for one header, so a client that
     /// hears from many of them saves all checks but the first by keeping what this returns.
-    pub fn adopt(&mut self, claimed: Arc<CertifiedHeader>) -> Result<Arc<CertifiedHeader>, Error> {
+    pub fn adopt(&mut self, claimed: ConfirmedHeader) -> Result<ConfirmedHeader, Error> {
         if let Some(known) = self.recall(&claimed) {
             return Ok(known);
         }
@@ -117,10 +134,13 @@ impl Verifier {
         Ok(claimed)
     }
 
-    /// What [`Self::adopt`] would return, if it could do so without checking a signature.
-    pub fn recall(&self, claimed: &CertifiedHeader) -> Option<Arc<CertifiedHeader>> {
-        let as_good = |known: &&Arc<CertifiedHeader>| {
-            known.header == claimed.header && (known.voucher.is_none() || claimed.voucher.is_some())
+    /// What [`Self::adopt`] would return, if it could do so without checking a signature. It is of
+    /// the same kind as `claimed`, and no longer.
+    pub fn recall(&self, claimed: &ConfirmedHeader) -> Option<ConfirmedHeader> {
+        let as_good = |known: &&ConfirmedHeader| {
+            known.header() == claimed.header()
+                && known.kind() == claimed.kind()
+                && (known.voucher().is_none() || claimed.voucher().is_some())
         };
         self.known.iter().find(as_good).cloned()
     }

@@ -141,7 +141,7 @@ impl Codec for Inbox {
             return Err(Error::Malformed("the round forces too many bytes"));
         }
         if entries.tree().root() != header.forced_root
-            || entries.signatures() != header.forced_signatures
+            || entries.signatures(header.forced) != header.forced_signatures
         {
             return Err(Error::Mismatch("the round's forced transactions"));
         }

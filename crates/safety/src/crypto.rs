@@ -4,14 +4,12 @@ use std::{ops::Deref, sync::Arc};
 
 use larkspur_chain::Statement;
 use larkspur_proof::{
-    Batch, CertifiedHeader, CertifyingSecret, Committee, Digest, Domain, MemberId, MemberSet,
-    MultiSignature, SecretKey, Share, Signature,
+    Batch, CertifiedHeader, CertifyingSecret, Committee, Digest, MEMBER_DOMAIN, MemberId,
+    MemberSet, MultiSignature, SecretKey, Share, Signature,
 };
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
 use crate::{Qc, Tc, batch_check::Library};
-
-const DOMAIN: Domain = Domain::new("larkspur/member/v1");
 
 /// A member's secrets. [`Keys`] in production; the simulator also has cheap ones.
 pub trait Sign: Send {
@@ -41,7 +39,7 @@ pub struct Keys {
 
 impl Sign for Keys {
     fn sign(&self, statement: &Digest) -> Signature {
-        self.identity.sign(DOMAIN, &statement.0)
+        self.identity.sign(MEMBER_DOMAIN, &statement.0)
     }
 
     fn share(&self, header: &Digest) -> Share {
@@ -68,7 +66,9 @@ impl Verify for Verifier {
             Some((self.committee.member(member)?.identity_key, digest, signature))
         };
         let signed: Option<Vec<_>> = signed.iter().map(with_key).collect();
-        signed.is_some_and(|all| Library::best().signatures(DOMAIN, all.into_iter(), &mut self.rng))
+        signed.is_some_and(|all| {
+            Library::best().signatures(MEMBER_DOMAIN, all.into_iter(), &mut self.rng)
+        })
     }
 
     fn sum(&mut self, shares: &[Share]) -> Option<MultiSignature> {

@@ -50,11 +50,12 @@ mod votes;
 mod write_buffer;
 
 pub use crypto::{Authenticator, Keys, Misbehaviour, Sign, Verified, Verifier, Verify};
+pub use larkspur_proof::{Tc, Timeout};
 pub use safety::{Advance, Appended, Safety, SafetySetup};
 pub use signer::{Signer, initial_safety_state};
 pub use tree::{BlockTree, Gap, Node};
 pub use verdicts::{Check, Checked};
-pub use votes::{Progress, Qc, Tc, Timeout, Vote};
+pub use votes::{Progress, Qc, Vote};
 pub use write_buffer::{
     Durable, PendingSync, SyncKind, Synced, Unsynced, VotingMessage, WriteBuffer,
 };

@@ -1,9 +1,9 @@
-//! Votes and timeouts, and the quorum certificates (QCs) and timeout certificates (TCs) made of them.
+//! Votes, and the quorum certificates (QCs) made of them.
 
 use std::sync::Arc;
 
-use larkspur_chain::{Ballot, Rank, View};
-use larkspur_proof::{MemberSet, Signature, codec_of_fields};
+use larkspur_chain::{Ballot, View};
+use larkspur_proof::{MemberSet, Signature, Tc, codec_of_fields};
 
 /// "I hold this block and all that it names, and my rules let me vote for it."
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,42 +37,6 @@ impl Qc {
     /// The view that it shows to have begun.
     pub fn view_after(&self) -> View {
         self.ballot.view_after()
-    }
-}
-
-/// "I vote and order-vote no more in this view or any before it, and this is my newest QC."
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Timeout {
-    /// The last view given up.
-    pub view: View,
-    /// The rank of the signer's newest QC.
-    pub high: Rank,
-    /// By the signer's identity key.
-    pub signature: Signature,
-}
-
-codec_of_fields!(Timeout { view, high, signature });
-
-/// A quorum's timeouts. They may be for different views, as each covers the views before it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Tc {
-    /// Who timed out.
-    pub signers: MemberSet,
-    /// Their timeouts, in the order of their numbers.
-    pub timeouts: Vec<Timeout>,
-}
-
-codec_of_fields!(Tc { signers, timeouts });
-
-impl Tc {
-    /// The last view that all of them gave up.
-    pub fn view(&self) -> View {
-        self.timeouts.iter().map(|timeout| timeout.view).min().unwrap_or_default()
-    }
-
-    /// The newest QC that any of them had.
-    pub fn high(&self) -> Rank {
-        self.timeouts.iter().map(|timeout| timeout.high).max().unwrap_or_default()
     }
 }
 

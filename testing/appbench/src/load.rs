@@ -77,7 +77,7 @@ where
                     Outcome::Confirmed(proof) => {
                         outcomes[answer.token as usize] = Some(Confirmed {
                             position: proof.position(),
-                            height: proof.certified.header.height,
+                            height: proof.header().height,
                             latency: answer.at - due(answer.token),
                         });
                     }

@@ -53,6 +53,7 @@ async fn withstand(attack: &str, members: u8, seconds: u64, faults: &str) -> Rep
         trace: Trace::open(&trace_file).unwrap(),
         seed: 1,
         ahead_mib: 16,
+        certificate: Default::default(),
         down: 0,
         down_region: 0,
         faults: faults::read(&faults_file, members.into()).unwrap(),

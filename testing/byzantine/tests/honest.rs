@@ -42,6 +42,7 @@ async fn overdraws_nobody(settings: Vec<Setting>) {
         trace: Trace::open(&trace_file).unwrap(),
         seed: 1,
         ahead_mib: 16,
+        certificate: Default::default(),
         down: 0,
         down_region: 0,
         faults: faults::read(&faults_file, 7).unwrap(),

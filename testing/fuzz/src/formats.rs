@@ -49,7 +49,7 @@ pub const PRECONFIRMATION: Target = Target {
     name: "preconfirmation",
     seeds: || {
         let mut proofs: Vec<_> = SAMPLE.preconfirmations().collect();
-        proofs[0].certified = Arc::new(SAMPLE.vouched());
+        proofs[0].certified = Arc::new(SAMPLE.vouched()).into();
         proofs[0].transaction = Some(SAMPLE.transactions[0].clone());
         proofs[1].transaction = None;
         proofs.iter().map(Codec::to_bytes).collect()

@@ -120,7 +120,7 @@ impl Ledger {
             first_index: last.end_index(),
             parent: last.digest(),
             entries_root: entries.tree().root(),
-            signatures: entries.signatures(),
+            signatures: entries.signatures(forced.len() as u32),
             history_root: self.history.root(),
             inbox: round.map_or(last.inbox, |round| round.digest()),
             checkpoint: SAMPLE.fork.header().checkpoint,

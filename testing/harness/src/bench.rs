@@ -5,6 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use larkspur_proof::CertificateKind;
 use larkspur_proof::MemberSet;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -39,6 +40,8 @@ pub struct Options {
     pub seed: u64,
     /// The most memory for transactions that are signed and not yet due.
     pub ahead_mib: usize,
+    /// The kind of certificate that the clients wait for.
+    pub certificate: CertificateKind,
     /// How many members are killed before the load, the leader among them.
     pub down: u8,
     /// The others are taken from this region, and then from those after it.
@@ -51,7 +54,17 @@ pub struct Options {
 
 /// Runs a benchmark. Dropping the future ends it, and cleans up.
 pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Result<Report, Error> {
-    let Options { cluster, trace, seed, ahead_mib, down, down_region, faults, history } = options;
+    let Options {
+        cluster,
+        trace,
+        seed,
+        ahead_mib,
+        certificate,
+        down,
+        down_region,
+        faults,
+        history,
+    } = options;
     let setup = equip(cluster, &faults);
     if down >= setup.members {
         return Err(Error::Input(format!("{down} of {} members cannot be down", setup.members)));
@@ -76,7 +89,16 @@ pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Resu
     let (shares, latest_start) =
         ((0..regions).map(share).collect(), SystemTime::now() + signing_ahead);
     let issuer = crate::layout::issuer_beside(&cluster.layout().committee())?;
-    let load = load::Options { trace, seed, regions, shares, latest_start, ahead_mib, issuer };
+    let load = load::Options {
+        trace,
+        seed,
+        regions,
+        shares,
+        latest_start,
+        ahead_mib,
+        certificate,
+        issuer,
+    };
     let load = Load::prepare(cluster.committee().clone(), load).await?;
     let left = latest_start.duration_since(SystemTime::now()).unwrap_or_default();
     let _ = timeout(left, load.signed_ahead()).await;

@@ -57,7 +57,7 @@ pub enum Record {
         /// Which of its rows this history holds.
         shares: Vec<Share>,
     },
-    /// A `CertifiedHeader`, recorded before the first row that it confirms.
+    /// A `ConfirmedHeader`, recorded before the first row that it confirms.
     Certificate(Bytes),
     /// A row of the trace, and how it ended.
     Row(Ended),

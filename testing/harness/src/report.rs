@@ -72,6 +72,8 @@ pub struct Report {
     pub stages_mean_ms: Option<StagesMs>,
     /// The largest pre-confirmation, without its transaction.
     pub max_preconfirmation_bytes: u64,
+    /// How many of the confirmed `submit` rows got an early certificate.
+    pub confirmed_early: u64,
     /// Every five seconds.
     pub windows: Vec<Window>,
     /// The same figures for each client of the trace that sent a `submit` row.
@@ -177,6 +179,7 @@ impl Report {
             max_rss_mib: None,
             stages_ms: None,
             stages_mean_ms: None,
+            confirmed_early: tally.confirmed_early,
             max_preconfirmation_bytes: tally.max_preconfirmation_bytes,
             windows,
             by_client,

@@ -82,7 +82,7 @@ impl Summary {
     pub fn of(inclusion: &Inclusion) -> Self {
         let (name, meaning, transaction) = match inclusion {
             Inclusion::Certified(proof) => {
-                let signers = proof.certified.certificate.signers.len();
+                let signers = proof.certified.certificate().signers.len();
                 ("certified", format!("signed by {signers} members"), proof.transaction.as_ref())
             }
             Inclusion::Posted(proof) => {

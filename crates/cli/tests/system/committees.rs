@@ -15,7 +15,7 @@ use crate::stage::{Stage, committee_of};
 async fn five_members_confirm_with_one_dead_and_refuse_with_two() {
     let mut stage = Stage::start(committee_of(5)).await;
     stage.hit(Action::Kill, MemberId(4)).await;
-    assert_eq!(stage.till.confirm(100).await[0].certified.certificate.signers.len(), 4);
+    assert_eq!(stage.till.confirm(100).await[0].certified.certificate().signers.len(), 4);
 
     stage.hit(Action::Kill, MemberId(3)).await;
     stage.until_refusing(MemberId(0), Some(Code::Stalled)).await;
@@ -30,7 +30,7 @@ async fn five_members_confirm_with_one_dead_and_refuse_with_two() {
 #[tokio::test]
 async fn a_hundred_members_confirm() {
     let stage = Stage::start(committee_of(100)).await;
-    assert_eq!(stage.till.confirm(200).await[0].certified.certificate.signers.len(), 67);
+    assert_eq!(stage.till.confirm(200).await[0].certified.certificate().signers.len(), 67);
     stage.finish().await;
 }
 

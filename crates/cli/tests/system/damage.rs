@@ -261,7 +261,7 @@ async fn the_committee_outlives_f_lost_safety_states_and_stops_safely_beyond() {
     assert!(timeout(LONG_ENOUGH_TO_CONFIRM, stage.till.confirm(1)).await.is_err());
     for member in lost.iter() {
         let status = stage.status(member).await;
-        assert!(!status.voting && status.oldest_height <= paid.certified.header.height);
+        assert!(!status.voting && status.oldest_height <= paid.certified.header().height);
     }
     stage.till.audit().await;
     assert_eq!(stage.cluster.take_exits(), [""; 0]);

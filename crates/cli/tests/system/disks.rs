@@ -160,7 +160,7 @@ async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_ever
     let (lasting, till) = (stage.till.clone(), stage.till.with_lifetime(Duration::from_secs(6)));
     stage.till = till.clone();
     let load = till.keep_paying();
-    while till.confirm(1).await[0].certified.header.height < Height(200) {}
+    while till.confirm(1).await[0].certified.header().height < Height(200) {}
     drop(load);
     let pruned = fill_files(&stage).await;
     let old = lasting.confirm(1).await.remove(0);
@@ -182,7 +182,7 @@ async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_ever
     stage.cluster.wait_until_ready().await.unwrap();
     let start = stage.status_once(VICTIM, "has a log", |it| it.oldest_height > Height(0)).await;
     // The search stops within a sixteenth of the way back.
-    let allowed = Height(100)..=old.certified.header.height;
+    let allowed = Height(100)..=old.certified.header().height;
     assert!(allowed.contains(&start.oldest_height), "{start:?}");
     see_it_recover(stage, &old).await;
 }

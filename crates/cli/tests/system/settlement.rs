@@ -119,7 +119,7 @@ pub fn forgetful(max_lifetime_ms: u32) -> Options {
 
 /// Logs are pruned by whole files. This fills more than two, and gives the first height it used.
 pub async fn fill_files(stage: &Stage) -> Height {
-    let first = stage.till.confirm(1).await[0].certified.header.height;
+    let first = stage.till.confirm(1).await[0].certified.header().height;
     for _ in 0..12 {
         stage.till.confirm_by(100, 60_000, Route::Nearest).await;
     }

@@ -204,7 +204,7 @@ impl Stage {
         let others = Target::Members(others.take(committee.size() - committee.quorum()).collect());
         self.cluster.apply(Action::Kill, others).await.unwrap();
         for confirmed in self.till.confirm_by(20, 100, Route::Pinned(member)).await {
-            assert!(confirmed.certified.certificate.signers.contains(member));
+            assert!(confirmed.certified.certificate().signers.contains(member));
         }
         self.cluster.apply(Action::Restart, others).await.unwrap();
         self.cluster.wait_until_ready().await.unwrap();

@@ -131,7 +131,7 @@ async fn sixteen_addresses_with_idle_calls_stop_neither_settlement_nor_forcing()
         let hold = |stranger| hold_calls(&url, stranger, path, calls, &[]);
         let _calls = Vec::from_iter((0..16).map(hold));
         for _ in 0..4 {
-            let height = stage.till.confirm(1).await[0].certified.header.height;
+            let height = stage.till.confirm(1).await[0].certified.header().height;
             let settled = stage.round_once("it settles", |round| round.settled_height >= height);
             // Each idle call used to last 30 s, after which an honest one could slip in.
             tokio::time::timeout(Duration::from_secs(25), settled).await.expect(path);

@@ -278,7 +278,7 @@ impl<T: Item> Reader<T> {
 
     async fn take_batch(&mut self, mut item: T) -> Result<Step, Error> {
         let certified = item.certified();
-        *certified = self.client.network.certificates.adopt(certified.clone()).await?;
+        *certified = self.client.network.certificates.adopt_final(certified.clone()).await?;
         let (round, height) = self.settled;
         // Whoever has a batch of a segment knows the round that opened it, or soon will.
         let withholds_rounds = certified.header.round() > round.next();

@@ -12,7 +12,8 @@ use larkspur_api::{
     v1::{self, member_client::MemberClient},
 };
 use larkspur_proof::{
-    CertifiedHeader, Committee, Error, Preconfirmation, Transaction, codec::Codec, merkle::Path,
+    CertificateKind, Committee, ConfirmedHeader, Error, Preconfirmation, Transaction, codec::Codec,
+    merkle::Path,
 };
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
@@ -22,8 +23,10 @@ use crate::{Token, network::Network};
 
 /// The most that protobuf adds to a transaction in a request.
 const FRAMING_BYTES: usize = 4;
+/// What the kind of certificate adds to a request.
+const KIND_BYTES: usize = 2;
 /// The largest transaction that fits in a request.
-pub const MAX_TRANSACTION_BYTES: usize = MAX_SUBMIT_BYTES - FRAMING_BYTES;
+pub const MAX_TRANSACTION_BYTES: usize = MAX_SUBMIT_BYTES - KIND_BYTES - FRAMING_BYTES;
 /// Honest responses stay far below it. One made of empty items takes 40 times its size to decode.
 const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const YIELD_AFTER_PATHS: usize = 32;
@@ -153,13 +156,14 @@ impl Session {
     ) -> Result<Infallible, Fault> {
         let mut next_number = 0;
         while let Some(transactions) = outbox.recv().await {
-            let (packed, count) = (pack(&transactions), transactions.len() as u64);
+            let packed = pack(&transactions, self.network.options.certificate);
+            let count = transactions.len() as u64;
             self.unanswered().extend((next_number..).zip(transactions));
             next_number += count;
             let renewed = self.token().filter(|token| shown.as_ref() != Some(token));
             let renewal = renewed.map(|token| v1::SubmitRequest {
-                transactions: Vec::new(),
                 token: shown.insert(token).to_string(),
+                ..Default::default()
             });
             for request in renewal.into_iter().chain(packed) {
                 // If the stream is gone, the reader is about to learn why.
@@ -200,12 +204,15 @@ impl Session {
         if batch.entries.is_empty() {
             return Err(Fault::Misbehaved("sent a certificate that confirms nothing"));
         }
-        let claimed = Arc::<CertifiedHeader>::from_bytes(batch.certified_header)?;
+        let claimed = ConfirmedHeader::from_bytes(batch.certified_header)?;
+        if claimed.kind() < self.network.options.certificate {
+            return Err(Error::NotFinal.into());
+        }
         let certified = self.network.certificates.adopt(claimed).await?;
         certified.check_clock(crate::network::now_ms())?;
         let verify = |v1::Confirmed { number, entry, path }| {
             let (transaction, path) = (self.answered(number)?, Path::from_bytes(path)?);
-            transaction.check_slot(entry < certified.header.forced)?;
+            transaction.check_slot(entry < certified.header().forced)?;
             let (id, certified) = (*transaction.id(), certified.clone());
             let proof = Preconfirmation { certified, id, entry, path, transaction: None };
             proof.verify_entry(&self.network.committee)?;
@@ -267,15 +274,15 @@ pub fn plain_flaw(transaction: &Transaction, committee: &Committee) -> Option<Re
 }
 
 /// As few requests as will hold these transactions, in order.
-fn pack(transactions: &[Transaction]) -> Vec<v1::SubmitRequest> {
+fn pack(transactions: &[Transaction], kind: CertificateKind) -> Vec<v1::SubmitRequest> {
     let (mut requests, mut room) = (Vec::<v1::SubmitRequest>::new(), 0);
     for bytes in transactions.iter().map(Transaction::bytes) {
         let needed = bytes.len() + FRAMING_BYTES;
         match requests.last_mut() {
             Some(request) if needed <= room => request.transactions.push(bytes.clone()),
             _ => {
-                requests.push(v1::SubmitRequest::of(vec![bytes.clone()]));
-                room = MAX_SUBMIT_BYTES;
+                requests.push(v1::SubmitRequest::of(vec![bytes.clone()]).asking_for(kind));
+                room = MAX_SUBMIT_BYTES - KIND_BYTES;
             }
         }
         room = room.saturating_sub(needed);

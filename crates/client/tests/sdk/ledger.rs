@@ -45,7 +45,7 @@ impl Ledger {
             parent: Digest::ZERO,
             forced: 0,
             forced_root: nothing.tree().root(),
-            forced_signatures: nothing.signatures(),
+            forced_signatures: nothing.signatures(0),
             settled_height: Height(batches.len() as u64),
             settled_head: batches.last().map(|last| last.header().end()).unwrap_or_default(),
             settled_root: tree.root(),
@@ -107,7 +107,7 @@ impl v1::ledger_server::Ledger for Ledger {
     async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
         let Preconfirmation { certified, id, entry, path, .. } =
             self.chain.find(request.into_inner())?;
-        let ((round, tree), header) = (self.settle(1), certified.header.clone());
+        let ((round, tree), header) = (self.settle(1), certified.header().clone());
         let header_path = tree.path(header.height.0 as usize - 1);
         let proof = SettlementProof { round, header, header_path, id, entry, path }.to_bytes();
         Ok(Response::new(v1::Standing { proof: Some(Proof::SettlementProof(proof.into())) }))

@@ -17,7 +17,8 @@ use larkspur_api::{
     v1::{self, follow_response::Item},
 };
 use larkspur_proof::{
-    Batch, Digest, FinalRound, Height, Position, Transaction, codec::Codec, fixtures::Fixture,
+    Batch, ConfirmedHeader, Digest, FinalRound, Height, Position, Preconfirmation, Transaction,
+    codec::Codec, fixtures::Fixture,
 };
 use tokio::time::sleep;
 use tonic::{Request, Response, Result, Status, Streaming};
@@ -127,7 +128,7 @@ impl Member {
         for (number, mut proof) in numbers.into_iter().zip(proofs) {
             if self.behaviour == Behaviour::Forger {
                 // It names a quorum, over a header that no quorum signed.
-                Arc::make_mut(&mut proof.certified).header.checkpoint = Digest([6; 32]);
+                spoil_header(&mut proof);
             }
             let certified_header = proof.certified.to_bytes().into();
             let entry =
@@ -189,7 +190,7 @@ impl v1::member_server::Member for Member {
             _ => self.chain.find(request.into_inner())?,
         };
         if self.behaviour == Behaviour::Forger {
-            Arc::make_mut(&mut found.certified).header.checkpoint = Digest([6; 32]);
+            spoil_header(&mut found);
         }
         Ok(Response::new(v1::LookupResponse { preconfirmation: found.to_bytes().into() }))
     }
@@ -270,4 +271,13 @@ impl v1::member_server::Member for Member {
 
 fn repeat(item: Item) -> Response<BoxStream<'static, Result<v1::FollowResponse>>> {
     Response::new(stream::repeat(v1::FollowResponse { item: Some(item) }).map(Ok).boxed())
+}
+
+/// Changes the header after it was signed.
+fn spoil_header(proof: &mut Preconfirmation) {
+    let header = match &mut proof.certified {
+        ConfirmedHeader::Early(early) => &mut Arc::make_mut(early).header,
+        ConfirmedHeader::Final(certified) => &mut Arc::make_mut(certified).header,
+    };
+    header.checkpoint = Digest([6; 32]);
 }

@@ -47,7 +47,7 @@ async fn submit(rig: &mut Rig, stream: &mut Stream) -> Result<(), Code> {
 }
 
 async fn renew(stream: &Stream, token: String) {
-    stream.requests.send(v1::SubmitRequest { transactions: Vec::new(), token }).await.unwrap();
+    stream.requests.send(v1::SubmitRequest { token, ..Default::default() }).await.unwrap();
 }
 
 #[tokio::test]

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -16,7 +15,7 @@ use larkspur_member::{
     gateway::{Context, Gateway},
 };
 use larkspur_proof::{
-    Batch, Digest, Inbox, MemberId, Position, Preconfirmation, Round, Transaction,
+    Batch, ConfirmedHeader, Digest, Inbox, MemberId, Position, Preconfirmation, Round, Transaction,
     TransactionDraft, Verifier, Via,
     codec::Codec,
     fixtures::{Fixture, Log},
@@ -267,11 +266,11 @@ impl Stream {
         while self.answered.len() < count {
             let response = soon(self.responses.message()).await.unwrap().expect("it ended early");
             for group in response.confirmed {
-                let certified: Arc<_> = Codec::from_bytes(group.certified_header).unwrap();
+                let certified = ConfirmedHeader::from_bytes(group.certified_header).unwrap();
                 for v1::Confirmed { number, entry, path } in group.entries {
                     let sent = Transaction::from_bytes(self.sent[number as usize].clone()).unwrap();
                     let (id, path) = (*sent.id(), Codec::from_bytes(path).unwrap());
-                    let certified = Arc::clone(&certified);
+                    let certified = certified.clone();
                     let proof = Preconfirmation { certified, id, entry, path, transaction: None };
                     let position = self.verifier.verify(&proof).unwrap();
                     assert_eq!(self.answered.insert(number, Ok(position)), None);

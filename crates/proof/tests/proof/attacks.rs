@@ -1,8 +1,6 @@
 //! Each test first shows that a forgery passes a verifier which lacks one defence, and then that
 //! ours rejects it for that very reason.
 
-use std::sync::Arc;
-
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
 use larkspur_proof::{
     Committee, CommitteeFile, Digest, Error, Preconfirmation, Transaction, Verifier,
@@ -19,8 +17,8 @@ const BAD_PLACE: Error = Error::Mismatch("the transaction's place in its batch")
 fn adds_up(file: &CommitteeFile, signers: &[usize], proof: &Preconfirmation) -> bool {
     let key = |&member: &usize| bls::PublicKey::from_bytes(&file.members[member].certifying_key.0);
     let keys: Vec<_> = signers.iter().map(|member| key(member).unwrap()).collect();
-    let signature = bls::Signature::from_bytes(&proof.certified.certificate.signature.0).unwrap();
-    let digest = proof.certified.header.digest();
+    let signature = bls::Signature::from_bytes(&proof.certified.certificate().signature.0).unwrap();
+    let digest = proof.header().digest();
     let suite = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
     signature.fast_aggregate_verify(true, &digest.0, suite, &Vec::from_iter(&keys)) == BLST_SUCCESS
 }
@@ -29,7 +27,10 @@ fn adds_up(file: &CommitteeFile, signers: &[usize], proof: &Preconfirmation) -> 
 fn rejection(story: &Story, proof: &Preconfirmation) -> Error {
     let committee = &story.fixture.committee;
     let mut warm = Verifier::new(committee.clone());
-    story.batches.iter().for_each(|batch| warm.verify_header(&batch.certified).unwrap());
+    story
+        .batches
+        .iter()
+        .for_each(|batch| warm.verify_header(&batch.certified.clone().into()).unwrap());
     assert_eq!(warm.verify(proof), proof.verify(committee));
     proof.verify(committee).unwrap_err()
 }
@@ -112,7 +113,7 @@ fn another_networks_certificate_is_worthless_even_under_the_same_keys() {
 fn a_position_cannot_be_changed_in_the_path() {
     let story = Story::new(4);
     let moved = forgeries::moved_to_the_front(&story);
-    let (leaf, root) = (merkle::entry_leaf(&moved.id), moved.certified.header.entries_root);
+    let (leaf, root) = (merkle::entry_leaf(&moved.id), moved.certified.header().entries_root);
     assert!(moved.path.proves(leaf, 1, 2, &root), "it passes if the forger may name the count");
     assert_eq!(rejection(&story, &moved), BAD_PLACE);
     let recounted = tampered(&moved, |it| it.header.count = 2);
@@ -159,7 +160,7 @@ fn a_transactions_signature_is_checked_though_its_id_leaves_it_out() {
 fn an_inner_node_is_no_leaf() {
     let story = Story::new(4);
     let forged = forgeries::inner_node_as_leaf(&story);
-    let (inner, header) = (forged.id.hash(), &forged.certified.header);
+    let (inner, header) = (forged.id.hash(), &forged.certified.header());
     let climb = |hash: Digest, sibling: &Digest| node(&hash, sibling);
     assert_eq!(forged.path.0.iter().fold(inner, climb), header.entries_root);
     assert_eq!(rejection(&story, &forged), BAD_PLACE);
@@ -175,7 +176,7 @@ fn an_inner_node_is_no_leaf() {
 fn a_void_slot_is_no_position() {
     let story = Story::new(4);
     let forged = forgeries::void_slot_as_entry(&story);
-    let root = &forged.certified.header.entries_root;
+    let root = &forged.certified.header().entries_root;
     assert!(forged.path.proves(merkle::void_leaf(&forged.id), 1, 3, root));
     assert_eq!(rejection(&story, &forged), BAD_PLACE);
 }
@@ -186,8 +187,7 @@ fn a_voucher_covers_only_its_own_history() {
     let true_one = confirmed(&vouched(&story.batches, 0, 4), 0);
     assert!(true_one.verify(&story.fixture.committee).is_ok());
     let rival = forgeries::signed_by(&story, &[0]);
-    let mut certified = true_one.certified;
-    Arc::make_mut(&mut certified).header = rival.certified.header.clone();
+    let certified = tampered(&true_one, |it| it.header = rival.header().clone()).certified;
     let forged = Preconfirmation { certified, ..rival };
     assert!(forged.verify_entry(&story.fixture.committee).is_ok());
     assert_eq!(rejection(&story, &forged), Error::Mismatch("the header's place in history"));

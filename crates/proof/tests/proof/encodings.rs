@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use larkspur_proof::{
-    Batch, Error, Evidence, Inbox, Preconfirmation, Transaction, Verifier, codec::Codec,
+    Batch, Error, Evidence, Header, Inbox, Preconfirmation, Transaction, Verifier, codec::Codec,
     fixtures::Fixture,
 };
 
@@ -62,7 +62,7 @@ fn every_byte_of_a_batch_matters() {
     let mut verifier = Verifier::new(story.fixture.committee.clone());
     for flipped in flips(&story.batches[3].to_bytes()) {
         let batch = Batch::from_bytes(flipped);
-        assert!(batch.and_then(|batch| verifier.verify_header(&batch.certified)).is_err());
+        assert!(batch.and_then(|batch| verifier.verify_header(&batch.certified.into())).is_err());
     }
 }
 
@@ -73,7 +73,20 @@ fn a_preconfirmation_from_a_batch_of_8192_fits_in_a_kibibyte() {
     let sizes = (0..8192).map(|entry| batch.preconfirmation(entry).unwrap().to_bytes().len());
     let largest = sizes.max().unwrap();
     assert!(largest <= 1024);
-    assert_eq!(largest, 369 + 32 * 13, "the size that the specification states");
+    assert_eq!(largest, 441 + 32 * 13, "the size that the specification states");
+}
+
+#[test]
+fn a_preconfirmation_from_the_largest_batch_fits_in_a_kibibyte() {
+    let fixture = Fixture::new(4);
+    let filler = fixture.transaction(0, EXPIRY_MS);
+    let batch = fixture.log().append(NOW_MS, vec![filler; Header::MAX_SLOTS as usize]);
+    // No path is longer than the first leaf's.
+    let last = batch.preconfirmation(0).unwrap();
+    for proof in [early(&fixture, &last), last] {
+        assert_eq!(proof.verify(&fixture.committee), Ok(batch.header().first));
+        assert_eq!(proof.to_bytes().len(), 1017, "the size that the specification states");
+    }
 }
 
 #[test]

@@ -79,7 +79,7 @@ fn vouchers_answer_for_their_own_headers() {
     let rival = story.forks[2].clone().append(NOW_MS + 41, Vec::new());
     let rivals = [&story.batches[..2], &[rival]].concat();
     let [ours, theirs] = [&story.batches, &rivals].map(|chain| header(&vouched(chain, 0, 2)));
-    assert_eq!(ours.certified.header, theirs.certified.header);
+    assert_eq!(ours.certified.header(), theirs.certified.header());
     assert_eq!(conflict(&story, ours, theirs), Ok(Conflict::TwoHeaders { height: Height(3) }));
 }
 

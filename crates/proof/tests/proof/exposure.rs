@@ -27,7 +27,7 @@ fn forge(log: &Log, fixture: &Fixture, time_ms: u64, edit: impl FnOnce(&mut Head
 /// the round alone says that the pre-confirmation is decided.
 fn judge(fixture: &Fixture, held: &Preconfirmation, chain: &[(Batch, Log)]) -> Option<Verdict> {
     let (round, header) =
-        (next_round(&chain.last()?.1, vec![]).round.header, &held.certified.header);
+        (next_round(&chain.last()?.1, vec![]).round.header, &held.certified.header());
     (round.settled_height >= header.height || round.rules_out(header)).then(|| {
         let (settled, _) = &chain[header.height.min(round.settled_height).0 as usize - 1];
         let (first, second) = (held.clone().into(), settled.certified.clone().into());

@@ -62,5 +62,11 @@ pub fn inner_node_as_leaf(story: &Story) -> Preconfirmation {
 pub fn void_slot_as_entry(story: &Story) -> Preconfirmation {
     let batch = &story.batches[3];
     let (id, path) = (*batch.entries.transactions()[1].id(), batch.entries.tree().path(1));
-    Preconfirmation { certified: batch.certified.clone(), id, entry: 1, path, transaction: None }
+    Preconfirmation {
+        certified: batch.certified.clone().into(),
+        id,
+        entry: 1,
+        path,
+        transaction: None,
+    }
 }

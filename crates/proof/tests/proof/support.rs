@@ -21,14 +21,20 @@ pub fn confirmed(batch: &Batch, entry: u32) -> Preconfirmation {
     Preconfirmation { transaction, ..batch.preconfirmation(entry).unwrap() }
 }
 
+/// `proof`, with an early certificate by the same signers.
+pub fn early(fixture: &Fixture, proof: &Preconfirmation) -> Preconfirmation {
+    let signers = proof.certified.certificate().signers.iter().map(|member| member.0);
+    Preconfirmation { certified: fixture.early(proof.header(), signers).into(), ..proof.clone() }
+}
+
 /// `proof`, with its header or certificate changed after signing.
 pub fn tampered(
     proof: &Preconfirmation,
     edit: impl FnOnce(&mut CertifiedHeader),
 ) -> Preconfirmation {
-    let mut proof = proof.clone();
-    edit(Arc::make_mut(&mut proof.certified));
-    proof
+    let mut certified = proof.certified.as_final().unwrap().clone();
+    edit(Arc::make_mut(&mut certified));
+    Preconfirmation { certified: certified.into(), ..proof.clone() }
 }
 
 /// The path of `batches[index]` in the tree of the headers of `batches`.

@@ -28,7 +28,7 @@ pub const MEMBER_API: Target = Target {
         let submit = grpc("Member/Submit", &v1::SubmitRequest::of(transactions.into()));
         let claims = Claims { expiry_seconds: 1, ..Claims::new("acme", Default::default()) };
         let token = issuer().issue(committee().network(), &claims);
-        let renew = grpc("Member/Submit", &v1::SubmitRequest { transactions: Vec::new(), token });
+        let renew = grpc("Member/Submit", &v1::SubmitRequest { token, ..Default::default() });
         [
             reads("Member"),
             vec![submit, renew, post_json("/v1/transactions", &SAMPLE.transactions[0])],

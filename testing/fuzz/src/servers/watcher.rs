@@ -89,7 +89,7 @@ pub const WATCHER_API: Target = Target {
         if let Some(body) = input.strip_prefix(TAKE_IN).filter(|_| is_judged) {
             let proof = Preconfirmation::from_bytes(body.to_vec()).expect("it was judged");
             SAMPLE.assert_placed(&proof.id, proof.position());
-            let is_fork = proof.certified.header == *SAMPLE.fork.header();
+            let is_fork = proof.header() == SAMPLE.fork.header();
             assert_eq!(status, Some(if is_fork { 409 } else { 200 }));
         }
         is_judged
@@ -121,7 +121,7 @@ pub const WATCHER_FILES: Target = Target {
         _ = RUNTIME.block_on(task);
         if !is_alarm && dir.path().join("alarms/001.json").exists() {
             let claim = Claim::from_bytes(input.to_vec()).expect("it was read");
-            assert_eq!(*claim.certified, *SAMPLE.fork.certified);
+            assert_eq!(claim.certified, SAMPLE.fork.certified.clone().into());
         }
         statuses == [Some(200); 3]
     },

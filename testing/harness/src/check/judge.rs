@@ -5,7 +5,9 @@ use std::{ops::Range, path::Path, time::Duration};
 use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
 use larkspur_api::Code;
-use larkspur_proof::{CertifiedHeader, ForcedReceipt, Height, SettlementProof, codec::Codec};
+use larkspur_proof::{
+    CertificateKind, ConfirmedHeader, ForcedReceipt, Height, SettlementProof, codec::Codec,
+};
 use rayon::prelude::*;
 
 use super::log::Log;
@@ -44,9 +46,11 @@ struct Judge<'a> {
     log: &'a Log,
     tally: Tally,
     rows: u64,
-    certificates: Vec<CertifiedHeader>,
+    certificates: Vec<ConfirmedHeader>,
     /// Each certified height, and when a client was first given a position in it.
     heights: HashMap<Height, Option<u64>>,
+    /// The heights whose latest certificate in the history is early.
+    early: HashSet<Height>,
     /// The seconds in which some row was confirmed.
     served_s: HashSet<u64>,
     /// How many rows ended unknown, by the whole seconds through which they waited.
@@ -61,8 +65,8 @@ impl<'a> Judge<'a> {
         if !tally.run.has_duration_in_range() {
             return Err("its duration is out of range");
         }
-        let (certificates, heights, served_s, unknown_s) = Default::default();
-        Ok(Self { log, tally, rows: 0, certificates, heights, served_s, unknown_s })
+        let (certificates, heights, early, served_s, unknown_s) = Default::default();
+        Ok(Self { log, tally, rows: 0, certificates, heights, early, served_s, unknown_s })
     }
 
     fn broke(&mut self, promise: Promise, row: &Ended, how: std::fmt::Arguments) {
@@ -74,8 +78,13 @@ impl<'a> Judge<'a> {
     }
 
     fn certificate(&mut self, bytes: Bytes) -> Result<(), &'static str> {
-        let certified = CertifiedHeader::from_bytes(bytes).or(Err("a certificate is malformed"))?;
-        self.heights.entry(certified.header.height).or_default();
+        let certified = ConfirmedHeader::from_bytes(bytes).or(Err("a certificate is malformed"))?;
+        let height = certified.header().height;
+        self.heights.entry(height).or_default();
+        match certified.kind() {
+            CertificateKind::Early => self.early.insert(height),
+            CertificateKind::Final => self.early.remove(&height),
+        };
         self.certificates.push(certified);
         Ok(())
     }
@@ -109,6 +118,8 @@ impl<'a> Judge<'a> {
                 self.served_s.insert(ended_us / 1_000_000);
                 let settled = self.is_settled(row, height, entry);
                 self.tally.settled += u64::from(settled && row.kind == Kind::Submit);
+                let early = self.early.contains(&height);
+                self.tally.confirmed_early += u64::from(early && row.kind == Kind::Submit);
             }
             Outcome::Accepted(receipt) => self.accepted(row, receipt.clone()),
             Outcome::AlreadySettled(proof) => self.already_settled(row, proof.clone()),
@@ -204,19 +215,20 @@ impl<'a> Judge<'a> {
                 Ok(()) => self.compare_with_log(certified),
                 Err(why) => self.tally.violations.add(
                     Promise::Accountable,
-                    format_args!("batch {} binds no quorum: {why}", certified.header.height),
+                    format_args!("batch {} binds no quorum: {why}", certified.header().height),
                 ),
             }
         }
         Ok(())
     }
 
-    fn compare_with_log(&mut self, ours: &CertifiedHeader) {
-        let height = ours.header.height;
-        let Some(settled) = self.log.certified(height).filter(|it| it.header != ours.header) else {
+    fn compare_with_log(&mut self, ours: &ConfirmedHeader) {
+        let height = ours.header().height;
+        let Some(settled) = self.log.certified(height).filter(|it| it.header != *ours.header())
+        else {
             return;
         };
-        let both = ours.certificate.signers.intersection(settled.certificate.signers);
+        let both = ours.certificate().signers.intersection(settled.certificate.signers);
         let both: Vec<_> = both.iter().map(|member| member.0).collect();
         let case = format_args!("height {height} has two headers, and {both:?} signed both");
         self.tally.violations.add(Promise::Unique, case);

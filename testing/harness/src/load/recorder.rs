@@ -3,13 +3,13 @@
 use std::{
     collections::BTreeMap,
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
 use hashbrown::HashMap;
 use larkspur_client::Answer;
-use larkspur_proof::{CertifiedHeader, Height, Preconfirmation, codec::Codec};
+use larkspur_proof::{ConfirmedHeader, Height, Preconfirmation, codec::Codec};
 use tokio::sync::mpsc;
 
 use super::{InFlight, Kind, Share, signer::Signed};
@@ -52,7 +52,7 @@ pub(super) struct Recorder {
     /// Bounded by what the SDK lets be in flight.
     waiting: HashMap<u64, Sent>,
     /// The newest that are in the history, each with the longest path measured under it.
-    certificates: BTreeMap<Height, (Arc<CertifiedHeader>, Option<usize>)>,
+    certificates: BTreeMap<Height, (ConfirmedHeader, Option<usize>)>,
     rows: u64,
     max_preconfirmation_bytes: u64,
 }
@@ -114,7 +114,7 @@ impl Recorder {
     }
 
     fn confirmed(&mut self, confirmed: &Preconfirmation) -> Result<Outcome, Error> {
-        let (certified, height) = (&confirmed.certified, confirmed.certified.header.height);
+        let (certified, height) = (&confirmed.certified, confirmed.header().height);
         if self.certificates.get(&height).is_none_or(|(known, _)| known != certified) {
             self.writer.write(&Record::Certificate(certified.to_bytes().into()))?;
             if self.certificates.len() == CERTIFICATES_KEPT {

@@ -99,6 +99,7 @@ pub struct Tally {
     pub(super) refusals: BTreeMap<String, u64>,
     pub(crate) settled: u64,
     pub(crate) forced: Forced,
+    pub(crate) confirmed_early: u64,
     pub(crate) max_preconfirmation_bytes: u64,
     pub(crate) log_entries: u64,
     pub(crate) violations: Violations,
@@ -119,6 +120,7 @@ impl Tally {
             refusals: BTreeMap::new(),
             settled: 0,
             forced: Forced::default(),
+            confirmed_early: 0,
             max_preconfirmation_bytes: 0,
             log_entries: 0,
             violations: Violations::default(),
@@ -186,6 +188,7 @@ impl Tally {
         add(&mut ours.behind_head, theirs.behind_head);
         ours.max_rounds = ours.max_rounds.max(theirs.max_rounds);
         ours.max_rounds_to_head = ours.max_rounds_to_head.max(theirs.max_rounds_to_head);
+        self.confirmed_early += other.confirmed_early;
         self.max_preconfirmation_bytes =
             self.max_preconfirmation_bytes.max(other.max_preconfirmation_bytes);
         self.log_entries = self.log_entries.max(other.log_entries);

@@ -42,6 +42,7 @@ impl Display for Report {
             f,
             "latency     p50 {p50}, p99 {p99}; longest gap {gap_ms} ms, at {gap_at_s:.1} s"
         )?;
+        writeln!(f, "early       {} were confirmed by an early certificate", self.confirmed_early)?;
         for (client, it) in self.by_client.iter().filter(|_| self.by_client.len() > 1) {
             let (p50, p99) = (latency(it.p50_ms), latency(it.p99_ms));
             writeln!(f, "client {client:<5}{}; p50 {p50}, p99 {p99}", it.counts)?;

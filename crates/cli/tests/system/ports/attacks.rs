@@ -100,7 +100,7 @@ fn standard(server: Server) -> Vec<Attack> {
 }
 
 fn reads(server: Server, network: &Network) -> Vec<Attack> {
-    let (header, id) = (&network.large.certified.header, network.large.id);
+    let (header, id) = (&network.large.certified.header(), network.large.id);
     let from = Some(follow_request::From::Height(header.height.0));
     let follow = v1::FollowRequest { from, ..Default::default() };
     let follow = Request::grpc(&server.method("Follow"), &follow);
@@ -171,7 +171,9 @@ fn of_a_member(network: &Network) -> Vec<Attack> {
 
 fn of_a_follower(network: &Network) -> Vec<Attack> {
     let mut uncertified = network.small.clone();
-    Arc::make_mut(&mut uncertified.certified).header.log_time_ms += 1;
+    let mut certified = uncertified.certified.as_final().unwrap().clone();
+    Arc::make_mut(&mut certified).header.log_time_ms += 1;
+    uncertified.certified = certified.into();
     let hand_in = |bytes| Request::post("/v1/preconfirmations", bytes);
     let submit = Request::raw_grpc(&Server::Follower.method("Submit"), &[]);
     let attacks = vec![
@@ -185,9 +187,9 @@ fn of_a_follower(network: &Network) -> Vec<Attack> {
 }
 
 fn of_the_ledger(network: &Network) -> Vec<Attack> {
-    let (method, header) = (|name| Server::Ledger.method(name), &network.large.certified.header);
+    let (method, header) = (|name| Server::Ledger.method(name), &network.large.certified.header());
     let post = |batches| Request::grpc(&method("Post"), &v1::PostRequest { batches });
-    let mut uncertified = (*network.large.certified).clone();
+    let mut uncertified = (**network.large.certified.as_final().unwrap()).clone();
     uncertified.header.log_time_ms += 1;
     let empties = Request::raw_grpc(&method("Post"), &[10, 0].repeat(MAX_MESSAGE_BYTES / 2));
     let repeat = [network.large.certified.to_bytes(), vec![0; 16 << 20]].concat();
@@ -197,7 +199,7 @@ fn of_the_ledger(network: &Network) -> Vec<Attack> {
     let rounds = Request::grpc(&method("Rounds"), &rounds);
     let draft = network.client.draft(&[], Duration::ZERO);
     let absent =
-        TransactionDraft { expiry_ms: network.small.certified.header.log_time_ms - 1, ..draft };
+        TransactionDraft { expiry_ms: network.small.certified.header().log_time_ms - 1, ..draft };
     let absent = absent.sign(&SecretKey::from_seed(&[1; 32]));
     let absence = v1::AbsenceRequest { transaction: absent.bytes().clone() };
     let settled = network.large.transaction.as_ref().unwrap();

@@ -100,7 +100,7 @@ async fn settle(client: &Client, count: usize, payload_bytes: usize) -> Preconfi
     let request = Request::grpc(&Server::Member.method("Lookup"), &v1::LookupRequest { by });
     let found: v1::LookupResponse = message(insist(member, &request).await);
     let proof = Preconfirmation::from_bytes(found.preconfirmation).unwrap();
-    while round().await.is_none_or(|it| it.settled_height < proof.certified.header.height) {
+    while round().await.is_none_or(|it| it.settled_height < proof.header().height) {
         sleep(Duration::from_millis(20)).await;
     }
     proof

@@ -276,7 +276,8 @@ impl Model {
 
     fn confirm(&mut self, member: usize, &Taken { session, number, id, .. }: &Taken) {
         let (certified, path) = (self.positions[&id].clone(), Default::default());
-        let preconfirmation = Preconfirmation { certified, id, entry: 0, path, transaction: None };
+        let preconfirmation =
+            Preconfirmation { certified: certified.into(), id, entry: 0, path, transaction: None };
         self.tell(member, session, Event::Confirmed(vec![(number, preconfirmation)]));
     }
 

@@ -120,7 +120,7 @@ impl<T> Router<T> {
             let is_only_copy =
                 pending.as_ref().is_some_and(|it| !it.in_doubt && it.holders.len() == 1);
             if is_only_copy || attempt.role == Role::Probe {
-                self.hedging.measure(preconfirmation.certified.header.height, attempt.sent_at, now);
+                self.hedging.measure(preconfirmation.header().height, attempt.sent_at, now);
             }
             let Some(pending) = pending else { continue };
             self.hedging.earn();

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use blst::min_sig as bls;
 use larkspur_proof::{
-    Batch, CertifiedHeader, Claim, Digest, Entries, Evidence, Header, Height, MultiSignature,
-    Position, Preconfirmation, Round, Transaction, TransactionDraft, Via,
+    Batch, CertifiedHeader, Claim, ConfirmedHeader, Digest, Entries, Evidence, Header, Height,
+    MultiSignature, Position, Preconfirmation, Round, Transaction, TransactionDraft, Via,
 };
 
 use super::{Case, GOOD, case};
@@ -143,8 +143,9 @@ pub fn headers(story: &Story) -> Vec<Case> {
         header("more forced than there are", |it| it.forced = 2, "malformed"),
         header("forced in mid-segment", |it| (it.forced, it.first.offset) = (1, 1), "malformed"),
         header("another epoch", |it| it.epoch = 2, "wrong_epoch"),
-        case("version 2", good, "version").edit(|it| it[0] = 2),
-        case("a voucher flag of 2", good, "malformed").edit(|it| it[253] = 2),
+        case("version 1", good, "version").edit(|it| it[0] = 1),
+        case("an unknown kind of certificate", good, "version").edit(|it| it[325] = 3),
+        case("early", &ConfirmedHeader::from(story.fixture.early(&good.header, 0..3)), "not_final"),
         signature("a signer left out", |it| it.certificate.signers.0 = 0b1011),
         signature("a signer added", |it| it.certificate.signers.0 = 0b1111),
         signature("a signer beyond the committee", |it| it.certificate.signers.0 |= 1 << 4),
@@ -211,7 +212,7 @@ pub fn preconfirmations(story: &Story) -> Vec<Case> {
         case("a path too long", &longer, "mismatch"),
         case("a path too short", &shorter, "mismatch"),
         case("another kind of file", &bare, "malformed").edit(|it| it[3] = b'X'),
-        case("version 2", &bare, "version").edit(|it| it[4] = 2),
+        case("version 1", &bare, "version").edit(|it| it[4] = 1),
         case("truncated", &bare, "malformed").edit(|it| it.truncate(it.len() - 1)),
         case("a trailing byte", &bare, "malformed").edit(|it| it.push(0)),
         case("empty", &bare, "malformed").edit(Vec::clear),
@@ -245,7 +246,7 @@ pub fn batches(story: &Story) -> Vec<Case> {
     };
     let voided = |batch: &Batch, voids| with(batch, batch.entries.transactions(), voids);
     let reversed = Vec::from_iter(good.entries.transactions().iter().rev().cloned());
-    let unsigned = forgeries::signed_by(story, &[0, 1, 2]).certified.certificate;
+    let unsigned = *forgeries::signed_by(story, &[0, 1, 2]).certified.certificate();
     let certified =
         Arc::new(CertifiedHeader { certificate: unsigned, ..(*good.certified).clone() });
     vec![

@@ -108,7 +108,7 @@ pub fn settlement_proofs(story: &Story) -> Vec<Case> {
         let settled = &story.batches[..round.header.settled_height.0 as usize];
         SettlementProof {
             round: round.clone(),
-            header: proof.certified.header.clone(),
+            header: proof.header().clone(),
             header_path: history_path(settled, batch),
             id: proof.id,
             entry,

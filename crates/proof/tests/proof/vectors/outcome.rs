@@ -104,6 +104,7 @@ fn name(error: Error) -> &'static str {
         Error::WrongEpoch { .. } => "wrong_epoch",
         Error::Oversized { .. } => "oversized",
         Error::TooFewSigners { .. } => "too_few_signers",
+        Error::NotFinal => "not_final",
         Error::BadSignature(_) => "bad_signature",
         Error::Mismatch(_) => "mismatch",
         Error::OutsideLifetime { .. } => "outside_lifetime",
