@@ -1,11 +1,12 @@
 use std::{
+future::ready,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::anyhow;
 use futures::{StreamExt, stream::FuturesUnordered};
-use larkspur_client::{Client, Options};
+use larkspur_client::{Client, Options, name_culprits};
 use larkspur_follower::Source;
 use larkspur_proof::{Claim, Committee, ConfirmedHeader, Evidence, Preconfirmation, codec::Codec};
 
@@ -18,7 +19,8 @@ use crate::{
 ///
 /// If the files alone show no conflict, it asks the ledger and every member for their headers at
 /// the same heights, and at the settled height. A false pre-confirmation is certain to yield evidence
-/// once the ledger has settled its log time. Without --out, it writes evidence.lkev.
+/// once the ledger has settled its log time. Naming those behind a false early certificate may take one
+/// batch of the rival chain, which it asks for too. Without --out, it writes evidence.lkev.
 #[derive(clap::Args)]
 pub struct Args {
     /// A pre-confirmation, or a certified header
@@ -41,7 +43,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let committee = args.committee.load()?;
     let paths = [&args.first].into_iter().chain(&args.second);
     let claims = paths.map(|path| read_claim(path, &committee)).collect::<Result<Vec<_>>>()?;
-    let evidence = match &claims[..] {
+    let mut evidence = match &claims[..] {
         [first, second] if let Some(evidence) = pair(first, second) => evidence,
         _ if args.offline => {
             return Err(Failure::new(Exit::Unknown, anyhow!("the two files show no conflict"))
@@ -52,6 +54,10 @@ pub async fn run(args: Args, output: Output) -> Result {
             search(&claims, &committee).await?
         }
     };
+    if evidence.lacks_opening().is_some() && !args.offline {
+        output.progress("asking for the batch in which the rival chain left the early header's view");
+        evidence = with_culprits(evidence, &committee).await?;
+    }
     let verdict = evidence.verify(&committee)?;
     let file = out.write(None, "lkev", &evidence.to_bytes())?;
     let accusation = Accusation::of(&verdict, &committee, &file);
@@ -77,7 +83,7 @@ fn read_claim(path: &Path, committee: &Committee) -> Result<Claim> {
 }
 
 fn pair(first: &Claim, second: &Claim) -> Option<Evidence> {
-    first.conflict_with(second).map(|_| Evidence { first: first.clone(), second: second.clone() })
+    first.conflict_with(second).map(|_| Evidence::new(first.clone(), second.clone()))
 }
 
 /// A source whose chain has one of two forked claims has a rival to the other at that one's height,
@@ -102,4 +108,14 @@ async fn search(claims: &[Claim], committee: &Arc<Committee>) -> Result<Evidence
         anyhow!("no conflict: {agreeing} of the {asked} headers asked for came, and all agree");
     Err(Failure::new(Exit::Unknown, error)
         .advise("keep the files: `larkspur status FILE --wait` ends with settlement or evidence"))
+}
+
+/// `evidence`, completed by the first source that can do so.
+async fn with_culprits(evidence: Evidence, committee: &Committee) -> Result<Evidence> {
+    let sources = Source::all(committee).advise("correct the URL in the committee file")?;
+    let chains: Vec<_> = sources.iter().map(|source| source.chain(committee)).collect();
+    let complete = |chain| name_culprits(evidence.clone(), committee, chain);
+    let answers: FuturesUnordered<_> = chains.iter().map(complete).collect();
+    let named = answers.filter(|it| ready(it.lacks_opening().is_none())).next().await;
+    Ok(named.unwrap_or(evidence))
 }

@@ -22,12 +22,13 @@ pub enum Error {
 /// What must never happen while at most f members are faulty.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Contradiction {
-    /// A pre-confirmation conflicts with a certificate that the ledger holds.
+    /// A pre-confirmation conflicts with a final certificate.
     #[error("the pre-confirmation is false: {conflict}")]
     Refuted {
         /// How the two conflict.
         conflict: Conflict,
-        /// It names at least f+1 members to anyone who has the committee file.
+        /// It names at least f+1 members to anyone who has the committee file, unless it
+        /// [lacks an opening](Evidence::lacks_opening): check again once the rival has settled.
         evidence: Box<Evidence>,
     },
     /// The ledger has forced another transaction into the position, or this one into an earlier

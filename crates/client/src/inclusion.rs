@@ -1,10 +1,13 @@
 //! A transaction's inclusion in the log, from certified to settled, with the proof of each stage.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use larkspur_api::{
     Code,
     v1::{self, lookup_request::By, standing::Proof},
 };
-use larkspur_proof::{
+use larkspur_proof::{CertificateKind, 
     Claim, ClaimedEntry, Committee, Evidence, ForcedProof, ForcedReceipt, Header, Position,
     Preconfirmation, SettlementProof, TxId, codec::Codec,
 };
@@ -12,9 +15,12 @@ use larkspur_proof::{
 use crate::{
     Client, Contradiction, Error,
     error::answer,
-    ledger::{LEDGER_TIMEOUT, poll},
+    ledger::{LEDGER_TIMEOUT, POLL_EVERY, SettledLog, poll}, name_culprits,
     network::now_ms,
 };
+
+/// It doubles with each look-up that finds nothing.
+const FIRST_UPGRADE_PAUSE: Duration = Duration::from_millis(25);
 
 /// A way to name a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,7 +159,7 @@ impl Client {
             match found {
                 Some(ledger) if !ledger.agrees_with(&certified) => {
                     if let Some(claim) = self.claim_of(&ledger).await? {
-                        refute(&certified, claim)?;
+                        self.refute(&certified, claim).await?;
                     }
                     rival = Some(ledger);
                 }
@@ -166,7 +172,7 @@ impl Client {
             && (round.settled_height >= header.height || round.rules_out(header))
         {
             let settled = self.settled_header(header.height.min(round.settled_height)).await?;
-            refute(&certified, settled.into())?;
+            self.refute(&certified, settled.into()).await?;
         }
         match rival {
             Some(ledger) => {
@@ -174,6 +180,49 @@ impl Client {
             }
             None => Ok(inclusion.unwrap_or(Inclusion::Certified(certified))),
         }
+    }
+
+    /// Fails with the evidence if a verified claim conflicts with a verified
+    /// pre-confirmation.
+    async fn refute(&self, certified: &Preconfirmation, rival: Claim) -> Result<(), Error> {
+        let evidence = Evidence::new(certified.clone().into(), rival);
+        if evidence.first.conflict_with(&evidence.second).is_none() {
+            return Ok(());
+        }
+        let evidence = name_culprits(evidence, self.committee(), &SettledLog(self)).await;
+        let conflict = evidence.verify(self.committee())?.conflict;
+        Err(Contradiction::Refuted { conflict, evidence: evidence.into() }.into())
+    }
+
+    /// The same pre-confirmation with a final certificate, from any member, or else from the
+    /// ledger. That usually exists a few tens of milliseconds after the early one. Like the other
+    /// waits, this has no deadline of its own.
+    pub async fn upgrade(&self, early: &Preconfirmation) -> Result<Preconfirmation, Error> {
+        let early = self.verify(early.clone()).await?;
+        let mut pause = FIRST_UPGRADE_PAUSE;
+        while early.kind() == CertificateKind::Early {
+            let found = match self.lookup(Key::Position(early.position())).await {
+                Ok(Some(found)) => Some(Claim::from(found)),
+                _ if pause < POLL_EVERY => None,
+                // Members that have pruned the batch, or have forked, will never have it.
+                _ => match self.check(&early).await {
+                    Ok(Inclusion::Certified(_)) => None,
+                    Ok(inclusion) => self.claim_of(&inclusion).await.ok().flatten(),
+                    Err(error @ Error::Contradiction(_)) => return Err(error),
+                    Err(_) => None,
+                },
+            };
+            if let Some(found) = found {
+                let certified = found.certified.as_final().cloned();
+                if let Some(upgraded) = certified.and_then(|it| early.upgraded(it)) {
+                    return Ok(upgraded);
+                }
+                self.refute(&early, found).await?;
+            }
+            tokio::time::sleep(pause).await;
+            pause = POLL_EVERY.min(pause * 2);
+        }
+        Ok(early)
     }
 
     /// What the committee signed of an inclusion. It has signed nothing of a forced slot.
@@ -222,7 +271,7 @@ impl Client {
             Proof::SettlementProof(bytes) => Inclusion::Settled(Codec::from_bytes(bytes)?),
             Proof::ForcedProof(bytes) => Inclusion::SettledAhead(Codec::from_bytes(bytes)?),
             Proof::Receipt(bytes) => Inclusion::Accepted(Codec::from_bytes(bytes)?),
-            Proof::Preconfirmation(bytes) => Inclusion::Posted(Codec::from_bytes(bytes)?),
+            Proof::Preconfirmation(bytes) => Inclusion::Posted(from_log(bytes)?),
         };
         let position = inclusion.verify(self.committee())?;
         if key.matches(inclusion.id(), position) {
@@ -233,11 +282,10 @@ impl Client {
     }
 }
 
-/// Fails with the evidence if a verified claim conflicts with a verified pre-confirmation.
-fn refute(certified: &Preconfirmation, second: Claim) -> Result<(), Error> {
-    let first = Claim::from(certified.clone());
-    let Some(conflict) = first.conflict_with(&second) else { return Ok(()) };
-    Err(Contradiction::Refuted { conflict, evidence: Box::new(Evidence { first, second }) }.into())
+/// Decodes a pre-confirmation that a server took from its log, which has only final certificates.
+pub(crate) fn from_log(bytes: Bytes) -> Result<Preconfirmation, larkspur_proof::Error> {
+    let claimed = Preconfirmation::from_bytes(bytes)?;
+    (claimed.kind() == CertificateKind::Final).then_some(claimed).ok_or(larkspur_proof::Error::NotFinal)
 }
 
 fn settled(inclusion: Inclusion) -> Option<SettlementProof> {

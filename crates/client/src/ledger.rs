@@ -4,13 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, stream};
 use larkspur_api::v1::{self, follow_request, follow_response, force_response};
-use larkspur_proof::{
+use larkspur_proof::{Batch, 
     CertifiedHeader, FinalRound, ForcedReceipt, Height, Inbox, Position, Round, SettlementProof,
     Transaction, codec::Codec,
 };
 use tonic::Streaming;
 
-use crate::{Client, Error, certificates::off_thread, error::answer, members::verified_round};
+use crate::{ChainSource, Client, Error, certificates::off_thread, error::answer, members::verified_round};
 
 pub(crate) const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval between polls of the ledger.
@@ -118,6 +118,22 @@ impl Client {
         if certified.header.height == height { Ok(certified) } else { Err(Error::UNRELATED_PROOF) }
     }
 
+    async fn settled_batch(&self, height: Height) -> Result<Batch, Error> {
+        let read = async {
+            let request = v1::ReadRequest { from_height: height.0, count: 1 };
+            let mut batches = self.network.ledger.clone().read(request).await?.into_inner();
+            batches.message().await?.ok_or_else(Error::stream_ended)
+        };
+        let read = tokio::time::timeout(LEDGER_TIMEOUT, read).await;
+        let bytes = read.map_err(|_| Error::timed_out())??.batch;
+        let batch = off_thread(|| Batch::from_bytes(bytes)).await?;
+        let certified = self.network.certificates.adopt_final(batch.certified).await?;
+        if certified.header.height != height {
+            return Err(Error::UNRELATED_PROOF);
+        }
+        Ok(Batch { certified, ..batch })
+    }
+
     async fn read_round(
         &self,
         round: Round,
@@ -136,6 +152,19 @@ impl Client {
         } else {
             Err(Error::UNRELATED_PROOF)
         }
+    }
+}
+
+/// The log that the ledger has settled.
+pub(crate) struct SettledLog<'a>(pub &'a Client);
+
+impl ChainSource for SettledLog<'_> {
+    async fn header(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
+        self.0.settled_header(height).await.ok()
+    }
+
+    async fn batch(&self, height: Height) -> Option<Batch> {
+        self.0.settled_batch(height).await.ok()
     }
 }
 

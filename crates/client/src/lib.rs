@@ -1,5 +1,6 @@
 #![doc = include_str!("../../../docs/integrate/rust.md")]
 
+mod blame;
 mod certificates;
 mod client;
 mod error;
@@ -12,6 +13,7 @@ mod network;
 mod submit;
 mod token;
 
+pub use blame::{ChainSource, name_culprits};
 pub use certificates::Certificates;
 pub use client::Client;
 pub use error::{Contradiction, Error};

@@ -14,7 +14,7 @@ use larkspur_proof::{
 };
 use tokio::time::{Instant, timeout};
 
-use crate::{Client, Error, Key, error::answer, feed::NewestSeen, network::now_ms};
+use crate::{Client, Error, Key, error::answer, feed::NewestSeen, inclusion::from_log, network::now_ms};
 
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -86,7 +86,7 @@ impl Client {
         })
     }
 
-    /// Finds a transaction's pre-confirmation, with the transaction in it.
+    /// Finds a transaction's pre-confirmation, with a final certificate and the transaction in it.
     ///
     /// `None` means that more than f members, and so an honest one, know of none, and that no
     /// other produced one. It proves nothing: the transaction may yet be certified.
@@ -122,7 +122,7 @@ impl Client {
     async fn lookup_at(&self, member: MemberId, key: Key) -> Result<Preconfirmation, Error> {
         let mut member = self.network.members[member.index()].clone();
         let response = answer(MEMBER_TIMEOUT, member.lookup(v1::LookupRequest::from(key))).await?;
-        let claimed = Preconfirmation::from_bytes(response.preconfirmation)?;
+        let claimed = from_log(response.preconfirmation)?;
         if !key.matches(&claimed.id, claimed.position()) || claimed.transaction.is_none() {
             return Err(Error::UNRELATED_PROOF);
         }

@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use larkspur_chain::{Discontinuity, IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_client::{Contradiction, Start, Update};
-use larkspur_proof::{Batch, CertifiedHeader, Claim, Height, TxId, codec::Codec};
+use larkspur_proof::{Evidence, Batch, CertifiedHeader, Claim, Height, TxId, codec::Codec};
 use larkspur_store::{Ids, Writer};
 use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
 
@@ -160,7 +160,7 @@ impl Shared {
                 && let Some(earlier) = self.earlier(id, ids, batch)?
                 && let Some(later) = batch.preconfirmation(entry)
             {
-                proven = self.report_conflict(earlier, later.into())?.is_some();
+                proven = self.report_conflict(Evidence::new(earlier, later.into()))?.is_some();
             }
         }
         // Look-ups take an id to be known until a round has closed after its expiry.

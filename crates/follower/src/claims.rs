@@ -3,7 +3,8 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use larkspur_api::{Code, Refusal};
-use larkspur_proof::{CertifiedHeader, Claim, Evidence, Height, Verdict};
+use larkspur_client::{ChainSource, name_culprits};
+use larkspur_proof::{Batch, CertifiedHeader, Claim, Evidence, Height, Verdict};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -120,13 +121,8 @@ impl Shared {
         }
     }
 
-    /// Raises the alarm if the two make evidence. It trusts nothing that was checked before.
-    pub(crate) fn report_conflict(
-        &self,
-        first: Claim,
-        second: Claim,
-    ) -> Result<Option<Finding>, Error> {
-        let evidence = Evidence { first, second };
+    /// Raises the alarm if this is evidence. It trusts nothing that was checked before.
+    pub(crate) fn report_conflict(&self, evidence: Evidence) -> Result<Option<Finding>, Error> {
         let Ok(verdict) = evidence.verify(&self.config.committee) else { return Ok(None) };
         self.alarms.accuse(&evidence, &verdict)?;
         Ok(Some(Finding::Conflict(Box::new(evidence), verdict)))
@@ -137,7 +133,29 @@ impl Shared {
         first: Claim,
         second: Claim,
     ) -> Result<Finding, Error> {
-        let finding = self.off_thread(|shared| shared.report_conflict(first, second)).await?;
+        let evidence = Evidence::new(first, second);
+        let evidence = name_culprits(evidence, &self.config.committee, &OwnChain(self)).await;
+        let finding = self.off_thread(|shared| shared.report_conflict(evidence)).await?;
         Ok(finding.unwrap_or_else(|| Finding::Refused(Code::Internal.into())))
+    }
+}
+
+/// The follower's log, and the ledger's where that has been pruned. If the disk fails here, the
+/// alarm is still raised, without the culprits.
+struct OwnChain<'a>(&'a Arc<Shared>);
+
+impl ChainSource for OwnChain<'_> {
+    async fn header(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
+        if height > self.0.tip.borrow().height {
+            return None;
+        }
+        self.0.certified_at(height).await.ok()?.ok()
+    }
+
+    async fn batch(&self, height: Height) -> Option<Batch> {
+        match self.0.off_thread(move |shared| Ok(shared.reader.batch(height)?)).await.ok()? {
+            Some(batch) => Some(batch),
+            None => self.0.archive.batch_at(height, &self.0.config.committee).await.ok(),
+        }
     }
 }

@@ -60,8 +60,10 @@ impl Held {
         if let Some(rival) = claims.values().find(|held| held.conflict_with(claim).is_some()) {
             return Ok(Offered::Rival(rival.clone()));
         }
-        if !claims.contains_key(&key(claim)) {
-            if claims.len() >= MAX_HELD {
+        // A final certificate replaces an early one, as it names the culprits by itself.
+        let held = claims.get(&key(claim)).map(|held| held.certified.kind());
+        if held < Some(claim.certified.kind()) {
+            if held.is_none() && claims.len() >= MAX_HELD {
                 return Ok(Offered::Full);
             }
             files::write(&self.dir, &file_name(claim), &claim.to_bytes())?;

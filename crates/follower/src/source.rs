@@ -9,7 +9,8 @@ use larkspur_api::{
         member_client::MemberClient,
     },
 };
-use larkspur_proof::{CertifiedHeader, Committee, Height, codec::Codec};
+use larkspur_client::ChainSource;
+use larkspur_proof::{Batch, CertifiedHeader, Committee, Height, codec::Codec};
 use tokio::time::timeout;
 
 /// A source that does not have the height yet says nothing, so this is how long that takes to tell.
@@ -43,26 +44,64 @@ impl Source {
         height: Height,
         committee: &Committee,
     ) -> Result<Arc<CertifiedHeader>, Refusal> {
-        let asked = timeout(TIMEOUT, self.clone().first_header_from(height)).await;
-        let certified = asked.map_err(|_| Code::Unreachable)??;
-        if certified.header.height != height {
-            return Err(Refusal::new(Code::BadData, "the source sent another height"));
-        }
-        certified.verify(committee)?;
-        Ok(Arc::new(certified))
+        let Item::CertifiedHeader(bytes) = self.item_at(height, true).await? else {
+            return Err(Code::BadData.into());
+        };
+        let certified = Arc::<CertifiedHeader>::from_bytes(bytes)?;
+        check(&certified, height, committee).map(|()| certified)
     }
 
-    async fn first_header_from(self, height: Height) -> Result<CertifiedHeader, Refusal> {
-        let request = FollowRequest { from: Some(From::Height(height.0)), headers_only: true };
-        let mut feed = match self {
-            Self::Member(mut member) => member.follow(request).await?.into_inner(),
-            Self::Ledger(mut ledger) => ledger.follow(request).await?.into_inner(),
+    /// Its batch at `height`, verified.
+    pub async fn batch_at(&self, height: Height, committee: &Committee) -> Result<Batch, Refusal> {
+        let Item::Batch(bytes) = self.item_at(height, false).await? else {
+            return Err(Code::BadData.into());
         };
-        loop {
-            let response = feed.message().await?.ok_or(Code::Unreachable)?;
-            if let Some(Item::CertifiedHeader(bytes)) = response.item {
-                return Ok(CertifiedHeader::from_bytes(bytes)?);
+        let batch = Batch::from_bytes(bytes)?;
+        check(&batch.certified, height, committee).map(|()| batch)
+    }
+
+    /// The chain that it serves.
+    pub fn chain<'a>(&'a self, committee: &'a Committee) -> impl ChainSource {
+        Served { source: self, committee }
+    }
+
+    /// The first header or batch of a feed from `height`.
+    async fn item_at(&self, height: Height, headers_only: bool) -> Result<Item, Refusal> {
+        let request = FollowRequest { from: Some(From::Height(height.0)), headers_only };
+        let read = async {
+            let mut feed = match self.clone() {
+                Self::Member(mut member) => member.follow(request).await?.into_inner(),
+                Self::Ledger(mut ledger) => ledger.follow(request).await?.into_inner(),
+            };
+            loop {
+                let response = feed.message().await?.ok_or(Code::Unreachable)?;
+                if let Some(item @ (Item::CertifiedHeader(_) | Item::Batch(_))) = response.item {
+                    return Ok(item);
+                }
             }
-        }
+        };
+        timeout(TIMEOUT, read).await.map_err(|_| Code::Unreachable)?
+    }
+}
+
+fn check(certified: &CertifiedHeader, height: Height, committee: &Committee) -> Result<(), Refusal> {
+    if certified.header.height != height {
+        return Err(Refusal::new(Code::BadData, "the source sent another height"));
+    }
+    Ok(certified.verify(committee)?)
+}
+
+struct Served<'a> {
+    source: &'a Source,
+    committee: &'a Committee,
+}
+
+impl ChainSource for Served<'_> {
+    async fn header(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
+        self.source.certified_at(height, self.committee).await.ok()
+    }
+
+    async fn batch(&self, height: Height) -> Option<Batch> {
+        self.source.batch_at(height, self.committee).await.ok()
     }
 }

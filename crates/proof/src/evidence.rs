@@ -3,11 +3,18 @@
 //! Everything here rests on one fact. All that an honest member with its safety state signs, or vouches
 //! for by signing, lies on one chain, in which each header [follows](Header::follows) the last and
 //! no transaction has two positions. So if two claims fit on no such chain, whoever is in both
-//! certificates is not such a member. Any two quorums share at least f+1.
+//! certificates is not such a member (A1). Any two quorums share at least f+1.
+//!
+//! There is one exception. A member may abandon an early share for a chain of a later view, if that
+//! chain contains a TC that drops the share's header (C9). Such a conflict still proves that more
+//! than f members are faulty, but naming them takes the later chain's [`Opening`] (A3).
 
 use std::{fmt, iter, sync::Arc};
 
+use bytes::Bytes;
+
 use crate::{
+Batch, CertificateKind, Tc, View, codec::Codec,
     CertifiedHeader, Committee, ConfirmedHeader, Error, Header, Height, MemberSet, Position,
     Preconfirmation, TxId, codec::file_of_fields, codec_of_fields, merkle::Path,
 };
@@ -70,9 +77,30 @@ impl Claim {
 
     /// Why the two cannot both be true, if they show it. No signature is checked here.
     pub fn conflict_with(&self, other: &Self) -> Option<Conflict> {
-        let of_entries = || Conflict::of_entries(self.placed()?, other.placed()?);
-        let mut pairs = self.headers().flat_map(|a| other.headers().map(move |b| (a, b)));
-        of_entries().or_else(|| pairs.find_map(|(a, b)| Conflict::of_headers(a, b)))
+        self.conflicts(other).next().map(|(conflict, _)| conflict)
+    }
+
+    /// Every conflict that the two show, with whether an honest member may have signed both sides.
+    fn conflicts(&self, other: &Self) -> impl Iterator<Item = (Conflict, bool)> {
+        let is_excusable = |ours: &Header, theirs: &Header| {
+            self.may_be_abandoned_for(theirs) || other.may_be_abandoned_for(ours)
+        };
+        let of_entries = self.placed().zip(other.placed()).and_then(|(ours, theirs)| {
+            let excusable = is_excusable(self.certified.header(), other.certified.header());
+            Some((Conflict::of_entries(ours, theirs)?, excusable))
+        });
+        let pairs = self.headers().flat_map(|a| other.headers().map(move |b| (a, b)));
+        let of_headers =
+            pairs.filter_map(move |(a, b)| Some((Conflict::of_headers(a, b)?, is_excusable(a, b))));
+        of_entries.into_iter().chain(of_headers)
+    }
+
+    fn may_be_abandoned_for(&self, rival: &Header) -> bool {
+        self.certified.kind() == CertificateKind::Early && self.certified.header().view < rival.view
+    }
+
+    fn signers(&self) -> MemberSet {
+        self.certified.certificate().signers
     }
 
     fn placed(&self) -> Option<(TxId, Position)> {
@@ -141,6 +169,57 @@ impl fmt::Display for Conflict {
     }
 }
 
+/// Where a chain first went past some view, and the TC, if any, by which it did so.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Opening {
+    /// The chain's first header of a later view.
+    pub header: Header,
+    /// From that header to the history root of the rival claim's own. Empty if they are the same.
+    pub path: Path,
+    /// The header before it, unless it is the first of its epoch.
+    pub parent: Option<Header>,
+    /// Its batch's checkpoint, which begins with the TC that its block contains.
+    pub checkpoint: Bytes,
+}
+
+codec_of_fields!(Opening { header, path, parent, checkpoint });
+
+impl Opening {
+    /// The opening for a claim of `batch` itself.
+    pub fn of(batch: &Batch, parent: Option<Header>) -> Self {
+        let (header, checkpoint) = (batch.header().clone(), batch.checkpoint.clone());
+        Self { header, path: Path::default(), parent, checkpoint }
+    }
+
+    /// Checks that this is where the chain that ends with `rival` went past `view`.
+    fn check(&self, committee: &Committee, view: View, rival: &Header) -> Result<(), Error> {
+        let Self { header, path, parent, checkpoint } = self;
+        header.check(committee)?;
+        parent.iter().try_for_each(|parent| parent.check(committee))?;
+        let is_in_chain = (header == rival && path.0.is_empty())
+            || header.is_in_history(path, rival.height.0 - 1, &rival.history_root);
+        let is_first_past_view = header.view > view
+            && parent.as_ref().map_or(header.parent == header.opened_by, |parent| {
+                header.parent == parent.digest() && parent.view <= view
+            });
+        let has_checkpoint = Batch::checkpoint_digest(checkpoint) == header.checkpoint;
+        if is_in_chain && is_first_past_view && has_checkpoint { Ok(()) } else { Err(BAD_OPENING) }
+    }
+
+    /// Who is to blame for abandoning `early` for the chain of `rival` (A3).
+    fn culprits(&self, committee: &Committee, early: &Claim, rival: &Claim) -> MemberSet {
+        let tc = Option::<Tc>::read(&mut self.checkpoint.clone()).ok().flatten();
+        let rank = early.certified.header().rank();
+        match tc.filter(|tc| tc.drops(rank) && tc.verify(committee).is_ok()) {
+            // An early share needs a QC that high, which every later timeout must then name (A2).
+            Some(tc) => early.signers().intersection(tc.signers),
+            None => early.signers().intersection(rival.signers()),
+        }
+    }
+}
+
+const BAD_OPENING: Error = Error::Mismatch("the opening");
+
 /// Two claims that cannot both be true. The file accuses nobody: [`Self::verify`] works that out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Evidence {
@@ -148,27 +227,62 @@ pub struct Evidence {
     pub first: Claim,
     /// The other.
     pub second: Claim,
+    /// Only for an early claim and a rival of a later view: where the rival's chain left the early
+    /// claim's view.
+    pub opening: Option<Opening>,
 }
 
-file_of_fields!(Evidence, b"LKEV", 1, "evidence", { first, second });
+file_of_fields!(Evidence, b"LKEV", 2, "evidence", { first, second, opening });
 
 /// What evidence proves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Verdict {
-    /// The contradiction.
+    /// The contradiction. It proves that more than f members are faulty.
     pub conflict: Conflict,
-    /// The members in both certificates: at least f+1. Each is Byzantine, leaked its key or lost
-    /// its safety state.
+    /// At least f+1 members, each of which is Byzantine, leaked its key or lost its safety state.
+    /// Empty if the evidence [lacks an opening](Evidence::lacks_opening).
     pub culprits: MemberSet,
 }
 
 impl Evidence {
+    /// Two claims, with no opening.
+    pub fn new(first: Claim, second: Claim) -> Self {
+        Self { first, second, opening: None }
+    }
+
     /// Checks both claims, and that they conflict.
     pub fn verify(&self, committee: &Committee) -> Result<Verdict, Error> {
-        self.first.verify(committee)?;
-        self.second.verify(committee)?;
-        let conflict = self.first.conflict_with(&self.second).ok_or(Error::NoConflict)?;
-        let signers = |claim: &Claim| claim.certified.certificate().signers;
-        Ok(Verdict { conflict, culprits: signers(&self.first).intersection(signers(&self.second)) })
+        let Self { first, second, opening } = self;
+        first.verify(committee)?;
+        second.verify(committee)?;
+        let (conflict, is_excusable) = self.best_conflict().ok_or(Error::NoConflict)?;
+        let culprits = match (is_excusable, opening) {
+            (false, None) => first.signers().intersection(second.signers()),
+            (false, Some(_)) => return Err(BAD_OPENING),
+            (true, None) => MemberSet::default(),
+            (true, Some(opening)) => {
+                let (early, rival) = self.early_and_rival();
+                opening.check(committee, early.certified.header().view, rival.certified.header())?;
+                opening.culprits(committee, early, rival)
+            }
+        };
+        Ok(Verdict { conflict, culprits })
+    }
+
+    /// The early claim and its rival, if they conflict but name nobody without an opening.
+    pub fn lacks_opening(&self) -> Option<(&Claim, &Claim)> {
+        let (_, is_excusable) = self.best_conflict()?;
+        (is_excusable && self.opening.is_none()).then(|| self.early_and_rival())
+    }
+
+    /// The first conflict that needs no opening, or else the first.
+    fn best_conflict(&self) -> Option<(Conflict, bool)> {
+        self.first.conflicts(&self.second).min_by_key(|&(_, is_excusable)| is_excusable)
+    }
+
+    fn early_and_rival(&self) -> (&Claim, &Claim) {
+        let Self { first, second, .. } = self;
+        let first_is_early = second.headers().any(|rival| first.may_be_abandoned_for(rival));
+        if first_is_early { (first, second) } else { (second, first) }
     }
 }

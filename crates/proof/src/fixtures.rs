@@ -102,6 +102,7 @@ impl Fixture {
             signers: (0..self.committee.quorum() as u8).collect(),
             last: Header::genesis(&self.committee),
             history: History::default(),
+            checkpoint: Bytes::from_static(b"fixture"),
             fixture: self.clone(),
         }
     }
@@ -116,10 +117,28 @@ pub struct Log {
     pub last: Header,
     /// All headers so far.
     pub history: History,
+    /// The next batch's checkpoint.
+    pub checkpoint: Bytes,
     fixture: Fixture,
 }
 
 impl Log {
+    /// The first batch of `view`, whose checkpoint begins with `tc`. Later batches stay in that view.
+    pub fn open(
+        &mut self,
+        view: View,
+        tc: Option<Tc>,
+        log_time_ms: u64,
+        transactions: Vec<Transaction>,
+    ) -> Batch {
+        let checkpoint = [codec::Codec::to_bytes(&tc), self.checkpoint.to_vec()].concat();
+        let usual = std::mem::replace(&mut self.checkpoint, checkpoint.into());
+        let entries = Entries::new(transactions, Vec::new());
+        let batch = self.append_with(log_time_ms, entries, |header| header.view = view);
+        self.checkpoint = usual;
+        batch
+    }
+
     /// The next batch of the same segment.
     pub fn append(&mut self, log_time_ms: u64, transactions: Vec<Transaction>) -> Batch {
         self.append_with(log_time_ms, Entries::new(transactions, Vec::new()), |_| ())
@@ -171,7 +190,7 @@ impl Log {
         entries: Entries,
         edit: impl FnOnce(&mut Header),
     ) -> Batch {
-        let checkpoint = Bytes::from_static(b"fixture");
+        let checkpoint = self.checkpoint.clone();
         let mut header = Header {
             height: self.last.height.next(),
             log_time_ms,

@@ -140,12 +140,12 @@ pub const EVIDENCE: Target = Target {
         let honest = SAMPLE.batches[1..].iter().flat_map(|batch| {
             [Some(batch.certified.clone().into()), batch.preconfirmation(0).map(Claim::from)]
         });
-        honest.flatten().map(|first| Evidence { first, second: rival.clone() }.to_bytes()).collect()
+        honest.flatten().map(|first| Evidence::new(first, rival.clone()).to_bytes()).collect()
     },
     run: |input| {
         let Some(evidence) = canonical::<Evidence>(input) else { return false };
         // A watcher compares claims before it checks their signatures.
-        let Evidence { first, second } = &evidence;
+        let Evidence { first, second, .. } = &evidence;
         assert_eq!(first.conflict_with(second).is_some(), second.conflict_with(first).is_some());
         let Ok(verdict) = evidence.verify(committee()) else { return false };
         let culprits: Vec<_> = verdict.culprits.iter().map(|member| member.0).collect();

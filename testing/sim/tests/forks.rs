@@ -18,7 +18,7 @@ fn play(seed: u64) -> bool {
     let rivals = published.windows(2).filter(|pair| pair[0].header.height == pair[1].header.height);
     let mut has_forked = false;
     for pair in rivals {
-        let evidence = Evidence { first: pair[0].clone().into(), second: pair[1].clone().into() };
+        let evidence = Evidence::new(pair[0].clone().into(), pair[1].clone().into());
         let carried = Evidence::from_bytes(evidence.to_bytes()).unwrap();
         let culprits = carried.verify(&committee).unwrap().culprits;
         assert!(culprits.len() > scenario.max_faulty(), "with seed {seed}");

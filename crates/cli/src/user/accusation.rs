@@ -39,6 +39,15 @@ impl Accusation {
 impl fmt::Display for Accusation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (file, count) = (self.file.display(), self.culprits.len());
+        if count == 0 {
+            return write!(
+                f,
+                "{file} proves that {}, so more than f members are faulty. It names none of them, as \
+                 one certificate is early: run `larkspur evidence` on that one while the ledger or a \
+                 member serves the other chain",
+                self.summary
+            );
+        }
         write!(f, "{file} proves that {}. These {count} members signed both sides:", self.summary)?;
         let mut rows = self.culprits.iter().zip(&self.names);
         rows.try_for_each(|(member, name)| write!(f, "\n  {member:>3}  {name}"))

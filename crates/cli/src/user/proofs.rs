@@ -8,7 +8,7 @@ use std::{
 use anyhow::anyhow;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_client::Inclusion;
-use larkspur_proof::{Committee, Error, Height, Position, PublicKey, TxId, codec::Codec};
+use larkspur_proof::{CertificateKind, Committee, Error, Height, Position, PublicKey, TxId, codec::Codec};
 use serde::Serialize;
 
 use super::{OutArgs, kind_of, preview, read};
@@ -68,6 +68,8 @@ pub struct Summary {
     /// False for a forced slot: the transaction may have an earlier position.
     exact: bool,
     height: Option<Height>,
+    /// The kind of a pre-confirmation's certificate.
+    certificate: Option<CertificateKind>,
     sender: Option<PublicKey>,
     payload_base64: Option<String>,
     /// Where the proof has been written.
@@ -106,6 +108,10 @@ impl Summary {
             position: inclusion.position(),
             exact: inclusion.header().is_some(),
             height: inclusion.header().map(|header| header.height),
+            certificate: match inclusion {
+                Inclusion::Certified(proof) | Inclusion::Posted(proof) => Some(proof.kind()),
+                _ => None,
+            },
             sender: transaction.map(|transaction| transaction.sender()),
             payload_base64: transaction.map(|it| BASE64_STANDARD.encode(it.payload())),
             file: None,
@@ -139,6 +145,7 @@ impl fmt::Display for Summary {
         let rows = [
             ("id", Some(self.id.to_string())),
             ("batch", self.height.map(|height| height.to_string())),
+            ("kind", self.certificate.map(|kind| format!("{kind} certificate"))),
             ("sender", self.sender.map(|sender| sender.to_string())),
             ("payload", self.payload_preview.clone()),
             ("file", self.file.as_ref().map(|file| file.display().to_string())),

@@ -39,7 +39,7 @@ fn every_format_has_one_encoding() {
     story.batches.iter().for_each(assert_canonical::<Batch>);
     story.rounds.iter().for_each(assert_canonical::<Inbox>);
     let second = forgeries::signed_by(&story, &[1, 2, 3]).certified.into();
-    assert_canonical(&Evidence { first: proof.into(), second });
+    assert_canonical(&Evidence::new(proof.into(), second));
 }
 
 #[test]

@@ -19,8 +19,8 @@ fn entry(batch: &Batch, entry: u32) -> Claim {
 
 /// A story's chain is signed by members 0 to 4 of 7, and its forks by members 2 to 6.
 fn conflict(story: &Story, first: Claim, second: Claim) -> Result<Conflict, Error> {
-    let reversed = Evidence { first: second.clone(), second: first.clone() };
-    let verdict = Evidence { first, second }.verify(&story.fixture.committee);
+    let reversed = Evidence::new(second.clone(), first.clone());
+    let verdict = Evidence::new(first, second).verify(&story.fixture.committee);
     assert_eq!(reversed.verify(&story.fixture.committee).is_ok(), verdict.is_ok());
     verdict.map(|Verdict { conflict, culprits }| {
         assert_eq!(culprits, MemberSet(0b0011100), "exactly the f+1 who signed both");
@@ -53,7 +53,7 @@ fn one_transaction_at_two_positions_of_one_chain() {
 fn one_transaction_twice_in_a_batch_names_all_its_signers() {
     let fixture = Fixture::new(7);
     let batch = fixture.log().append(NOW_MS, vec![fixture.transaction(0, EXPIRY_MS); 2]);
-    let evidence = Evidence { first: entry(&batch, 0), second: entry(&batch, 1) };
+    let evidence = Evidence::new(entry(&batch, 0), entry(&batch, 1));
     assert_eq!(evidence.verify(&fixture.committee).unwrap().culprits, MemberSet(0b11111));
 }
 
@@ -132,7 +132,7 @@ fn nobody_is_framed_by_a_claim_that_does_not_verify() {
         let (honest, forged) = (entry(&story.batches[0], honest), Claim::from(forged));
         assert!(honest.conflict_with(&forged).is_some());
         for (first, second) in [(honest.clone(), forged.clone()), (forged, honest)] {
-            assert!(Evidence { first, second }.verify(&story.fixture.committee).is_err());
+            assert!(Evidence::new(first, second).verify(&story.fixture.committee).is_err());
         }
     }
 }
@@ -220,7 +220,7 @@ proptest! {
         let [short, long] = chains;
         let (at, last) = (short.len() - 1, long.len() - 1);
         let rival = if at == last { long[at].clone() } else { vouched(&long, at, last) };
-        let evidence = Evidence { first: header(&short[at]), second: header(&rival) };
+        let evidence = Evidence::new(header(&short[at]), header(&rival));
         prop_assert_eq!(evidence.verify(&fixture.committee).is_ok(), short != long[..=at]);
     }
 }

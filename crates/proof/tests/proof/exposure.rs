@@ -31,7 +31,7 @@ fn judge(fixture: &Fixture, held: &Preconfirmation, chain: &[(Batch, Log)]) -> O
     (round.settled_height >= header.height || round.rules_out(header)).then(|| {
         let (settled, _) = &chain[header.height.min(round.settled_height).0 as usize - 1];
         let (first, second) = (held.clone().into(), settled.certified.clone().into());
-        Evidence { first, second }.verify(&fixture.committee).expect("it is evidence")
+        Evidence::new(first, second).verify(&fixture.committee).expect("it is evidence")
     })
 }
 

@@ -278,7 +278,7 @@ pub fn evidence(story: &Story) -> Vec<Case> {
     let late = [&ours[..2], &[story.forks[2].clone().append(NOW_MS + 41, Vec::new())]].concat();
     let header = |batch: &Batch| Claim::from(batch.certified.clone());
     let entry = |batch, entry| Claim::from(confirmed(batch, entry));
-    let pair = |name: &str, first, second, error| case(name, &Evidence { first, second }, error);
+    let pair = |name: &str, first, second, error| case(name, &Evidence::new(first, second), error);
     let headers = |name: &str, a: &Batch, b: &Batch, error| pair(name, header(a), header(b), error);
     let framing =
         |name, forged: Preconfirmation, error| pair(name, entry(&ours[0], 0), forged.into(), error);
