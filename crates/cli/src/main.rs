@@ -23,6 +23,7 @@ mod status;
 mod submit;
 mod token;
 mod trial;
+mod upgrade;
 mod user;
 mod verify;
 mod watch;
@@ -56,6 +57,7 @@ enum Command {
     // For merchants and market makers.
     Submit(submit::Args),
     Verify(verify::Args),
+    Upgrade(upgrade::Args),
     Status(status::Args),
     Fate(fate::Args),
     Follow(follow::Args),
@@ -88,6 +90,7 @@ fn main() -> ExitCode {
         // For merchants and market makers.
         Command::Submit(args) => submit::run(args, output),
         Command::Verify(args) => verify::run(args, output),
+        Command::Upgrade(args) => upgrade::run(args, output),
         Command::Status(args) => status::run(args, output),
         Command::Fate(args) => fate::run(args, output),
         Command::Follow(args) => follow::run(args, output),

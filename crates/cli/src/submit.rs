@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use larkspur_client::{Code, Inclusion, Options, Outcome, Route, Token};
-use larkspur_proof::{MemberId, Transaction, Via};
+use larkspur_proof::{CertificateKind, MemberId, Transaction, Via};
 use serde_json::json;
 
 use crate::{
@@ -27,6 +27,9 @@ pub struct Args {
     /// Sign it so that nobody can force it. Its expiry is then a deadline
     #[arg(long, conflicts_with = "again")]
     committee_only: bool,
+    /// The kind of certificate to wait for. With `early`, it takes whichever comes first
+    #[arg(long, value_name = "early|final", default_value_t, conflicts_with = "sign_only")]
+    certificate: CertificateKind,
     /// Try this member first
     #[arg(long, value_name = "NUMBER")]
     member: Option<u8>,
@@ -46,6 +49,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let options = Options {
         deadline: Duration::from_secs(args.timeout.into()),
+        certificate: args.certificate,
         token: args.token.map(Token::new),
         ..Options::default()
     };

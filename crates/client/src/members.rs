@@ -14,7 +14,9 @@ use larkspur_proof::{
 };
 use tokio::time::{Instant, timeout};
 
-use crate::{Client, Error, Key, error::answer, feed::NewestSeen, inclusion::from_log, network::now_ms};
+use crate::{
+    Client, Error, Key, error::answer, feed::NewestSeen, inclusion::from_log, network::now_ms,
+};
 
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -126,11 +128,7 @@ impl Client {
         if !key.matches(&claimed.id, claimed.position()) || claimed.transaction.is_none() {
             return Err(Error::UNRELATED_PROOF);
         }
-        claimed
-            .certified
-            .as_final()
-            .ok_or(larkspur_proof::Error::NotFinal)?
-            .check_clock(now_ms())?;
+        claimed.certified.check_clock(now_ms())?;
         self.verify(claimed).await
     }
 

@@ -176,14 +176,14 @@ impl Log {
         let round = &inbox.round.header;
         let entries = Entries::new(inbox.entries.transactions().to_vec(), voids);
         self.append_with(log_time_ms, entries, |header| {
-            header.signatures = round.forced_signatures;
             header.first = Position { round: round.round, offset: 0 };
             header.forced = round.forced;
             header.inbox = round.digest();
         })
     }
 
-    /// The next batch, with its header changed by `edit` before it is signed.
+    /// The next batch, with its header changed by `edit` before it is signed. Unless `edit` sets
+    /// `signatures`, that follows `forced`.
     pub fn append_with(
         &mut self,
         log_time_ms: u64,
@@ -206,6 +206,9 @@ impl Log {
             ..self.last.clone()
         };
         edit(&mut header);
+        if header.signatures == entries.signatures(0) {
+            header.signatures = entries.signatures(header.forced);
+        }
         self.history.push(&header.digest());
         self.last = header.clone();
         let certificate = self.fixture.certificate(&header, self.signers.iter().copied());

@@ -53,6 +53,9 @@ pub struct Header {
 }
 
 impl Header {
+    /// The length of its encoding.
+    pub const BYTES: usize = 325;
+
     /// No batch has more slots: that many empty transactions fill the 16 MiB of its encoding.
     pub const MAX_SLOTS: u32 = (16 << 20) / Transaction::OVERHEAD_BYTES as u32;
 

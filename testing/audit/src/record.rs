@@ -76,6 +76,12 @@ pub struct Sending {
     pub forged: bool,
 }
 
+/// Whether the request that holds these asks for final certificates. About one in four does, so
+/// that each stream mixes the two kinds.
+pub fn asks_for_final(sendings: &[Sending]) -> bool {
+    sendings.first().is_some_and(|first| first.serial % 4 == 0)
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Question {
     Status {

@@ -37,6 +37,11 @@ impl OutArgs {
         Self { out: self.out.or(Some(path.into())), ..self }
     }
 
+    /// Replaces `path` if `--out` was not given.
+    pub fn or_replacing(self, path: PathBuf) -> Self {
+        if self.is_given() { self } else { Self { out: Some(path), overwrite: true, ..self } }
+    }
+
     /// Fails if the file could not be written. Call it before anything is sent.
     pub fn check(&self) -> Result {
         let Some(path) = &self.out else { return Ok(()) };

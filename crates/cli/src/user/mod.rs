@@ -75,6 +75,9 @@ fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
         names.push(name);
     }
     let next = match contradiction {
+        Contradiction::Refuted { evidence, .. } if evidence.lacks_opening().is_some() => {
+            "`larkspur status --wait` on the pre-confirmation names the Byzantine members".into()
+        }
         Contradiction::Refuted { .. } => {
             format!("`larkspur verify {}` names the Byzantine members", names[0])
         }

@@ -66,8 +66,11 @@ impl v1::ledger_server::Ledger for Ledger {
         Err(Status::unimplemented("clients do not post"))
     }
 
-    async fn read(&self, _: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
-        Err(Status::unimplemented("clients follow"))
+    /// Gives only the first batch.
+    async fn read(&self, request: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
+        let at = request.into_inner().from_height as usize - 1;
+        let batch = self.chain.batches.borrow()[at].to_bytes().into();
+        Ok(Response::new(stream::iter([Ok(v1::ReadResponse { batch })]).boxed()))
     }
 
     async fn force(

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
@@ -17,7 +17,7 @@ use larkspur_api::{
     v1::{self, follow_response::Item},
 };
 use larkspur_proof::{
-    Batch, ConfirmedHeader, Digest, FinalRound, Height, Position, Preconfirmation, Transaction,
+    Batch, CertificateKind, Digest, FinalRound, Height, Position, Preconfirmation, Transaction,
     codec::Codec, fixtures::Fixture,
 };
 use tokio::time::sleep;
@@ -28,6 +28,8 @@ use crate::{ledger::Ledger, stage::Chain};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behaviour {
     Honest,
+    /// Gives early certificates, whatever it is asked for, and in look-ups too.
+    Hasty,
     /// Refuses every transaction and every look-up with this code.
     Refuser(Code),
     /// Takes every transaction, and never answers. Its feed stops after two batches.
@@ -72,6 +74,7 @@ pub enum Behaviour {
 pub struct Member {
     pub received: Arc<AtomicUsize>,
     pub feeds_opened: Arc<AtomicUsize>,
+    pub asked_for: Arc<Mutex<Option<CertificateKind>>>,
     fixture: Arc<Fixture>,
     chain: Arc<Chain>,
     behaviour: Behaviour,
@@ -80,11 +83,13 @@ pub struct Member {
 impl Member {
     pub fn new(fixture: &Fixture, chain: &Arc<Chain>, behaviour: Behaviour) -> Self {
         let (fixture, chain) = (Arc::new(fixture.clone()), chain.clone());
-        Self { received: Arc::default(), feeds_opened: Arc::default(), fixture, chain, behaviour }
+        let (received, feeds_opened, asked_for) = Default::default();
+        Self { received, feeds_opened, asked_for, fixture, chain, behaviour }
     }
 
     fn answer(&self, first: u64, request: v1::SubmitRequest) -> Result<v1::SubmitResponse> {
         self.received.fetch_add(request.transactions.len(), Ordering::SeqCst);
+        *self.asked_for.lock().unwrap() = Some(request.kind());
         let (mut response, mut taken) = (v1::SubmitResponse::default(), Vec::new());
         for (number, bytes) in (first..).zip(request.transactions) {
             let transaction = Transaction::from_bytes(bytes).unwrap();
@@ -126,10 +131,7 @@ impl Member {
             _ => self.chain.certify(&transactions),
         };
         for (number, mut proof) in numbers.into_iter().zip(proofs) {
-            if self.behaviour == Behaviour::Forger {
-                // It names a quorum, over a header that no quorum signed.
-                spoil_header(&mut proof);
-            }
+            self.misbehave(&mut proof);
             let certified_header = proof.certified.to_bytes().into();
             let entry =
                 v1::Confirmed { number, entry: proof.entry, path: proof.path.to_bytes().into() };
@@ -141,6 +143,17 @@ impl Member {
             }
         }
         confirmed
+    }
+
+    fn misbehave(&self, proof: &mut Preconfirmation) {
+        if self.behaviour == Behaviour::Forger {
+            // It names a quorum, over a header that no quorum signed.
+            let mut certified = proof.certified.as_final().unwrap().clone();
+            Arc::make_mut(&mut certified).header.checkpoint = Digest([6; 32]);
+            proof.certified = certified.into();
+        } else if self.behaviour == Behaviour::Hasty {
+            proof.certified = self.fixture.early(proof.header(), 0..3).into();
+        }
     }
 
     /// The first batch of another log, under the true one's certificate.
@@ -189,9 +202,7 @@ impl v1::member_server::Member for Member {
             Behaviour::Swapper => self.chain.find(first.into())?,
             _ => self.chain.find(request.into_inner())?,
         };
-        if self.behaviour == Behaviour::Forger {
-            spoil_header(&mut found);
-        }
+        self.misbehave(&mut found);
         Ok(Response::new(v1::LookupResponse { preconfirmation: found.to_bytes().into() }))
     }
 
@@ -271,13 +282,4 @@ impl v1::member_server::Member for Member {
 
 fn repeat(item: Item) -> Response<BoxStream<'static, Result<v1::FollowResponse>>> {
     Response::new(stream::repeat(v1::FollowResponse { item: Some(item) }).map(Ok).boxed())
-}
-
-/// Changes the header after it was signed.
-fn spoil_header(proof: &mut Preconfirmation) {
-    let header = match &mut proof.certified {
-        ConfirmedHeader::Early(early) => &mut Arc::make_mut(early).header,
-        ConfirmedHeader::Final(certified) => &mut Arc::make_mut(certified).header,
-    };
-    header.checkpoint = Digest([6; 32]);
 }

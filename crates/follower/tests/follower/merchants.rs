@@ -1,10 +1,10 @@
 //! Pre-confirmations that clients hand in.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use larkspur_proof::{Evidence, Height, MemberSet, Preconfirmation, codec::Codec};
+use larkspur_proof::{Evidence, Height, MemberSet, Preconfirmation, Rank, View, codec::Codec};
 use serde_json::json;
 
-use crate::stage::Stage;
+use crate::stage::{Chain, Stage};
 
 #[tokio::test]
 async fn a_true_one_is_consistent_and_a_false_one_is_refused() {
@@ -75,4 +75,46 @@ async fn two_merchants_are_compared_though_no_member_serves_anything() {
     assert_eq!(stage.hand_in(&ours.add(0..1).confirmed(1)).await.0, 202);
     assert_eq!(stage.hand_in(&theirs.add(1..2).confirmed(1)).await.0, 409);
     assert_eq!(stage.until_evidence("two_transactions").await, [1, 2]);
+}
+
+/// The pre-confirmation at `height`, with an early certificate by members 0, 1 and 2.
+fn early(chain: &Chain, height: usize) -> Preconfirmation {
+    let proof = chain.confirmed(height);
+    Preconfirmation { certified: chain.fixture.early(proof.header(), 0..3).into(), ..proof }
+}
+
+/// A fork of `chain` that opens view 1, by the timeouts of members 0, 2 and 3.
+fn after_a_tc(chain: &Chain) -> Chain {
+    let mut fork = chain.fork();
+    let tc = fork.fixture.tc(View(0), Rank::default(), [0, 2, 3].into_iter());
+    let time_ms = fork.log.last.log_time_ms + 1;
+    fork.batches.push(fork.log.open(View(1), Some(tc), time_ms, Vec::new()));
+    fork
+}
+
+#[tokio::test]
+async fn a_false_early_one_names_those_who_denied_it_in_a_tc_and_not_those_who_believed_them() {
+    let (mut stage, mut secret) = Stage::new().await;
+    let mut ours = after_a_tc(secret.add(0..1));
+    stage.serve(0..4, ours.add(1..2).add(2..3));
+    stage.start();
+    stage.until_height(Height(4)).await;
+    assert_eq!(stage.hand_in(&early(&ours, 3)).await.0, 200);
+
+    let (status, answer) = stage.hand_in(&early(secret.add(10..11).add(11..12), 3)).await;
+    assert_eq!((status, &answer["culprits"]), (409, &json!([0, 2])));
+    assert_eq!(stage.until_evidence("broken_chain").await, [0, 2]);
+}
+
+#[tokio::test]
+async fn a_held_early_one_gives_way_to_its_final_one_which_needs_no_chain_to_name_the_culprits() {
+    let (mut stage, mut ours) = Stage::new().await;
+    let rival = after_a_tc(&ours).add(1..2).confirmed(2);
+    stage.start();
+    assert_eq!(stage.hand_in(&early(ours.add(0..1), 1)).await.0, 202);
+    let (status, answer) = stage.hand_in(&rival).await;
+    assert_eq!((status, &answer["culprits"]), (409, &json!([])));
+
+    assert_eq!(stage.hand_in(&ours.confirmed(1)).await.0, 202);
+    assert_eq!(stage.hand_in(&rival).await.1["culprits"], json!([1, 2]));
 }

@@ -23,7 +23,7 @@ use super::{
 use crate::{Archive, Rejection, poster::Source as _};
 
 /// A record of `headers`. They are all of one size, so a height gives the offset.
-pub(super) const HEADER_BYTES: u64 = FRAME_BYTES + 253;
+pub(super) const HEADER_BYTES: u64 = FRAME_BYTES + Header::BYTES as u64;
 /// Rebuilding the tree reads every header, so failed look-ups may not set it off more often.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
 

@@ -36,6 +36,7 @@ fn every_format_has_one_encoding() {
     let proof = confirmed(&vouched(&story.batches, 0, 4), 2);
     assert_canonical::<Transaction>(proof.transaction.as_ref().unwrap());
     assert_canonical::<Preconfirmation>(&proof);
+    assert_eq!(proof.header().to_bytes().len(), Header::BYTES);
     story.batches.iter().for_each(assert_canonical::<Batch>);
     story.rounds.iter().for_each(assert_canonical::<Inbox>);
     let second = forgeries::signed_by(&story, &[1, 2, 3]).certified.into();
@@ -46,8 +47,11 @@ fn every_format_has_one_encoding() {
 fn every_byte_of_a_preconfirmation_matters() {
     let story = Story::new(4);
     let mut verifier = Verifier::new(story.fixture.committee.clone());
-    for batch in [story.batches[4].clone(), vouched(&story.batches, 0, 4)] {
-        let proof = confirmed(&batch, 2);
+    let (plain, later) = (&story.batches[4], &vouched(&story.batches, 0, 4));
+    let hasty = early(&story.fixture, &confirmed(plain, 2));
+    for (batch, proof) in
+        [(plain, confirmed(plain, 2)), (later, confirmed(later, 2)), (plain, hasty)]
+    {
         assert_eq!(verifier.verify(&proof), Ok(batch.header().first.plus(2)));
         for flipped in flips(&proof.to_bytes()) {
             let verified = Preconfirmation::from_bytes(flipped).and_then(|it| verifier.verify(&it));

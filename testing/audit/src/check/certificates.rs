@@ -30,7 +30,7 @@ impl Certificates {
     pub(super) fn verify_waiting(&mut self, committee: &Committee, report: &mut Report) {
         let mut by_digest = HashMap::<_, Vec<_>>::new();
         for bytes in &self.waiting {
-            let read = decode(bytes, Certified::read);
+            let read = decode(bytes, Certified::read_either);
             match read.and_then(|it| Ok((it.sealed(committee)?, it.seal))) {
                 Ok((digest, seal)) => by_digest.entry(digest).or_default().push(seal),
                 Err(error) => report.judge(Check::Certificates, false, || error.to_string()),

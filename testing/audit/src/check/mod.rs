@@ -156,8 +156,20 @@ impl<'a> Checker<'a> {
     }
 
     fn decode_certified<'b>(&mut self, bytes: &'b [u8], at_ms: u64) -> Option<Certified<'b>> {
-        let certified =
-            self.report.accept(Check::Proofs, "a header", decode(bytes, Certified::read))?;
+        let certified = self.decode_confirmed(bytes, at_ms)?;
+        self.require_final(&certified, "a status or a feed");
+        Some(certified)
+    }
+
+    fn require_final(&mut self, shown: &Certified, place: &str) {
+        let example = || format!("{place} has an early certificate of {}", shown.header.height);
+        self.report.judge(Check::FinalWhenDue, !shown.is_early, example);
+    }
+
+    /// Takes a certificate of either kind.
+    fn decode_confirmed<'b>(&mut self, bytes: &'b [u8], at_ms: u64) -> Option<Certified<'b>> {
+        let read = decode(bytes, Certified::read_either);
+        let certified = self.report.accept(Check::Proofs, "a header", read)?;
         self.see_certified(&certified, at_ms);
         Some(certified)
     }
@@ -181,7 +193,9 @@ impl<'a> Checker<'a> {
             && self.report.evidence.len() < MAX_EVIDENCE
             && let Ok(settled) = decode(&settled.certified, Certified::read)
         {
-            let both = settled.seal.signers & shown.seal.signers;
+            // Without an opening, such a conflict names nobody.
+            let may_be_abandoned = shown.is_early && shown.header.view < settled.header.view;
+            let both = if may_be_abandoned { 0 } else { settled.seal.signers & shown.seal.signers };
             self.report.evidence.push(Evidence {
                 culprits: (0..u128::BITS).filter(|member| both >> member & 1 == 1).collect(),
                 hex: hex::encode(evidence(&settled, shown)),

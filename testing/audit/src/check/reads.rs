@@ -103,6 +103,7 @@ impl Checker<'_> {
                     return Ok(());
                 };
                 self.see_certified(&found.certified, call.answered_ms);
+                self.require_final(&found.certified, "a look-up");
                 let is_it = found.id == self.survey.workload.id(tracked.recipe);
                 self.report.judge(Check::P1OnePosition, is_it, example);
                 self.report.judge(Check::TrueNotFound, true, String::new);

@@ -1,6 +1,6 @@
 //! `Submit` streams: every number is answered once, truly, and sequenced in order.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use prost::Message;
 use super::{Call, Check, Checker, MAX_LOG_TIME_LEAD_MS, schedule::Host};
 use crate::{
     format::{Input, Position, decode},
-    record::Sending,
+    record::{Sending, asks_for_final},
     wire::v1,
     workload::Kind,
 };
@@ -27,6 +27,8 @@ pub(super) struct Stream {
     next_number: u64,
     /// With when each was sent.
     unanswered: HashMap<u64, (Sending, u64)>,
+    /// The unanswered ones that asked for a final certificate.
+    want_final: HashSet<u64>,
     newest_confirmed_sent_ms: u64,
     last_position: Option<Position>,
     /// A member with no fault has no excuse for breaking a stream.
@@ -53,6 +55,9 @@ impl Checker<'_> {
     pub(super) fn sent(&mut self, stream: u32, at_ms: u64, sendings: Vec<Sending>) -> Result<()> {
         let stream = self.streams.get_mut(&stream).context("no such stream")?;
         self.report.count("sendings", sendings.len());
+        if asks_for_final(&sendings) {
+            stream.want_final.extend((stream.next_number..).take(sendings.len()));
+        }
         for sending in sendings {
             stream.unanswered.insert(stream.next_number, (sending, at_ms));
             stream.next_number += 1;
@@ -71,12 +76,18 @@ impl Checker<'_> {
     pub(super) fn answered(&mut self, stream: u32, at_ms: u64, response: Bytes) -> Result<()> {
         let response = v1::SubmitResponse::decode(response)?;
         for group in response.confirmed {
-            let certified = self.decode_certified(&group.certified_header, at_ms);
+            let certified = self.decode_confirmed(&group.certified_header, at_ms);
             for v1::Confirmed { number, entry, path } in group.entries {
+                let wants_final =
+                    self.streams.get(&stream).is_some_and(|it| it.want_final.contains(&number));
                 let Some((sending, _, call)) = self.take(stream, number, at_ms, true)? else {
                     continue;
                 };
                 let Some(certified) = &certified else { continue };
+                self.report.count("early_confirmations", certified.is_early.into());
+                if wants_final {
+                    self.require_final(certified, "the answer to a request for a final one");
+                }
                 let recipe = self.survey.tracked(sending.serial)?.recipe;
                 let id = self.survey.workload.id(recipe);
                 let placed = decode(&path, Input::path)
@@ -107,6 +118,7 @@ impl Checker<'_> {
         is_confirmed: bool,
     ) -> Result<Option<(Sending, u8, Call)>> {
         let stream = self.streams.get_mut(&stream).context("no such stream")?;
+        stream.want_final.remove(&number);
         let owed = stream.unanswered.remove(&number);
         let example = || format!("member {}, number {number}, at {answered_ms}", stream.member);
         self.report.judge(Check::P4AnsweredOnce, owed.is_some(), example);

@@ -11,6 +11,7 @@ const MAX_SLOTS: u128 = 133_152;
 pub struct Header {
     network: [u8; 8],
     epoch: u64,
+    pub view: u64,
     pub height: u64,
     pub log_time_ms: u64,
     pub first: Position,
@@ -29,10 +30,11 @@ pub struct Header {
 impl Header {
     pub fn read(input: &mut Input) -> Result<Self> {
         let before = input.0;
-        input.expect(&[1])?;
+        input.expect(&[2])?;
         Ok(Self {
             network: input.array()?,
             epoch: input.u64()?,
+            view: input.u64()?,
             height: input.u64()?,
             log_time_ms: input.u64()?,
             first: input.position()?,
@@ -45,7 +47,11 @@ impl Header {
             history_root: input.array()?,
             inbox: input.array()?,
             checkpoint: input.array()?,
-            digest: hash("larkspur/header/v1", input.since(before)),
+            digest: {
+                // `opened_by` and `next`, which no rule reads.
+                input.take(64)?;
+                hash("larkspur/header/v2", input.since(before))
+            },
         })
     }
 
@@ -72,7 +78,8 @@ impl Header {
             return later.follows(self);
         };
         let offset = u128::from(later.first.offset);
-        ms >= steps
+        later.view >= self.view
+            && ms >= steps
             && rounds <= steps
             && slots <= (steps - 1) * MAX_SLOTS
             && if rounds == 0 {
@@ -92,6 +99,7 @@ impl Header {
         let next_segment = Position { round: before.first.round.saturating_add(1), offset: 0 };
         Some(self.height) == before.height.checked_add(1)
             && self.parent == before.digest
+            && self.view >= before.view
             && self.log_time_ms > before.log_time_ms
             && self.first_index == before.first_index.saturating_add(before.count.into())
             && (goes_on || self.first == next_segment)
@@ -113,17 +121,28 @@ impl Header {
 
 pub struct Certified<'a> {
     pub header: Header,
+    pub is_early: bool,
     voucher: Option<(Header, &'a [Digest])>,
     pub seal: Seal<'a>,
     pub bytes: &'a [u8],
 }
 
 impl<'a> Certified<'a> {
+    /// A header with a final certificate.
     pub fn read(input: &mut Input<'a>) -> Result<Self> {
+        let certified = Self::read_either(input)?;
+        ensure!(!certified.is_early, "an early certificate, where a final one is needed");
+        Ok(certified)
+    }
+
+    pub fn read_either(input: &mut Input<'a>) -> Result<Self> {
         let before = input.0;
+        let (header, [kind]) = (Header::read(input)?, input.array()?);
+        ensure!(kind <= 2, "an unknown kind of certificate");
         Ok(Self {
-            header: Header::read(input)?,
-            voucher: if input.flag()? { Some((Header::read(input)?, input.path()?)) } else { None },
+            header,
+            is_early: kind == 2,
+            voucher: if kind == 1 { Some((Header::read(input)?, input.path()?)) } else { None },
             seal: Seal { signers: u128::from_be_bytes(input.array()?), signature: input.take(48)? },
             bytes: input.since(before),
         })
@@ -148,6 +167,6 @@ impl<'a> Certified<'a> {
             ensure!(signed.may_lead_to(later), "the voucher cannot come later");
             signed = later;
         }
-        Ok(signed.digest)
+        Ok(if self.is_early { hash("larkspur/early/v1", &signed.digest) } else { signed.digest })
     }
 }

@@ -61,9 +61,15 @@ fn read_many<'a>(input: &mut Input<'a>, count: u32) -> Result<Vec<Transaction<'a
     (0..count).map(|_| Transaction::read(input)).collect()
 }
 
-fn hash_signatures(transactions: &[Transaction]) -> Digest {
-    let signatures: Vec<_> = transactions.iter().map(|transaction| transaction.signature).collect();
-    hash("larkspur/signatures/v1", signatures.as_flattened())
+fn hash_signatures(transactions: &[Transaction], forced: u32) -> Digest {
+    let mut message = vec![0; 32];
+    for (transaction, slot) in transactions.iter().zip(0..) {
+        message.extend(transaction.signature);
+        if slot < forced {
+            message = hash("larkspur/forced-signature/v1", &message).to_vec();
+        }
+    }
+    hash("larkspur/signatures/v2", &message)
 }
 
 pub struct Batch<'a> {
@@ -95,9 +101,9 @@ impl<'a> Batch<'a> {
             if self.is_void(slot) { merkle::void_leaf(id) } else { merkle::entry_leaf(id) }
         });
         ensure!(merkle::root(leaves) == header.entries_root, "wrong entries");
-        ensure!(hash_signatures(&self.transactions) == header.signatures, "wrong signatures");
+        ensure!(hash_signatures(&self.transactions, header.forced) == header.signatures, "wrong signatures");
         ensure!(
-            hash("larkspur/carry/v1", self.checkpoint) == header.checkpoint,
+            hash("larkspur/checkpoint/v1", self.checkpoint) == header.checkpoint,
             "wrong checkpoint"
         );
         Ok(())
@@ -164,7 +170,7 @@ impl<'a> Inbox<'a> {
     pub fn verify(&self, committee: &Committee) -> Result<()> {
         let leaves = self.forced.iter().map(|transaction| merkle::entry_leaf(&transaction.id));
         ensure!(merkle::root(leaves) == self.round.forced_root, "wrong entries");
-        ensure!(hash_signatures(&self.forced) == self.round.forced_signatures, "wrong signatures");
+        ensure!(hash_signatures(&self.forced, self.round.forced) == self.round.forced_signatures, "wrong signatures");
         ensure!(!self.forced.iter().any(|it| it.committee_only), "committee-only, and forced");
         self.round.verify(committee)
     }

@@ -19,8 +19,8 @@ pub struct Preconfirmation<'a> {
 impl<'a> Preconfirmation<'a> {
     pub fn open(bytes: &'a [u8], committee: &Committee) -> Result<Self> {
         decode(bytes, |input| {
-            input.expect(b"LKPC\x01")?;
-            let (certified, id) = (Certified::read(input)?, input.array()?);
+            input.expect(b"LKPC\x02")?;
+            let (certified, id) = (Certified::read_either(input)?, input.array()?);
             let (header, entry) = (&certified.header, input.u32()?);
             let (position, is_forced) =
                 (header.place(&id, entry, input.path()?)?, entry < header.forced);
@@ -120,7 +120,7 @@ pub fn dead_id(bytes: &[u8], committee: &Committee) -> Result<Id> {
     })
 }
 
-/// An evidence file that holds two headers of one height.
+/// An evidence file that holds two headers of one height, and no opening.
 pub fn evidence(first: &Certified, second: &Certified) -> Vec<u8> {
-    [b"LKEV\x01", first.bytes, &[0], second.bytes, &[0]].concat()
+    [b"LKEV\x02", first.bytes, &[0], second.bytes, &[0], &[0]].concat()
 }

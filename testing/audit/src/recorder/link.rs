@@ -11,7 +11,7 @@ use tokio_stream::wrappers::ReceiverStream;
 
 use super::{Context, RECONNECT_PAUSE, load::Input};
 use crate::{
-    record::{Sending, What},
+    record::{Sending, What, asks_for_final},
     wire::{self, MemberClient, v1},
     workload::Signed,
 };
@@ -70,8 +70,11 @@ impl Link {
         if self.sendings.is_empty() {
             return;
         }
-        let (request, sendings) = (std::mem::take(&mut self.request), self.sendings.split_off(0));
+        let (mut request, sendings) = (std::mem::take(&mut self.request), self.sendings.split_off(0));
         self.request_bytes = 0;
+        if asks_for_final(&sendings) {
+            request.set_certificate(v1::CertificateKind::Final);
+        }
         let Ok(permit) = self.requests.try_reserve() else { return };
         if self.unanswered.is_empty() {
             self.quiet_since_ms = context.now_ms();

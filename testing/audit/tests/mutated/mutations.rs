@@ -16,8 +16,10 @@ use serde_json::{Value, json};
 use crate::Run;
 
 /// Where a header has these fields.
-const LOG_TIME_AT: usize = 25;
-const OFFSET_END: usize = 45;
+const LOG_TIME_AT: usize = 33;
+const OFFSET_END: usize = 53;
+/// Where a certified header says which kind it is.
+const KIND_AT: usize = 325;
 /// A certified header ends with its signers and their signature.
 const SEAL_BYTES: usize = 16 + 48;
 /// As test.sh has it.
@@ -204,6 +206,15 @@ pub const ALL: &[Mutation] = &[
         answers(run, is_ledger_status, |status: &mut v1::LedgerStatus| status.posted_height *= 2);
     }),
     ("two certificates of one header trade signers", &[Certificates], trade_signers),
+    ("every certificate is called early", &[FinalWhenDue, Certificates], |run| {
+        responses(run, 1, |response| {
+            for group in &mut response.confirmed {
+                let bytes = &group.certified_header;
+                let seal = &bytes[bytes.len() - SEAL_BYTES..];
+                group.certified_header = [&bytes[..KIND_AT], &[2], seal].concat().into();
+            }
+        });
+    }),
     ("the ledger signs a round anew", &[RoundsUnchanged], |run| {
         for event in &mut run.events {
             if let What::Round(inbox) = &mut event.what {

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use blst::min_sig as bls;
 use larkspur_proof::{
     Batch, CertifiedHeader, Claim, ConfirmedHeader, Digest, Entries, Evidence, Header, Height,
-    MultiSignature, Position, Preconfirmation, Round, Transaction, TransactionDraft, Via,
+    MultiSignature, Position, Preconfirmation, Round, Transaction, TransactionDraft, Via, View,
+    codec::Codec,
 };
 
 use super::{Case, GOOD, case};
 use crate::{
+    early::{self, relabelled},
     evidence::{SPOILERS, spoiled},
     forgeries,
     support::*,
@@ -142,6 +144,11 @@ pub fn headers(story: &Story) -> Vec<Case> {
         header("height 0", |it| it.height = Height(0), "malformed"),
         header("more forced than there are", |it| it.forced = 2, "malformed"),
         header("forced in mid-segment", |it| (it.forced, it.first.offset) = (1, 1), "malformed"),
+        header(
+            "an epoch's links",
+            |it| (it.opened_by, it.next) = (Digest([1; 32]), Digest([2; 32])),
+            GOOD,
+        ),
         header("another epoch", |it| it.epoch = 2, "wrong_epoch"),
         case("version 1", good, "version").edit(|it| it[0] = 1),
         case("an unknown kind of certificate", good, "version").edit(|it| it[325] = 3),
@@ -182,8 +189,15 @@ pub fn preconfirmations(story: &Story) -> Vec<Case> {
     let twice = forgeries::signed_by(story, &[0, 0, 1]);
     let padded = tampered(&twice, |it| it.certificate.signers.0 = 0b111);
     let other_id = Preconfirmation { id: confirmed(&batches[0], 1).id, ..bare.clone() };
+    let hasty = early(&story.fixture, &good);
+    let by_two = early(&story.fixture, &forgeries::signed_by(story, &[0, 1]));
     vec![
         case("with its transaction", &good, GOOD),
+        case("early", &hasty, GOOD),
+        case("early, by 2f signers", &by_two, "too_few_signers"),
+        case("early shares, offered as final", &relabelled(&hasty), "bad_signature"),
+        case("final shares, offered as early", &relabelled(&good), "bad_signature"),
+        case("an unknown kind of certificate", &hasty, "version").edit(|it| it[330] = 3),
         case("without its transaction", &bare, GOOD),
         case("an odd last entry", &confirmed(&batches[0], 4), GOOD),
         case("the only entry", &confirmed(&batches[2], 0), GOOD),
@@ -254,6 +268,10 @@ pub fn batches(story: &Story) -> Vec<Case> {
         case("empty", &batches[1], GOOD),
         case("forced entries and a void slot", &batches[3], GOOD),
         case("vouched for", &vouched(batches, 2, 4), GOOD),
+        case("an early certificate", good, "not_final").edit(|it| {
+            let early = ConfirmedHeader::from(story.fixture.early(good.header(), 0..3)).to_bytes();
+            it[..early.len()].copy_from_slice(&early);
+        }),
         case("reordered", &with(good, &reversed, &[]), "mismatch"),
         case("one entry short", &with(good, &good.entries.transactions()[..4], &[]), "malformed"),
         case("a changed sender's signature", good, "mismatch").edit(spoil_signature),
@@ -304,5 +322,13 @@ pub fn evidence(story: &Story) -> Vec<Case> {
     ];
     let spoil = |(name, spoil)| headers(name, &ours[3], &spoiled(story, spoil), GOOD);
     cases.extend(SPOILERS.map(spoil));
+    let mut log = story.fixture.log();
+    let falling = [3, 2, 1].map(|view| log.open(View(view), None, NOW_MS - view, Vec::new()));
+    cases.push(headers("the view falls", &falling[0], &falling[1], GOOD));
+    cases.push(headers("the view falls, further on", &falling[0], &falling[2], GOOD));
+    let trial = |(name, evidence, expected): early::Trial| {
+        case(name, &evidence, expected.err().unwrap_or(GOOD))
+    };
+    cases.extend(early::trials().into_iter().map(trial));
     cases
 }

@@ -13,7 +13,7 @@ use std::{env, fs};
 use larkspur_proof::{Committee, codec::Codec};
 use serde_json::{Value, json};
 
-use crate::support::Story;
+use crate::{early, support::Story};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/spec/vectors.json");
 /// In place of an error, for a case that must verify.
@@ -72,7 +72,7 @@ fn generate() -> Value {
         finish(json!({ "text": text }), name, outcome::of_committee(&text), error)
     };
     let mut all = json!({
-        "version": 1,
+        "version": 2,
         "committees": committees,
         "committee_files": Vec::from_iter(committees::files(&four).into_iter().map(committee_file)),
         "signing": transactions::signing(&four.fixture),
@@ -82,13 +82,19 @@ fn generate() -> Value {
     let preconfirmations =
         preconfirmations.chain(certified::quorums(&five, &thirteen)).chain(certified::times(&four));
     let headers = certified::headers(&four).into_iter().chain(certified::reachable(&four));
+    let (held, rival, round) = early::refutation();
+    let rival =
+        (1..).zip(&rival).map(|(at, it)| case(&format!("the rival chain at {at}"), it, GOOD));
+    let preconfirmations =
+        preconfirmations.chain([case("early, and off the rival chain", &held, GOOD)]);
+    let round = case("settles the rival chain", &round, GOOD);
     let sections = [
         ("transactions", transactions::cases(&four.fixture)),
         ("certified_headers", headers.collect()),
         ("preconfirmations", preconfirmations.collect()),
-        ("batches", certified::batches(&four)),
+        ("batches", certified::batches(&four).into_iter().chain(rival).collect()),
         ("evidence", certified::evidence(&four)),
-        ("final_rounds", ledger::final_rounds(&four)),
+        ("final_rounds", ledger::final_rounds(&four).into_iter().chain([round]).collect()),
         ("inboxes", ledger::inboxes(&four)),
         ("forced_receipts", ledger::receipts(&four)),
         ("forced_proofs", ledger::forced_proofs(&four)),

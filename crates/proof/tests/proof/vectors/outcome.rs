@@ -30,9 +30,11 @@ pub fn of_bytes(kind: &str, committee: &Committee, bytes: Vec<u8>) -> Outcome {
             }))
         }),
         "certified_headers" => decode(bytes, |it| header(&it, committee)),
-        "preconfirmations" => {
-            decode(bytes, |it: Preconfirmation| Ok(placed(it.id, it.verify_at(committee, NOW_MS)?)))
-        }
+        "preconfirmations" => decode(bytes, |it: Preconfirmation| {
+            let mut says = placed(it.id, it.verify_at(committee, NOW_MS)?);
+            says["certificate"] = json!(it.kind());
+            Ok(says)
+        }),
         "batches" => decode(bytes, |it: Batch| {
             let mut says = header(&it.certified, committee)?;
             says["entries"] = it.positions().map(|(at, tx)| placed(*tx.id(), at)).collect();
