@@ -81,18 +81,46 @@ pub struct Recovered {
     pub floor: Height,
 }
 
-/// The ids that have a position. After a restart it knows exactly those of the batches on disk,
-/// less any that it was told it may forget.
+/// As much of an id as the duplicate check compares (S4). Two ids that agree in it count as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct IdKey {
+    expiry_s: u64,
+    hash: [u8; 16],
+}
+
+impl IdKey {
+    /// Expiries are compared in whole seconds.
+    pub const EXPIRY_STEP_MS: u64 = 1_000;
+
+    /// The second in which the id expires, and the first 128 bits of its hash.
+    pub fn of(id: &TxId) -> Self {
+        Self { expiry_s: id.expiry_ms() / Self::EXPIRY_STEP_MS, hash: id.hash().0.as_chunks().0[0] }
+    }
+}
+
+/// The ids that have a position, compared by their [`IdKey`]. After a restart it knows exactly
+/// those of the batches on disk, less any that it was told it may forget.
 pub trait IdIndex {
+    /// For each of `ids`, whether [`Self::claim`] would find that it is already known.
+    fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure>;
+
     /// Records that `id` is entry number `index` of the log and returns true, unless it is already
     /// known. An id whose expiry is behind log time is claimed only when the ledger forced it.
     fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure>;
+
+    /// Claims the ids of a batch whose first slot has that index, and says whether all were new.
+    /// If not, any of them may have been recorded.
+    fn claim_all(&mut self, first_index: u64, entries: &Entries) -> Result<bool, IndexFailure> {
+        entries.live().try_fold(true, |are_new, (entry, transaction)| {
+            Ok(are_new && self.claim(transaction.id(), first_index.saturating_add(entry.into()))?)
+        })
+    }
 
     /// No id that expires before `expiry_ms` will be claimed again.
     fn may_forget_before(&mut self, expiry_ms: u64);
 
     /// False while some ids are unknown because their batch is damaged and awaits repair.
-    /// Nothing may be claimed meanwhile (rule R9).
+    /// Nothing may be claimed or looked up meanwhile (rule R9).
     fn is_complete(&self) -> bool {
         true
     }

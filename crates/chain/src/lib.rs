@@ -10,7 +10,8 @@
 //! | `state.rs`, `contents.rs` | which blocks are valid | B1 to B6, L2 |
 //! | `leaders.rs` | who leads a view, and the order of lanes in a block | E1, B2 |
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
-//! | `log.rs` | what a committed block becomes, and which certified batches are accepted | S1 to S5, C5 |
+//! | `derive.rs` | what a block becomes | S1 to S4 |
+//! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |
 //! | `durable.rs` | what a disk must keep | |
 
@@ -19,6 +20,7 @@ mod block;
 mod bundle;
 mod checkpoint;
 mod contents;
+mod derive;
 mod durable;
 mod halt;
 mod header_chain;
@@ -35,14 +37,15 @@ pub use block::{Block, RecoveryNonce};
 pub use bundle::{Bundle, BundleRef, Cursor};
 pub use checkpoint::Checkpoint;
 pub use contents::Contents;
+pub use derive::{Derived, Exclusion};
 pub use durable::{
-    Body, IdIndex, IndexFailure, Record, Recovered, Source, UncertifiedBatch, Write,
+    Body, IdIndex, IdKey, IndexFailure, Record, Recovered, Source, UncertifiedBatch, Write,
 };
 pub use halt::Halt;
 pub use header_chain::{Discontinuity, HeaderChain};
 pub use leaders::{interleave, leader};
 pub use load::Load;
-pub use log::{Derived, Exclusion, Log};
+pub use log::Log;
 pub use start::StartSearch;
 pub use state::ChainState;
 pub use statement::Statement;

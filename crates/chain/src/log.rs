@@ -1,56 +1,28 @@
-//! The log: what a committed block becomes. Every member derives the same batch from the same
-//! block, and a member that takes a certified batch instead checks that it could have been derived.
+//! The log: the batches of the committed blocks. A member derives them itself, or takes a certified
+//! batch instead and checks that it could have been derived.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::Range,
     sync::Arc,
 };
 
-use bytes::Bytes;
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, Entries, Header, Height, MemberSet, Position, Transaction,
-    TxId, Voucher,
-    codec::{self, Codec},
+    Batch, CertifiedHeader, Committee, Entries, Header, Height, MemberSet, Transaction, TxId,
+    Voucher, codec::Codec,
 };
 
 use crate::{
-    Bundle, ChainState, Checkpoint, Contents, Halt, HeaderChain, IdIndex, Source, UncertifiedBatch,
+    Bundle, ChainState, Checkpoint, Contents, Derived, Exclusion, Halt, IdIndex, IndexFailure,
+    UncertifiedBatch,
+    derive::{Derivation, End},
 };
-
-/// Why a correctly signed transaction in a committed block gets no position (S3).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Exclusion {
-    /// The segment has no room until the ledger's next round.
-    SegmentFull,
-    /// Log time has passed the expiry.
-    Expired,
-    /// The expiry is too far ahead of log time.
-    LifetimeTooLong,
-    /// It is ledger-only, oversized or for another network.
-    Unfit,
-}
-
-/// What a committed block became.
-pub struct Derived {
-    /// The new batch.
-    pub batch: UncertifiedBatch,
-    /// Where its transactions already are on disk.
-    pub source: Source,
-    /// Its checkpoint, decoded.
-    pub checkpoint: Checkpoint,
-}
 
 /// The end of one member's log: its last headers, and the ids that already have a position.
 pub struct Log {
     committee: Arc<Committee>,
     ids: Box<dyn IdIndex + Send>,
-    /// All headers, certified or not.
-    chain: HeaderChain,
-    /// The latest expiry in all batches, those before this member's first included.
-    latest_expiry_ms: u64,
-    /// When the last absorbed round closed. S5: ids that expired before then may be forgotten.
-    closed_ms: u64,
+    /// After the last batch, certified or not.
+    end: End,
     certified: Option<Arc<CertifiedHeader>>,
     /// The batches after `certified`.
     uncertified: VecDeque<UncertifiedBatch>,
@@ -66,9 +38,7 @@ impl Log {
     ) -> Result<(Self, Arc<ChainState>), Halt> {
         let newest = uncertified.last().cloned().or(certified.as_ref().map(UncertifiedBatch::of));
         let mut log = Self {
-            chain: HeaderChain::genesis(&committee),
-            latest_expiry_ms: 0,
-            closed_ms: 0,
+            end: End::genesis(&committee),
             certified: certified.map(|batch| batch.certified),
             uncertified: uncertified.into(),
             committee,
@@ -80,13 +50,13 @@ impl Log {
         };
         let checkpoint = Checkpoint::of(&log.committee, &header, &checkpoint)
             .ok_or(Halt::Unreadable("checkpoint"))?;
-        log.append(header, &checkpoint, &entries);
+        log.move_end(End::of(header, &checkpoint, &entries));
         Ok((log, checkpoint.state))
     }
 
     /// The newest header, certified or not.
     pub fn last(&self) -> &Header {
-        self.chain.last()
+        self.end.chain.last()
     }
 
     /// The newest certified header.
@@ -115,70 +85,35 @@ impl Log {
         self.last().end().offset >= self.committee.parameters().max_segment_length
     }
 
-    /// Sequencing (S1 to S4): appends the batch of the next committed block, whose contents are
-    /// complete. `state` is the chain's state after it, and `good` is the lanes whose clients'
-    /// signatures in it are all valid.
+    /// Sequencing (S1 to S4): the batch of a block whose contents are complete. The batches `ahead`
+    /// are those of its ancestors that are not in the log yet, oldest first. `state` is the chain's
+    /// state after the block, and `good` is the lanes whose clients' signatures in it are all valid.
     pub fn derive(
-        &mut self,
+        &self,
+        ahead: &[Derived],
         contents: &Contents,
         state: Arc<ChainState>,
         good: MemberSet,
     ) -> Result<Derived, Halt> {
-        let body = contents.body(state.ballot.block);
-        let first = match contents.block().round {
-            Some(_) => Position { round: state.round, offset: 0 },
-            None => self.last().end(),
-        };
-        let mut slots = Slots::new(self.last().end_index());
-        let mut voids = Vec::new();
-
-        // Forced transactions (S1): a round's forced transactions keep the slots that the ledger
-        // gave them. A slot is void if its transaction has an earlier position. In the body they
-        // end the first part.
-        let forced = contents.inbox().map_or(&[][..], |inbox| inbox.entries.transactions());
-        let mut at = body.parts[0].len() - forced.iter().map(|tx| tx.bytes().len()).sum::<usize>();
-        for transaction in forced {
-            // The ledger must never force a transaction this old, as its id may be forgotten (S5).
-            if transaction.id().expiry_ms() < self.closed_ms {
-                return Err(Halt::ForcedTooLate(state.round));
-            }
-            if !self.ids.claim(transaction.id(), slots.next_index())? {
-                voids.push(slots.count());
-            }
-            slots.push(transaction, at);
-            at += transaction.bytes().len();
+        let mut last = self.last();
+        for header in ahead.iter().map(|derived| &derived.batch.header) {
+            assert!(header.follows(last), "the batches ahead continue the log");
+            last = header;
         }
+        Derivation::new(&self.committee, (&self.end, &*self.ids), ahead).run(contents, state, good)
+    }
 
-        // Sequencing bundles (S2): a lane with one bad signature in the block loses all that it has
-        // there.
-        for bundle in contents.bundles() {
-            let (lane, mut inside) = (bundle.name().lane, at + Bundle::HEAD_BYTES);
-            for transaction in bundle.transactions().iter().filter(|_| good.contains(lane)) {
-                let position = first.plus(slots.count());
-                // The duplicate check (S4): a transaction keeps its first position.
-                if self.exclusion(transaction, state.log_time_ms, position).is_none()
-                    && self.ids.claim(transaction.id(), slots.next_index())?
-                {
-                    slots.push(transaction, inside);
-                }
-                inside += transaction.bytes().len();
-            }
-            at += bundle.bytes().len();
+    /// Appends the batch of the next committed block, and only now records its ids. It panics unless
+    /// the batch was derived on top of the last one.
+    pub fn append(&mut self, derived: &Derived) -> Result<(), Halt> {
+        let UncertifiedBatch { header, entries, .. } = &derived.batch;
+        assert!(header.follows(self.last()), "a derived header follows the last (C1)");
+        if !self.ids.claim_all(header.first_index, entries)? {
+            return Err(IndexFailure("it has an id that it did not have before".into()).into());
         }
-
-        let (recovery_nonces, history) =
-            (contents.block().recovery_nonces.clone(), self.chain.history().clone());
-        let checkpoint = Checkpoint {
-            state,
-            recovery_nonces,
-            history,
-            earlier_expiry_ms: self.latest_expiry_ms,
-        };
-        let entries = Entries::new(slots.transactions, voids);
-        let batch = self.build(first, codec::length(forced.len()), entries, &checkpoint);
-        self.append(batch.header.clone(), &checkpoint, &batch.entries);
-        self.uncertified.push_back(batch.clone());
-        Ok(Derived { batch, source: Source::Body(body.key, slots.ranges), checkpoint })
+        self.move_end(derived.end.clone());
+        self.uncertified.push_back(derived.batch.clone());
+        Ok(())
     }
 
     /// Which transactions of `bundles` got no position in the last batch, whose block named them,
@@ -192,63 +127,15 @@ impl Log {
         if self.is_segment_full() {
             placed.extend(entries.transactions().iter().map(Transaction::id));
         }
-        let mut excluded = BTreeMap::<_, Vec<_>>::new();
+        let (last, mut excluded) = (self.last(), BTreeMap::<_, Vec<_>>::new());
         for tx in bundles.iter().flat_map(|bundle| bundle.transactions()) {
-            if let Some(reason) = self.exclusion(tx, self.last().log_time_ms, self.last().end())
+            if let Some(reason) = Exclusion::of(&self.committee, tx, last.log_time_ms, last.end())
                 && !placed.contains(tx.id())
             {
                 excluded.entry(reason).or_default().push(*tx.id());
             }
         }
         excluded
-    }
-
-    /// Exclusions (S3): what keeps a lane's transaction from `position`, if anything does.
-    fn exclusion(
-        &self,
-        tx: &Transaction,
-        log_time_ms: u64,
-        position: Position,
-    ) -> Option<Exclusion> {
-        let (limits, expiry_ms) = (self.committee.parameters(), tx.id().expiry_ms());
-        if tx.is_ledger_only() || tx.check_fits(&self.committee).is_err() {
-            Some(Exclusion::Unfit)
-        } else if expiry_ms < log_time_ms {
-            Some(Exclusion::Expired)
-        } else if expiry_ms - log_time_ms > limits.max_lifetime_ms.into() {
-            Some(Exclusion::LifetimeTooLong)
-        } else if position.offset >= limits.max_segment_length {
-            Some(Exclusion::SegmentFull)
-        } else {
-            None
-        }
-    }
-
-    fn build(
-        &self,
-        first: Position,
-        forced: u32,
-        entries: Entries,
-        checkpoint: &Checkpoint,
-    ) -> UncertifiedBatch {
-        let checkpoint_bytes = Bytes::from(checkpoint.to_bytes());
-        let header = Header {
-            network: self.committee.network(),
-            epoch: self.committee.epoch(),
-            height: self.last().height.next(),
-            log_time_ms: checkpoint.state.log_time_ms,
-            first,
-            count: codec::length(entries.transactions().len()),
-            forced,
-            first_index: self.last().end_index(),
-            parent: self.last().digest(),
-            entries_root: entries.tree().root(),
-            signatures: entries.signatures(),
-            history_root: self.chain.history().root(),
-            inbox: checkpoint.state.inbox,
-            checkpoint: Batch::checkpoint_digest(&checkpoint_bytes),
-        };
-        UncertifiedBatch { header, checkpoint: checkpoint_bytes, entries: Arc::new(entries) }
     }
 
     /// Batches from elsewhere (C5): takes a certified batch as the next, or as the first on an
@@ -261,36 +148,29 @@ impl Log {
         let checkpoint =
             Checkpoint::of(&self.committee, header, &batch.checkpoint).ok_or_else(forked)?;
         let starts_midway = self.last().height == Height(0) && header.height > Height(1);
-        let follows = self.chain.check(header).is_ok()
-            && checkpoint.history == *self.chain.history()
-            && checkpoint.earlier_expiry_ms == self.latest_expiry_ms
-            && checkpoint.state.closed_ms >= self.closed_ms;
-        if !(starts_midway || follows) {
+        let follows = self.end.chain.check(header).is_ok()
+            && checkpoint.history == *self.end.chain.history()
+            && checkpoint.earlier_expiry_ms == self.end.latest_expiry_ms
+            && checkpoint.state.closed_ms >= self.end.closed_ms;
+        let is_in_time = |(entry, tx): (u32, &Transaction)| match entry < header.forced {
+            true => tx.id().expiry_ms() >= self.end.closed_ms,
+            false => Exclusion::of(&self.committee, tx, header.log_time_ms, header.first).is_none(),
+        };
+        let fits = (starts_midway || follows) && batch.entries.live().all(is_in_time);
+        if !(fits && self.ids.claim_all(header.first_index, &batch.entries)?) {
             return Err(forked());
         }
-        for (entry, transaction) in batch.entries.live() {
-            let in_time = match entry < header.forced {
-                true => transaction.id().expiry_ms() >= self.closed_ms,
-                false => self.exclusion(transaction, header.log_time_ms, header.first).is_none(),
-            };
-            let index = header.first_index.saturating_add(entry.into());
-            if !(in_time && self.ids.claim(transaction.id(), index)?) {
-                return Err(forked());
-            }
-        }
-        self.append(header.clone(), &checkpoint, &batch.entries);
+        self.move_end(End::of(header.clone(), &checkpoint, &batch.entries));
         self.certified = Some(batch.certified.clone());
         Ok(checkpoint)
     }
 
-    fn append(&mut self, header: Header, checkpoint: &Checkpoint, entries: &Entries) {
-        let expiries = entries.transactions().iter().map(|tx| tx.id().expiry_ms());
-        self.latest_expiry_ms = expiries.fold(checkpoint.earlier_expiry_ms, u64::max);
-        self.chain = checkpoint.chain(header);
-        if checkpoint.state.closed_ms > self.closed_ms {
-            self.closed_ms = checkpoint.state.closed_ms;
-            self.ids.may_forget_before(self.closed_ms);
+    /// Forgetting ids (S5): only a committed batch lets the index forget.
+    fn move_end(&mut self, end: End) {
+        if end.closed_ms > self.end.closed_ms {
+            self.ids.may_forget_before(end.closed_ms);
         }
+        self.end = end;
     }
 
     /// How uncertified batch number `later` vouches for the oldest one (C4).
@@ -314,35 +194,5 @@ impl Log {
         };
         self.certified = Some(certified.clone());
         Ok(Batch { certified, checkpoint: oldest.checkpoint, entries: oldest.entries })
-    }
-}
-
-/// A batch's transactions so far, and where their bytes are in the block's body.
-struct Slots {
-    first_index: u64,
-    transactions: Vec<Transaction>,
-    ranges: Vec<Range<usize>>,
-}
-
-impl Slots {
-    fn new(first_index: u64) -> Self {
-        Self { first_index, transactions: Vec::new(), ranges: Vec::new() }
-    }
-
-    fn count(&self) -> u32 {
-        codec::length(self.transactions.len())
-    }
-
-    fn next_index(&self) -> u64 {
-        self.first_index.saturating_add(self.count().into())
-    }
-
-    fn push(&mut self, transaction: &Transaction, at: usize) {
-        let end = at + transaction.bytes().len();
-        match self.ranges.last_mut() {
-            Some(range) if range.end == at => range.end = end,
-            _ => self.ranges.push(at..end),
-        }
-        self.transactions.push(transaction.clone());
     }
 }

@@ -5,12 +5,11 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_chain::HeaderChain;
+use larkspur_chain::{HeaderChain, IdKey};
 use larkspur_proof::{
     Batch, Committee, Digest, Entries, Header, Inbox, Position, Round, RoundHeader, SecretKey,
     Transaction, TxId, codec::length, merkle::History,
 };
-use larkspur_store::Ids;
 
 use crate::{Archive, Rejection};
 
@@ -301,7 +300,7 @@ fn check_positions<'a>(
 ) -> Result<(), Rejection> {
     let mut seen = HashSet::with_capacity(ids.len());
     for (entry, id) in (0..).zip(ids) {
-        let earlier = !seen.insert(Ids::compared_part(id)) || archive.index_of(id)?.is_some();
+        let earlier = !seen.insert(IdKey::of(id)) || archive.index_of(id)?.is_some();
         match (voids.binary_search(&entry).is_ok(), earlier) {
             (true, false) => return Err(Rejection::FalseVoid(first.plus(entry))),
             (false, true) => return Err(Rejection::Duplicate(first.plus(entry))),

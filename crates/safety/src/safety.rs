@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use larkspur_chain::{
-    BlockId, Bundle, ChainState, Checkpoint, Cursor, Derived, Halt, IdIndex, Log, Rank, Record,
-    Recovered, Source, Statement, UncertifiedBatch, View,
+    BlockId, Bundle, ChainState, Checkpoint, Cursor, Halt, IdIndex, Log, Rank, Record, Recovered,
+    Source, Statement, UncertifiedBatch, View,
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, Committee, Digest, Entries, Height, MemberId, MemberSet, Share,
@@ -439,14 +439,13 @@ impl Safety {
             let rival = self.log.certified().cloned();
             return Err(Halt::Forked { height: self.tree.height(), rival });
         };
-        let previous = self.log.last().clone();
-        let Derived { batch, source, checkpoint } =
-            self.log.derive(node.contents(), state, good)?;
-        assert!(batch.header.follows(&previous), "a derived header follows the last (C1)");
+        let derived = self.log.derive(&[], node.contents(), state, good)?;
+        self.log.append(&derived)?;
+        let batch = derived.batch().clone();
         self.signer.extend(&batch.header)?;
         self.write_body(id);
         self.writes.hold(self.signer.shares([&batch.header].into_iter()));
-        self.append(batch, source, checkpoint).map(Some)
+        self.append(batch, derived.source().clone(), derived.checkpoint().clone()).map(Some)
     }
 
     /// Signs every uncertified header again, for peers that may have missed the shares (C6).

@@ -192,6 +192,10 @@ mod tests {
     struct NoIds;
 
     impl IdIndex for NoIds {
+        fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+            Ok(vec![false; ids.len()])
+        }
+
         fn claim(&mut self, _: &TxId, _: u64) -> Result<bool, IndexFailure> {
             Ok(true)
         }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use larkspur_chain::{IdIndex, IndexFailure};
-use larkspur_proof::{Height, TxId};
+use larkspur_proof::{Entries, Height, TxId};
 use rangemap::RangeMap;
 
 use super::{
@@ -78,20 +78,19 @@ impl Ids {
     /// Only the expiry's second and half of the hash are compared. Check an id that you did not
     /// compute against the entry itself.
     pub fn get(&self, id: &TxId) -> Result<Option<u64>, Error> {
-        let id = ShortId::of(id);
-        let key = self.0.memtable.key(id);
+        let key = self.0.memtable.key(ShortId::of(id));
         // The memtable comes before the runs: an id leaves it only after its run can be found.
         let index = self.0.memtable.shard(key).get(key);
-        match index.map_or_else(|| self.in_runs(id, key), |index| Ok(Some(index)))? {
+        match index.map_or_else(|| self.in_runs(key), |index| Ok(Some(index)))? {
             None => self.in_excluded(key),
             found => Ok(found),
         }
     }
 
-    /// All that the index compares of an id. Two ids that agree in it count as one.
-    pub fn compared_part(id: &TxId) -> (u64, u128) {
-        let ShortId { expiry_ms, hash } = ShortId::of(id);
-        (expiry_ms / BUCKET_MS, hash)
+    /// Whether an id is in a run or an excluded batch. The caller keeps its shard locked, so that it
+    /// cannot move from memory to a run between the two looks.
+    fn is_elsewhere(&self, key: Key) -> Result<bool, Error> {
+        Ok(self.in_runs(key)?.is_some() || self.in_excluded(key)?.is_some())
     }
 
     fn in_excluded(&self, key: Key) -> Result<Option<u64>, Error> {
@@ -107,8 +106,8 @@ impl Ids {
         Ok(index)
     }
 
-    fn in_runs(&self, id: ShortId, key: Key) -> Result<Option<u64>, Error> {
-        if id.expiry_ms >= self.0.flushed_before_ms.load(SeqCst) {
+    fn in_runs(&self, key: Key) -> Result<Option<u64>, Error> {
+        if key.bucket * BUCKET_MS >= self.0.flushed_before_ms.load(SeqCst) {
             return Ok(None);
         }
         for run in self.flushed().runs.iter().filter(|run| run.may_have(key)) {
@@ -286,17 +285,43 @@ fn covers(watermark: Watermark, (id, index): (ShortId, u64)) -> bool {
     watermark.covers(id.expiry_ms, index.saturating_add(1))
 }
 
+fn failed(error: Error) -> IndexFailure {
+    IndexFailure(error.to_string())
+}
+
 impl IdIndex for Ids {
+    fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+        let mut are_known = vec![false; ids.len()];
+        let numbered = ids.iter().map(|id| ShortId::of(id)).zip(0..);
+        for (shard, slots) in self.0.memtable.by_shard(numbered) {
+            for Slot { key, index: number } in slots {
+                are_known[number as usize] =
+                    shard.get(key).is_some() || self.is_elsewhere(key).map_err(failed)?;
+            }
+        }
+        Ok(are_known)
+    }
+
     fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
-        let failed = |error: Error| IndexFailure(error.to_string());
-        let id = ShortId::of(id);
-        let key = self.0.memtable.key(id);
+        let key = self.0.memtable.key(ShortId::of(id));
         self.0.end_index.fetch_max(index.saturating_add(1), Relaxed);
-        // Held throughout, so that the id cannot move from memory to a run between the two looks.
         let mut shard = self.0.memtable.shard(key);
-        Ok(self.in_runs(id, key).map_err(failed)?.is_none()
-            && self.in_excluded(key).map_err(failed)?.is_none()
-            && shard.insert(key, index))
+        Ok(!self.is_elsewhere(key).map_err(failed)? && shard.insert(key, index))
+    }
+
+    fn claim_all(&mut self, first_index: u64, entries: &Entries) -> Result<bool, IndexFailure> {
+        let index = |entry: u32| first_index.saturating_add(entry.into());
+        let ids = entries.live().map(|(entry, tx)| (ShortId::of(tx.id()), index(entry)));
+        for (mut shard, slots) in self.0.memtable.by_shard(ids) {
+            let Some(last) = slots.last() else { continue };
+            self.0.end_index.fetch_max(last.index.saturating_add(1), Relaxed);
+            for Slot { key, index } in slots {
+                if self.is_elsewhere(key).map_err(failed)? || !shard.insert(key, index) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     fn may_forget_before(&mut self, expiry_ms: u64) {

@@ -67,18 +67,28 @@ impl Memtable {
         self.shards[key.shard()].0.lock().expect(NO_PANIC)
     }
 
-    /// Inserts many ids, a shard at a time, which spares both the locks and the cache.
+    /// Inserts many ids.
     pub fn extend(&self, ids: impl Iterator<Item = (ShortId, u64)>) {
-        let mut by_shard = vec![Vec::new(); self.shards.len()];
-        for (id, index) in ids {
-            let key = self.key(id);
-            by_shard[key.shard()].push(Slot { key, index });
-        }
-        for (mut shard, slots) in self.shards().zip(by_shard) {
+        for (mut shard, slots) in self.by_shard(ids) {
             for Slot { key, index } in slots {
                 shard.insert(key, index);
             }
         }
+    }
+
+    /// Locks each shard in turn, with those of `ids` that belong in it. Going a shard at a time
+    /// spares both the locks and the cache.
+    pub fn by_shard(
+        &self,
+        ids: impl Iterator<Item = (ShortId, u64)>,
+    ) -> impl Iterator<Item = (MutexGuard<'_, Shard>, Vec<Slot>)> {
+        let each = 2 * ids.size_hint().1.unwrap_or(0) / self.shards.len();
+        let mut by_shard = Vec::from_iter(self.shards.iter().map(|_| Vec::with_capacity(each)));
+        for (id, index) in ids {
+            let key = self.key(id);
+            by_shard[key.shard()].push(Slot { key, index });
+        }
+        self.shards().zip(by_shard)
     }
 
     /// Locks each shard in turn, in the order of their keys.

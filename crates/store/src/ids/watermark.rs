@@ -5,7 +5,7 @@ use larkspur_proof::{Height, codec_of_fields};
 use crate::record::BatchInfo;
 
 /// Ids are grouped by the second in which they expire.
-pub const BUCKET_MS: u64 = 1000;
+pub const BUCKET_MS: u64 = larkspur_chain::IdKey::EXPIRY_STEP_MS;
 
 /// An id is in a run (or forgotten) exactly if both its expiry and its index are below the
 /// watermark (W7). A forced id that is claimed long after its expiry has a higher index, so it

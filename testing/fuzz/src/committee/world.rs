@@ -25,6 +25,10 @@ const TICK_MS: u64 = 20;
 struct Ids(BTreeSet<TxId>);
 
 impl IdIndex for Ids {
+    fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+        Ok(ids.iter().map(|id| self.0.contains(id)).collect())
+    }
+
     fn claim(&mut self, id: &TxId, _: u64) -> Result<bool, IndexFailure> {
         Ok(self.0.insert(*id))
     }

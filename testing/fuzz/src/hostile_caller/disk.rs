@@ -79,7 +79,7 @@ impl Disk {
 /// What is wrong with an index at the moment.
 #[derive(Default)]
 pub struct IndexFaults {
-    /// One claim fails, after this many more have worked.
+    /// One look-up or claim fails, after this many more have worked.
     pub fails_after: Option<u8>,
     pub is_incomplete: bool,
 }
@@ -98,15 +98,25 @@ impl Ids {
     }
 }
 
-impl IdIndex for Ids {
-    fn claim(&mut self, id: &TxId, _: u64) -> Result<bool, IndexFailure> {
+impl Ids {
+    fn contains(&self, id: &TxId) -> Result<bool, IndexFailure> {
         let mut faults = self.faults.lock();
         assert!(!faults.is_incomplete, "R9: an id was claimed while some were unknown");
         match faults.fails_after.take() {
             Some(0) => return Err(IndexFailure("a read failed".into())),
             more => faults.fails_after = more.map(|claims| claims - 1),
         }
-        Ok(self.known.insert(*id))
+        Ok(self.known.contains(id))
+    }
+}
+
+impl IdIndex for Ids {
+    fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+        ids.iter().map(|id| self.contains(id)).collect()
+    }
+
+    fn claim(&mut self, id: &TxId, _: u64) -> Result<bool, IndexFailure> {
+        Ok(!self.contains(id)? && self.known.insert(*id))
     }
 
     fn may_forget_before(&mut self, expiry_ms: u64) {

@@ -203,15 +203,25 @@ pub struct Ids {
     lacks_some: Arc<AtomicBool>,
 }
 
-impl IdIndex for Ids {
-    fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
+impl Ids {
+    fn contains(&self, id: &TxId) -> Result<bool, IndexFailure> {
         if id.expiry_ms() < self.forgotten_before_ms {
             return Err(IndexFailure(format!("{id} was claimed after it could be forgotten")));
         }
         if !self.is_complete() {
             return Err(IndexFailure(format!("{id} was claimed while some ids were unreadable")));
         }
-        let is_new = !self.indexes.contains_key(id);
+        Ok(self.indexes.contains_key(id))
+    }
+}
+
+impl IdIndex for Ids {
+    fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+        ids.iter().map(|id| self.contains(id)).collect()
+    }
+
+    fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
+        let is_new = !self.contains(id)?;
         self.indexes.entry(*id).or_insert(index);
         Ok(is_new)
     }
