@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use hashbrown::HashSet;
 use larkspur_proof::{
-    Batch, Committee, Entries, Header, MemberSet, Position, Transaction, TxId,
+    Batch, Committee, Digest, Entries, Header, MemberSet, Position, Transaction, TxId,
     codec::{self, Codec},
 };
 
@@ -171,6 +171,7 @@ impl<'a> Derivation<'a> {
         }
 
         let checkpoint = Checkpoint {
+            tc: None,
             state,
             recovery_nonces: contents.block().recovery_nonces.clone(),
             history: self.before.chain.history().clone(),
@@ -214,6 +215,7 @@ impl<'a> Derivation<'a> {
         let header = Header {
             network: self.committee.network(),
             epoch: self.committee.epoch(),
+            view: checkpoint.state.ballot.view,
             height: last.height.next(),
             log_time_ms: checkpoint.state.log_time_ms,
             first,
@@ -222,10 +224,12 @@ impl<'a> Derivation<'a> {
             first_index: last.end_index(),
             parent: last.digest(),
             entries_root: entries.tree().root(),
-            signatures: entries.signatures(),
+            signatures: entries.signatures(forced),
             history_root: self.before.chain.history().root(),
             inbox: checkpoint.state.inbox,
             checkpoint: Batch::checkpoint_digest(&checkpoint_bytes),
+            opened_by: last.opened_by,
+            next: Digest::ZERO,
         };
         UncertifiedBatch { header, checkpoint: checkpoint_bytes, entries: Arc::new(entries) }
     }
