@@ -91,6 +91,8 @@ messages! {
         5 => Timeout(timeout: Timeout, progress: Progress),
         /// The sender's signature over the header of this height and digest.
         7 => Share(height: Height, header: Digest, share: Share),
+        /// The same, as an early share (C8).
+        24 => EarlyShare(height: Height, header: Digest, share: Share),
     }
     /// The next bundle of the sender's lane.
     1 [LARGE_BYTES] => Bundle(bundle: Arc<Bundle>),
@@ -143,6 +145,7 @@ impl From<VotingMessage> for Message {
             VotingMessage::OrderVote(rank) => Self::OrderVote(rank),
             VotingMessage::Timeout(timeout, progress) => Self::Timeout(timeout, progress),
             VotingMessage::Share(height, header, share) => Self::Share(height, header, share),
+            VotingMessage::EarlyShare(at, header, share) => Self::EarlyShare(at, header, share),
         }
     }
 }

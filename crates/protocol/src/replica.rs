@@ -282,7 +282,7 @@ impl Replica {
             Message::Share(height, header, share) => safety.on_share(from, height, header, share),
             Message::RecoveryNonce(nonce) => self.proposer.on_recovery_nonce(from, nonce),
             Message::Ping => cx.outbox.send(Recipient::One(from), NonVoting::Pong),
-            Message::Pong => {}
+            Message::Pong | Message::EarlyShare(..) => {}
             Message::TimeRequest(asked_ms) => time.serve(cx, safety, from, asked_ms),
             Message::Time(asked_ms, unix_ms, signed) => {
                 time.on_answer(from, (asked_ms, unix_ms, signed), now_ms);

@@ -52,7 +52,7 @@ fn a_member_owns_up_to_a_header_whose_batch_its_disk_has_lost() {
     let authenticator = &mut Authenticator::new(committee.clone(), verify);
     let on_disk = Some(initial_safety_state());
     let mut signer = Signer::new(committee, Box::new(keys), on_disk, authenticator).unwrap();
-    signer.extend(Fixture::new(4).log().append(1, Vec::new()).header()).unwrap();
+    signer.extend(Fixture::new(4).log().append(1, Vec::new()).header(), None).unwrap();
     assert_eq!(says_it_signed(start(Some(signer.safety_state()))), Some(Height(1)));
 }
 

@@ -101,7 +101,7 @@ impl Safety {
         } else if signer.tip_height() == Height(0) {
             // A damaged log (R9): the log has outlived the safety state, so the chain of headers
             // resumes from it.
-            signer.extend(log.last())?;
+            signer.extend(log.last(), None)?;
         }
         signer.set_floor(signer.floor().max(floor));
         Ok(Self {
@@ -443,7 +443,7 @@ impl Safety {
         let Derived { batch, source, checkpoint } =
             self.log.derive(node.contents(), state, good)?;
         assert!(batch.header.follows(&previous), "a derived header follows the last (C1)");
-        self.signer.extend(&batch.header)?;
+        self.signer.extend(&batch.header, None)?;
         self.write_body(id);
         self.writes.hold(self.signer.shares([&batch.header].into_iter()));
         self.append(batch, source, checkpoint).map(Some)
@@ -505,7 +505,7 @@ impl Safety {
             return Ok((own, None));
         }
         let checkpoint = self.log.adopt(batch)?;
-        self.signer.extend(batch.header())?;
+        self.signer.extend(batch.header(), None)?;
         let appended = self.append(UncertifiedBatch::of(batch), Source::Inline, checkpoint)?;
         self.on_certified(batch);
         Ok((batch.clone(), Some(appended)))

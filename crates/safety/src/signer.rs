@@ -1,21 +1,46 @@
 //! Holds a member's keys, and the rules for using them. Nothing else can sign.
 //!
-//! A committee in which 2f+1 members keep these rules never commits two conflicting blocks, and
-//! such a member never signs two conflicting headers. Recovery (R3) also needs every timeout to be
-//! for a view that has begun (T3), which `views.rs` ensures.
+//! A committee in which 2f+1 members keep these rules never commits two conflicting blocks. Such a
+//! member never signs two conflicting headers, unless it has abandoned an early share for a TC that
+//! shows why (C9). Recovery (R3) also needs every timeout to be for a view that has begun (T3),
+//! which `views.rs` ensures.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_chain::{Ballot, Block, Bundle, Cursor, Halt, Rank, Statement, View};
 use larkspur_proof::{
-    Committee, Digest, Header, Height, MemberId, Signature, Transaction, codec::Codec,
-    codec_of_fields,
+    CertificateKind, Committee, Digest, Header, Height, MemberId, Signature, Transaction,
+    codec::Codec, codec_of_fields,
 };
 
 use crate::{
     Authenticator, Progress, Qc, Sign, Tc, Timeout, Unsynced, Verified, Vote, VotingMessage,
 };
+
+/// A header of a member's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct HeaderId {
+    rank: Rank,
+    digest: Digest,
+}
+
+codec_of_fields!(HeaderId { rank, digest });
+
+impl HeaderId {
+    const GENESIS: Self =
+        Self { rank: Rank { view: View(0), height: Height(0) }, digest: Digest::ZERO };
+
+    fn of(header: &Header) -> Self {
+        Self { rank: header.rank(), digest: header.digest() }
+    }
+
+    fn is_parent_of(&self, header: &Header) -> bool {
+        header.parent == self.digest
+            && header.height == self.rank.height.next()
+            && header.view >= self.rank.view
+    }
+}
 
 /// What a member must never forget, as it is on disk. [`Signer`] explains the fields.
 struct SafetyState {
@@ -23,12 +48,12 @@ struct SafetyState {
     voted: Ballot,
     timed_out: View,
     high_qc: Arc<Qc>,
-    tip_height: Height,
-    tip: Digest,
+    tip: HeaderId,
+    tentative: Vec<HeaderId>,
     floor: Height,
 }
 
-codec_of_fields!(SafetyState { may_sign, voted, timed_out, high_qc, tip_height, tip, floor });
+codec_of_fields!(SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor });
 
 impl SafetyState {
     fn blank(may_sign: bool) -> Self {
@@ -37,8 +62,8 @@ impl SafetyState {
             voted: Ballot::GENESIS,
             timed_out: View(0),
             high_qc: Arc::new(Qc::GENESIS),
-            tip_height: Height(0),
-            tip: Digest::ZERO,
+            tip: HeaderId::GENESIS,
+            tentative: Vec::new(),
             floor: Height(0),
         }
     }
@@ -61,14 +86,19 @@ pub struct Signer {
     timed_out: View,
     /// The QC of the highest rank seen.
     high_qc: Verified<Qc>,
-    /// The height and digest of the last header of this member's one chain.
-    tip: (Height, Digest),
+    /// The last committed header of this member's one chain.
+    tip: HeaderId,
+    /// The headers that follow the tip and are not committed yet, oldest first (C7).
+    tentative: Vec<HeaderId>,
     /// The batch by whose round the start of the log was chosen (R4). The member may lack ids
     /// that the batches up to there are derived with, so it must take those batches from others.
     floor: Height,
 }
 
 impl Signer {
+    /// How many headers may be tentative (C7). It is twice what a leader has in flight.
+    pub const MAX_TENTATIVE: usize = 16;
+
     /// Empty disk (R1): a member with an empty disk cannot know what it has signed, so it starts as
     /// recovering.
     pub fn new(
@@ -78,18 +108,17 @@ impl Signer {
         authenticator: &mut Authenticator,
     ) -> Result<Self, Halt> {
         let state = on_disk.map_or(Ok(SafetyState::blank(false)), SafetyState::from_bytes);
-        let SafetyState { may_sign, voted, timed_out, high_qc, tip_height, tip, floor } =
+        let SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor } =
             state.map_err(|_| Halt::Unreadable("safety state"))?;
         let high_qc = authenticator.qc(high_qc).ok_or(Halt::Unreadable("highest QC"))?;
-        let tip = (tip_height, tip);
-        Ok(Self { committee, keys, may_sign, voted, timed_out, high_qc, tip, floor })
+        Ok(Self { committee, keys, may_sign, voted, timed_out, high_qc, tip, tentative, floor })
     }
 
     /// What must be on disk before anything signed so far leaves the member.
     pub fn safety_state(&self) -> Bytes {
-        let Self { may_sign, voted, timed_out, tip: (tip_height, tip), floor, .. } = *self;
-        let high_qc = Arc::clone(&self.high_qc);
-        let state = SafetyState { may_sign, voted, timed_out, high_qc, tip_height, tip, floor };
+        let Self { may_sign, voted, timed_out, tip, floor, .. } = *self;
+        let (high_qc, tentative) = (Arc::clone(&self.high_qc), self.tentative.clone());
+        let state = SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor };
         state.to_bytes().into()
     }
 
@@ -100,7 +129,7 @@ impl Signer {
 
     /// Whether the member is recovering with an empty log, and so may start in the middle (R4).
     fn has_no_past(&self) -> bool {
-        !self.may_sign && self.tip.0 == Height(0)
+        !self.may_sign && self.tip_height() == Height(0)
     }
 
     /// The last block voted for.
@@ -118,9 +147,19 @@ impl Signer {
         &self.high_qc
     }
 
-    /// The height of the last header of this member's chain.
+    /// The height of the last committed header of this member's chain.
     pub fn tip_height(&self) -> Height {
-        self.tip.0
+        self.tip.rank.height
+    }
+
+    /// The rank of the last header of this member's chain, tentative or not. It never falls.
+    /// Freshness (R7): the member has no share on a higher header, but for abandoned ones.
+    pub fn head(&self) -> Rank {
+        self.last().rank
+    }
+
+    fn last(&self) -> &HeaderId {
+        self.tentative.last().unwrap_or(&self.tip)
     }
 
     /// The height up to which the member must take batches from others (R4).
@@ -207,32 +246,79 @@ impl Signer {
         Some(Unsynced(VotingMessage::Timeout(timeout, progress)))
     }
 
-    /// One chain of headers (C1): a member's headers form one chain. It may go over a stretch
-    /// again, if a torn write lost batches and kept the safety state, but must then arrive at the
-    /// same tip.
-    pub fn extend(&mut self, header: &Header) -> Result<(), Halt> {
-        let (height, tip) = self.tip;
-        if header.height < height || (header.height == height && header.digest() == tip) {
+    /// One chain of headers (C1): a member's committed headers form one chain. It may go over a
+    /// stretch again, if a torn write lost batches and kept the safety state, but must then arrive
+    /// at the same tip. `tc` is the TC in the header's checkpoint, if it has one that verifies.
+    pub fn extend(&mut self, header: &Header, tc: Option<&Verified<Tc>>) -> Result<(), Halt> {
+        let id = HeaderId::of(header);
+        if header.height < self.tip_height() || id == self.tip {
             return Ok(());
         }
-        if !(self.has_no_past() || (header.height == height.next() && header.parent == tip)) {
+        let follows = self.tip.is_parent_of(header);
+        if follows && self.tentative.first() == Some(&id) {
+            self.tentative.remove(0);
+        } else if self.has_no_past()
+            || (follows && (self.tentative.is_empty() || self.may_abandon(header, tc)))
+        {
+            self.tentative.clear();
+        } else {
             return Err(Halt::Forked { height: header.height, rival: None });
         }
-        self.tip = (header.height, header.digest());
+        self.tip = id;
         Ok(())
+    }
+
+    /// Abandoning (C9): tentative headers give way only to a committed rival whose TC gives up all
+    /// their views and names no rank above the tip's. If one of them was certified all the same,
+    /// that TC names the culprits.
+    fn may_abandon(&self, rival: &Header, tc: Option<&Verified<Tc>>) -> bool {
+        tc.is_some_and(|tc| {
+            tc.view().next() == rival.view
+                && rival.view > self.head().view
+                && tc.high() <= self.tip.rank
+        })
+    }
+
+    /// Tentative headers (C7): the chain may run a little ahead of the commits, as far as the
+    /// recorded QC, but not through a block that contains a TC. The header's block must have a QC,
+    /// or be an ancestor of one that has. Says whether the header is now tentative.
+    pub fn extend_tentatively(&mut self, header: &Header, block_has_tc: bool) -> bool {
+        let id = HeaderId::of(header);
+        if self.may_sign
+            && !block_has_tc
+            && id.rank <= self.high_qc.ballot.rank()
+            && self.last().is_parent_of(header)
+            && self.tentative.len() < Self::MAX_TENTATIVE
+        {
+            self.tentative.push(id);
+        }
+        self.tentative.contains(&id)
+    }
+
+    /// Early shares (C8): sign the tip or a tentative header early only when an order vote could
+    /// count for its block (V5), which is at or below the recorded QC, in a view not given up.
+    pub fn early_share(&mut self, header: &Header) -> Option<Unsynced> {
+        let id @ HeaderId { rank, digest } = HeaderId::of(header);
+        let is_allowed = self.may_sign
+            && (id == self.tip || self.tentative.contains(&id))
+            && rank <= self.high_qc.ballot.rank()
+            && rank.view > self.timed_out;
+        let share =
+            is_allowed.then(|| self.keys.share(&CertificateKind::Early.message(&digest)))?;
+        Some(Unsynced(VotingMessage::EarlyShare(rank.height, digest, share)))
     }
 
     /// A torn first write can leave a tip without its batches. A recovering member has signed
     /// nothing by that tip, and must not be made to fetch the log from its beginning (R4).
     pub(crate) fn note_empty_log(&mut self) {
         if !self.may_sign {
-            (self.tip, self.floor) = ((Height(0), Digest::ZERO), Height(0));
+            (self.tip, self.tentative, self.floor) = (HeaderId::GENESIS, Vec::new(), Height(0));
         }
     }
 
-    /// Shares (C2): sign only headers of that chain. `newest_first` must lead back from its tip.
+    /// Final shares (C2): sign only committed headers. `newest_first` must lead back from the tip.
     pub fn shares<'a>(&mut self, newest_first: impl Iterator<Item = &'a Header>) -> Vec<Unsynced> {
-        let (mut shares, mut expected) = (Vec::new(), self.tip.1);
+        let (mut shares, mut expected) = (Vec::new(), self.tip.digest);
         for header in newest_first {
             if !self.may_sign || header.digest() != expected {
                 break;
@@ -250,6 +336,11 @@ impl Signer {
         rank > self.voted.rank() && rank.view > self.timed_out
     }
 
+    /// Whether an early share of this member's, at `rank`, is one that it has no record of.
+    pub fn has_forgotten_early(&self, rank: Rank) -> bool {
+        rank > self.head() && rank.view > self.timed_out
+    }
+
     /// Old disk (R2): a member that has been shown a signature of its own that is newer than its
     /// disk signs nothing more until it has recovered.
     pub(crate) fn begin_recovery(&mut self) {
@@ -260,7 +351,7 @@ impl Signer {
     /// a QC at least that high is recorded, everything that the member forgot is in the past. It
     /// may sign again, in later views only.
     pub fn recover(&mut self, committed_at: Rank) -> bool {
-        if self.high_qc.ballot.rank() >= committed_at && self.tip.0 >= committed_at.height {
+        if self.high_qc.ballot.rank() >= committed_at && self.tip_height() >= committed_at.height {
             self.timed_out = self.timed_out.max(committed_at.view);
             self.may_sign = true;
         }

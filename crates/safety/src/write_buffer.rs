@@ -21,8 +21,11 @@ pub enum VotingMessage {
     OrderVote(Rank),
     /// A timeout, with the QC that it names.
     Timeout(Timeout, Progress),
-    /// A signature share over the header of this height and digest.
+    /// A final share over the header of this height and digest.
     Share(Height, Digest, Share),
+    /// An early share over the header of this height and digest. Like an order vote, it needs only
+    /// the safety state on disk (D2).
+    EarlyShare(Height, Digest, Share),
 }
 
 /// A message that must not leave until the safety state behind it is on disk.

@@ -67,5 +67,5 @@ impl Timekeeper {
 /// The highest header that this member may have signed. Its log can be shorter than that, as a disk
 /// may keep the safety state and lose records. A member that lost its disk cannot say.
 fn highest_signed(signer: &Signer) -> Height {
-    if signer.is_recovering() { Height(u64::MAX) } else { signer.tip_height() }
+    if signer.is_recovering() { Height(u64::MAX) } else { signer.head().height }
 }

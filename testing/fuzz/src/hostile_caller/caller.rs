@@ -400,7 +400,9 @@ impl Caller {
         _ = match choices.recent(&self.released)? {
             VotingMessage::Vote(vote) => self.safety.on_own_signatures(from, Some(vote), None),
             VotingMessage::Timeout(it, _) => self.safety.on_own_signatures(from, None, Some(it)),
-            VotingMessage::Share(..) | VotingMessage::OrderVote(_) => {
+            VotingMessage::Share(..)
+            | VotingMessage::EarlyShare(..)
+            | VotingMessage::OrderVote(_) => {
                 let batch = peers::certify(self.proposal(choices)?.log.last()?, signers(choices));
                 self.safety.on_certificate(from, &batch.certified)
             }

@@ -99,6 +99,7 @@ impl Oracle {
                 self.judge_timeout(timeout);
                 on_disk.timed_out() >= timeout.view
             }
+            VotingMessage::EarlyShare(..) => panic!("C8: `Safety` asks for no early share"),
             &VotingMessage::Share(height, digest, _) => {
                 self.judge_share(height, digest, disk);
                 on_disk.tip_height() >= height
