@@ -1,13 +1,16 @@
 //! The protocol's rules, restated small enough for a model checker to try every order of events.
 //!
-//! [`voting`] asks whether two conflicting blocks can commit. [`segments`] takes that as settled,
-//! and asks whether forcing can contradict a certificate. Each lists its rules and can leave any
-//! out, so the tests show which rules safety needs, and that the checks can fail.
+//! [`voting`] asks whether two conflicting blocks can commit, or be certified early. [`evidence`]
+//! asks whether an honest member can be blamed when they do. [`segments`] takes agreement as
+//! settled, and asks whether forcing can contradict a certificate. Each lists its rules and can
+//! leave any out, so the tests show which rules safety needs, and that the checks can fail.
 //!
-//! The voting model is checked against the production signer in every state that it visits. The
+//! The first two are checked against the production signer in every state that they visit. The
 //! segment model shares no code with the member, so whoever changes a rule there must change it here.
 
+pub mod evidence;
 pub mod segments;
+mod signer;
 pub mod voting;
 
 use std::{collections::BTreeMap, fmt::Debug, hash::Hash};

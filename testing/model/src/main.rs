@@ -3,7 +3,7 @@
 use std::{process::ExitCode, time::Instant};
 
 use clap::{Parser, Subcommand};
-use larkspur_model::{segments::Segments, voting::Voting};
+use larkspur_model::{evidence::Blame, segments::Segments, voting::Voting};
 
 /// Tries every run of a model within the given bounds.
 #[derive(Parser)]
@@ -19,6 +19,8 @@ struct Args {
 enum Model {
     /// The voting rules, with a Byzantine member and wiped disks.
     Voting(Voting),
+    /// The rules for early shares and evidence, with three Byzantine members.
+    Evidence(Blame),
     /// The segment rules, with forcing.
     Segments(Segments),
 }
@@ -27,6 +29,7 @@ fn main() -> ExitCode {
     let (Args { model, threads }, started) = (Args::parse(), Instant::now());
     let findings = match model {
         Model::Voting(voting) => voting.explore(threads),
+        Model::Evidence(blame) => blame.explore(threads),
         Model::Segments(segments) => segments.explore(threads),
     };
     println!("{} states in {:.1?}", findings.states, started.elapsed());

@@ -26,12 +26,20 @@ const FOR_RECOVERY: [Rule; 5] = [
 ];
 
 fn explore(views: u8, blocks: usize, wipes: u8, without: &[Rule]) -> Findings {
-    Voting { views, blocks, wipes, without: without.to_vec(), check_signer: false }.explore(4)
+    let without = without.to_vec();
+    Voting { views, blocks, wipes, early: false, without, check_signer: false }.explore(4)
 }
 
 #[test]
 fn the_real_signers_commits_never_conflict_with_a_byzantine_member_and_a_wiped_disk() {
-    let model = Voting { views: 3, blocks: 3, wipes: 1, without: Vec::new(), check_signer: true };
+    let model = Voting {
+        views: 3,
+        blocks: 3,
+        wipes: 1,
+        early: false,
+        without: Vec::new(),
+        check_signer: true,
+    };
     let findings = model.explore(4);
     assert!(findings.broken.is_empty() && findings.unreached.is_empty(), "{findings:#?}");
 }
@@ -62,7 +70,8 @@ fn the_real_signer_keeps_each_of_its_rules() {
     for rule in rules {
         let without = vec![rule];
         let findings =
-            Voting { views: 3, blocks: 3, wipes: 1, without, check_signer: true }.explore(1);
+            Voting { views: 3, blocks: 3, wipes: 1, early: false, without, check_signer: true }
+                .explore(1);
         assert!(findings.broken.contains_key("the real signer agrees"), "without {rule:?}");
     }
 }

@@ -56,6 +56,11 @@ impl Block {
         self.view() + self.link().views_ended
     }
 
+    /// Whether only a TC can have begun its view, so that it contains one (B7).
+    pub fn has_tc(self) -> bool {
+        self.view() > self.parent().view_after()
+    }
+
     pub fn height(self) -> Height {
         (u64::BITS - self.0.leading_zeros()).div_ceil(Self::LINK_BITS) as Height
     }

@@ -4,28 +4,17 @@
 //! production `Signer` must sign exactly when the model does, and end in the same safety state. So
 //! the runs explored are the real signer's runs, and what is proved of them is proved of it.
 
-use std::{
-    cell::RefCell,
-    collections::HashMap,
-    sync::{Arc, LazyLock},
-};
+use std::{cell::RefCell, collections::HashMap};
 
 use larkspur_chain::{self as chain, Ballot, ChainState};
-use larkspur_proof::{
-    Committee, Digest, Header, Height, MemberId, MemberSet, MultiSignature, Share, Signature,
-    fixtures::Fixture,
-};
-use larkspur_safety::{
-    Authenticator, Qc, Sign, Signer, Tc, Timeout, Unsynced, Verified, Verify, VotingMessage,
-    initial_safety_state,
-};
+use larkspur_proof::{Header, Height};
+use larkspur_safety::{Signer, Unsynced, VotingMessage};
 
 use super::{
-    block::{Block, Rank, View},
+    block::{Block, Rank},
     state::{Disk, MAX_VIEWS, SafetyState, Step},
 };
-
-static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| Fixture::new(4).committee);
+use crate::signer::{COMMITTEE, new_signer, qc, qc_at, rank, tc, view};
 
 /// A step that a member is offered, with all the proofs that it could be shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +46,21 @@ pub fn signer_agrees(offer: Offer, expected: Option<SafetyState>) -> bool {
     ASKED.with_borrow_mut(|asked| *asked.entry((offer, expected)).or_insert_with(ask))
 }
 
+/// Whether the real signer would sign the block's header early, if that were its tip.
+pub fn signer_shares_early(me: SafetyState, block: Block) -> bool {
+    thread_local!(static ASKED: RefCell<HashMap<(SafetyState, Block), bool>> = RefCell::default());
+    let ask = || {
+        let (mut signer, mut tip) = (signer_in(me)?, Header::genesis(&COMMITTEE));
+        for height in 1..=block.height() {
+            let chain::Rank { view, height } = rank(block.up_to(height).rank());
+            tip = Header { view, height, parent: tip.digest(), ..tip };
+            signer.extend(&tip, None).ok()?;
+        }
+        signer.early_share(&tip)
+    };
+    ASKED.with_borrow_mut(|asked| *asked.entry((me, block)).or_insert_with(|| ask().is_some()))
+}
+
 /// The real signer after the step, or `None` if it refuses, or sends something else.
 fn take(Offer { me, step, parent_has_qc, tcs }: Offer) -> Option<Signer> {
     let mut signer = signer_in(me)?;
@@ -76,6 +80,7 @@ fn take(Offer { me, step, parent_has_qc, tcs }: Offer) -> Option<Signer> {
             signer.record(&qc(ballot(block)));
             sent(signer.order_vote())? == VotingMessage::OrderVote(rank(block.rank()))
         }
+        Step::Record(block) => signer.record(&qc(ballot(block))),
         Step::TimeOut(given_up) => {
             let timeout = sent(signer.time_out(view(given_up), None))?;
             let named = (signer.timed_out(), rank(me.high));
@@ -84,7 +89,7 @@ fn take(Offer { me, step, parent_has_qc, tcs }: Offer) -> Option<Signer> {
         Step::Wipe => return Some(new_signer(false)),
         Step::Recover { nonce_block, qc: recorded } => {
             let height = Height(nonce_block.height().into());
-            signer.extend(&Header { height, ..Header::genesis(&COMMITTEE) }).ok()?;
+            signer.extend(&Header { height, ..Header::genesis(&COMMITTEE) }, None).ok()?;
             signer.record(&qc(ballot(recorded)));
             signer.recover(rank(nonce_block.rank()))
         }
@@ -106,16 +111,8 @@ fn signer_in(me: SafetyState) -> Option<Signer> {
     if me.timed_out >= me.voted.view() {
         time_out(&mut signer);
     }
-    let mut high = Ballot::GENESIS;
-    (high.view, high.block.height) = (rank(me.high).view, rank(me.high).height);
-    signer.record(&qc(high));
+    signer.record(&qc_at(me.high));
     Some(signer)
-}
-
-fn new_signer(has_disk: bool) -> Signer {
-    let on_disk = has_disk.then(initial_safety_state);
-    Signer::new(COMMITTEE.clone(), Box::new(NoKeys), on_disk, &mut authenticator())
-        .expect("the state is readable")
 }
 
 fn real(block: Block) -> chain::Block {
@@ -133,57 +130,4 @@ fn real(block: Block) -> chain::Block {
 
 fn ballot(block: Block) -> Ballot {
     if block == Block::GENESIS { Ballot::GENESIS } else { real(block).ballot() }
-}
-
-fn view(view: View) -> chain::View {
-    chain::View(view.into())
-}
-
-fn rank((in_view, height): Rank) -> chain::Rank {
-    chain::Rank { view: view(in_view), height: Height(height.into()) }
-}
-
-const QUORUM: MemberSet = MemberSet(0b111);
-const SIGNATURE: Signature = Signature([0; 64]);
-
-fn qc(ballot: Ballot) -> Verified<Qc> {
-    let qc = Qc { ballot, signers: QUORUM, signatures: vec![SIGNATURE; 3] };
-    authenticator().qc(Arc::new(qc)).expect("it has a quorum")
-}
-
-fn tc(given_up: View, high: Rank) -> Verified<Tc> {
-    let timeout = Timeout { view: view(given_up), high: rank(high), signature: SIGNATURE };
-    let tc = Tc { signers: QUORUM, timeouts: vec![timeout; 3] };
-    authenticator().tc(Arc::new(tc)).expect("it has a quorum")
-}
-
-fn authenticator() -> Authenticator {
-    Authenticator::new(COMMITTEE.clone(), Box::new(NoKeys))
-}
-
-/// The model decides which QCs and TCs exist, so signatures carry no information here.
-struct NoKeys;
-
-impl Sign for NoKeys {
-    fn sign(&self, _: &Digest) -> Signature {
-        SIGNATURE
-    }
-
-    fn share(&self, _: &Digest) -> Share {
-        unreachable!("the model has no headers")
-    }
-}
-
-impl Verify for NoKeys {
-    fn signatures(&mut self, _: &[(MemberId, Digest, Signature)]) -> bool {
-        true
-    }
-
-    fn sum(&mut self, _: &[Share]) -> Option<MultiSignature> {
-        None
-    }
-
-    fn signed(&mut self, _: MemberSet, _: &Digest, _: &MultiSignature) -> bool {
-        false
-    }
 }

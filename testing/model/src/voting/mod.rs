@@ -6,6 +6,8 @@
 //! could be shown its commit. A Byzantine member can act as an honest member too, so this covers a wipe with
 //! no Byzantine member, and a member that turns Byzantine member after another has recovered.
 //!
+//! With `--early` the members also send early shares, which `early.rs` describes.
+//!
 //! Rules that only make a member refuse more are not modelled: availability (V7), the contents of
 //! blocks (B2 to B5), joining (R5, R6), who may be skipped (T7) and all timers.
 //! Nor is an old disk (R2): a member whose disk
@@ -14,6 +16,7 @@
 
 mod block;
 mod conformance;
+mod early;
 mod rules;
 mod state;
 
@@ -42,6 +45,9 @@ pub struct Voting {
     /// How many times an honest member's disk is wiped.
     #[arg(long)]
     pub wipes: u8,
+    /// Members also send early shares.
+    #[arg(long)]
+    pub early: bool,
     /// The rules left out.
     #[arg(long, value_delimiter = ',')]
     pub without: Vec<Rule>,
@@ -84,6 +90,7 @@ impl Voting {
             Step::Vote(block) => me.voted = block,
             Step::OrderVote(qc) if self.keeps(Rule::RecordBeforeOrderVote) => me.high = qc.rank(),
             Step::OrderVote(_) => {}
+            Step::Record(qc) => me.high = qc.rank(),
             Step::TimeOut(view) => {
                 let covers_vote = self.keeps(Rule::TimeoutCoversVote);
                 me.timed_out = if covers_vote { view.max(me.voted.view()) } else { view };
@@ -131,6 +138,7 @@ impl Voting {
                     .all(|view| agrees(Step::TimeOut(view), self.may_sign(me)))
                 && nonce_block.iter().all(recovers)
                 && agrees(Step::Wipe, true)
+                && (!self.early || self.early_shares_match_signer(state, me))
         })
     }
 
@@ -181,6 +189,10 @@ impl Model for Voting {
             actions.extend(views.map(|view| (who, Step::TimeOut(view))));
             actions.extend(votes.map(|&block| (who, Step::Vote(block))));
             actions.extend(ordered.map(|&qc| (who, Step::OrderVote(qc))));
+            if !self.keeps(Rule::NoEarlyShareAfterTimeout) {
+                let late = qcs.iter().filter(|qc| qc.rank() > me.high && qc.view() <= me.timed_out);
+                actions.extend(late.map(|&qc| (who, Step::Record(qc))));
+            }
             let Disk::Lost(wipe) = me.disk else { continue };
             for nonce_block in self.nonce_blocks(state, &qcs, wipe) {
                 let adopted = qcs.iter().filter(|&&qc| self.may_recover(nonce_block, qc));
@@ -198,11 +210,14 @@ impl Model for Voting {
             Step::OrderVote(qc) => sent.order_vote(qc.rank()),
             Step::TimeOut(_) => sent.time_out(me.timed_out, me.high),
             Step::Wipe => next.wipes += 1,
-            Step::Recover { .. } => {}
+            Step::Record(_) | Step::Recover { .. } => {}
+        }
+        if self.early {
+            self.send_early_shares(&mut next);
         }
         // A message that adds nothing only binds its sender, so no attack needs it.
-        let is_idle =
-            *sent == state.members[who].sent && !matches!(step, Step::Wipe | Step::Recover { .. });
+        let is_idle = next.members[who].sent == state.members[who].sent
+            && !matches!(step, Step::Wipe | Step::Recover { .. });
         (!is_idle).then(|| self.with_quorums_shared(next))
     }
 
@@ -210,6 +225,9 @@ impl Model for Voting {
         let mut properties = vec![Property::always("commits lie on one chain", Self::agrees)];
         if self.check_signer {
             properties.push(Property::always("the real signer agrees", Self::matches_signer));
+        }
+        if self.early {
+            properties.extend(self.early_properties());
         }
         if self.without.is_empty() {
             properties.extend(self.situations());

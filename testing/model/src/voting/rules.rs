@@ -73,6 +73,18 @@ pub enum Rule {
     RecordNonceQc,
     /// Recovery nonce (R3): it then signs only in views after that block's.
     ResumeInLaterViews,
+    /// Tentative headers (C7): the block has a QC, or is an ancestor of one that has.
+    TentativeOnAQc,
+    /// Tentative headers (C7): a block that contains a TC must commit first.
+    NoTentativeTc,
+    /// Early shares (C8): the member has recorded a QC as high as the header.
+    RecordBeforeEarlyShare,
+    /// Early shares (C8): no early share in a view given up.
+    NoEarlyShareAfterTimeout,
+    /// Abandoning (C9): a member may abandon tentative headers, and so sign twice at one height.
+    Abandon,
+    /// Early certificates (C10): one takes 2f+1 early shares.
+    QuorumOfEarlyShares,
 }
 
 impl Voting {
@@ -81,12 +93,12 @@ impl Voting {
     }
 
     /// Whether `rule` is met, or is left out.
-    fn obeys(&self, rule: Rule, is_met: bool) -> bool {
+    pub(super) fn obeys(&self, rule: Rule, is_met: bool) -> bool {
         is_met || !self.keeps(rule)
     }
 
     /// How many honest members a quorum needs, as the Byzantine member adds whatever is wanted.
-    fn honest_quorum(&self, rule: Rule) -> usize {
+    pub(super) fn honest_quorum(&self, rule: Rule) -> usize {
         if self.keeps(rule) { 2 } else { 1 }
     }
 

@@ -25,6 +25,8 @@ pub enum Step {
     Vote(Block),
     /// Records a block's QC, and order-votes. Recording alone would only hinder an attack.
     OrderVote(Block),
+    /// Records a block's QC, in a view that it has given up. Only a planted bug makes use of that.
+    Record(Block),
     /// Gives up a view.
     TimeOut(View),
     /// Loses its disk.
@@ -53,6 +55,8 @@ pub struct SafetyState {
 pub struct Sent {
     /// Sorted.
     votes: Blocks,
+    /// The blocks whose headers it has signed early. Sorted.
+    early_shares: Blocks,
     /// For each view, the highest order vote.
     ordered: [Height; MAX_VIEWS],
     /// For each view, the oldest QC named by a timeout that covers it. No other helps an attack.
@@ -62,6 +66,10 @@ pub struct Sent {
 impl Sent {
     pub fn vote(&mut self, block: Block) {
         insert(&mut self.votes, block);
+    }
+
+    pub fn early_share(&mut self, block: Block) {
+        insert(&mut self.early_shares, block);
     }
 
     pub fn order_vote(&mut self, (view, height): Rank) {
@@ -107,6 +115,10 @@ impl State {
 
     pub(super) fn voters(&self, block: Block) -> usize {
         self.members.iter().filter(|member| member.sent.votes.contains(&block)).count()
+    }
+
+    pub(super) fn early_signers(&self, block: Block) -> usize {
+        self.members.iter().filter(|member| member.sent.early_shares.contains(&block)).count()
     }
 
     /// No rule reads a member's number, so states that differ only in the numbering are one.

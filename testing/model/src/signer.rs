@@ -1,0 +1,93 @@
+//! The production signer without real keys, and the proofs that the models show it.
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use larkspur_chain::{self as chain, Ballot};
+use larkspur_proof::{
+    Committee, Digest, Height, MemberId, MemberSet, MultiSignature, Share, Signature,
+    fixtures::Fixture,
+};
+use larkspur_safety::{
+    Authenticator, Qc, Sign, Signer, Tc, Timeout, Verified, Verify, initial_safety_state,
+};
+
+pub static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| Fixture::new(4).committee);
+
+pub fn new_signer(has_disk: bool) -> Signer {
+    signer_from(has_disk.then(initial_safety_state))
+}
+
+/// The signer after a crash.
+pub fn restarted(signer: &Signer) -> Signer {
+    signer_from(Some(signer.safety_state()))
+}
+
+fn signer_from(on_disk: Option<Bytes>) -> Signer {
+    Signer::new(COMMITTEE.clone(), Box::new(NoKeys), on_disk, &mut authenticator())
+        .expect("the state is readable")
+}
+
+pub fn view(view: u8) -> chain::View {
+    chain::View(view.into())
+}
+
+pub fn rank((in_view, height): (u8, u8)) -> chain::Rank {
+    chain::Rank { view: view(in_view), height: Height(height.into()) }
+}
+
+const QUORUM: MemberSet = MemberSet(0b111);
+const SIGNATURE: Signature = Signature([0; 64]);
+
+pub fn qc(ballot: Ballot) -> Verified<Qc> {
+    let qc = Qc { ballot, signers: QUORUM, signatures: vec![SIGNATURE; 3] };
+    authenticator().qc(Arc::new(qc)).expect("it has a quorum")
+}
+
+pub fn qc_at(at: (u8, u8)) -> Verified<Qc> {
+    let mut ballot = Ballot::GENESIS;
+    (ballot.view, ballot.block.height) = (rank(at).view, rank(at).height);
+    qc(ballot)
+}
+
+pub fn tc(given_up: u8, high: (u8, u8)) -> Verified<Tc> {
+    let timeout = Timeout { view: view(given_up), high: rank(high), signature: SIGNATURE };
+    let tc = Tc { signers: QUORUM, timeouts: vec![timeout; 3] };
+    authenticator().tc(Arc::new(tc)).expect("it has a quorum")
+}
+
+/// A share shows what it signs, so that the two kinds can be told apart.
+pub fn share(message: &Digest) -> Share {
+    Share(std::array::from_fn(|at| message.0.get(at).copied().unwrap_or(0)))
+}
+
+fn authenticator() -> Authenticator {
+    Authenticator::new(COMMITTEE.clone(), Box::new(NoKeys))
+}
+
+/// The model decides which QCs and TCs exist, so signatures carry no information here.
+struct NoKeys;
+
+impl Sign for NoKeys {
+    fn sign(&self, _: &Digest) -> Signature {
+        SIGNATURE
+    }
+
+    fn share(&self, message: &Digest) -> Share {
+        share(message)
+    }
+}
+
+impl Verify for NoKeys {
+    fn signatures(&mut self, _: &[(MemberId, Digest, Signature)]) -> bool {
+        true
+    }
+
+    fn sum(&mut self, _: &[Share]) -> Option<MultiSignature> {
+        None
+    }
+
+    fn signed(&mut self, _: MemberSet, _: &Digest, _: &MultiSignature) -> bool {
+        false
+    }
+}
