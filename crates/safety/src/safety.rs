@@ -101,7 +101,7 @@ impl Safety {
         } else if signer.tip_height() == Height(0) {
             // A damaged log (R9): the log has outlived the safety state, so the chain of headers
             // resumes from it.
-            signer.extend(log.last())?;
+            signer.extend(log.last(), None)?;
         }
         signer.set_floor(signer.floor().max(floor));
         Ok(Self {
@@ -442,7 +442,7 @@ impl Safety {
         let derived = self.log.derive(&[], node.contents(), state, good)?;
         self.log.append(&derived)?;
         let batch = derived.batch().clone();
-        self.signer.extend(&batch.header)?;
+        self.signer.extend(&batch.header, None)?;
         self.write_body(id);
         self.writes.hold(self.signer.shares([&batch.header].into_iter()));
         self.append(batch, derived.source().clone(), derived.checkpoint().clone()).map(Some)
@@ -504,7 +504,7 @@ impl Safety {
             return Ok((own, None));
         }
         let checkpoint = self.log.adopt(batch)?;
-        self.signer.extend(batch.header())?;
+        self.signer.extend(batch.header(), None)?;
         let appended = self.append(UncertifiedBatch::of(batch), Source::Inline, checkpoint)?;
         self.on_certified(batch);
         Ok((batch.clone(), Some(appended)))
