@@ -1,13 +1,15 @@
 //! A leader's proposal: references to bundles, never their contents.
 
-use larkspur_proof::{Domain, MemberId, MemberSet, RoundHeader, codec::Codec, codec_of_fields};
+use std::sync::Arc;
+
+use larkspur_proof::{Domain, MemberId, MemberSet, RoundHeader, Tc, codec::Codec, codec_of_fields};
 
 use crate::{
     Ballot, BlockId, BundleRef, Load, Rank, View,
     rules::{BLOCK_BUNDLES, BLOCK_RECOVERY_NONCES},
 };
 
-const DOMAIN: Domain = Domain::new("larkspur/block/v1");
+const DOMAIN: Domain = Domain::new("larkspur/block/v2");
 
 /// A fresh random number from a member that lost its disk. A block that has it was made since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,9 +40,20 @@ pub struct Block {
     pub bundles: Vec<BundleRef>,
     /// The nonces of members that are recovering from a lost disk (R3).
     pub recovery_nonces: Vec<RecoveryNonce>,
+    /// The TC by which it opens its view, unless its parent is in that view or hands over to it (B7).
+    pub tc: Option<Arc<Tc>>,
 }
 
-codec_of_fields!(Block { view, parent, views_ended, log_time_ms, round, bundles, recovery_nonces });
+codec_of_fields!(Block {
+    view,
+    parent,
+    views_ended,
+    log_time_ms,
+    round,
+    bundles,
+    recovery_nonces,
+    tc
+});
 
 impl Block {
     /// Hashes the block.
@@ -63,10 +76,11 @@ impl Block {
         self.bundles.iter().map(|bundle| bundle.load).sum()
     }
 
-    /// The size limit (B5).
+    /// The size limit (B5). A TC is bounded by its set of signers.
     pub fn is_within_limits(&self) -> bool {
         self.bundles.len() <= BLOCK_BUNDLES
             && self.recovery_nonces.len() <= BLOCK_RECOVERY_NONCES
+            && self.tc.as_ref().is_none_or(|tc| tc.timeouts.len() == tc.signers.len())
             && self.load().fits(Load::BLOCK_LIMIT)
     }
 

@@ -171,7 +171,7 @@ impl<'a> Derivation<'a> {
         }
 
         let checkpoint = Checkpoint {
-            tc: None,
+            tc: contents.block().tc.clone(),
             state,
             recovery_nonces: contents.block().recovery_nonces.clone(),
             history: self.before.chain.history().clone(),

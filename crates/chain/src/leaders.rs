@@ -71,6 +71,7 @@ mod tests {
                 round: None,
                 bundles: order.map(name).into(),
                 recovery_nonces: Vec::new(),
+                tc: None,
             };
             genesis.after(committee, &block).is_some()
         };

@@ -7,7 +7,7 @@
 //! | file | decides | rules |
 //! |---|---|---|
 //! | `rules.rs` | the protocol's version, and the constants that belong to it | |
-//! | `state.rs`, `contents.rs` | which blocks are valid | B1 to B6, L2 |
+//! | `state.rs`, `contents.rs` | which blocks are valid | B1 to B7, L2 |
 //! | `leaders.rs` | who leads a view, and the order of lanes in a block | E1, B2 |
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
 //! | `derive.rs` | what a block becomes | S1 to S4 |

@@ -1,6 +1,6 @@
 //! What a chain of blocks adds up to, and so which blocks may extend it.
 
-use larkspur_proof::{Committee, Digest, Height, Round, codec_of_fields};
+use larkspur_proof::{Committee, Digest, Height, Round, Tc, codec_of_fields};
 
 use crate::{
     Ballot, Block, Cursor, interleave,
@@ -54,7 +54,7 @@ impl ChainState {
         }
     }
 
-    /// The state after a child, or `None` if the child breaks a rule for blocks (B1 to B4, B6).
+    /// The state after a child, or `None` if the child breaks a rule for blocks (B1 to B4, B6, B7).
     pub fn after(&self, committee: &Committee, block: &Block) -> Option<Self> {
         let mut state =
             Self { ballot: block.ballot(), log_time_ms: block.log_time_ms, ..self.clone() };
@@ -65,6 +65,14 @@ impl ChainState {
             || usize::from(block.views_ended) > 1 + max_skipped_views(committee)
             || block.log_time_ms <= self.log_time_ms
         {
+            return None;
+        }
+
+        // Opening by a TC (B7): a block has a TC exactly if its view needs one, and the TC allows
+        // its parent. Voters verify the signatures (V3).
+        let needs_tc = block.view > self.ballot.view_after();
+        let fits = |tc: &Tc| tc.view().next() == block.view && tc.high() <= self.ballot.rank();
+        if !block.tc.as_ref().map_or(!needs_tc, |tc| needs_tc && fits(tc)) {
             return None;
         }
 

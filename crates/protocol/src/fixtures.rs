@@ -106,10 +106,10 @@ impl Member {
     pub fn votes_for_block(&mut self, views_ended: u8) -> bool {
         let Self { cx, safety, voter, fetcher, pacemaker, mempool, .. } = self;
         let (view, parent, unix_ms) = (View(1), Ballot::GENESIS.block, cx.clock.unix_ms);
-        let (round, bundles, recovery_nonces) = Default::default();
+        let (round, bundles, recovery_nonces, tc) = Default::default();
         let log_time_ms = unix_ms + 1;
         let block =
-            Block { view, parent, views_ended, log_time_ms, round, bundles, recovery_nonces };
+            Block { view, parent, views_ended, log_time_ms, round, bundles, recovery_nonces, tc };
         let id = block.id();
         voter.accept(cx, safety, fetcher, Arc::new(block));
         let Some(path) = fetcher.link(cx, safety, id) else { return false };

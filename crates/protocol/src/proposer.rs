@@ -168,6 +168,9 @@ impl Proposer {
         if !is_due {
             return None;
         }
+        // Opening by a TC (B7). The member has a QC as high as its TC names (T1), and extends that.
+        let needs_tc = parent.ballot.view_after() < view;
+        let tc = if needs_tc { Some(safety.progress().tc?) } else { None };
         let bundles = mempool.only_authentic(cx, safety.authenticator(), bundles);
         let nonces = std::mem::take(&mut self.recovery_nonces).into_iter();
         Some(Arc::new(Block {
@@ -180,6 +183,7 @@ impl Proposer {
             recovery_nonces: nonces
                 .map(|(member, nonce)| RecoveryNonce { member, nonce })
                 .collect(),
+            tc,
         }))
     }
 }

@@ -334,7 +334,7 @@ impl Replica {
         if from != leader(&self.cx.committee, block.view) {
             return Err(Misbehaviour::by(from, "a proposal out of turn"));
         }
-        let (is_early, tc) = (progress.view() < block.view, progress.tc.clone());
+        let is_early = progress.view() < block.view;
         let justifies_block = block.view >= self.voter.view()
             && block.parent.height >= self.safety.tree().height()
             && progress.qc.ballot.block == block.parent;
@@ -343,7 +343,6 @@ impl Replica {
         if !voter.has_room_for(safety, &block) {
             return Ok(());
         }
-        tc.map_or(Ok(()), |tc| safety.on_leaders_tc(from, tc))?;
         if block.is_within_limits() && is_early {
             voter.set_aside(from, block);
             voter.accept_early(cx, safety, fetcher);
@@ -362,11 +361,9 @@ impl Replica {
     ) -> Result<(), Misbehaviour> {
         let is_wanted = blocks.first().is_some_and(|block| self.fetcher.is_missing(block.id()));
         let justifies = blocks.iter().any(|block| block.parent == progress.qc.ballot.block);
-        let tc = progress.tc.clone();
         self.fetcher.on_blocks(self.safety.tree_mut(), blocks);
         if is_wanted {
             self.learn(from, progress, justifies)?;
-            tc.map_or(Ok(()), |tc| self.safety.on_leaders_tc(from, tc))?;
         }
         Ok(())
     }

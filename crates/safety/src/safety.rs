@@ -238,15 +238,20 @@ impl Safety {
     /// Votes for a block of the current view if the voting rules (V1 to V3, V7) allow, and says
     /// whether it did. The block and all that it names are written in the same sync as the vote.
     pub fn vote(&mut self, id: BlockId, unix_ms: u64) -> bool {
-        let Some(block) = self.tree.get(&id).map(|node| node.block()) else { return false };
-        let qc = self.views.qc_for(block.parent);
+        let Some(node) = self.tree.get(&id) else { return false };
+        let (block, qc) = (node.block(), self.views.qc_for(node.block().parent));
         if !self.has_joined
             || block.view != self.views.current()
             || !self.tree.is_votable(id, qc.is_some(), unix_ms)
         {
             return false;
         }
-        let Some(vote) = self.signer.vote(block, qc, self.views.tc()) else { return false };
+        // The lock (V3) goes by the block's own TC, as that is the one that its batch will show (C9).
+        let tc = node.verified_tc(&mut self.authenticator);
+        if tc.is_none() && block.tc.is_some() {
+            return false;
+        }
+        let Some(vote) = self.signer.vote(block, qc, tc) else { return false };
         self.write_body(id);
         self.writes.hold([vote]);
         true
@@ -293,16 +298,6 @@ impl Safety {
         }
         let tc = self.authenticator.tc(tc).ok_or(Misbehaviour::by(from, "a bad TC"))?;
         Ok(self.add_tc(tc))
-    }
-
-    /// Lets a proposal be judged by the TC that it carries (V3). This member's own TC for the same
-    /// view may name a QC that Byzantine members showed to it and hid from the leader.
-    pub fn on_leaders_tc(&mut self, from: MemberId, tc: Arc<Tc>) -> Result<(), Misbehaviour> {
-        if self.views.would_loosen_lock(&tc) {
-            let tc = self.authenticator.tc(tc).ok_or(Misbehaviour::by(from, "a bad TC"))?;
-            self.views.add_tc(tc);
-        }
-        Ok(())
     }
 
     /// Whether [`Self::on_timeout`] would verify this timeout.

@@ -209,7 +209,7 @@ impl Signer {
     }
 
     /// The lock (V3): the first vote in a view may extend a QC from an earlier view only if that QC
-    /// hands over to this view, or is as high as any named by a TC for the view before.
+    /// hands over to this view, or is as high as any named by the block's TC for the view before.
     fn may_open(&self, view: View, parent: &Ballot, tc: Option<&Verified<Tc>>) -> bool {
         let handed_over = parent.view_after() == view;
         let taken_over =

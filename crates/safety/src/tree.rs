@@ -1,6 +1,6 @@
 //! The tree of blocks that grows from the last one sequenced, and which of them may get a vote (V7).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
 use larkspur_chain::{
     Block, BlockId, Body, Bundle, BundleRef, ChainState, Contents, Halt, View,
@@ -8,7 +8,7 @@ use larkspur_chain::{
 };
 use larkspur_proof::{Committee, Digest, Height, Inbox, MemberSet};
 
-use crate::Authenticator;
+use crate::{Authenticator, Tc, Verified};
 
 /// Why a block cannot be linked to the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub struct Node {
     unverified: Vec<Arc<Bundle>>,
     /// One of those signatures was bad.
     is_forged: bool,
+    /// The block's TC, if it has one that verifies. It is verified once at most.
+    tc: OnceCell<Option<Verified<Tc>>>,
     /// Its body is on disk, or on the way there. Others may rely on that, so it is kept.
     is_written: bool,
     /// The lanes in which this member found every client's signature valid.
@@ -42,13 +44,14 @@ pub struct Node {
 impl Node {
     fn new(contents: Contents, is_written: bool) -> Self {
         let (state, unverified, is_forged, good_lanes, bad_lanes) = Default::default();
-        let state_before = None;
+        let (state_before, tc) = Default::default();
         Self {
             contents,
             state,
             state_before,
             unverified,
             is_forged,
+            tc,
             is_written,
             good_lanes,
             bad_lanes,
@@ -73,6 +76,11 @@ impl Node {
     /// The lanes in which this member found every client's signature valid.
     pub fn good_lanes(&self) -> MemberSet {
         self.good_lanes
+    }
+
+    /// The block's TC, unless it has none or a quorum did not sign it.
+    pub(crate) fn verified_tc(&self, authenticator: &mut Authenticator) -> Option<&Verified<Tc>> {
+        self.tc.get_or_init(|| authenticator.tc(self.block().tc.clone()?)).as_ref()
     }
 
     /// Verifies the relayed bundles' signatures, and returns those bundles if all are good.
@@ -175,7 +183,7 @@ impl BlockTree {
         is_new
     }
 
-    /// The blocks from the root's child up to `tip`, each validated against its parent (B1 to B4).
+    /// The blocks from the root's child up to `tip`, each validated against its parent (B1 to B4, B6, B7).
     pub fn link(&mut self, tip: BlockId) -> Result<Vec<BlockId>, Gap> {
         let (mut path, mut at) = (Vec::new(), tip);
         while at.height > self.height() {

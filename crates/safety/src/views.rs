@@ -88,13 +88,6 @@ impl Views {
         self.tc = Some(tc);
     }
 
-    /// Whether `tc` opens the current view, and asks less of its first block than the TC held.
-    /// The lock (V3) accepts any TC for the view before, and they may name different QCs.
-    pub fn would_loosen_lock(&self, tc: &Tc) -> bool {
-        let is_stricter = |held: &Verified<Tc>| held.view() < tc.view() || held.high() > tc.high();
-        tc.view().next() == self.current && self.tc.as_ref().is_none_or(is_stricter)
-    }
-
     pub fn forget_qcs_below(&mut self, height: Height) {
         self.qcs.retain(|rank, _| rank.height >= height);
     }

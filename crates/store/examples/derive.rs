@@ -77,6 +77,7 @@ fn next_block(committee: &Committee, parent: &ChainState, transactions: usize) -
         round: None,
         bundles: bundles.iter().map(|bundle| *bundle.name()).collect(),
         recovery_nonces: Vec::new(),
+        tc: None,
     };
     let mut contents = Contents::new(Arc::new(block)).expect("it is within the limits");
     bundles.iter().enumerate().for_each(|(place, bundle)| _ = contents.fill(place, bundle));

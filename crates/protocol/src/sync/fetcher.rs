@@ -24,7 +24,7 @@ const FIRST_REQUEST_MS: u64 = 50;
 /// How long the peers that were asked have, before more are.
 const NEXT_REQUEST_MS: u64 = 200;
 /// The most blocks in one answer.
-const ANSWER_BLOCKS: usize = 32;
+const ANSWER_BLOCKS: usize = 28;
 
 /// The requests so far for one missing block or round.
 #[derive(Clone, Copy, Debug)]

@@ -6,8 +6,8 @@ use std::{convert::Infallible, sync::Arc};
 use larkspur_chain::{Ballot, BlockId, Cursor, Halt, Rank, View};
 use larkspur_proof::{Height, MemberId, MemberSet, Share, Signature};
 use larkspur_safety::{
-    Advance, Authenticator, Check, PendingSync, Safety, SafetySetup, Signer, SyncKind, Synced,
-    Timeout, Vote, VotingMessage, initial_safety_state,
+    Authenticator, Check, PendingSync, Safety, SafetySetup, Signer, SyncKind, Synced, Timeout,
+    Vote, VotingMessage, initial_safety_state,
 };
 use parking_lot::Mutex;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
@@ -277,16 +277,9 @@ impl Caller {
     }
 
     fn show_tc(&mut self, choices: &mut Choices) -> Option<()> {
-        let (is_leaders, view) = (choices.one_in(3), self.safety.view().0);
-        let view = View(choices.near(view.saturating_sub(is_leaders.into())));
+        let view = View(choices.near(self.safety.view().0));
         let tc = peers::tc(view, self.named_rank(choices), signers(choices));
-        if tc.signers.len() >= committee().quorum() {
-            self.peers.tcs.push(tc.clone());
-        }
-        match is_leaders {
-            true => _ = self.safety.on_leaders_tc(choices.member(), tc),
-            false => _ = self.safety.on_tc(choices.member(), tc),
-        }
+        _ = self.safety.on_tc(choices.member(), tc);
         Some(())
     }
 
@@ -295,9 +288,7 @@ impl Caller {
             let (view, high) = (View(choices.near(self.safety.view().0)), self.named_rank(choices));
             let timeout = Timeout { view, high, signature: SIGNED };
             self.safety.is_new_timeout(from, &timeout);
-            if self.safety.on_timeout(from, timeout) == Ok(Advance::Tc) {
-                self.peers.tcs.extend(self.safety.progress().tc);
-            }
+            _ = self.safety.on_timeout(from, timeout);
         }
         Some(())
     }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larkspur_chain::{Ballot, BlockId, Checkpoint, Rank, View};
+use larkspur_chain::{Ballot, Block, Checkpoint, Rank, View};
 use larkspur_proof::{Digest, Height};
-use larkspur_safety::{Signer, Timeout, VotingMessage};
+use larkspur_safety::{Signer, Tc, Timeout, VotingMessage};
 
 use super::{disk::Disk, peers::Peers};
+use crate::sample::committee;
 
 /// What the member has released. It is rolled back or lost together with the safety state, as the
 /// rules cannot bind a member to what it forgot if a quorum is Byzantine.
@@ -115,15 +116,16 @@ impl Oracle {
         let is_ended = view.0 - last.view.0 < last.views_ended.into();
         assert!(!is_ended, "V1: a vote in a view that the last vote ended");
 
-        let parent: BlockId = peers.block(ballot.block).expect("it was proposed").block.parent;
+        let Block { parent, tc, .. } = &*peers.block(ballot.block).expect("it was proposed").block;
+        let (parent, is_signed) = (*parent, |tc: &Tc| tc.signers.len() >= committee().quorum());
+        assert!(tc.as_deref().is_none_or(is_signed), "V3: a vote for a block with a false TC");
         let mut qcs = peers.qcs().filter(|qc| qc.block == parent);
         if last.view == view {
             let is_chained = last.block == parent || qcs.any(|qc| qc.view == view);
             return assert!(is_chained, "V2: a vote leaves the view's chain");
         }
-        let by_tc = |qc: &Ballot| {
-            peers.tcs.iter().any(|tc| tc.view().next() == view && qc.rank() >= tc.high())
-        };
+        let by_tc =
+            |qc: &Ballot| tc.iter().any(|tc| tc.view().next() == view && qc.rank() >= tc.high());
         let opens = |qc: &Ballot| qc.view_after() == view || by_tc(qc);
         let may_open = qcs.any(|qc| qc.view == view || (qc.view < view && opens(&qc)));
         assert!(may_open, "V3: a first vote breaks the lock");

@@ -36,9 +36,8 @@ pub struct Peers {
     pub proposals: Vec<Arc<Proposal>>,
     /// The recovery nonces that the member has asked for, in any of its lives.
     pub nonces: Vec<u128>,
-    /// The votes and TCs that the member has been shown with good signatures.
+    /// The votes that the member has been shown with good signatures.
     votes: Vec<(Ballot, MemberSet)>,
-    pub tcs: Vec<Arc<Tc>>,
 }
 
 impl Peers {
@@ -74,6 +73,8 @@ impl Peers {
         let inbox = choices.one_in(4).then(|| inbox(&state, log_time_ms, choices));
         let names = Vec::from_iter(bundles.iter().map(|bundle| *bundle.name()));
         let nonce = choices.recent(&self.nonces).map(|nonce| RecoveryNonce { member: ME, nonce });
+        let needs_tc = state.ballot.view_after() < view;
+        let tc = (needs_tc != choices.one_in(32)).then(|| self.tc_for(view, &state, choices));
         let block = Arc::new(Block {
             view,
             parent,
@@ -82,6 +83,7 @@ impl Peers {
             round: inbox.as_ref().map(|inbox| inbox.round.header.clone()),
             bundles: interleave(committee(), parent.height.next(), &names),
             recovery_nonces: nonce.into_iter().collect(),
+            tc,
         });
         let state = state.after(committee(), &block).map(Arc::new);
         let mut proposal = Proposal { block, bundles, inbox, state, log: Vec::new() };
@@ -89,6 +91,14 @@ impl Peers {
         proposal.log = proposal.extend(log, choices).unwrap_or_default();
         self.proposals.push(Arc::new(proposal));
         self.proposals.last().expect("it was just added").clone()
+    }
+
+    /// A TC for a child of `parent` to open `view` with, which is usually good.
+    fn tc_for(&self, view: View, parent: &ChainState, choices: &mut Choices) -> Arc<Tc> {
+        let other = choices.one_in(4).then(|| choices.recent(&self.proposals)).flatten();
+        let high = other.map_or(parent.ballot.rank(), |it| it.block.rank());
+        let signers = if choices.one_in(8) { MemberSet(0b0110) } else { OTHERS };
+        tc(View(choices.near(view.0.saturating_sub(1))), high, signers)
     }
 
     /// A certified batch of that height, from any branch.

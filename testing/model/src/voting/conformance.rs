@@ -125,6 +125,7 @@ fn real(block: Block) -> chain::Block {
         round: None,
         bundles: Vec::new(),
         recovery_nonces: Vec::new(),
+        tc: None,
     }
 }
 

@@ -34,13 +34,14 @@ pub struct FrameLanes {
     attacked: View,
 }
 
-/// An empty block on `parent`. Blocks with different `delay_ms` are rivals.
-fn child_of(parent: &Block, view: View, delay_ms: u64) -> Arc<Block> {
+/// An empty block on `parent`, in the view that `last` opens. Blocks with different `delay_ms` are
+/// rivals.
+fn child_of(parent: &Block, last: &Block, delay_ms: u64) -> Arc<Block> {
     Arc::new(Block {
-        view,
         parent: parent.id(),
         log_time_ms: parent.log_time_ms + delay_ms,
-        ..emptied(parent)
+        tc: last.tc.clone().filter(|_| parent.view < last.view),
+        ..emptied(last)
     })
 }
 
@@ -73,9 +74,10 @@ fn script(
     let mut bundles = forged_bundles(context);
     let names = Vec::from_iter(bundles.iter().map(|bundle| *bundle.name()));
     let names = interleave(&context.committee, last.id().height, &names);
-    let bait = Arc::new(Block { view: opening.qc.view_after(), bundles: names, ..emptied(&last) });
-    let (bait_id, carrier) = (bait.id(), child_of(&bait, last.view, 2));
-    let propose_on = |parent| Message::Proposal(child_of(parent, last.view, 1), opening.clone());
+    let view = opening.qc.view_after();
+    let bait = Arc::new(Block { view, bundles: names, tc: None, ..emptied(&last) });
+    let (bait_id, carrier) = (bait.id(), child_of(&bait, &last, 2));
+    let propose_on = |parent| Message::Proposal(child_of(parent, &last, 1), opening.clone());
     let serve = |bundle| Message::FetchedBundle(bait_id, bundle);
     let small = bundles.pop().expect("there is one for the attacker's lane");
     let end_view = report_of(Progress { qc, tc: None });

@@ -79,6 +79,7 @@ impl StaleQc {
             views_ended: 0,
             round: None,
             bundles: Vec::new(),
+            tc: tc.clone().filter(|_| qc.view_after() < block.view),
             ..block.clone()
         };
         Some(Message::Proposal(Arc::new(false_block), Progress { qc, tc }))
