@@ -77,11 +77,11 @@ fn another_committee_is_refused_and_nothing_is_touched() {
 fn another_version_is_refused_and_nothing_is_touched() {
     let disk = Disk::with(&CHAIN[..5]);
     edit(&disk.path().join("manifest"), |bytes| {
-        *bytes = b"LKST\x05 and whatever version 5 keeps here".to_vec();
+        *bytes = b"LKST\x06 and whatever version 6 keeps here".to_vec();
         bytes.extend(crc32fast::hash(bytes).to_be_bytes());
     });
     let before = disk.contents();
-    assert!(matches!(disk.try_open(), Err(OpenError::Version { found: 5, expected: 4 })));
+    assert!(matches!(disk.try_open(), Err(OpenError::Version { found: 6, expected: 5 })));
     assert!(disk.contents() == before);
 }
 
