@@ -68,6 +68,7 @@ simulate:
     cargo build --locked --release --package larkspur-sim
     nice target/release/larkspur-sim campaign --seeds 5500
     nice target/release/larkspur-sim campaign --from 2000000000 --seeds 1000
+    nice target/release/larkspur-sim campaign --from 3000000000 --seeds 1000
     nice target/release/larkspur-sim search --runs 1000
     nice testing/sim/plant-bugs
     nice testing/fuzz/plant-bugs

@@ -1,5 +1,5 @@
 use std::{
-future::ready,
+    future::ready,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -55,7 +55,8 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
     };
     if evidence.lacks_opening().is_some() && !args.offline {
-        output.progress("asking for the batch in which the rival chain left the early header's view");
+        output
+            .progress("asking for the batch in which the rival chain left the early header's view");
         evidence = with_culprits(evidence, &committee).await?;
     }
     let verdict = evidence.verify(&committee)?;

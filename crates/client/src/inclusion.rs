@@ -7,15 +7,16 @@ use larkspur_api::{
     Code,
     v1::{self, lookup_request::By, standing::Proof},
 };
-use larkspur_proof::{CertificateKind, 
-    Claim, ClaimedEntry, Committee, Evidence, ForcedProof, ForcedReceipt, Header, Position,
-    Preconfirmation, SettlementProof, TxId, codec::Codec,
+use larkspur_proof::{
+    CertificateKind, Claim, ClaimedEntry, Committee, Evidence, ForcedProof, ForcedReceipt, Header,
+    Position, Preconfirmation, SettlementProof, TxId, codec::Codec,
 };
 
 use crate::{
     Client, Contradiction, Error,
     error::answer,
-    ledger::{LEDGER_TIMEOUT, POLL_EVERY, SettledLog, poll}, name_culprits,
+    ledger::{LEDGER_TIMEOUT, POLL_EVERY, SettledLog, poll},
+    name_culprits,
     network::now_ms,
 };
 
@@ -285,7 +286,9 @@ impl Client {
 /// Decodes a pre-confirmation that a server took from its log, which has only final certificates.
 pub(crate) fn from_log(bytes: Bytes) -> Result<Preconfirmation, larkspur_proof::Error> {
     let claimed = Preconfirmation::from_bytes(bytes)?;
-    (claimed.kind() == CertificateKind::Final).then_some(claimed).ok_or(larkspur_proof::Error::NotFinal)
+    (claimed.kind() == CertificateKind::Final)
+        .then_some(claimed)
+        .ok_or(larkspur_proof::Error::NotFinal)
 }
 
 fn settled(inclusion: Inclusion) -> Option<SettlementProof> {

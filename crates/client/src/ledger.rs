@@ -4,13 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, stream};
 use larkspur_api::v1::{self, follow_request, follow_response, force_response};
-use larkspur_proof::{Batch, 
-    CertifiedHeader, FinalRound, ForcedReceipt, Height, Inbox, Position, Round, SettlementProof,
-    Transaction, codec::Codec,
+use larkspur_proof::{
+    Batch, CertifiedHeader, FinalRound, ForcedReceipt, Height, Inbox, Position, Round,
+    SettlementProof, Transaction, codec::Codec,
 };
 use tonic::Streaming;
 
-use crate::{ChainSource, Client, Error, certificates::off_thread, error::answer, members::verified_round};
+use crate::{
+    ChainSource, Client, Error, certificates::off_thread, error::answer, members::verified_round,
+};
 
 pub(crate) const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval between polls of the ledger.

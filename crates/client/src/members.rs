@@ -14,7 +14,9 @@ use larkspur_proof::{
 };
 use tokio::time::{Instant, timeout};
 
-use crate::{Client, Error, Key, error::answer, feed::NewestSeen, inclusion::from_log, network::now_ms};
+use crate::{
+    Client, Error, Key, error::answer, feed::NewestSeen, inclusion::from_log, network::now_ms,
+};
 
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use larkspur_chain::{Discontinuity, IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_client::{Contradiction, Start, Update};
-use larkspur_proof::{Evidence, Batch, CertifiedHeader, Claim, Height, TxId, codec::Codec};
+use larkspur_proof::{Batch, CertifiedHeader, Claim, Evidence, Height, TxId, codec::Codec};
 use larkspur_store::{Ids, Writer};
 use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
 

@@ -84,7 +84,11 @@ impl Source {
     }
 }
 
-fn check(certified: &CertifiedHeader, height: Height, committee: &Committee) -> Result<(), Refusal> {
+fn check(
+    certified: &CertifiedHeader,
+    height: Height,
+    committee: &Committee,
+) -> Result<(), Refusal> {
     if certified.header.height != height {
         return Err(Refusal::new(Code::BadData, "the source sent another height"));
     }

@@ -46,6 +46,8 @@ pub struct Log {
     reader: Reader,
     ids: Ids,
     newest: watch::Sender<Option<Arc<CertifiedHeader>>>,
+    /// The highest batch for which this server has given out an early certificate.
+    expected: Mutex<Height>,
     recent: Mutex<Recent>,
     /// Resubmissions come in runs, and decoding a batch means hashing all of it.
     last_decoded: Mutex<Option<Batch>>,
@@ -67,6 +69,7 @@ impl Log {
             reader,
             ids,
             newest: watch::Sender::new(newest),
+            expected: Mutex::default(),
             recent: Mutex::default(),
             last_decoded: Mutex::default(),
         })
@@ -83,6 +86,23 @@ impl Log {
         recent.batches.push_back(cached);
         drop(recent);
         self.newest.send_replace(Some(certified));
+    }
+
+    /// Notes that this server is about to give out an early certificate for a batch of this height.
+    pub fn expect(&self, height: Height) {
+        let mut expected = self.expected.lock();
+        *expected = height.max(*expected);
+    }
+
+    /// The highest such batch. It may not be published yet.
+    pub(crate) fn expected(&self) -> Height {
+        *self.expected.lock()
+    }
+
+    /// Waits until the batch of this height is published.
+    pub(crate) async fn reach(&self, height: Height) {
+        let is_reached = |newest: &CertifiedHeader| newest.header.height >= height;
+        _ = self.watch().wait_for(|newest| newest.as_deref().is_some_and(is_reached)).await;
     }
 
     /// Evicts old batches from memory, except those above `matched` and those that the store lacks.

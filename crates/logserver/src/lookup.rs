@@ -30,12 +30,24 @@ pub(crate) async fn lookup(
     host.check_serving()?;
     // Noted first, so that absence is never judged from a log that was still catching up.
     let (behind, head) = (host.behind(), host.log().head());
-    let find = move |log: &Log| match key {
-        Key::Id(id) => by_id(log, head, &id),
-        Key::Position(position) => by_position(log, position),
+    let expected = host.log().expected();
+    let deadline = Instant::now() + DISK_TIMEOUT;
+    let find = async |head| {
+        let find = move |log: &Log| match key {
+            Key::Id(id) => by_id(log, head, &id),
+            Key::Position(position) => by_position(log, position),
+        };
+        timeout_at(deadline, host.log().read(connection, find))
+            .await
+            .map_err(|_| Code::Overloaded)?
     };
-    let found = timeout_at(Instant::now() + DISK_TIMEOUT, host.log().read(connection, find)).await;
-    found.map_err(|_| Code::Overloaded)??.ok_or_else(|| match (behind, key) {
+    let mut found = find(head).await?;
+    // A member never denies what it has confirmed early. That batch is usually final within 50 ms.
+    if found.is_none() && behind.is_none() && head.height < expected {
+        timeout_at(deadline, host.log().reach(expected)).await.map_err(|_| Code::Stalled)?;
+        found = find(host.log().head()).await?;
+    }
+    found.ok_or_else(|| match (behind, key) {
         (Some(code), _) => code.into(),
         (None, Key::Id(id)) if id.expiry_ms() < forgotten_before_ms(host) => Refusal::new(
             Code::Pruned,

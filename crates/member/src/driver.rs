@@ -196,6 +196,10 @@ impl<E: Engine> Driver<E> {
             Action::Serve { to, from, count } => self.background.serve(to, from, count),
             Action::ReadLedger { from, count } => self.background.read_ledger(from, count),
             Action::Publish(batch) => self.gateway.publish(batch),
+            Action::PublishEarly(batch) => {
+                self.metrics.early_certificates.inc();
+                self.gateway.publish_early(batch);
+            }
             Action::Refuse(reason, ids) => self.gateway.dropped(ids, code(reason)),
             Action::Blame(peer, what) => {
                 self.metrics.peer_violations.inc();

@@ -19,6 +19,7 @@ pub struct Metrics {
     peer_writes: Counter,
     peer_sent_bytes: Counter,
     pub failed_views: Counter,
+    pub early_certificates: Counter,
     pub peer_violations: Counter,
     pub peer_throttles: Counter,
     pub peer_received_bytes: Counter,
@@ -51,6 +52,10 @@ impl Metrics {
                 "Bytes sent to other members, before encryption",
             ),
             failed_views: counter("failed_views", "Views that ended by timeouts"),
+            early_certificates: counter(
+                "early_certificates",
+                "Early certificates made for clients",
+            ),
             peer_violations: counter(
                 "peer_violations",
                 "Messages from peers that no honest member sends",

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use larkspur_proof::{Batch, Digest, Height, MemberId, Transaction, TxId};
+use larkspur_proof::{CertificateKind, Digest, Entries, Height, MemberId, Transaction, TxId};
 use larkspur_protocol::{Action, Block, Bundle, Event, Message, Status};
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -41,14 +41,33 @@ enum Mark {
     Committed,
     Derived,
     Certified,
+    DerivedAhead,
+    CertifiedEarly,
+}
+
+const MARKS: usize = Mark::CertifiedEarly as usize + 1;
+
+/// Where each stage but the last ends, for an answer with this kind of certificate. An early one
+/// does not wait for the commit, so that stage takes no time.
+fn ends(kind: CertificateKind) -> [Mark; STAGES.len() - 1] {
+    use Mark::*;
+    match kind {
+        CertificateKind::Early => {
+            [Submitted, Bundled, Proposed, HasQc, HasQc, DerivedAhead, CertifiedEarly]
+        }
+        CertificateKind::Final => {
+            [Submitted, Bundled, Proposed, HasQc, Committed, Derived, Certified]
+        }
+    }
 }
 
 /// The marks that a block reaches by its height.
-const BY_HEIGHT: [Mark; 4] = [Mark::HasQc, Mark::Committed, Mark::Derived, Mark::Certified];
+const BY_HEIGHT: [Mark; 5] =
+    [Mark::HasQc, Mark::Committed, Mark::Derived, Mark::Certified, Mark::DerivedAhead];
 
 #[derive(Default)]
 struct Trace {
-    marks: [Option<Instant>; STAGES.len() - 1],
+    marks: [Option<Instant>; MARKS],
     bundle: Option<Digest>,
     /// Of the latest proposal that names its bundle.
     height: Option<Height>,
@@ -111,26 +130,30 @@ impl Stages {
             match action {
                 Action::Send(_, Message::Bundle(bundle)) => state.bundled(bundle, now),
                 Action::Send(_, Message::Proposal(block, ..)) => state.proposed(me, block, now),
+                Action::PublishEarly(batch) => {
+                    state.certified_early(batch.certified.header.height, now)
+                }
                 _ => {}
             }
         }
-        state.reached([status.qc_height, status.committed, status.derived, status.certified], now);
+        let Status { qc_height, committed, derived, certified, derived_ahead, .. } = *status;
+        state.reached([qc_height, committed, derived, certified, derived_ahead], now);
     }
 
-    /// For entries of `batch` whose answers have been queued, each with when it had arrived.
+    /// For those of a batch's entries whose answers have been queued, each with when it had arrived.
     pub(crate) fn note_answers(
         &self,
-        batch: &Batch,
+        kind: CertificateKind,
+        entries: &Entries,
         answered: impl Iterator<Item = (u32, Instant)>,
     ) {
-        let (transactions, now) = (batch.entries.transactions(), Instant::now());
+        let (transactions, now) = (entries.transactions(), Instant::now());
         let answered =
             answered.map(|(entry, arrived)| (transactions[entry as usize].id(), arrived));
         for (id, arrived) in answered.filter(|(id, _)| is_sampled(id)) {
             let trace = self.state.lock().traces.remove(id);
-            for (histogram, took) in
-                self.seconds.iter().zip(trace.into_iter().flat_map(|it| it.durations(arrived, now)))
-            {
+            let durations = trace.into_iter().flat_map(|it| it.durations(kind, (arrived, now)));
+            for (histogram, took) in self.seconds.iter().zip(durations) {
                 histogram.observe(took.as_secs_f64());
             }
         }
@@ -169,6 +192,11 @@ impl State {
         }
     }
 
+    fn certified_early(&mut self, height: Height, now: Instant) {
+        let traces = self.traces.values_mut().filter(|trace| trace.height == Some(height));
+        traces.for_each(|trace| trace.mark(Mark::CertifiedEarly, now));
+    }
+
     fn reached(&mut self, heights: [Height; BY_HEIGHT.len()], now: Instant) {
         if std::mem::replace(&mut self.heights, heights) == heights {
             return;
@@ -191,8 +219,13 @@ impl Trace {
 
     /// One for each stage, which add up to the whole. There are none if a mark was missed, as when
     /// the transaction got its position through another member's lane.
-    fn durations(self, arrived: Instant, answered: Instant) -> Vec<Duration> {
-        let ends: Option<Vec<_>> = self.marks.into_iter().chain([Some(answered)]).collect();
+    fn durations(
+        self,
+        kind: CertificateKind,
+        (arrived, answered): (Instant, Instant),
+    ) -> Vec<Duration> {
+        let marks = ends(kind).map(|mark| self.marks[mark as usize]);
+        let ends: Option<Vec<_>> = marks.into_iter().chain([Some(answered)]).collect();
         let mut begun = arrived;
         let took = |end: Instant| {
             let took = end.saturating_duration_since(begun);

@@ -14,9 +14,9 @@ use std::{fmt, iter, sync::Arc};
 use bytes::Bytes;
 
 use crate::{
-Batch, CertificateKind, Tc, View, codec::Codec,
-    CertifiedHeader, Committee, ConfirmedHeader, Error, Header, Height, MemberSet, Position,
-    Preconfirmation, TxId, codec::file_of_fields, codec_of_fields, merkle::Path,
+    Batch, CertificateKind, CertifiedHeader, Committee, ConfirmedHeader, Error, Header, Height,
+    MemberSet, Position, Preconfirmation, Tc, TxId, View, codec::Codec, codec::file_of_fields,
+    codec_of_fields, merkle::Path,
 };
 
 /// What one certificate says: a header, and perhaps one entry of its batch.
@@ -262,7 +262,11 @@ impl Evidence {
             (true, None) => MemberSet::default(),
             (true, Some(opening)) => {
                 let (early, rival) = self.early_and_rival();
-                opening.check(committee, early.certified.header().view, rival.certified.header())?;
+                opening.check(
+                    committee,
+                    early.certified.header().view,
+                    rival.certified.header(),
+                )?;
                 opening.culprits(committee, early, rival)
             }
         };

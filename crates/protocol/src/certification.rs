@@ -44,6 +44,16 @@ impl Certification {
         }
     }
 
+    /// Signs early all that may be (C8), and publishes every early certificate that has formed.
+    pub fn certify_early(cx: &mut Context, safety: &mut Safety) -> Result<(), Halt> {
+        safety.sign_early()?;
+        while let Some(batch) = safety.certify_early() {
+            cx.outbox.publish_early(batch);
+        }
+        cx.blame(safety.take_bad_signers());
+        Ok(())
+    }
+
     /// Lets clients be told of the next certified batch.
     pub fn publish(&mut self, cx: &mut Context, batch: Batch) {
         (self.advanced_ms, self.waiting_since_ms) = (cx.clock.now_ms, None);

@@ -2,7 +2,7 @@
 
 use larkspur_chain::{Exclusion, Load, View};
 use larkspur_proof::{Batch, Height, Inbox, MemberId, MemberSet, Round, Transaction, TxId};
-use larkspur_safety::{Check, Checked, PendingSync, Synced};
+use larkspur_safety::{Check, Checked, EarlyBatch, PendingSync, Synced};
 
 use crate::Message;
 
@@ -62,6 +62,9 @@ pub enum Action {
     },
     /// The next batch is certified, and clients may be told.
     Publish(Batch),
+    /// A batch has an early certificate, and the clients that asked for one may be told. It is
+    /// published again later, with its final certificate. Many batches get only that.
+    PublishEarly(EarlyBatch),
     /// These submitted transactions get no position through this member.
     Refuse(Reason, Vec<TxId>),
     /// A peer sent what no honest member sends, and is ignored for [`crate::BAN_MS`].
@@ -140,8 +143,10 @@ pub struct Status {
     pub qc_height: Height,
     /// Its newest committed block.
     pub committed: Height,
-    /// Its newest batch, certified or not.
+    /// The newest batch in its log, certified or not.
     pub derived: Height,
+    /// The newest batch that it has derived, whether or not its block is committed (C7).
+    pub derived_ahead: Height,
     /// Its newest certified batch.
     pub certified: Height,
     /// The last round that its log has absorbed.

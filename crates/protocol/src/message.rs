@@ -9,7 +9,7 @@ use larkspur_proof::{
     Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberSet, Share, codec::Codec,
     codec_of_fields,
 };
-use larkspur_safety::{Progress, Timeout, Vote, VotingMessage};
+use larkspur_safety::{EarlyShare, Progress, Timeout, Vote, VotingMessage};
 
 use crate::Complaint;
 
@@ -89,10 +89,10 @@ messages! {
         4 => OrderVote(rank: Rank),
         /// See [`Timeout`]. The proofs include the QC that it names.
         5 => Timeout(timeout: Timeout, progress: Progress),
-        /// The sender's signature over the header of this height and digest.
+        /// The sender's final share over the header of this height and digest.
         7 => Share(height: Height, header: Digest, share: Share),
-        /// The same, as an early share (C8).
-        24 => EarlyShare(height: Height, header: Digest, share: Share),
+        /// The sender's early share over the header of this rank and digest (C8).
+        24 => EarlyShare(rank: Rank, header: Digest, share: Share),
     }
     /// The next bundle of the sender's lane.
     1 [LARGE_BYTES] => Bundle(bundle: Arc<Bundle>),
@@ -202,6 +202,16 @@ pub struct Report {
     pub your_vote: Option<Vote>,
     /// The newest timeout that it has from the member that asked.
     pub your_timeout: Option<Timeout>,
+    /// The newest early share that it has from the member that asked.
+    pub your_early_share: Option<EarlyShare>,
 }
 
-codec_of_fields!(Report { progress, certified, your_vote, your_timeout });
+codec_of_fields!(Report { progress, certified, your_vote, your_timeout, your_early_share });
+
+impl From<Progress> for Report {
+    /// A report of these proofs, and of nothing else.
+    fn from(progress: Progress) -> Self {
+        let (certified, your_vote, your_timeout, your_early_share) = Default::default();
+        Self { progress, certified, your_vote, your_timeout, your_early_share }
+    }
+}

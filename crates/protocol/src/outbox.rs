@@ -4,7 +4,7 @@
 use std::ops::Deref;
 
 use larkspur_proof::{Batch, Height, MemberId, TxId};
-use larkspur_safety::{Check, Durable, PendingSync};
+use larkspur_safety::{Check, Durable, EarlyBatch, PendingSync};
 
 use crate::{Action, Message, Reason, Recipient, message::NonVoting};
 
@@ -73,6 +73,10 @@ impl Outbox {
 
     pub fn publish(&mut self, batch: Batch) {
         self.actions.push(Action::Publish(batch));
+    }
+
+    pub fn publish_early(&mut self, batch: EarlyBatch) {
+        self.actions.push(Action::PublishEarly(batch));
     }
 
     pub fn refuse(&mut self, reason: Reason, ids: Vec<TxId>) {

@@ -184,6 +184,7 @@ impl Replica {
             self.mempool.acknowledge(&self.cx, &self.safety, self.pacemaker.deadline_ms() / 2);
             self.propose();
             self.vote();
+            Certification::certify_early(&mut self.cx, &mut self.safety)?;
             self.fetcher.end_step(&mut self.cx, &self.safety, self.voter.leader());
         }
         self.judge_leader();
@@ -232,6 +233,7 @@ impl Replica {
             qc_height: safety.signer().high_qc().ballot.block.height,
             committed: safety.committed_state().ballot.block.height,
             derived: safety.log().last().height,
+            derived_ahead: safety.newest_derived().height,
             certified: safety.log().certified_height(),
             absorbed: safety.tree().root().round,
             failed_views: self.pacemaker.failed_views(),
@@ -280,9 +282,12 @@ impl Replica {
             Message::Timeout(timeout, progress) => self.on_timeout(from, timeout, progress)?,
             Message::Checked(block, lanes) => safety.on_claim(from, block, lanes),
             Message::Share(height, header, share) => safety.on_share(from, height, header, share),
+            Message::EarlyShare(rank, header, share) => {
+                safety.on_early_share(from, rank.height, header, share)
+            }
             Message::RecoveryNonce(nonce) => self.proposer.on_recovery_nonce(from, nonce),
             Message::Ping => cx.outbox.send(Recipient::One(from), NonVoting::Pong),
-            Message::Pong | Message::EarlyShare(..) => {}
+            Message::Pong => {}
             Message::TimeRequest(asked_ms) => time.serve(cx, safety, from, asked_ms),
             Message::Time(asked_ms, unix_ms, signed) => {
                 time.on_answer(from, (asked_ms, unix_ms, signed), now_ms);
@@ -591,7 +596,7 @@ impl Replica {
         let queue_ms = self.queue_ms();
         let Self { cx, safety, mempool, checker, pacemaker, announced, .. } = self;
         let committed = safety.committed_state().ballot.rank();
-        checker.announce(cx);
+        checker.announce(cx, safety);
         mempool.repeat(cx, queue_ms);
         mempool.announce(cx, queue_ms);
         if committed > *announced

@@ -1,41 +1,75 @@
-//! Adding members' signature shares up into certificates (C3, C4).
+//! Adding members' signature shares up into certificates (C3, C4, C10).
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_chain::{Halt, Log};
+use larkspur_chain::{Halt, Log, UncertifiedBatch};
 use larkspur_proof::{
-    Certificate, CertifiedHeader, Committee, Digest, Header, Height, MemberId, MemberSet, Share,
+    Certificate, CertificateKind, CertifiedHeader, Committee, Digest, EarlyHeader, Entries, Header,
+    Height, MemberId, MemberSet, Share,
 };
 
 use crate::{Authenticator, tally::ByHeight};
 
+/// A batch with an early certificate. It is only for answering clients, and may not be in this
+/// member's log yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EarlyBatch {
+    /// The header and its certificate.
+    pub certified: Arc<EarlyHeader>,
+    /// The entries.
+    pub entries: Arc<Entries>,
+}
+
 pub struct Certifier {
-    quorum: usize,
-    /// The digest that each member signed, and its share. Not verified until there is a quorum.
-    shares: ByHeight<(Digest, Share)>,
+    shares: Shares,
+    early_shares: Shares,
+    /// The batches for which this member wants an early certificate, and has none of either kind.
+    wanted_early: BTreeMap<Height, UncertifiedBatch>,
     /// The highest verified certificate that a peer has shown, directly over its header.
     highest_shown: Option<Arc<CertifiedHeader>>,
     /// A verified certificate for an uncertified batch after the oldest.
     later: Option<(Height, Certificate)>,
-    /// Who has sent a bad share, and not been reported yet.
-    bad_signers: MemberSet,
 }
 
 impl Certifier {
     pub fn new(committee: &Committee, certified: Height) -> Self {
         Self {
-            quorum: committee.quorum(),
-            shares: ByHeight::new(certified),
+            shares: Shares::new(committee, CertificateKind::Final, certified),
+            early_shares: Shares::new(committee, CertificateKind::Early, certified),
+            wanted_early: BTreeMap::new(),
             highest_shown: None,
             later: None,
-            bad_signers: MemberSet::default(),
         }
     }
 
     pub fn add_share(&mut self, from: MemberId, height: Height, header: Digest, share: Share) {
-        if let Some(shares) = self.shares.at_mut(height) {
-            shares.insert(from, (header, share));
-        }
+        self.shares.add(from, height, (header, share));
+    }
+
+    pub fn add_early_share(&mut self, from: MemberId, at: Height, header: Digest, share: Share) {
+        self.early_shares.add(from, at, (header, share));
+    }
+
+    /// A member's early share over this header, unverified.
+    pub fn early_share_of(&self, member: MemberId, header: &Header) -> Option<Share> {
+        let mut shares = self.early_shares.by_height.at(header.height);
+        let (_, (signed, share)) = shares.find(|(signer, _)| *signer == member)?;
+        (*signed == header.digest()).then_some(*share)
+    }
+
+    /// Has [`Self::certify_early`] look out for this batch, in place of any rival.
+    pub fn want_early(&mut self, batch: &UncertifiedBatch) {
+        self.wanted_early.insert(batch.header.height, batch.clone());
+    }
+
+    /// Early certificates (C10): the oldest wanted batch that has a quorum's early shares. It waits
+    /// for no earlier batch, as those may get only final certificates.
+    pub fn certify_early(&mut self, authenticator: &mut Authenticator) -> Option<EarlyBatch> {
+        let (height, certificate) = self.wanted_early.iter().find_map(|(&height, batch)| {
+            Some((height, self.early_shares.sum(authenticator, &batch.header)?))
+        })?;
+        let UncertifiedBatch { header, entries, .. } = self.wanted_early.remove(&height)?;
+        Some(EarlyBatch { certified: Arc::new(EarlyHeader { header, certificate }), entries })
     }
 
     pub fn highest_shown(&self) -> Option<&Arc<CertifiedHeader>> {
@@ -51,11 +85,15 @@ impl Certifier {
     }
 
     pub fn take_bad_signers(&mut self) -> MemberSet {
-        std::mem::take(&mut self.bad_signers)
+        let [late, early] = [&mut self.shares, &mut self.early_shares]
+            .map(|it| std::mem::take(&mut it.bad_signers));
+        MemberSet(late.0 | early.0)
     }
 
     pub fn forget_up_to(&mut self, certified: Height) {
-        self.shares.raise_floor(certified);
+        self.shares.by_height.raise_floor(certified);
+        self.early_shares.by_height.raise_floor(certified);
+        self.wanted_early.retain(|&height, _| height > certified);
     }
 
     /// The certificate of the oldest uncertified batch: its own (C3), or else that of a later batch
@@ -97,33 +135,63 @@ impl Certifier {
             let forked = || Halt::Forked { height, rival: Some(shown.clone()) };
             return (shown.header == *header).then_some(Some(shown.certificate)).ok_or_else(forked);
         }
-        if self.shares.at(height).count() < self.quorum {
-            return Ok(None);
+        Ok(self.shares.sum(authenticator, header))
+    }
+}
+
+/// Members' shares of one kind. The two kinds never add up (C10).
+struct Shares {
+    kind: CertificateKind,
+    quorum: usize,
+    /// The digest that each member signed last, and its share. Not verified until there is a quorum.
+    by_height: ByHeight<(Digest, Share)>,
+    /// Who has sent a bad share, and not been reported yet.
+    bad_signers: MemberSet,
+}
+
+impl Shares {
+    fn new(committee: &Committee, kind: CertificateKind, certified: Height) -> Self {
+        let (quorum, by_height) = (committee.quorum(), ByHeight::new(certified));
+        Self { kind, quorum, by_height, bad_signers: MemberSet::default() }
+    }
+
+    fn add(&mut self, from: MemberId, height: Height, signed: (Digest, Share)) {
+        if let Some(shares) = self.by_height.at_mut(height) {
+            shares.insert(from, signed);
+        }
+    }
+
+    /// Aggregation (C3): a quorum's shares over one header are added up and verified once.
+    fn sum(&mut self, authenticator: &mut Authenticator, header: &Header) -> Option<Certificate> {
+        let height = header.height;
+        if self.by_height.at(height).count() < self.quorum {
+            return None;
         }
         let digest = header.digest();
+        let message = self.kind.message(&digest);
         loop {
-            let agreeing = self.shares.at(height).filter(|(_, (signed, _))| *signed == digest);
+            let agreeing = self.by_height.at(height).filter(|(_, (signed, _))| *signed == digest);
             let (members, shares): (Vec<_>, Vec<_>) =
                 agreeing.take(self.quorum).map(|(member, (_, share))| (member, *share)).unzip();
             if shares.len() < self.quorum {
-                return Ok(None);
+                return None;
             }
             let signers = members.iter().copied().collect();
-            if let Some(signature) = authenticator.sum(signers, &digest, &shares) {
-                return Ok(Some(Certificate { signers, signature }));
+            if let Some(signature) = authenticator.sum(signers, &message, &shares) {
+                return Some(Certificate { signers, signature });
             }
             // Checking one by one is twenty times the work, so a member that sent a bad share is
             // banned.
-            let before = self.shares.at(height).count();
+            let before = self.by_height.at(height).count();
             for (member, share) in members.into_iter().zip(shares) {
-                if authenticator.sum([member].into_iter().collect(), &digest, &[share]).is_none() {
-                    self.shares.forget(member);
+                if !authenticator.is_share_of(member, &message, share) {
+                    self.by_height.forget(member);
                     self.bad_signers.insert(member);
                 }
             }
             // Good shares have no good sum if a Byzantine quorum chose keys that add up to zero.
-            if self.shares.at(height).count() == before {
-                return Ok(None);
+            if self.by_height.at(height).count() == before {
+                return None;
             }
         }
     }

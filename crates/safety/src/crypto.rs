@@ -150,6 +150,11 @@ impl Authenticator {
         self.verify.sum(shares).filter(|sum| self.verify.signed(signers, header, sum))
     }
 
+    /// Whether `share` is this member's over `message`.
+    pub fn is_share_of(&mut self, member: MemberId, message: &Digest, share: Share) -> bool {
+        self.sum([member].into_iter().collect(), message, &[share]).is_some()
+    }
+
     /// Accepts what [`CertifiedHeader::verify`] accepts.
     pub fn certified(&mut self, certified: &CertifiedHeader) -> bool {
         let certificate = &certified.certificate;

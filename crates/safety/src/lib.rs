@@ -16,14 +16,15 @@
 //!
 //! | file | decides | rules |
 //! |---|---|---|
-//! | `signer.rs` | what a member may sign, given what it has signed before | V1 to V6, C1, C2, R1, R3 |
+//! | `signer.rs` | what a member may sign, given what it has signed before | V1 to V6, C1, C2, C7 to C9, R1, R3 |
 //! | `write_buffer.rs` | that nothing signed leaves before it is synced | D1 |
 //! | `crypto.rs` | what counts as a QC, a TC or a certificate | |
 //! | `tree.rs` | which blocks are valid, complete and durable enough for a vote | V7 |
 //! | `views.rs` | how votes and timeouts add up, and which view may be given up | T1 to T3 |
 //! | `commits.rs` | when a block is committed | V8 |
 //! | `verdicts.rs` | which clients' signatures count as valid | K2 |
-//! | `certifier.rs` | how signature shares become a certificate | C3, C4 |
+//! | `ahead.rs` | which batches are kept from before their commit | C7 |
+//! | `certifier.rs` | how signature shares become a certificate | C3, C4, C10 |
 //! | `recovery.rs` | how a member with a lost disk comes back | R3, R4 |
 //! | `safety.rs` | the order in which the above are applied | R2 |
 //!
@@ -35,6 +36,7 @@
 //! let forged = Durable(VotingMessage::OrderVote(Default::default()));
 //! ```
 
+mod ahead;
 pub mod batch_check;
 mod certifier;
 mod commits;
@@ -49,13 +51,14 @@ mod views;
 mod votes;
 mod write_buffer;
 
+pub use certifier::EarlyBatch;
 pub use crypto::{Authenticator, Keys, Misbehaviour, Sign, Verified, Verifier, Verify};
 pub use larkspur_proof::{Tc, Timeout};
 pub use safety::{Advance, Appended, Safety, SafetySetup};
 pub use signer::{Signer, initial_safety_state};
 pub use tree::{BlockTree, Gap, Node};
 pub use verdicts::{Check, Checked};
-pub use votes::{Progress, Qc, Vote};
+pub use votes::{EarlyShare, Progress, Qc, Vote};
 pub use write_buffer::{
     Durable, PendingSync, SyncKind, Synced, Unsynced, VotingMessage, WriteBuffer,
 };

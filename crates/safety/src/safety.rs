@@ -7,15 +7,16 @@ use larkspur_chain::{
     Source, Statement, UncertifiedBatch, View,
 };
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, Digest, Entries, Height, MemberId, MemberSet, Share,
-    Transaction,
+    Batch, CertificateKind, CertifiedHeader, Committee, Digest, Entries, Header, Height, MemberId,
+    MemberSet, Share, Transaction,
 };
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    Authenticator, BlockTree, Checked, Durable, Misbehaviour, PendingSync, Progress, Qc, Sign,
-    Signer, SyncKind, Synced, Tc, Timeout, Verified, Verify, Vote, WriteBuffer,
-    certifier::Certifier, commits::Commits, recovery::Recovery, verdicts::Verdicts, views::Views,
+    Authenticator, BlockTree, Checked, Durable, EarlyBatch, EarlyShare, Gap, Misbehaviour,
+    PendingSync, Progress, Qc, Sign, Signer, SyncKind, Synced, Tc, Timeout, Verified, Verify, Vote,
+    WriteBuffer, ahead::Ahead, certifier::Certifier, commits::Commits, recovery::Recovery,
+    verdicts::Verdicts, views::Views,
 };
 
 /// How many certified blocks are kept for peers that are a little behind.
@@ -75,6 +76,9 @@ pub struct Safety {
     commits: Commits,
     verdicts: Verdicts,
     log: Log,
+    ahead: Ahead,
+    /// The last header that has been given an early share since the start, so that none gets two.
+    signed_early: Rank,
     certifier: Certifier,
     recovery: Recovery,
     /// Joining (R5): false until the member has heard from a quorum, and so had the chance to
@@ -112,6 +116,8 @@ impl Safety {
             verdicts: Verdicts::new(&committee, log.last().height),
             certifier: Certifier::new(&committee, log.certified_height()),
             recovery: Recovery::new(me, rng),
+            ahead: Ahead::default(),
+            signed_early: Rank::default(),
             has_joined: false,
             halt: None,
             committee,
@@ -130,6 +136,11 @@ impl Safety {
     /// The end of the log.
     pub fn log(&self) -> &Log {
         &self.log
+    }
+
+    /// The newest header that has been derived, whether or not its block is committed.
+    pub fn newest_derived(&self) -> &Header {
+        self.ahead.batches().last().map_or(self.log.last(), |derived| &derived.batch().header)
     }
 
     /// The blocks.
@@ -218,6 +229,15 @@ impl Safety {
     /// A peer's newest vote and timeout, by which it can notice that its disk is old (R2).
     pub fn newest_signed_by(&self, peer: MemberId) -> (Option<Vote>, Option<Timeout>) {
         (self.views.newest_vote(peer).copied(), self.views.newest_timeout(peer).copied())
+    }
+
+    /// The same for its newest early share, among those over headers that this member holds too.
+    pub fn newest_early_share_of(&self, peer: MemberId) -> Option<EarlyShare> {
+        let ahead = self.ahead.batches().iter().map(|derived| derived.batch());
+        self.log.uncertified().iter().chain(ahead).rev().find_map(|batch| {
+            let share = self.certifier.early_share_of(peer, &batch.header)?;
+            Some(EarlyShare { header: batch.header.clone(), share })
+        })
     }
 }
 
@@ -388,7 +408,7 @@ impl Safety {
     }
 }
 
-/// From a commit to a certificate.
+/// From a block to its certificates.
 impl Safety {
     /// Notes which lanes of a block a member says that it found good (K2).
     pub fn on_claim(&mut self, from: MemberId, block: BlockId, lanes: MemberSet) {
@@ -416,31 +436,101 @@ impl Safety {
         self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is linked"))
     }
 
-    /// Turns the oldest committed block into a batch and signs its header, if all its contents are
-    /// here and checked. A member that started midway derives nothing up to its floor (R4).
+    /// Derives the batches of blocks that are not committed yet, as far as their contents are here
+    /// and checked, and gives an early share to each that may have one (C7, C8).
+    pub fn sign_early(&mut self) -> Result<(), Halt> {
+        self.unless_halted(|safety| {
+            let (high, voted) = (safety.signer.high_qc().ballot, *safety.signer.voted());
+            let under_qc = match safety.tree.link(high.block) {
+                Err(Gap::Missing(_)) => return Ok(()),
+                linked => linked.unwrap_or_default(),
+            };
+            // The blocks that it has voted for will probably get QCs too. The caller cannot choose
+            // the chain, so a leader cannot make it derive rivals without end.
+            let voted = safety.tree.link(voted.block).ok().filter(|it| it.starts_with(&under_qc));
+            safety.derive_along(voted.as_ref().unwrap_or(&under_qc))?;
+            safety.sign_tentatively(under_qc.len());
+            Ok(())
+        })
+    }
+
+    /// Gives early shares to the first `count` batches ahead of the log, which must be those of the
+    /// highest QC's block and its ancestors.
+    fn sign_tentatively(&mut self, count: usize) {
+        let Self { ahead, signer, writes, signed_early, .. } = self;
+        for derived in ahead.batches().iter().take(count) {
+            let header = &derived.batch().header;
+            if header.rank() > *signed_early {
+                if !signer.extend_tentatively(header, derived.checkpoint().tc.is_some()) {
+                    return;
+                }
+                *signed_early = header.rank();
+                writes.hold(signer.early_share(header));
+            }
+        }
+    }
+
+    /// Derives the batches of `path`, which begins at the end of the log, as far as it can. It keeps
+    /// those that it has derived before.
+    fn derive_along(&mut self, path: &[BlockId]) -> Result<(), Halt> {
+        self.ahead.follow(path);
+        for &id in path.iter().take(Signer::MAX_TENTATIVE).skip(self.ahead.batches().len()) {
+            let node = self.tree.get(&id).expect("a linked or committed block is kept");
+            let good = self.verdicts.good_lanes(id, node);
+            let Some(good) = good.filter(|_| self.may_derive(id.height)) else { break };
+            let parent = self.ahead.state().unwrap_or(self.tree.root());
+            let Some(state) = self.tree.state_after(parent, &id).cloned() else {
+                let rival = self.log.certified().cloned();
+                return Err(Halt::Forked { height: self.tree.height(), rival });
+            };
+            let derived = self.log.derive(self.ahead.batches(), node.contents(), state, good)?;
+            // A certificate takes a millisecond to verify, and only this member's clients want one.
+            if node.block().lanes().contains(self.me) {
+                self.certifier.want_early(derived.batch());
+            }
+            self.ahead.push(derived);
+        }
+        Ok(())
+    }
+
+    /// A member that started midway derives nothing up to its floor (R4), and none derives while
+    /// its duplicate check is damaged (R9).
+    fn may_derive(&self, height: Height) -> bool {
+        self.has_joined && height > self.signer.floor() && self.log.knows_all_ids()
+    }
+
+    /// Appends the batch of the oldest committed block and signs its header, if all its contents
+    /// are here and checked. It derives the batch unless [`Self::sign_early`] has.
     pub fn sequence(&mut self) -> Result<Option<Appended>, Halt> {
         self.unless_halted(Self::sequence_oldest)
     }
 
     fn sequence_oldest(&mut self) -> Result<Option<Appended>, Halt> {
         let Some(&id) = self.committed().front() else { return Ok(None) };
-        let node = self.tree.get(&id).expect("a committed block is kept");
-        let may_derive =
-            self.has_joined && id.height > self.signer.floor() && self.log.knows_all_ids();
-        let Some(good) = self.verdicts.good_lanes(id, node).filter(|_| may_derive) else {
-            return Ok(None);
-        };
-        let Some(state) = self.tree.state_after_root(&id).cloned() else {
-            let rival = self.log.certified().cloned();
-            return Err(Halt::Forked { height: self.tree.height(), rival });
-        };
-        let derived = self.log.derive(&[], node.contents(), state, good)?;
-        self.log.append(&derived)?;
-        let batch = derived.batch().clone();
-        self.signer.extend(&batch.header, None)?;
+        self.derive_along(&[id])?;
+        // The body is written with the batch, and may have been forgotten since that was derived.
+        let is_whole = self.tree.get(&id).is_some_and(|node| node.contents().is_complete());
+        let oldest =
+            self.ahead.batches().first().filter(|_| is_whole && self.may_derive(id.height));
+        let Some(derived) = oldest else { return Ok(None) };
+        self.log.append(derived)?;
+        let (batch, source) = (derived.batch().clone(), derived.source().clone());
+        let checkpoint = derived.checkpoint().clone();
+        self.extend_chain(&batch.header, &checkpoint)?;
         self.write_body(id);
+        // Others may have lacked only this early share, which does not wait for the log (C8).
+        if batch.header.rank() > self.signed_early {
+            self.signed_early = batch.header.rank();
+            self.writes.hold(self.signer.early_share(&batch.header));
+        }
         self.writes.hold(self.signer.shares([&batch.header].into_iter()));
-        self.append(batch, derived.source().clone(), derived.checkpoint().clone()).map(Some)
+        self.append(batch, source, checkpoint).map(Some)
+    }
+
+    /// Gives the signer a committed header (C1), and the TC for which it may abandon a rival (C9).
+    fn extend_chain(&mut self, header: &Header, checkpoint: &Checkpoint) -> Result<(), Halt> {
+        let tc = checkpoint.tc.clone().and_then(|tc| self.authenticator.tc(tc));
+        self.signer.extend(header, tc.as_ref())
     }
 
     /// Signs every uncertified header again, for peers that may have missed the shares (C6).
@@ -449,10 +539,22 @@ impl Safety {
         self.writes.hold(self.signer.shares(headers));
     }
 
-    /// Counts a member's signature share.
+    /// Counts a member's final share.
     pub fn on_share(&mut self, from: MemberId, height: Height, header: Digest, share: Share) {
         assert!(self.committee.member(from).is_some(), "only a member has a share");
         self.certifier.add_share(from, height, header, share);
+    }
+
+    /// Counts a member's early share.
+    pub fn on_early_share(&mut self, from: MemberId, height: Height, header: Digest, share: Share) {
+        assert!(self.committee.member(from).is_some(), "only a member has a share");
+        self.certifier.add_early_share(from, height, header, share);
+    }
+
+    /// A batch that has just got an early certificate and has no final one (C10). Only batches that
+    /// take from this member's own lane are looked at, and each is returned once at most.
+    pub fn certify_early(&mut self) -> Option<EarlyBatch> {
+        self.halt.is_none().then(|| self.certifier.certify_early(&mut self.authenticator))?
     }
 
     /// Certifies the oldest uncertified batch if it can. If only a later batch has a quorum,
@@ -468,7 +570,7 @@ impl Safety {
         Ok(batch.inspect(|batch| self.on_certified(batch)))
     }
 
-    /// The members that [`Self::certify`] has caught sending a bad share since the last call.
+    /// The members that have been caught sending a bad share since the last call.
     pub fn take_bad_signers(&mut self) -> Misbehaviour {
         Misbehaviour { members: self.certifier.take_bad_signers(), what: "a bad share" }
     }
@@ -499,7 +601,7 @@ impl Safety {
             return Ok((own, None));
         }
         let checkpoint = self.log.adopt(batch)?;
-        self.signer.extend(batch.header(), None)?;
+        self.extend_chain(batch.header(), &checkpoint)?;
         let appended = self.append(UncertifiedBatch::of(batch), Source::Inline, checkpoint)?;
         self.on_certified(batch);
         Ok((batch.clone(), Some(appended)))
@@ -520,6 +622,7 @@ impl Safety {
                 rival: self.log.certified().cloned(),
             });
         }
+        self.ahead.pass(&batch.header);
         self.writes.write(Record::Batch(batch, source));
         self.recovery.on_appended(&checkpoint);
         self.views.forget_qcs_below(block.height);
@@ -612,6 +715,24 @@ impl Safety {
         if let Some(own) = forgotten.filter(|_| !self.signer.is_recovering()) {
             if !self.authenticator.all_signed([own]) {
                 return Err(Misbehaviour::by(from, "a forgery of this member's signature"));
+            }
+            self.begin_recovery();
+        }
+        Ok(())
+    }
+
+    /// Old disk (R2): the same for an early share.
+    pub fn on_own_early_share(
+        &mut self,
+        from: MemberId,
+        EarlyShare { header, share }: &EarlyShare,
+    ) -> Result<(), Misbehaviour> {
+        if self.signer.has_forgotten_early(header.rank()) && !self.signer.is_recovering() {
+            let message = CertificateKind::Early.message(&header.digest());
+            // The same key may have signed for another network or epoch.
+            let is_ours = header.check(&self.committee).is_ok();
+            if !(is_ours && self.authenticator.is_share_of(self.me, &message, *share)) {
+                return Err(Misbehaviour::by(from, "a forgery of this member's share"));
             }
             self.begin_recovery();
         }

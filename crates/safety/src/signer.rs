@@ -305,7 +305,7 @@ impl Signer {
             && rank.view > self.timed_out;
         let share =
             is_allowed.then(|| self.keys.share(&CertificateKind::Early.message(&digest)))?;
-        Some(Unsynced(VotingMessage::EarlyShare(rank.height, digest, share)))
+        Some(Unsynced(VotingMessage::EarlyShare(rank, digest, share)))
     }
 
     /// A torn first write can leave a tip without its batches. A recovering member has signed

@@ -225,13 +225,14 @@ impl BlockTree {
             && is_parent_durable
     }
 
-    /// The state after a child of the root, if the child was validated against the root's state.
-    /// The root may since have come from a checkpoint, in which a Byzantine quorum can lie (C5).
-    pub(crate) fn state_after_root(&self, child: &BlockId) -> Option<&Arc<ChainState>> {
-        self.get(child)
-            .filter(|node| node.state_before.as_ref() == Some(&self.root))?
-            .state
-            .as_ref()
+    /// The state after a linked block, if it was validated against `parent`. The root may since have
+    /// come from a checkpoint, in which a Byzantine quorum can lie (C5).
+    pub(crate) fn state_after(
+        &self,
+        parent: &ChainState,
+        child: &BlockId,
+    ) -> Option<&Arc<ChainState>> {
+        self.get(child).filter(|node| node.state_before.as_deref() == Some(parent))?.state.as_ref()
     }
 
     /// A complete block's body, unless it has been taken for the disk before.

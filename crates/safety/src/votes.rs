@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_chain::{Ballot, View};
-use larkspur_proof::{MemberSet, Signature, Tc, codec_of_fields};
+use larkspur_proof::{Header, MemberSet, Share, Signature, Tc, codec_of_fields};
 
 /// "I hold this block and all that it names, and my rules let me vote for it."
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,3 +57,14 @@ impl Progress {
         self.qc.view_after().max(self.tc.as_ref().map_or(View(0), |tc| tc.view().next()))
     }
 }
+
+/// An early share with its header, by which the signer can notice that its disk is old (R2).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EarlyShare {
+    /// What was signed.
+    pub header: Header,
+    /// The share.
+    pub share: Share,
+}
+
+codec_of_fields!(EarlyShare { header, share });

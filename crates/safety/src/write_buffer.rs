@@ -2,7 +2,7 @@
 //! that into a [`Durable`] is the [`Synced`] that [`PendingSync::sync`] returns after a write.
 //!
 //! Two syncs can be under way at once (D2). One appends to the log, and can be large. The other
-//! saves only the safety state, which is all that order votes and timeouts need.
+//! saves only the safety state, which is all that order votes, early shares and timeouts need.
 
 use std::sync::Arc;
 
@@ -23,9 +23,9 @@ pub enum VotingMessage {
     Timeout(Timeout, Progress),
     /// A final share over the header of this height and digest.
     Share(Height, Digest, Share),
-    /// An early share over the header of this height and digest. Like an order vote, it needs only
+    /// An early share over the header of this rank and digest. Like an order vote, it needs only
     /// the safety state on disk (D2).
-    EarlyShare(Height, Digest, Share),
+    EarlyShare(Rank, Digest, Share),
 }
 
 /// A message that must not leave until the safety state behind it is on disk.
@@ -164,6 +164,11 @@ impl WriteBuffer {
         !self.is_syncing_state
             && (self.is_syncing_log || self.has_bulk())
             && self.free_to_overtake().any(|held| self.lacks_a_sync(held))
+    }
+
+    /// Whether a vote waits for its sync.
+    pub fn holds_a_vote(&self) -> bool {
+        self.held.iter().any(|held| matches!(held.message, VotingMessage::Vote(_)))
     }
 
     fn lacks_a_sync(&self, held: &Held) -> bool {

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use larkspur_proof::{Batch, Committee, NetworkId, Transaction, TransactionDraft, TxId, Via};
+use larkspur_proof::{
+    Batch, Committee, Entries, NetworkId, Transaction, TransactionDraft, TxId, Via,
+};
 
 use crate::{Traffic, keys, rng::Rng};
 
@@ -14,8 +16,10 @@ const RETRY_MS: u64 = 1_000;
 pub struct Answer {
     /// When it reached the member.
     pub sent_ms: u64,
-    /// When that member had its certificate. `None` if it was refused, or expired.
+    /// When that member had its final certificate. `None` if it was refused, or expired.
     pub confirmed_ms: Option<u64>,
+    /// When it had an early one, if that came first.
+    pub confirmed_early_ms: Option<u64>,
     /// The member.
     pub host: usize,
 }
@@ -29,6 +33,8 @@ pub struct Clients {
     made: Vec<Transaction>,
     /// What each host has been given since it last started and has not answered, and when.
     waiting: Vec<BTreeMap<TxId, u64>>,
+    /// When those of them that have had an early certificate got it. They still wait for the final one.
+    early_ms: Vec<BTreeMap<TxId, u64>>,
     /// When each host was given the transactions that came after the last one that it confirmed.
     unserved_ms: Vec<VecDeque<u64>>,
     /// The last transaction that each host was given in place of those.
@@ -48,6 +54,7 @@ impl Clients {
             lifetime_ms: committee.parameters().max_lifetime_ms.into(),
             made: Vec::new(),
             waiting: vec![BTreeMap::new(); hosts],
+            early_ms: vec![BTreeMap::new(); hosts],
             unserved_ms: vec![VecDeque::new(); hosts],
             retries: vec![None; hosts],
             probes: BTreeSet::new(),
@@ -174,13 +181,20 @@ impl Clients {
         self.on_refused(host, &expired);
     }
 
+    pub fn on_published_early(&mut self, host: usize, entries: &Entries, now_ms: u64) {
+        let ids = entries.live().map(|(_, transaction)| *transaction.id());
+        let awaited = ids.filter(|id| self.waiting[host].contains_key(id));
+        self.early_ms[host].extend(awaited.map(|id| (id, now_ms)));
+    }
+
     pub fn on_refused(&mut self, host: usize, ids: &[TxId]) {
         ids.iter().for_each(|id| self.answer(host, id, None));
     }
 
     fn answer(&mut self, host: usize, id: &TxId, confirmed_ms: Option<u64>) {
         if let Some(sent_ms) = self.waiting[host].remove(id) {
-            self.answers.push(Answer { sent_ms, confirmed_ms, host });
+            let confirmed_early_ms = self.early_ms[host].remove(id);
+            self.answers.push(Answer { sent_ms, confirmed_ms, confirmed_early_ms, host });
             if confirmed_ms.is_some() {
                 self.excuse(host, sent_ms);
                 self.served.extend(self.probes.contains(id).then_some(host));
@@ -191,6 +205,7 @@ impl Clients {
     /// The host's clients have lost their connections, and know it.
     pub fn on_crash(&mut self, host: usize) {
         self.waiting[host].clear();
+        self.early_ms[host].clear();
         self.unserved_ms[host].clear();
     }
 }

@@ -27,6 +27,14 @@ listed! {
         Tc,
         /// A batch was certified through a later one.
         Voucher,
+        /// A member answered its clients with an early certificate.
+        EarlyCertificate,
+        /// A member left a view by a TC without having committed a block that had an early certificate.
+        TcAfterEarlyCertificate,
+        /// A member took an early share back (C9).
+        AbandonedEarlyShare,
+        /// A member restarted with an early share whose batch was not in its log.
+        RestartAfterEarlyShare,
         /// A missing block was fetched.
         FetchedBlock,
         /// A missing bundle was fetched.

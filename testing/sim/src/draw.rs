@@ -19,8 +19,12 @@ impl Scenario {
     /// These seeds damage the logs of any number of members, on top of the other faults.
     pub const DAMAGE_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
 
-    /// These seeds limit every member's bandwidth, silence single links, and draw from all attacks.
+    /// These seeds limit every member's bandwidth, silence single links, and draw from more attacks.
     pub const BANDWIDTH_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
+
+    /// These seeds attack early certificates, lose the order votes that go with early shares, and
+    /// restart members between an early share and its commit.
+    pub const EARLY_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 
     /// The scenario of a seed, with at most f members faulty at a time. Terms last a second or
     /// less, except in every eleventh seed, which has the default.
@@ -86,13 +90,34 @@ impl Scenario {
         if Self::BANDWIDTH_SEEDS.contains(&seed) {
             scenario.draw_bandwidth(rng);
         }
+        if Self::EARLY_SEEDS.contains(&seed) {
+            scenario.draw_early(rng);
+        }
         scenario
+    }
+
+    fn draw_early(&mut self, rng: &mut Rng) {
+        if !self.byzantine.is_empty() {
+            self.attacks.truncate(rng.index(2));
+            self.attacks.push(rng.one_of(Attack::ON_EARLY_CERTIFICATES));
+        }
+        let unordered = Fault::Mute(Some(Kind::OrderVote));
+        let few_see_qcs = Fault::Deaf(Some(Kind::Vote));
+        for _ in 0..rng.within(1..=6) {
+            let at_ms = rng.within(0..=self.healed_ms - 1);
+            let target = self.draw_target(rng);
+            for _ in 0..rng.within(1..=2) {
+                let fault = rng.one_of(&[Fault::CrashAfterEarlyShare, unordered, few_see_qcs]);
+                let for_ms = rng.within(1..=1_500).min(self.healed_ms - at_ms);
+                self.faults.push(Planned { at_ms, for_ms, target, fault });
+            }
+        }
     }
 
     fn draw_bandwidth(&mut self, rng: &mut Rng) {
         self.bandwidth_mbit = Some(rng.one_of(&[300, 1_000, 10_000]));
         if !self.byzantine.is_empty() {
-            let later = &Attack::ALL[Attack::ORDINARY.len()..];
+            let later = Attack::WITH_BANDWIDTH;
             self.attacks.extend((0..rng.within(1..=2)).map(|_| rng.one_of(later)));
         }
         if rng.percent(30) {

@@ -3,7 +3,7 @@
 
 use std::{sync::mpsc, thread};
 
-use larkspur_proof::MemberId;
+use larkspur_proof::{CertificateKind, MemberId};
 use larkspur_sim::{Answer, Attack, Fault, Options, Outcome, Scenario, Traffic, run};
 use parking_lot::Mutex;
 
@@ -44,6 +44,9 @@ pub struct Table {
     /// What each member can send, and what it can receive, in Mbit/s [default: no limit].
     #[arg(long)]
     mbit: Option<u64>,
+    /// The kind of certificate that clients ask for: `early` or `final`.
+    #[arg(long, default_value_t)]
+    certificate: CertificateKind,
 }
 
 impl Table {
@@ -99,7 +102,7 @@ impl Table {
     fn print_row(&self, name: &str, outcome: &Outcome) {
         let measured = WARM_UP_MS..WARM_UP_MS + self.seconds * 1_000;
         let answers = outcome.answers.iter().filter(|answer| measured.contains(&answer.sent_ms));
-        let [p50, p99, most] = percentiles(answers, [50, 99, 100]);
+        let [p50, p99, most] = percentiles(answers, self.certificate, [50, 99, 100]);
         println!("| {name} | {p50} | {p99} | {most} | {} |", outcome.deposed.len());
         if let Some(violation) = &outcome.violation {
             println!("FAILED {violation}");
@@ -115,9 +118,15 @@ impl Table {
 }
 
 /// A transaction that was not confirmed counts as infinitely slow.
-fn percentiles<'a>(answers: impl Iterator<Item = &'a Answer>, of: [usize; 3]) -> [String; 3] {
-    let latency_ms =
-        |answer: &Answer| answer.confirmed_ms.map_or(u64::MAX, |at| at - answer.sent_ms);
+fn percentiles<'a>(
+    answers: impl Iterator<Item = &'a Answer>,
+    kind: CertificateKind,
+    of: [usize; 3],
+) -> [String; 3] {
+    let latency_ms = |answer: &Answer| {
+        let early_ms = answer.confirmed_early_ms.filter(|_| kind == CertificateKind::Early);
+        early_ms.or(answer.confirmed_ms).map_or(u64::MAX, |at_ms| at_ms - answer.sent_ms)
+    };
     let mut latencies_ms: Vec<_> = answers.map(latency_ms).collect();
     latencies_ms.sort_unstable();
     of.map(|percent| match latencies_ms.get(latencies_ms.len().saturating_sub(1) * percent / 100) {

@@ -27,7 +27,7 @@ listed! {
         Complaint,
         /// Claims to have checked signatures.
         Checked,
-        /// Shares.
+        /// Shares of both kinds. So an early certificate can form while order votes are lost.
         Share,
         /// Reports.
         Report,
@@ -51,7 +51,7 @@ impl Kind {
             Message::Timeout(..) => Self::Timeout,
             Message::Complaint(_) => Self::Complaint,
             Message::Checked(..) => Self::Checked,
-            Message::Share(..) => Self::Share,
+            Message::Share(..) | Message::EarlyShare(..) => Self::Share,
             Message::Report(..) => Self::Report,
             Message::Blocks(..)
             | Message::FetchedBundle(..)

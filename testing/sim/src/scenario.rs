@@ -138,6 +138,8 @@ pub enum Fault {
     Crash(LastWrite),
     /// Each target loses power in the middle of its next write of a block.
     CrashWhileVoting(LastWrite),
+    /// Each target loses power as soon as its next early share has left.
+    CrashAfterEarlyShare,
     /// The targets crash for good, as far as f allows.
     Death,
     /// The targets come back with empty disks, as far as f allows.

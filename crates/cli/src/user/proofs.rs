@@ -8,7 +8,9 @@ use std::{
 use anyhow::anyhow;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_client::Inclusion;
-use larkspur_proof::{CertificateKind, Committee, Error, Height, Position, PublicKey, TxId, codec::Codec};
+use larkspur_proof::{
+    CertificateKind, Committee, Error, Height, Position, PublicKey, TxId, codec::Codec,
+};
 use serde::Serialize;
 
 use super::{OutArgs, kind_of, preview, read};

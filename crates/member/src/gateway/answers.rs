@@ -8,7 +8,7 @@ use larkspur_api::{
     server::{Buffered, Connection},
     v1,
 };
-use larkspur_proof::{Batch, Transaction, codec::Codec};
+use larkspur_proof::{Batch, CertificateKind, ConfirmedHeader, Entries, Transaction, codec::Codec};
 use larkspur_protocol::{Load, admission::Flow};
 use parking_lot::Mutex;
 use prost::Message;
@@ -32,6 +32,8 @@ pub(super) struct Ticket {
     number: u64,
     bytes: usize,
     pub(super) arrived: Instant,
+    /// The weakest kind of certificate that may answer it.
+    pub(super) kind: CertificateKind,
 }
 
 impl Ticket {
@@ -41,9 +43,9 @@ impl Ticket {
         route: (Destination, Flow),
         number: u64,
         bytes: usize,
-        arrived: Instant,
+        (arrived, kind): (Instant, CertificateKind),
     ) -> Self {
-        Self { queue: queue.clone(), route, number, bytes, arrived }
+        Self { queue: queue.clone(), route, number, bytes, arrived, kind }
     }
 
     /// Tells streams apart, for grouping their answers.
@@ -75,24 +77,36 @@ pub(super) struct Submission {
 }
 
 /// Answers each ticket with the entry of `batch` that is paired with it.
-pub(super) fn confirm(batch: &Batch, mut tickets: Vec<(u32, Ticket)>) {
+pub(super) fn confirm(batch: &Batch, tickets: Vec<(u32, Ticket)>) {
+    confirm_with(&batch.certified.clone().into(), &batch.entries, tickets);
+}
+
+/// The same with a certificate of either kind.
+pub(super) fn confirm_with(
+    certified: &ConfirmedHeader,
+    entries: &Entries,
+    mut tickets: Vec<(u32, Ticket)>,
+) {
+    assert!(tickets.iter().all(|(_, ticket)| ticket.kind <= certified.kind()));
     if tickets.is_empty() {
         return;
     }
-    let (certified_header, now) = (Bytes::from(batch.certified.to_bytes()), Instant::now());
+    let (certified_header, now) = (Bytes::from(certified.to_bytes()), Instant::now());
     tickets.sort_by_key(|(_, ticket)| ticket.stream());
     let streams = tickets.chunk_by(|(_, a), (_, b)| a.stream() == b.stream());
     for group in streams.flat_map(|stream| stream.chunks(MAX_GROUP)) {
         let queue = &group[0].1.queue;
         queue.metrics.confirmed(now, group.iter().map(|(_, ticket)| now - ticket.arrived));
-        let entries = group.iter().map(|&(entry, ref ticket)| {
-            let path = batch.entries.tree().path(entry as usize).to_bytes().into();
+        let confirmed = group.iter().map(|&(entry, ref ticket)| {
+            let path = entries.tree().path(entry as usize).to_bytes().into();
             v1::Confirmed { number: ticket.number, entry, path }
         });
-        let (certified_header, entries) = (certified_header.clone(), entries.collect());
-        let confirmed = vec![v1::ConfirmedInBatch { certified_header, entries }];
+        let certified_header = certified_header.clone();
+        let confirmed =
+            vec![v1::ConfirmedInBatch { certified_header, entries: confirmed.collect() }];
         queue.push(v1::SubmitResponse { confirmed, refused: Vec::new() });
-        queue.metrics.stages.note_answers(batch, group.iter().map(|(at, it)| (*at, it.arrived)));
+        let answered = group.iter().map(|(entry, ticket)| (*entry, ticket.arrived));
+        queue.metrics.stages.note_answers(certified.kind(), entries, answered);
     }
 }
 
@@ -187,7 +201,7 @@ impl Submission {
         let transaction = larkspur_proof::fixtures::Fixture::new(4).transaction(0, 0);
         Self {
             transaction,
-            ticket: Ticket::new(&queue, route, 0, 0, Instant::now()),
+            ticket: Ticket::new(&queue, route, 0, 0, (Instant::now(), CertificateKind::Final)),
             refusing: None,
         }
     }

@@ -139,7 +139,7 @@ impl SubmitCall {
                 if !request.token.is_empty() {
                     self.stream.show_token(request.token.as_bytes());
                 }
-                self.stream.submit(&request.transactions);
+                self.stream.submit(&request.transactions, request.kind());
                 None
             }
             Ok(None) => Some(Ok(())),

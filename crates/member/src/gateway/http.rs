@@ -79,10 +79,11 @@ async fn submit(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<Confirmation>, Refusal> {
-    let SubmitBody { transaction } = serde_json::from_slice(&body).map_err(malformed)?;
+    let SubmitBody { transaction, certificate } =
+        serde_json::from_slice(&body).map_err(malformed)?;
     let transaction = Bytes::from(from_base64(&transaction)?);
     let mut stream = Stream::new(shared, connection, &headers);
-    stream.submit(slice::from_ref(&transaction));
+    stream.submit(slice::from_ref(&transaction), certificate);
     let answer = timeout(SUBMIT_TIMEOUT, stream.answers()).await.map_err(|_| Code::Pending)?;
     Ok(Json(preconfirmation(answer, transaction)?.into()))
 }

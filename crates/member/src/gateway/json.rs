@@ -5,6 +5,7 @@ use larkspur_api::{
     ErrorBody, Refusal,
     json::{BatchSummary, RoundSummary},
 };
+use larkspur_proof::CertificateKind;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -17,6 +18,11 @@ pub(super) struct SubmitBody {
     /// The signed transaction, in base64.
     #[schema(format = Byte)]
     pub(super) transaction: String,
+    /// With `early`, the default, the answer has whichever kind of certificate comes first. With
+    /// `final`, it has a final one.
+    #[serde(default)]
+    #[schema(value_type = String, pattern = "^(early|final)$", example = "early")]
+    pub(super) certificate: CertificateKind,
 }
 
 /// What a member says of itself.

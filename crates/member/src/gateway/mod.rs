@@ -35,7 +35,7 @@ use larkspur_api::{
 };
 use larkspur_logserver::log::Log;
 use larkspur_proof::{Batch, Committee, MemberId, Transaction, TxId};
-use larkspur_protocol::{Load, admission::Credit};
+use larkspur_protocol::{EarlyBatch, Load, admission::Credit};
 use larkspur_store::{Ids, Reader};
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -167,6 +167,13 @@ impl Gateway {
     /// Hands over the next certified batch. It does not wait for the answers to be made.
     pub fn publish(&self, batch: Batch) {
         self.shared.log.push(batch);
+    }
+
+    /// Hands over a batch with an early certificate. It does not wait either.
+    pub fn publish_early(&self, batch: EarlyBatch) {
+        let shared = self.shared.clone();
+        shared.log.expect(batch.certified.header.height);
+        self.shared.runtime.spawn(async move { shared.waiters.match_early(&batch) });
     }
 
     /// Says how much the lane takes. A member that takes nothing holds nothing back, so that all

@@ -5,7 +5,7 @@ use std::{net::IpAddr, sync::Arc, time::Instant};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use bytes::Bytes;
 use larkspur_api::{Code, Refusal, server::Connection, token, v1};
-use larkspur_proof::{Committee, Transaction, codec::Codec};
+use larkspur_proof::{CertificateKind, Committee, Transaction, codec::Codec};
 use larkspur_protocol::admission::{Excess, Flow};
 
 use super::{
@@ -70,8 +70,8 @@ impl Stream {
     }
 
     /// Queues what is admitted, and refuses the rest without having parsed or hashed it.
-    pub(super) fn submit(&mut self, transactions: &[Bytes]) {
-        let (admitted, refusal) = self.admit(transactions).unwrap_or_else(|it| (0, Some(it)));
+    pub(super) fn submit(&mut self, transactions: &[Bytes], kind: CertificateKind) {
+        let (admitted, refusal) = self.admit(transactions, kind).unwrap_or_else(|it| (0, Some(it)));
         let refused = self.received + admitted as u64..self.received + transactions.len() as u64;
         self.received = refused.end;
         if let Some(refusal) = refusal.filter(|_| !refused.is_empty()) {
@@ -80,7 +80,11 @@ impl Stream {
     }
 
     /// How many of the first transactions have been admitted, and why the others have not.
-    fn admit(&mut self, transactions: &[Bytes]) -> Result<(usize, Option<Refusal>), Refusal> {
+    fn admit(
+        &mut self,
+        transactions: &[Bytes],
+        kind: CertificateKind,
+    ) -> Result<(usize, Option<Refusal>), Refusal> {
         let Self { shared, answers, credential, received, excess_malformed, .. } = self;
         let (client, terms) = credential.terms(&shared.policy, now_ms())?;
         let connection = answers.connection();
@@ -92,7 +96,7 @@ impl Stream {
             shared.intake.admit(route, terms, transactions.iter().map(Bytes::len));
         let mut queued = Vec::with_capacity(count);
         for (number, bytes) in (*received..).zip(&transactions[..count]) {
-            let ticket = Ticket::new(answers, route, number, bytes.len(), arrived);
+            let ticket = Ticket::new(answers, route, number, bytes.len(), (arrived, kind));
             match parse(bytes, &shared.committee) {
                 Ok(transaction) => {
                     *excess_malformed = excess_malformed.saturating_sub(1);

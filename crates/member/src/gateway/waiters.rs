@@ -12,7 +12,8 @@ use std::{
 use hashbrown::{HashMap, hash_map::Entry};
 use larkspur_api::{Code, Refusal};
 use larkspur_logserver::log::{Head, Log};
-use larkspur_proof::{Batch, Committee, Height, Transaction, TxId};
+use larkspur_proof::{Batch, CertificateKind, Committee, Height, Transaction, TxId};
+use larkspur_protocol::EarlyBatch;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::answers::{self, Submission, Ticket};
@@ -152,6 +153,21 @@ impl Waiters {
         answers::confirm(batch, confirmed);
     }
 
+    /// Answers those whom `batch` confirms, and who did not ask for a final certificate. The head
+    /// stays where it is, so whoever is missed here is met when the batch comes again as a final one.
+    pub(super) fn match_early(&self, batch: &EarlyBatch) {
+        let mut table = self.0.lock();
+        let mut confirmed = Vec::new();
+        for (entry, transaction) in batch.entries.live() {
+            if table.by_id.is_empty() {
+                break;
+            }
+            table.take_early(transaction.id(), |ticket| confirmed.push((entry, ticket)));
+        }
+        drop(table);
+        answers::confirm_with(&batch.certified.clone().into(), &batch.entries, confirmed);
+    }
+
     /// Refuses those whose expiry is before the log time of the last batch matched.
     pub(super) fn expire(&self, code: Code) {
         let too_late = self.0.lock().take_expired();
@@ -184,6 +200,18 @@ impl Table {
             }
             Entry::Vacant(slot) => {
                 slot.insert(Waiter { first: ticket, others: Vec::new(), give_up_ms });
+            }
+        }
+    }
+
+    /// Hands over the tickets for `id` that an early certificate answers, and keeps the others.
+    fn take_early(&mut self, id: &TxId, mut take: impl FnMut(Ticket)) {
+        let Some(waiter) = self.by_id.remove(id) else { return };
+        let give_up_ms = waiter.give_up_ms;
+        for ticket in waiter.tickets() {
+            match ticket.kind {
+                CertificateKind::Early => take(ticket),
+                CertificateKind::Final => self.add(*id, ticket, give_up_ms),
             }
         }
     }

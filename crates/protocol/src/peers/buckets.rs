@@ -16,8 +16,8 @@ pub const PROOF_TOKENS: usize = 32 << 10;
 /// A new link: a handshake, and forgetting and repeating acknowledgements.
 const LINK_TOKENS: usize = 512 << 10;
 /// The most that an honest member says of one block: a proposal, a vote, an order vote, its
-/// commit, a share, a claim for each of its four checks, and acknowledgements with three of those.
-const BLOCK_TOKENS: usize = 12 * MESSAGE_TOKENS;
+/// commit, two shares, a claim for each of its four checks, and acknowledgements with three of those.
+const BLOCK_TOKENS: usize = 13 * MESSAGE_TOKENS;
 /// Acknowledgements and requests grow with the load, but stay far below an eighth of it.
 const LOG_BYTES_PER_TOKEN: usize = 8;
 /// The peers that are being served share this rate: 64 MiB a second.
@@ -86,7 +86,7 @@ impl Buckets {
         let bytes = match message {
             Message::Bundle(bundle) | Message::FetchedBundle(_, bundle) => bundle.load().bytes,
             Message::Acknowledgements(it) => size_of_val(&*it.held) + size_of_val(&*it.overdue),
-            Message::Vote(_) | Message::Share(..) => 0,
+            Message::Vote(_) | Message::Share(..) | Message::EarlyShare(..) => 0,
             Message::Batch(batch) => batch_bytes(batch),
             _ => message.to_bytes().len(),
         };

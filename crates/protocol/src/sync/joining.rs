@@ -103,6 +103,7 @@ impl Joining {
             safety.on_certificate(from, certified)?;
         }
         safety.on_own_signatures(from, report.your_vote, report.your_timeout)?;
+        report.your_early_share.iter().try_for_each(|it| safety.on_own_early_share(from, it))?;
         if let Phase::Asking { nonce: asked, answered } = &mut self.phase
             && nonce == *asked
         {
@@ -269,7 +270,8 @@ pub fn serve_report(cx: &mut Context, safety: &Safety, to: MemberId, nonce: u128
     let known = safety.log().certified().into_iter().chain(safety.highest_shown());
     let certified = known.max_by_key(|certified| certified.header.height).cloned();
     let (your_vote, your_timeout) = safety.newest_signed_by(to);
-    let report = Report { progress: safety.progress(), certified, your_vote, your_timeout };
+    let (progress, your_early_share) = (safety.progress(), safety.newest_early_share_of(to));
+    let report = Report { progress, certified, your_vote, your_timeout, your_early_share };
     cx.buckets.take(to, PROOF_TOKENS);
     cx.outbox.send(Recipient::One(to), NonVoting::Report(nonce, Arc::new(report)));
 }

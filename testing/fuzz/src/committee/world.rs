@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Batch, Height, MemberId, MemberSet, PublicKey, Signature, TransactionDraft, TxId, Via,
+    Batch, Header, Height, MemberId, MemberSet, PublicKey, Signature, TransactionDraft, TxId, Via,
 };
 use larkspur_protocol::{
     Action, Body, Event, Halt, IdIndex, IndexFailure, Message, Now, Recipient, Record, Recovered,
@@ -43,6 +43,8 @@ pub struct World {
     replicas: BTreeMap<MemberId, Replica>,
     events: VecDeque<(MemberId, Event)>,
     now: Now,
+    /// The headers that have a certificate of either kind.
+    confirmed: BTreeMap<Height, Header>,
     /// Makes each transaction and each start different.
     counter: u64,
     /// The Byzantine member has sent a bundle that did not come from its own replica.
@@ -61,6 +63,7 @@ impl World {
     /// Every member starts from the same disk.
     pub fn new(byzantine: MemberSet, disk: &Recovered) -> Result<Self, Halt> {
         let mut world = Self {
+            confirmed: BTreeMap::new(),
             signatures: FakeSignatures::new(byzantine),
             replicas: BTreeMap::new(),
             events: VecDeque::new(),
@@ -201,15 +204,24 @@ impl World {
                 }
             }
             Action::Publish(batch) => {
-                let first = self.certified.entry(batch.header().height).or_insert(batch.clone());
-                assert_eq!(first.header(), batch.header(), "two certificates conflict");
+                self.note_confirmed(batch.header());
+                self.certified.entry(batch.header().height).or_insert(batch);
             }
+            Action::PublishEarly(batch) => self.note_confirmed(&batch.certified.header),
             // Its own replica takes a bad signature that it is reminded of for a forgery.
-            Action::Blame(_, "a forgery of this member's signature") if me == BYZANTINE => {}
+            Action::Blame(
+                _,
+                "a forgery of this member's signature" | "a forgery of this member's share",
+            ) if me == BYZANTINE => {}
             Action::Blame(peer, what) => assert_eq!(peer, BYZANTINE, "{me} blames it for {what}"),
             Action::ReadLedger { .. } | Action::Refuse(..) => {}
         }
         None
+    }
+
+    fn note_confirmed(&mut self, header: &Header) {
+        let first = self.confirmed.entry(header.height).or_insert(header.clone());
+        assert_eq!(first, header, "two certificates conflict");
     }
 
     fn send(&mut self, from: MemberId, to: Recipient, message: Message) {

@@ -239,7 +239,7 @@ impl Behavior for Abstain {
         super::keep_lanes(&mut sent, context.attackers());
         let is_help = match &sent {
             Message::Vote(vote) => context.is_honestly_led(vote.ballot.view),
-            Message::OrderVote(rank) | Message::Committed(rank) => {
+            Message::OrderVote(rank) | Message::Committed(rank) | Message::EarlyShare(rank, ..) => {
                 context.is_honestly_led(rank.view)
             }
             Message::Share(..) | Message::Checked(..) => !self.is_attacker_leading,

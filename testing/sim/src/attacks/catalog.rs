@@ -8,7 +8,7 @@ use larkspur_protocol::Tuning;
 use super::{
     Behavior, LARGE_BYTES, SMALL_BYTES,
     availability::{self, Holders, ScarceBundles, ServeNothing},
-    framing, hidden_qc, lanes, late_handover, leaders, noise,
+    early, framing, hidden_qc, lanes, late_handover, leaders, noise,
     private::{DecoyVotes, PrivateBundles},
     reports, rotation, selection, signers, skips,
     sync::{SlowSource, Tactic},
@@ -134,6 +134,12 @@ listed! {
         LateHandover,
         /// Gives large bundles to the leader and f others, and acknowledges them to the leader only.
         LeaderServes,
+        /// Sends the victims early shares over rival headers, and shares of one kind as the other.
+        FalseEarlyShares,
+        /// Signs early and withholds its order votes, then opens a view on an old QC to undo those blocks.
+        UndoEarlyCertificates,
+        /// Shows a QC to one member, which signs early, and then has the view fail without that QC.
+        LoneEarlyShare,
     }
 }
 
@@ -144,9 +150,17 @@ impl fmt::Display for Attack {
 }
 
 impl Attack {
-    /// The attacks that ordinary seeds draw from. Only [`crate::Scenario::BANDWIDTH_SEEDS`] draw the
-    /// later ones, so that adding an attack changes no other seed.
+    /// The attacks that ordinary seeds draw from. Later ones have seeds of their own, so that adding
+    /// an attack changes no other seed.
     pub(crate) const ORDINARY: &[Self] = Self::ALL.split_at(Self::PrivateBundles as usize).0;
+
+    /// Those that [`crate::Scenario::BANDWIDTH_SEEDS`] add.
+    pub(crate) const WITH_BANDWIDTH: &[Self] =
+        Self::ALL.split_at(Self::FalseEarlyShares as usize).0.split_at(Self::ORDINARY.len()).1;
+
+    /// Those that [`crate::Scenario::EARLY_SEEDS`] draw.
+    pub(crate) const ON_EARLY_CERTIFICATES: &[Self] =
+        Self::ALL.split_at(Self::FalseEarlyShares as usize).1;
 
     /// The timing that the attack gives the attacker's own replica.
     pub(super) fn tuning(self, honest: Tuning) -> Tuning {
@@ -262,6 +276,14 @@ impl Attack {
             Self::FalseCommits => vec![Box::new(signers::FalseCommits)],
             Self::LateHandover => vec![Box::<late_handover::LateHandover>::default()],
             Self::LeaderServes => vec![scarce(Holders::ShownToLeader), serve_nothing],
+            Self::FalseEarlyShares => vec![Box::new(early::FalseEarlyShares)],
+            Self::UndoEarlyCertificates => vec![
+                Box::new(early::WithholdCommits),
+                Box::<leaders::StaleQc>::default(),
+                Box::new(rotation::BlameLeaders),
+                Box::new(signers::SignEverything::but_order_votes()),
+            ],
+            Self::LoneEarlyShare => vec![Box::<early::LoneEarlyShare>::default()],
         }
     }
 }

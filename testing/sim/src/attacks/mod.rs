@@ -4,6 +4,7 @@
 
 mod availability;
 mod catalog;
+mod early;
 mod framing;
 mod hidden_qc;
 mod lanes;

@@ -26,7 +26,7 @@ impl FalseSyncData {
             7..=10 => report.your_timeout.iter_mut().for_each(|timeout| timeout.view.0 += 99),
             _ => {
                 let progress = Progress { qc: Arc::new(Qc::GENESIS), tc: None };
-                *report = Report { progress, certified: None, your_vote: None, your_timeout: None };
+                *report = progress.into();
             }
         }
     }

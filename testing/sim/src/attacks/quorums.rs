@@ -112,6 +112,11 @@ impl Context {
         Timeout { view, high, signature: self.sign(Statement::Timeout(view, high)) }
     }
 
+    /// A timeout for `view` that names no QC.
+    pub fn resignation(&self, view: View) -> Message {
+        self.timeout_naming(view, Arc::new(Qc::GENESIS))
+    }
+
     /// A timeout for `view` that names `qc` as the attacker's highest.
     pub fn timeout_naming(&self, view: View, qc: Arc<Qc>) -> Message {
         Message::Timeout(self.timeout(view, qc.ballot.rank()), Progress { qc, tc: None })
@@ -120,6 +125,5 @@ impl Context {
 
 /// A report that nobody asked for. It is the one message that carries proofs and nothing else.
 pub fn report_of(progress: Progress) -> Message {
-    let report = Report { progress, certified: None, your_vote: None, your_timeout: None };
-    Message::Report(0, Arc::new(report))
+    Message::Report(0, Arc::new(Report::from(progress)))
 }

@@ -49,6 +49,7 @@ impl Behavior for OutrunAndCensor {
             | Message::Acknowledgements(_)
             | Message::Checked(..)
             | Message::Share(..)
+            | Message::EarlyShare(..)
             | Message::Batch(_)
             | Message::Lacking(_) => self.targets(context).1.contains(to),
             _ => false,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use larkspur_proof::{Digest, Height, MemberId, MemberSet, Signature};
-use larkspur_protocol::{Bundle, Event, Message, Qc, Rank, Report, Status, Timeout, View, Vote};
+use larkspur_protocol::{Bundle, Event, Message, Rank, Report, Status, Timeout, View, Vote};
 
 use super::{Behavior, Context};
 
@@ -11,12 +11,16 @@ use super::{Behavior, Context};
 #[derive(Default)]
 pub struct SignEverything {
     signed: BTreeSet<Digest>,
+    signed_early: BTreeSet<Digest>,
     ordered: BTreeSet<Rank>,
     timed_out: BTreeSet<View>,
+    withholds_order_votes: bool,
 }
 
-fn timeout_without_qc(context: &Context, view: View) -> Message {
-    context.timeout_naming(view, Arc::new(Qc::GENESIS))
+impl SignEverything {
+    pub fn but_order_votes() -> Self {
+        Self { withholds_order_votes: true, ..Self::default() }
+    }
 }
 
 impl Behavior for SignEverything {
@@ -27,12 +31,16 @@ impl Behavior for SignEverything {
             Message::Vote(Vote { ballot, .. }) if self.signed.insert(ballot.block.digest) => {
                 Message::Vote(context.vote(ballot))
             }
+            Message::OrderVote(_) if self.withholds_order_votes => return true,
             Message::OrderVote(rank) if self.ordered.insert(rank) => Message::OrderVote(rank),
             Message::Timeout(Timeout { view, .. }, _) if self.timed_out.insert(view) => {
-                timeout_without_qc(context, view)
+                context.resignation(view)
             }
             Message::Share(height, header, _) if self.signed.insert(header) => {
                 Message::Share(height, header, context.keys.share(&header))
+            }
+            Message::EarlyShare(rank, header, _) if self.signed_early.insert(header) => {
+                context.early_share(rank, header)
             }
             _ => return true,
         };
@@ -42,7 +50,7 @@ impl Behavior for SignEverything {
 
     fn on_send(&mut self, context: &mut Context, _: MemberId, message: Message) -> Option<Message> {
         match message {
-            Message::Timeout(timeout, _) => Some(timeout_without_qc(context, timeout.view)),
+            Message::Timeout(timeout, _) => Some(context.resignation(timeout.view)),
             _ => Some(message),
         }
     }
@@ -92,7 +100,9 @@ impl Behavior for BadSignatures {
             match &mut message {
                 Message::Vote(vote) => vote.signature = BAD,
                 Message::Timeout(timeout, _) => timeout.signature = BAD,
-                Message::Share(_, _, share) => *share = context.keys.share(&Digest::ZERO),
+                Message::Share(_, _, share) | Message::EarlyShare(_, _, share) => {
+                    *share = context.keys.share(&Digest::ZERO)
+                }
                 Message::Bundle(bundle) => {
                     let (cursor, transactions) = (bundle.name().cursor, bundle.transactions());
                     *bundle = Arc::new(Bundle::new(context.me, cursor, transactions, |_| BAD));
@@ -119,6 +129,7 @@ impl Behavior for WithholdVotes {
             | Message::OrderVote(_)
             | Message::Committed(_)
             | Message::Share(..)
+            | Message::EarlyShare(..)
             | Message::Batch(_) => None,
             Message::Report(nonce, report) => {
                 let report = Report { certified: None, ..Arc::unwrap_or_clone(report) };

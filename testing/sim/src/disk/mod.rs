@@ -99,6 +99,10 @@ impl Disk {
         Ok(())
     }
 
+    pub fn has_body(&self, height: Height, key: Digest) -> bool {
+        self.bodies.iter().any(|body| (body.height, body.key) == (height, key))
+    }
+
     fn body(&self, height: Height, key: Digest) -> Option<Vec<u8>> {
         let body = self.bodies.iter().find(|body| (body.height, body.key) == (height, key))?;
         Some(body.parts.concat())

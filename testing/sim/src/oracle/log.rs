@@ -9,9 +9,9 @@ use larkspur_proof::{
     Batch, Committee, Digest, Header, Height, MemberId, MemberSet, Position, Transaction, TxId,
     merkle::History,
 };
-use larkspur_protocol::UncertifiedBatch;
+use larkspur_protocol::{EarlyBatch, Rank, UncertifiedBatch};
 
-use super::{Promise, Verdict, ensure};
+use super::{EarlyShares, Promise, Verdict, early::check_excused, ensure};
 use crate::keys;
 
 /// One start of one host.
@@ -34,11 +34,13 @@ pub struct CertifiedLog {
     streams: BTreeMap<Stream, usize>,
     /// The first header that an honest member wrote at each height.
     first_written: BTreeMap<Height, (MemberId, Digest)>,
+    pub early: EarlyShares,
 }
 
 impl CertifiedLog {
     pub fn new(committee: Arc<Committee>, dishonest: MemberSet) -> Self {
         Self {
+            early: EarlyShares::new(&committee, dishonest),
             committee,
             dishonest,
             written: BTreeMap::new(),
@@ -88,8 +90,34 @@ impl CertifiedLog {
     pub fn on_written(&mut self, member: MemberId, batch: &UncertifiedBatch) -> Verdict {
         let (height, digest) = (batch.header.height, batch.header.digest());
         self.written.entry(digest).or_insert_with(|| (batch.clone(), MemberSet::default()));
+        // However many are faulty, an honest member's log never makes evidence against it.
+        for rank in self.early.abandoned_for(member, &batch.header) {
+            check_excused(member, rank, self.chain_of(digest))?;
+        }
+        self.early.agrees_with(height, digest)?;
         let (first, known) = *self.first_written.entry(height).or_insert((member, digest));
         ensure!(known == digest, Promise::Agreement, "{first} and {member} differ at {height}");
+        Ok(())
+    }
+
+    /// The written batches from the one with this digest back to the first.
+    pub fn chain_of(&self, digest: Digest) -> impl Iterator<Item = &UncertifiedBatch> {
+        let find = |digest: &Digest| self.written.get(digest).map(|(batch, _)| batch);
+        std::iter::successors(find(&digest), move |batch| find(&batch.header.parent))
+    }
+
+    pub fn on_early_share(&mut self, member: MemberId, rank: Rank, digest: Digest) -> Verdict {
+        self.early.on_share(member, (rank, digest))?;
+        let written = self.first_written.get(&rank.height);
+        written.map_or(Ok(()), |&(_, written)| self.early.agrees_with(rank.height, written))
+    }
+
+    /// Checks a batch that a member has published with an early certificate.
+    pub fn includes_early(&self, EarlyBatch { certified, entries }: &EarlyBatch) -> Verdict {
+        let (header, height) = (&certified.header, certified.header.height);
+        ensure!(self.early.includes(header), Promise::Unique, "early batch {height} lacks shares");
+        let is_whole = header.entries_root == entries.tree().root();
+        ensure!(is_whole, Promise::Unique, "early batch {height} has other entries");
         Ok(())
     }
 

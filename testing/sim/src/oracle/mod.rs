@@ -1,11 +1,13 @@
 //! The promises, checked by somebody who sees every message and every disk.
 
+mod early;
 mod liveness;
 mod log;
 mod signing_history;
 
 use std::fmt;
 
+pub use early::EarlyShares;
 pub use liveness::{Circumstances, Duty, LivenessBound, Stall};
 pub use log::CertifiedLog;
 pub use signing_history::SigningHistory;
@@ -13,7 +15,7 @@ pub use signing_history::SigningHistory;
 /// What a run can break.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Promise {
-    /// P1: no two certificates that could be made give a position two transactions, or a
+    /// P1: no two certificates that could be made, early or final, give a position two transactions, or a
     /// transaction two positions.
     Unique,
     /// P2: the ledger takes every certified batch, and has settled a prefix of the certified log.

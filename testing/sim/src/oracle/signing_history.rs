@@ -11,7 +11,10 @@ use super::{Promise, Verdict, ensure};
 pub struct SigningHistory {
     votes: BTreeMap<Rank, Ballot>,
     shares: BTreeMap<Height, Digest>,
+    early_shares: BTreeMap<Rank, Digest>,
     timed_out: View,
+    /// The highest early share.
+    signed_early: Rank,
     ordered: Rank,
 }
 
@@ -37,12 +40,23 @@ impl SigningHistory {
             }
             Message::Timeout(timeout, _) => {
                 self.timed_out = self.timed_out.max(timeout.view);
+                // Evidence (A2) would name a member for either order of these two messages.
+                let early = self.signed_early;
+                let is_true = timeout.high >= early;
+                ensure!(is_true, Promise::Blameless, "{member} hid its early share at {early:?}");
                 let is_newest = timeout.high >= self.ordered;
                 ensure!(is_newest, Promise::Rules, "{member} hid the QC of {:?}", self.ordered);
             }
             Message::Share(height, header, _) => {
                 let is_only = *self.shares.entry(height).or_insert(header) == header;
                 ensure!(is_only, Promise::Blameless, "{member} signed two headers at {height}");
+            }
+            Message::EarlyShare(rank, header, _) => {
+                self.signed_early = self.signed_early.max(rank);
+                let is_only = *self.early_shares.entry(rank).or_insert(header) == header;
+                ensure!(is_only, Promise::Blameless, "{member} signed two headers at {rank:?}");
+                let is_open = rank.view > self.timed_out;
+                ensure!(is_open, Promise::Blameless, "{member} signed {rank:?} after a timeout");
             }
             _ => {}
         }

@@ -3,7 +3,10 @@
 use larkspur_proof::MemberSet;
 use larkspur_protocol::{Event, Message, Write};
 
-use super::{World, host::Amnesia};
+use super::{
+    World,
+    host::{Amnesia, Host},
+};
 use crate::{Fault, LastWrite, Path, Target, disk::Disk, network::Condition};
 
 impl World<'_> {
@@ -132,6 +135,18 @@ impl World<'_> {
         })
     }
 
+    /// The host has just sent an early share.
+    pub(super) fn crash_if_planned_after_early_share(&mut self, host: usize) {
+        let member = self.hosts[host].address.member;
+        let is_planned = |it: &&mut Condition| {
+            it.fault == Fault::CrashAfterEarlyShare && it.targets.contains(member)
+        };
+        if let Some(condition) = self.conditions.iter_mut().find(is_planned) {
+            condition.targets.remove(member);
+            self.crash(host, LastWrite::Lost);
+        }
+    }
+
     pub(super) fn crash(&mut self, host: usize, last_write: LastWrite) {
         let Some(process) = &mut self.hosts[host].process else { return };
         for pending in std::mem::take(&mut process.syncing) {
@@ -175,8 +190,12 @@ impl World<'_> {
             if self.hosts[host].process.is_none() && !is_kept_down {
                 self.trace(format_args!("{host} starts"));
                 self.hosts[host].skew_ms = self.rng.within(0..=self.scenario.skew_ms);
-                let newest = self.outcome.published.last_key_value();
-                self.hosts[host].owed = newest.map(|(&(height, _), _)| height).unwrap_or_default();
+                let newest = self.published_ms.last_key_value();
+                self.hosts[host].owed = newest.map(|(&height, _)| height).unwrap_or_default();
+                let Host { address, disk, .. } = &self.hosts[host];
+                let last = disk.last().map(|header| header.height).unwrap_or_default();
+                let has_signed = self.log.early.has_signed_above(address.member, last);
+                self.outcome.coverage.note_if(has_signed, Path::RestartAfterEarlyShare);
                 let unix_ms = self.wall_clock_ms(host);
                 if let Err(halt) = self.hosts[host].start(&self.keyring, self.now_ms, unix_ms) {
                     self.on_halt(host, &halt);

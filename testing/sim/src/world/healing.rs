@@ -46,7 +46,9 @@ impl World<'_> {
         if self.now_ms <= self.scenario.healed_ms {
             return Ok(());
         }
-        let reached = Goal { height: self.log.height(), round: self.ledger.last_round() };
+        // P2: what has an early certificate must become final, and settle.
+        let height = self.log.height().max(self.log.early.highest().height);
+        let reached = Goal { height, round: self.ledger.last_round() };
         let goal = *self.goal.get_or_insert(reached);
         let is_live = |host: &usize| self.hosts[*host].is_honest && !self.hosts[*host].is_dead;
         let live: Vec<_> = (0..self.hosts.len()).filter(is_live).collect();

@@ -16,8 +16,9 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_proof::{CertifiedHeader, Digest, Height, MemberId, MemberSet};
-use larkspur_protocol::{Event, Message, SyncKind, Verify, View};
+use bytes::Bytes;
+use larkspur_proof::{CertifiedHeader, Digest, EarlyHeader, Height, MemberId, MemberSet};
+use larkspur_protocol::{Event, Message, Rank, SyncKind, Verify, View};
 
 use self::{healing::Goal, host::Host, liveness::Timely};
 use crate::{
@@ -77,6 +78,10 @@ pub struct Outcome {
     pub most_bundles: usize,
     /// Each different header that an honest member published.
     pub published: BTreeMap<(Height, Digest), Arc<CertifiedHeader>>,
+    /// The same for early certificates.
+    pub published_early: BTreeMap<(Height, Digest), Arc<EarlyHeader>>,
+    /// The checkpoint of each header in `published`, which evidence may need (A3).
+    pub checkpoints: BTreeMap<Digest, Bytes>,
     /// For each lane and height, the honest members that said they had checked it.
     pub checkers: BTreeMap<(MemberId, Height), MemberSet>,
     /// How often a log was damaged.
@@ -143,8 +148,10 @@ struct World<'a> {
     clients: Clients,
     flooder: Clients,
     log: CertifiedLog,
-    /// When an honest member first published each height.
+    /// When an honest member first published each height, with a certificate of either kind.
     published_ms: BTreeMap<Height, u64>,
+    /// The blocks that honest members have voted for.
+    voted: BTreeMap<Rank, BTreeSet<Digest>>,
     /// The current timely period, if the network is in one.
     timely: Option<Timely>,
     /// Until when the faults so far can still have an effect.
@@ -182,6 +189,7 @@ impl<'a> World<'a> {
             ),
             log: CertifiedLog::new(committee.clone(), scenario.dishonest()),
             published_ms: BTreeMap::new(),
+            voted: BTreeMap::new(),
             verify: keyring.verify(rng.secret()),
             timely: None,
             disturbed_until_ms: 0,

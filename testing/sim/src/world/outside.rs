@@ -176,6 +176,6 @@ impl World<'_> {
             let is_held = self.hosts.iter().any(|host| host.is_honest && host.disk.holds(header));
             ensure!(is_held, Promise::Durable, "batch {} is on no honest disk", header.height);
         }
-        Ok(())
+        self.check_early_durable(height)
     }
 }

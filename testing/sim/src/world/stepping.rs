@@ -60,8 +60,13 @@ impl World<'_> {
         self.watch_step(host, (&before, &status), now.steady_ms);
         self.fingerprint(host, actions.len() as u64 ^ wait_ms << 16);
         self.wake(host, wait_ms.max(1));
+        let is_early_share = |it: &Action| matches!(it, Action::Send(_, Message::EarlyShare(..)));
+        let signs_early = actions.iter().any(is_early_share);
         actions.into_iter().for_each(|action| self.perform(host, action));
         self.flush_attacker(host);
+        if signs_early {
+            self.crash_if_planned_after_early_share(host);
+        }
     }
 
     pub(super) fn on_halt(&mut self, host: usize, halt: &Halt) {
@@ -98,6 +103,10 @@ impl World<'_> {
                 let verdict = self.publish(host, &batch);
                 self.judge(verdict);
             }
+            Action::PublishEarly(batch) if is_honest => {
+                let verdict = self.publish_early(host, &batch);
+                self.judge(verdict);
+            }
             Action::Refuse(reason, ids) if is_honest => self.on_refused(host, reason, &ids),
             Action::Blame(peer, what) if is_honest => {
                 self.trace(format_args!("{host} blames {peer} for {what}"));
@@ -106,7 +115,10 @@ impl World<'_> {
                     self.judge(Promise::Blameless.broken(format!("{host} blamed {peer}: {what}")));
                 }
             }
-            Action::Publish(_) | Action::Refuse(..) | Action::Blame(..) => {}
+            Action::Publish(_)
+            | Action::PublishEarly(_)
+            | Action::Refuse(..)
+            | Action::Blame(..) => {}
         }
     }
 
@@ -177,6 +189,8 @@ impl World<'_> {
         let (member, is_honest) = (self.hosts[host].address.member, self.hosts[host].is_honest);
         for record in write.records.iter().filter(|_| is_honest) {
             if let Record::Batch(batch, _) = record {
+                let has_abandoned = !self.log.early.abandoned_for(member, &batch.header).is_empty();
+                self.outcome.coverage.note_if(has_abandoned, Path::AbandonedEarlyShare);
                 let verdict = self.log.on_written(member, batch);
                 self.judge(verdict);
             }

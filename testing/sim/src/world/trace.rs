@@ -57,6 +57,9 @@ impl fmt::Display for Brief<'_> {
             Message::Share(height, header, _) => {
                 write!(f, "share h{height} {:.4}", header.to_string())
             }
+            Message::EarlyShare(signed, header, _) => {
+                write!(f, "early share {} {:.4}", rank(*signed), header.to_string())
+            }
             Message::Report(_, report) => {
                 let certified = report.certified.as_ref().map(|proof| proof.header.height);
                 write!(f, "report {certified:?}, {}", proofs(&report.progress))

@@ -1,11 +1,12 @@
 //! What the oracle makes of each step, message, write and published batch of an honest member.
 
-use larkspur_proof::{Batch, Height, MemberSet};
-use larkspur_protocol::{Message, Reason, Status, leader};
+use larkspur_proof::{Batch, CertificateKind, EarlyHeader, Height, MemberSet};
+use larkspur_protocol::{EarlyBatch, Message, Reason, Status, leader};
 
 use super::World;
 use crate::{
     Path, Promise,
+    disk::Disk,
     oracle::{Verdict, ensure},
 };
 
@@ -31,6 +32,10 @@ impl World<'_> {
         }
         let coverage = &mut self.outcome.coverage;
         coverage.note_if(status.failed_views > before.failed_views, Path::Tc);
+        let early = self.log.early.highest();
+        let is_uncommitted = early.view == before.view && early.height > before.committed;
+        let has_failed = status.failed_views > before.failed_views;
+        coverage.note_if(has_failed && is_uncommitted, Path::TcAfterEarlyCertificate);
         coverage.note_if(
             status.clock_ahead_ms != 0 && before.clock_ahead_ms == 0,
             Path::ClockOverruled,
@@ -50,7 +55,9 @@ impl World<'_> {
     fn check_in_sync(&self, host: usize, certified: Height, fresh_for_ms: u64) -> Verdict {
         let has_all = certified >= self.hosts[host].owed;
         ensure!(has_all, Promise::InSync, "{host} claims to be in sync at {certified}");
-        let missed_ms = self.published_ms.get(&certified.next()).filter(|_| fresh_for_ms > 0);
+        // Early certificates may skip heights.
+        let missed = self.published_ms.range(certified.next()..);
+        let missed_ms = missed.map(|(_, at_ms)| at_ms).min().filter(|_| fresh_for_ms > 0);
         let lag_ms = missed_ms.map_or(0, |missed_ms| self.now_ms + fresh_for_ms - missed_ms);
         let is_fresh = lag_ms <= self.scenario.tuning.max_lag_ms();
         ensure!(is_fresh, Promise::InSync, "{host} may deny what is {lag_ms} ms old");
@@ -78,6 +85,7 @@ impl World<'_> {
         let verdict = target.signing_history.observe(member, message);
         self.judge(verdict);
         if let Message::Vote(vote) = message {
+            self.voted.entry(vote.ballot.rank()).or_default().insert(vote.ballot.block.digest);
             for ahead in 1..vote.ballot.views_ended {
                 let view = vote.ballot.view.plus(ahead.into());
                 let skipped = leader(&self.keyring.fixture.committee, view);
@@ -88,6 +96,11 @@ impl World<'_> {
             for lane in lanes.iter() {
                 self.outcome.checkers.entry((lane, block.height)).or_default().insert(member);
             }
+        }
+        if let Message::EarlyShare(rank, header, _) = *message {
+            let verdict = self.log.on_early_share(member, rank, header);
+            self.judge(verdict);
+            self.judge(self.check_early_durable(Height(rank.height.0 - 1)));
         }
         if let Message::Share(_, header, _) = *message {
             let before = self.log.height();
@@ -111,6 +124,41 @@ impl World<'_> {
         Ok(())
     }
 
+    /// P6: the block or the batch of each early certificate after `height` is on an honest disk.
+    pub(super) fn check_early_durable(&self, height: Height) -> Verdict {
+        for (rank, digest) in self.log.early.certified_after(height.max(self.log.height())) {
+            let blocks = || self.voted.get(rank).into_iter().flatten();
+            let holds = |disk: &Disk| {
+                disk.header(rank.height).is_some_and(|header| header.digest() == *digest)
+                    || blocks().any(|&block| disk.has_body(rank.height, block))
+            };
+            let is_held = self.hosts.iter().any(|host| host.is_honest && holds(&host.disk));
+            ensure!(is_held, Promise::Durable, "early batch {} is on no honest disk", rank.height);
+        }
+        Ok(())
+    }
+
+    pub(super) fn publish_early(&mut self, host: usize, batch: &EarlyBatch) -> Verdict {
+        let EarlyHeader { header, certificate } = &*batch.certified;
+        let (height, digest) = (header.height, header.digest());
+        self.outcome.coverage.note(Path::EarlyCertificate);
+        self.trace(format_args!("{host} publishes {height} early"));
+        self.clients.on_published_early(host, &batch.entries, self.now_ms);
+        self.published_ms.entry(height).or_insert(self.now_ms);
+        let known = self.outcome.published_early.entry((height, digest));
+        known.or_insert_with(|| batch.certified.clone());
+
+        let message = CertificateKind::Early.message(&digest);
+        let is_certified = certificate.signers.len() >= self.keyring.fixture.committee.quorum()
+            && self.verify.signed(certificate.signers, &message, &certificate.signature);
+        ensure!(
+            is_certified,
+            Promise::Contract,
+            "{host} published {height} with a bad early proof"
+        );
+        self.log.includes_early(batch)
+    }
+
     pub(super) fn publish(&mut self, host: usize, batch: &Batch) -> Verdict {
         let (header, coverage) = (batch.header(), &mut self.outcome.coverage);
         let process = self.hosts[host].process.as_mut().expect("it has just stepped");
@@ -124,6 +172,8 @@ impl World<'_> {
         self.published_ms.entry(height).or_insert(self.now_ms);
         let key = (height, header.digest());
         self.outcome.published.entry(key).or_insert_with(|| batch.certified.clone());
+
+        self.outcome.checkpoints.entry(key.1).or_insert_with(|| batch.checkpoint.clone());
 
         let is_next = before.is_none_or(|before| before.next() == height);
         ensure!(is_next, Promise::Contract, "{host} published {height} after {before:?}");

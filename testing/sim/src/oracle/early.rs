@@ -1,0 +1,88 @@
+//! Every early certificate that could be made, and every early share that an honest member took back.
+//!
+//! The promises about positions are checked on the final log. An early certificate inherits them by
+//! being for the same header, so that is what is checked here.
+
+use std::collections::BTreeMap;
+
+use larkspur_proof::{Committee, Digest, Header, Height, MemberId, MemberSet, Tc, codec::Codec};
+use larkspur_protocol::{Rank, UncertifiedBatch};
+
+use super::{Promise, Verdict, ensure};
+
+pub struct EarlyShares {
+    /// How many honest shares make a quorum, if the dishonest members sign everything.
+    enough: usize,
+    /// The honest members who signed each header early.
+    signers: BTreeMap<Height, BTreeMap<(Rank, Digest), MemberSet>>,
+    /// The headers that could have an early certificate.
+    certified: BTreeMap<Height, (Rank, Digest)>,
+}
+
+impl EarlyShares {
+    pub fn new(committee: &Committee, dishonest: MemberSet) -> Self {
+        let enough = committee.quorum().saturating_sub(dishonest.len());
+        Self { enough, signers: BTreeMap::new(), certified: BTreeMap::new() }
+    }
+
+    /// The highest header that could have an early certificate.
+    pub fn highest(&self) -> Rank {
+        self.certified.last_key_value().map(|(_, (rank, _))| *rank).unwrap_or_default()
+    }
+
+    /// Those above `height`.
+    pub fn certified_after(&self, height: Height) -> impl Iterator<Item = &(Rank, Digest)> {
+        self.certified.range(height.next()..).map(|(_, header)| header)
+    }
+
+    /// Whether `member` has signed any header above `height` early.
+    pub fn has_signed_above(&self, member: MemberId, height: Height) -> bool {
+        let mut above = self.signers.range(height.next()..).flat_map(|(_, it)| it.values());
+        above.any(|signers| signers.contains(member))
+    }
+
+    /// P1, among early certificates.
+    pub fn on_share(&mut self, member: MemberId, header @ (rank, _): (Rank, Digest)) -> Verdict {
+        let signers = self.signers.entry(rank.height).or_default().entry(header).or_default();
+        signers.insert(member);
+        if signers.len() >= self.enough {
+            let first = *self.certified.entry(rank.height).or_insert(header);
+            ensure!(first == header, Promise::Unique, "two early certificates at {}", rank.height);
+        }
+        Ok(())
+    }
+
+    /// P1, between the two kinds: a header that is or will be final has no early rival.
+    pub fn agrees_with(&self, height: Height, digest: Digest) -> Verdict {
+        let is_same = self.certified.get(&height).is_none_or(|(_, early)| *early == digest);
+        ensure!(is_same, Promise::Unique, "the early certificate at {height} was broken");
+        Ok(())
+    }
+
+    /// Whether the honest shares that have left make this an early certificate.
+    pub fn includes(&self, header: &Header) -> bool {
+        self.certified.get(&header.height) == Some(&(header.rank(), header.digest()))
+    }
+
+    /// The ranks of the rivals of `header` that `member` has signed early.
+    pub fn abandoned_for(&self, member: MemberId, header: &Header) -> Vec<Rank> {
+        let (digest, all) = (header.digest(), self.signers.get(&header.height));
+        let own = all.into_iter().flatten().filter(|(_, signers)| signers.contains(member));
+        own.filter(|((_, signed), _)| *signed != digest).map(|((rank, _), _)| *rank).collect()
+    }
+}
+
+/// Evidence (A1, A3) would name a member that signed a header of this `rank` early, and then the
+/// first of `rival_chain`, unless that chain left the view by a TC that drops the rank. The chain
+/// goes from the newest batch to the oldest.
+pub fn check_excused<'a>(
+    member: MemberId,
+    rank: Rank,
+    rival_chain: impl Iterator<Item = &'a UncertifiedBatch>,
+) -> Verdict {
+    let opening = rival_chain.take_while(|batch| batch.header.view > rank.view).last();
+    let tc = opening.and_then(|batch| Option::<Tc>::read(&mut batch.checkpoint.clone()).ok()?);
+    let is_excused = tc.is_some_and(|tc| tc.drops(rank));
+    ensure!(is_excused, Promise::Blameless, "{member} took back its early share at {rank:?}");
+    Ok(())
+}
