@@ -184,6 +184,7 @@ impl Replica {
             self.mempool.acknowledge(&self.cx, &self.safety, self.pacemaker.deadline_ms() / 2);
             self.propose();
             self.vote();
+            Certification::certify_early(&mut self.cx, &mut self.safety)?;
             self.fetcher.end_step(&mut self.cx, &self.safety, self.voter.leader());
         }
         self.judge_leader();
@@ -232,6 +233,7 @@ impl Replica {
             qc_height: safety.signer().high_qc().ballot.block.height,
             committed: safety.committed_state().ballot.block.height,
             derived: safety.log().last().height,
+            derived_ahead: safety.newest_derived().height,
             certified: safety.log().certified_height(),
             absorbed: safety.tree().root().round,
             failed_views: self.pacemaker.failed_views(),
@@ -280,6 +282,9 @@ impl Replica {
             Message::Timeout(timeout, progress) => self.on_timeout(from, timeout, progress)?,
             Message::Checked(block, lanes) => safety.on_claim(from, block, lanes),
             Message::Share(height, header, share) => safety.on_share(from, height, header, share),
+            Message::EarlyShare(rank, header, share) => {
+                safety.on_early_share(from, rank.height, header, share)
+            }
             Message::RecoveryNonce(nonce) => self.proposer.on_recovery_nonce(from, nonce),
             Message::Ping => cx.outbox.send(Recipient::One(from), NonVoting::Pong),
             Message::Pong => {}
@@ -334,7 +339,7 @@ impl Replica {
         if from != leader(&self.cx.committee, block.view) {
             return Err(Misbehaviour::by(from, "a proposal out of turn"));
         }
-        let (is_early, tc) = (progress.view() < block.view, progress.tc.clone());
+        let is_early = progress.view() < block.view;
         let justifies_block = block.view >= self.voter.view()
             && block.parent.height >= self.safety.tree().height()
             && progress.qc.ballot.block == block.parent;
@@ -343,7 +348,6 @@ impl Replica {
         if !voter.has_room_for(safety, &block) {
             return Ok(());
         }
-        tc.map_or(Ok(()), |tc| safety.on_leaders_tc(from, tc))?;
         if block.is_within_limits() && is_early {
             voter.set_aside(from, block);
             voter.accept_early(cx, safety, fetcher);
@@ -362,11 +366,9 @@ impl Replica {
     ) -> Result<(), Misbehaviour> {
         let is_wanted = blocks.first().is_some_and(|block| self.fetcher.is_missing(block.id()));
         let justifies = blocks.iter().any(|block| block.parent == progress.qc.ballot.block);
-        let tc = progress.tc.clone();
         self.fetcher.on_blocks(self.safety.tree_mut(), blocks);
         if is_wanted {
             self.learn(from, progress, justifies)?;
-            tc.map_or(Ok(()), |tc| self.safety.on_leaders_tc(from, tc))?;
         }
         Ok(())
     }
@@ -594,7 +596,7 @@ impl Replica {
         let queue_ms = self.queue_ms();
         let Self { cx, safety, mempool, checker, pacemaker, announced, .. } = self;
         let committed = safety.committed_state().ballot.rank();
-        checker.announce(cx);
+        checker.announce(cx, safety);
         mempool.repeat(cx, queue_ms);
         mempool.announce(cx, queue_ms);
         if committed > *announced
