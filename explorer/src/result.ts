@@ -35,7 +35,7 @@ export function ofPreconfirmation(committee: Committee, proof: Preconfirmation):
     position,
     transaction,
     inclusion,
-    certified: { header, signers },
+    certified: { header, kind, signers },
   } = proof;
   const time = new Date(Number(header.logTimeMs)).toLocaleString("en-GB", {
     dateStyle: "medium",
@@ -51,6 +51,7 @@ export function ofPreconfirmation(committee: Committee, proof: Preconfirmation):
       ...(transaction && { Sender: hex(transaction.sender) }),
       Batch: `${whole(header.height)} · ${time}${forced}`,
       Signers: `${signers.length} of ${committee.members.length} members`,
+      Certificate: kind === "early" ? "Early: look its position up for the final one" : "Final",
     },
   };
 }
@@ -86,7 +87,11 @@ export function ofFile(committee: Committee, bytes: Uint8Array): Result {
     case "LKEV": {
       const { conflict, culprits } = verifyEvidence(committee, bytes);
       const names = culprits.map((member) => committee.members[member]?.name);
-      const rows = { Conflict: conflict.replaceAll("_", " "), Culprits: names.join(", ") };
+      const unnamed = "More than f, but naming them takes one batch of the rival chain";
+      const rows = {
+        Conflict: conflict.replaceAll("_", " "),
+        Culprits: names.join(", ") || unnamed,
+      };
       return { tone: "warn", title: "Genuine evidence: members signed conflicting claims", rows };
     }
     default:

@@ -19,16 +19,29 @@ pub async fn name_culprits(
     committee: &Committee,
     chain: &impl ChainSource,
 ) -> Evidence {
-    // A faulty source can serve headers of several chains.
-    let names_some = |it: &Evidence| it.verify(committee).is_ok_and(|it| !it.culprits.is_empty());
-    complete(&evidence, chain).await.filter(names_some).unwrap_or(evidence)
+    let Some((early, rival)) = evidence.lacks_opening() else { return evidence };
+    // The chain may not reach the early header's height. If it does, that height settles the matter.
+    let ours = early.certified.header().height;
+    let lower = rival.headers().map(|header| header.height).max().filter(|&it| it < ours);
+    for height in lower.into_iter().chain([ours]) {
+        // A faulty source can serve headers of several chains.
+        if let Some(named) = complete(early, rival, height, chain).await
+            && named.verify(committee).is_ok_and(|verdict| !verdict.culprits.is_empty())
+        {
+            return named;
+        }
+    }
+    evidence
 }
 
-async fn complete(evidence: &Evidence, chain: &impl ChainSource) -> Option<Evidence> {
-    let (early, rival) = evidence.lacks_opening()?;
-    let ours = early.certified.header();
-    let rival_height = rival.headers().map(|header| header.height).max()?;
-    let theirs = chain.header(ours.height.min(rival_height)).await?;
+/// Compares `early` with the chain's header at `height`, which is no higher than its own.
+async fn complete(
+    early: &Claim,
+    rival: &Claim,
+    height: Height,
+    chain: &impl ChainSource,
+) -> Option<Evidence> {
+    let (ours, theirs) = (early.certified.header(), chain.header(height).await?);
     if theirs.header == *ours {
         // The early header has a final certificate too, which needs no opening.
         let upgraded = Claim { certified: theirs.into(), entry: early.entry.clone() };

@@ -587,6 +587,53 @@ async def test_a_false_preconfirmation_ends_in_evidence(connect, name):
     assert len(VERIFIER.evidence(caught.value.files[0]).culprits) > COMMITTEE.max_faulty
 
 
+EARLY = VERIFIER.preconfirmation(vector("preconfirmations", "early"))
+
+
+@also_in_bulk
+async def test_a_client_that_asks_for_a_final_certificate_never_takes_an_early_one(connect):
+    asked = []
+
+    async def hasty(requests, context):
+        async def noted():
+            async for request in requests:
+                asked.append(member_pb2.SubmitRequest.FromString(request).certificate)
+                yield request
+
+        async for response in confirms(EARLY)["Submit"].stream_stream(noted(), context):
+            yield response
+
+    members = [{"Submit": grpc.stream_stream_rpc_method_handler(hasty)}, confirms(), DOWN, DOWN]
+    for kind, proof in [("early", EARLY), ("final", PROOF)]:
+        client = await connect(*members, certificate=kind, hedge_after_s=10)
+        assert await client.submit(TRANSACTION) == Confirmed(TRANSACTION, proof)
+    assert asked == [member_pb2.CERTIFICATE_KIND_EARLY, member_pb2.CERTIFICATE_KIND_FINAL]
+
+
+async def test_an_upgrade_takes_only_a_final_certificate(connect):
+    client = await connect(finds(EARLY), looks_up("not_found"), finds(PROOF), DOWN)
+    assert await asyncio.wait_for(client.upgrade(EARLY), 30) == PROOF
+
+
+@pytest.mark.parametrize("method", [Client.wait_settled, Client.upgrade])
+async def test_a_false_early_certificate_names_those_who_denied_it_in_a_tc(connect, method):
+    async def follow(request, context):
+        request = common_pb2.FollowRequest.FromString(request)
+        batch = vector("batches", f"the rival chain at {request.height}")
+        header = {"certified_header": VERIFIER.batch(batch).certified.encoded}
+        item = header if request.headers_only else {"batch": batch}
+        yield common_pb2.FollowResponse(**item).SerializeToString()
+
+    status = ledger_pb2.LedgerStatus(final_round=vector("final_rounds", "settles the rival chain"))
+    ledger = answers("Status", status) | looks_up("not_found")
+    ledger["Follow"] = grpc.unary_stream_rpc_method_handler(follow)
+    client = await connect(*[looks_up("pruned")] * 4, ledger=ledger)
+    held = VERIFIER.preconfirmation(vector("preconfirmations", "early, and off the rival chain"))
+    with pytest.raises(SafetyViolation) as caught:
+        await asyncio.wait_for(method(client, held), 30)
+    assert VERIFIER.evidence(caught.value.files[0]).culprits == (0, 2)
+
+
 @pytest.mark.parametrize("sent_after", [0, 1, 3])
 async def test_a_round_that_settles_another_log_is_raised(connect, sent_after):
     async def follow(request, context):

@@ -31,6 +31,25 @@ KEY = SenderKey.generate()
 TIMEOUT_S = 120
 
 
+async def test_either_kind_of_certificate_can_be_asked_for_and_an_early_one_is_upgraded(dev):
+    async def pay(client):
+        return (await client.submit(KEY.sign(dev.committee, b"pay"))).preconfirmation
+
+    async with asyncio.timeout(TIMEOUT_S):
+        async with Client(dev.committee, Options(certificate="final")) as client:
+            assert (await pay(client)).kind == "final"
+        async with Client(dev.committee) as client:
+            # The final certificate may come first now and then.
+            while (early := await pay(client)).kind != "early":
+                pass
+            final = client.verifier.preconfirmation((await client.upgrade(early)).encoded)
+            assert (final.kind, final.position) == ("final", early.position)
+    (dev.dir / "early.lkpc").write_bytes(early.encoded)
+    subprocess.run([os.environ["LARKSPUR_BIN"], "upgrade", "early.lkpc"], cwd=dev.dir, check=True)
+    upgraded = client.verifier.preconfirmation((dev.dir / "early.lkpc").read_bytes())
+    assert (upgraded.kind, upgraded.transaction) == ("final", early.transaction)
+
+
 async def test_a_payment_is_confirmed_found_and_settled_at_one_position(dev):
     async with asyncio.timeout(TIMEOUT_S), Client(dev.committee) as client:
         transaction = KEY.sign(dev.committee, b"pay")

@@ -75,7 +75,10 @@ def of_verdict(verdict):
 SECTIONS = {
     "transactions": (Verifier.transaction, of_transaction),
     "certified_headers": (Verifier.certified_header, of_header),
-    "preconfirmations": (Verifier.preconfirmation, of_proof),
+    "preconfirmations": (
+        Verifier.preconfirmation,
+        lambda proof: of_proof(proof) | {"certificate": proof.kind},
+    ),
     "batches": (Verifier.batch, of_batch),
     "final_rounds": (Verifier.final_round, of_round),
     "inboxes": (Verifier.inbox, of_inbox),

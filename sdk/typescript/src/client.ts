@@ -5,12 +5,15 @@ import { about, binary, type Key, open, pathOf, readJson } from "./http.js";
 import { type Answer, Members } from "./members.js";
 import { Newest } from "./newest.js";
 import type { Committee } from "./proof/committee.js";
-import type { Preconfirmation } from "./proof/preconfirmation.js";
+import { findEvidence } from "./proof/evidence.js";
+import { asFinal, type CertificateKind } from "./proof/header.js";
+import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
 import type { Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, type Refusal } from "./refusal.js";
 import { Slots } from "./slots.js";
 import { abortable, type Call, currentToken, type Submitter, type Token } from "./transport.js";
 import { Verifier } from "./verifier.js";
+import { SafetyViolation } from "./violation.js";
 
 export interface ClientOptions {
   /** The members to ask, nearest first. By default all those of the committee file, shuffled. */
@@ -22,6 +25,8 @@ export interface ClientOptions {
   hedgeAfterMs?: number;
   /** Submissions at once. More wait their turn, before their timeout starts. By default 10,000. */
   maxInFlight?: number;
+  /** The kind that submissions wait for. By default `early`, which takes whichever comes first. */
+  certificate?: CertificateKind;
   /** The credential to send with submissions, if members ask for one. */
   token?: Token;
   /**
@@ -57,6 +62,7 @@ export class Client {
   readonly #verifier: Verifier;
   readonly #newest: Newest;
   readonly #token: Token | undefined;
+  readonly #certificate: CertificateKind;
   readonly #submitters = new Map<string, Submitter>();
   readonly #slots: Slots;
 
@@ -69,13 +75,14 @@ export class Client {
     this.#verifier = new Verifier(committee);
     this.#newest = new Newest(this.#verifier, this.#members);
     this.#token = options.token;
+    this.#certificate = options.certificate ?? "early";
     this.#slots = new Slots(options.maxInFlight ?? 10_000);
     const silenceMs = this.#members.hedgeAfterMs / 5;
     for (const url of urls) {
       // gRPC has no way to put a prefix before its paths.
       const streams = !options.httpOnly && /^https?:\/\/[^/]+\/?$/.test(url);
       const stream = streams
-        ? openStream?.(url, this.#verifier, this.#token, silenceMs)
+        ? openStream?.(url, this.#verifier, this.#token, silenceMs, this.#certificate)
         : undefined;
       if (stream) this.#submitters.set(url, stream);
     }
@@ -110,7 +117,7 @@ export class Client {
   }
 
   /**
-   * The pre-confirmation of an id or a position, or `undefined` if f+1 members know of none yet.
+   * The final pre-confirmation of an id or a position, or `undefined` if f+1 members know of none yet.
    * Throws a `Refusal` if they cannot say, such as `pruned`, `void` or `unreachable`.
    */
   async lookup(key: Key, options: CallOptions = {}): Promise<Preconfirmation | undefined> {
@@ -120,6 +127,21 @@ export class Client {
     if (answer.status === "answered") return answer.value;
     if (answer.refusal.code === "not_found") return undefined;
     throw answer.refusal;
+  }
+
+  /**
+   * The same pre-confirmation with a final certificate, from any member. Throws a `Refusal` if none
+   * has one in time: `Ledger.upgrade` then does. Throws `SafetyViolation` if a member has a rival.
+   */
+  async upgrade(held: Preconfirmation, options: CallOptions = {}): Promise<Preconfirmation> {
+    if (held.certified.kind === "final") return held;
+    const call = (url: string) => this.#request(url, pathOf(held.position), held.position);
+    const answer = await this.#ask(call, ["pruned"], options);
+    if (answer.status !== "answered") throw answer.refusal;
+    const final = upgraded(held, asFinal(answer.value.certified));
+    if (final) return final;
+    // Two headers that have one position cannot be on one chain.
+    throw new SafetyViolation(held, findEvidence(held, answer.value)!);
   }
 
   /**
@@ -148,8 +170,11 @@ export class Client {
   #request(url: string, path: string, key: Key, transaction?: Transaction): Call<Preconfirmation> {
     return abortable(async (signal) => {
       const token = transaction && (await currentToken(this.#token, url));
-      const body = await readJson(await open(url, path, signal, transaction, token));
-      return about(key, await this.#verifier.preconfirmation(binary(body, "preconfirmation")));
+      const kind = transaction ? this.#certificate : "final";
+      const body = await readJson(await open(url, path, signal, transaction, token, kind));
+      const found = await this.#verifier.preconfirmation(binary(body, "preconfirmation"));
+      if (kind === "final") asFinal(found.certified);
+      return about(key, found);
     });
   }
 

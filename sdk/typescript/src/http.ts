@@ -4,6 +4,7 @@ import { fromBase64 } from "#primitives";
 
 import type { Hex } from "./proof/codec.js";
 import { ensure, ProofError } from "./proof/error.js";
+import type { CertificateKind } from "./proof/header.js";
 import { Position } from "./proof/position.js";
 import type { Transaction } from "./proof/transaction.js";
 import { Refusal, refusalIn } from "./refusal.js";
@@ -26,11 +27,12 @@ export async function open(
   signal: AbortSignal,
   transaction?: Transaction,
   token = "",
+  certificate?: CertificateKind,
 ): Promise<Response> {
   const post = transaction && {
     method: "POST",
     headers: { "content-type": "application/json", ...authorization(token) },
-    body: JSON.stringify({ transaction: toBase64(transaction.bytes) }),
+    body: JSON.stringify({ transaction: toBase64(transaction.bytes), certificate }),
   };
   const response = await fetch(url.replace(/\/$/, "") + path, {
     signal,

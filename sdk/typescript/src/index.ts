@@ -12,13 +12,16 @@ export {
   verifyEvidence,
 } from "./proof/evidence.js";
 export {
+  type CertificateKind,
   type CertifiedHeader,
+  type ConfirmedHeader,
   end,
   endIndex,
   follows,
   type Header,
   verifyCertifiedHeader,
 } from "./proof/header.js";
+export type { Opening } from "./proof/opening.js";
 export { Position } from "./proof/position.js";
 export { type Preconfirmation, verifyPreconfirmation } from "./proof/preconfirmation.js";
 export {
@@ -41,7 +44,8 @@ export { Verifier } from "./verifier.js";
 export { type CallOptions, Client, type ClientOptions, type Outcome } from "./client.js";
 export { type FeedEvent, type FollowOptions, ForkError } from "./feed.js";
 export type { Key } from "./http.js";
-export { SafetyViolation, type Fate, Ledger, type Stage, type InclusionStatus } from "./ledger.js";
+export { type Fate, Ledger, type Stage, type InclusionStatus } from "./ledger.js";
 export { SettledElsewhere } from "./settled.js";
 export { type Code, Refusal, type Retry } from "./refusal.js";
 export type { Token } from "./transport.js";
+export { SafetyViolation } from "./violation.js";

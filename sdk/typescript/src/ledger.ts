@@ -13,9 +13,9 @@ import {
 import { Members } from "./members.js";
 import type { Committee } from "./proof/committee.js";
 import { ensure, ProofError } from "./proof/error.js";
-import { findEvidence } from "./proof/evidence.js";
-import type { CertifiedHeader } from "./proof/header.js";
-import type { Preconfirmation } from "./proof/preconfirmation.js";
+import { type Claim, findEvidence, mayBeAbandoned, verifyEvidence } from "./proof/evidence.js";
+import { asFinal, type CertifiedHeader, type Header } from "./proof/header.js";
+import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
 import {
   type AbsenceProof,
   type FinalRound,
@@ -32,14 +32,18 @@ import { type Code, isFinal, Refusal } from "./refusal.js";
 import { Scope, sleep } from "./time.js";
 import { abortable } from "./transport.js";
 import { Verifier } from "./verifier.js";
+import { SafetyViolation } from "./violation.js";
 
 const POLL_MS = 1_000;
 
 /** The ledger names a stage, and the stage names the proof that must come with it. */
 const PROOFS = {
   accepted: verifyForcedReceipt,
-  posted: (committee: Committee, bytes: Uint8Array) =>
-    new Verifier(committee).preconfirmation(bytes),
+  posted: async (committee: Committee, bytes: Uint8Array) => {
+    const posted = await new Verifier(committee).preconfirmation(bytes);
+    asFinal(posted.certified);
+    return posted;
+  },
   settled_ahead: verifyForcedProof,
   settled: verifySettlementProof,
 };
@@ -65,21 +69,6 @@ export type Fate =
   | { readonly status: "dead"; readonly proof: AbsenceProof }
   /** Not yet: it may still settle. Send the same bytes again, or ask later. */
   | { readonly status: "unknown" };
-
-/** A pre-confirmation can never settle. More than f members are faulty. */
-export class SafetyViolation extends Error {
-  override readonly name = "SafetyViolation";
-
-  /** `evidence` is an `.lkev` file that names them. Keep it. */
-  constructor(
-    readonly preconfirmation: Preconfirmation,
-    readonly evidence: Uint8Array,
-  ) {
-    super(
-      `The ledger has settled a log without ${preconfirmation.id} at ${preconfirmation.position}.`,
-    );
-  }
-}
 
 /** Talks to the base ledger. Calls are tried again until their timeout, then throw a `Refusal`. */
 export class Ledger {
@@ -139,10 +128,48 @@ export class Ledger {
       if (status?.stage === "settled" && status.position.equals(position)) return status;
       if (!round || (round.settledHeight < header.height && !rulesOut(round, header))) continue;
       const height = round.settledHeight < header.height ? round.settledHeight : header.height;
-      const rival = await this.#settledHeader(height, options);
-      const evidence = findEvidence(preconfirmation, { certified: rival });
-      if (evidence) throw new SafetyViolation(preconfirmation, evidence);
+      await this.#refute(preconfirmation, await this.#settledHeader(height, options), signal);
     }
+  }
+
+  /** `waitHonoured`, which then gives the pre-confirmation its final certificate. */
+  async upgrade(
+    held: Preconfirmation,
+    { signal }: { signal?: AbortSignal } = {},
+  ): Promise<Preconfirmation> {
+    await this.waitHonoured(held, { signal });
+    const settled = await this.#settledHeader(held.certified.header.height, { signal });
+    await this.#refute(held, settled, signal);
+    return upgraded(held, settled)!;
+  }
+
+  /** Throws `SafetyViolation` if `held` conflicts with `rival`, a settled header that is no higher. */
+  async #refute(held: Preconfirmation, rival: CertifiedHeader, signal?: AbortSignal) {
+    const evidence = findEvidence(held, { certified: rival });
+    if (!evidence) return;
+    const named = mayBeAbandoned(held, rival.header)
+      ? await this.#withOpening(held, rival.header.height, { signal }).catch(() => undefined)
+      : undefined;
+    throw new SafetyViolation(held, named ?? evidence);
+  }
+
+  /** Evidence from the first settled batch of a later view than `early`'s, which is at most `past`. */
+  async #withOpening(early: Claim, past: bigint, options: CallOptions) {
+    let [before, parent]: [bigint, Header?] = [0n];
+    while (past - before > 1n) {
+      const middle: bigint = (before + past) / 2n;
+      const { header } = await this.#settledHeader(middle, options);
+      if (mayBeAbandoned(early, header)) past = middle;
+      else [before, parent] = [middle, header];
+    }
+    const { certified, checkpoint } = await this.#firstInFeed(`height=${past}`, options, (body) =>
+      new Verifier(this.committee).batch(binary(body, "batch")),
+    );
+    const opening = { header: certified.header, path: [], parent, checkpoint };
+    const evidence = findEvidence(early, { certified }, opening);
+    // A faulty ledger can serve headers of several chains.
+    if (evidence) verifyEvidence(this.committee, evidence);
+    return evidence;
   }
 
   /**
@@ -205,13 +232,24 @@ export class Ledger {
   }
 
   /** The certified header that the ledger serves at a height that it has settled. */
-  async #settledHeader(height: bigint, options: CallOptions): Promise<CertifiedHeader> {
+  #settledHeader(height: bigint, options: CallOptions): Promise<CertifiedHeader> {
+    return this.#firstInFeed(`headers_only=true&height=${height}`, options, async (body) => {
+      const verifier = new Verifier(this.committee);
+      const certified = await verifier.certifiedHeader(binary(body, "certified_header"));
+      ensure(certified.header.height === height, "mismatch", "the header is of another height");
+      return certified;
+    });
+  }
+
+  async #firstInFeed<T>(
+    query: string,
+    options: CallOptions,
+    verify: (line: Json) => Promise<T>,
+  ): Promise<T> {
     const answer = await this.#call(undefined, options, async (url, signal) => {
-      const feed = await open(url, `/v1/feed?headers_only=true&height=${height}`, signal);
-      for await (const line of readLines(feed)) {
+      for await (const line of readLines(await open(url, `/v1/feed?${query}`, signal))) {
         const body = parseJson(line);
-        if (body.type !== "batch") continue;
-        return new Verifier(this.committee).certifiedHeader(binary(body, "certified_header"));
+        if (body.type === "batch") return verify(body);
       }
       throw new Refusal("unreachable", "The feed ended.");
     });

@@ -7,11 +7,7 @@ import { ed25519Signer } from "#primitives";
 import { readBatch } from "./proof/batch.js";
 import { decode, Reader } from "./proof/codec.js";
 import type { Committee } from "./proof/committee.js";
-import {
-  type CertifiedHeader,
-  readCertifiedHeader,
-  verifyCertifiedHeader,
-} from "./proof/header.js";
+import { checkCertifiedHeader, type ConfirmedHeader, readConfirmedHeader } from "./proof/header.js";
 import {
   checkAfterCertificate,
   checkClock,
@@ -25,12 +21,12 @@ import { verifyTransaction } from "./proof/transaction.js";
 
 /** Entries of one batch, as the `Submit` stream confirms them: a certified header, then inclusions. */
 export interface Group {
-  readonly certified: CertifiedHeader;
+  readonly certified: ConfirmedHeader;
   readonly inclusions: readonly Inclusion[];
 }
 
 export function readGroup(reader: Reader): Group {
-  const certified = readCertifiedHeader(reader);
+  const certified = readConfirmedHeader(reader);
   const inclusions = [];
   while (reader.left > 0) inclusions.push(readInclusion(reader));
   return { certified, inclusions };
@@ -42,7 +38,8 @@ export function readGroup(reader: Reader): Group {
  */
 export const TASKS = {
   transaction: (committee, bytes) => void verifyTransaction(committee, bytes),
-  certifiedHeader: (committee, bytes) => void verifyCertifiedHeader(committee, bytes),
+  certifiedHeader: (committee, bytes) =>
+    checkCertifiedHeader(committee, decode(bytes, readConfirmedHeader)),
   preconfirmation: (committee, bytes) =>
     void checkAfterCertificate(committee, decodePreconfirmation(bytes), Date.now()),
   batch: (_, bytes) => void decode(bytes, readBatch),

@@ -1,5 +1,6 @@
 // What the HTTP and gRPC transports have in common.
 
+import type { CertificateKind } from "./proof/header.js";
 import type { Preconfirmation } from "./proof/preconfirmation.js";
 import type { Transaction } from "./proof/transaction.js";
 import type { Verifier } from "./verifier.js";
@@ -45,4 +46,5 @@ export type OpenStream = (
   verifier: Verifier,
   token: Token | undefined,
   silenceMs: number,
+  certificate: CertificateKind,
 ) => Submitter;

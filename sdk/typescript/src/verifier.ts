@@ -7,7 +7,12 @@ import { type Runner, type Group, readGroup } from "./tasks.js";
 import { type Batch, type Entry, readBatchFront } from "./proof/batch.js";
 import { decode, type Hex, Reader } from "./proof/codec.js";
 import type { Committee } from "./proof/committee.js";
-import { type CertifiedHeader, readCertifiedHeader } from "./proof/header.js";
+import {
+  type CertifiedHeader,
+  type ConfirmedHeader,
+  readCertifiedHeader,
+  readConfirmedHeader,
+} from "./proof/header.js";
 import { decodePreconfirmation, type Preconfirmation } from "./proof/preconfirmation.js";
 import { readTransaction, type Transaction } from "./proof/transaction.js";
 import { nextTurn } from "./time.js";
@@ -60,7 +65,7 @@ export class Verifier {
   /** @internal The caller must not change `bytes`. */
   async group(bytes: Uint8Array): Promise<Group> {
     await this.#run("group", bytes);
-    await this.#checkCertified(readCertifiedHeader(new Reader(bytes)));
+    await this.#checkCertified(readConfirmedHeader(new Reader(bytes)));
     return decode(bytes, readGroup);
   }
 
@@ -68,7 +73,7 @@ export class Verifier {
   async batchData(bytes: Uint8Array): Promise<Batch> {
     const reader = new Reader(bytes);
     await this.#run("batch", reader.all);
-    const { certified, voids } = readBatchFront(reader);
+    const { certified, checkpoint, voids } = readBatchFront(reader);
     const { first, count } = certified.header;
     const entries: Entry[] = [];
     for (let slot = 0; slot < count; slot++) {
@@ -76,10 +81,10 @@ export class Verifier {
       const transaction = readTransaction(reader);
       if (!voids.has(slot)) entries.push({ position: first.plus(slot), transaction });
     }
-    return { certified, entries };
+    return { certified, checkpoint, entries };
   }
 
-  #checkCertified({ bytes }: CertifiedHeader): Promise<unknown> {
+  #checkCertified({ bytes }: ConfirmedHeader): Promise<unknown> {
     const key = toHex(bytes);
     let check = this.#certificates.get(key);
     if (!check) {

@@ -14,7 +14,7 @@ import {
   verifyPreconfirmation,
 } from "@larkspur/sdk";
 
-import { answers, base64, refuses, serve } from "./fakes.js";
+import { answers, base64, inTurn, refuses, serve } from "./fakes.js";
 import { committees, vector } from "./vectors.js";
 
 const committee = committees.of_4;
@@ -80,6 +80,34 @@ test("a false pre-confirmation ends in evidence, whatever place it claims", asyn
     const error = await ledger.waitHonoured(held).catch((error) => error);
     assert.ok(error instanceof SafetyViolation);
     assert.ok(verifyEvidence(committee, error.evidence).culprits.length > committee.maxFaulty);
+  }
+});
+
+const early = verifyPreconfirmation(committee, vector("preconfirmations", "early"));
+
+test("an upgrade waits for a final certificate of the same header", async (t) => {
+  const late = inTurn(refuses("not_found"), confirms);
+  const hasty = answers({ preconfirmation: base64(early.bytes) });
+  const { urls } = await serve(t, hasty, refuses("not_found"), late);
+  const final = await new Client(committee, { memberUrls: urls }).upgrade(early);
+  assert.deepEqual(final.bytes, good.bytes);
+});
+
+test("a false early certificate names those who denied it in a TC", async (t) => {
+  const settled = { final_round: base64(vector("final_rounds", "settles the rival chain")) };
+  const { urls } = await serve(t, (response, { pathname, searchParams }) => {
+    if (pathname === "/v1/status") return response.end(JSON.stringify({ settled }));
+    if (pathname !== "/v1/feed") return refuses("not_found")(response);
+    const batch = vector("batches", `the rival chain at ${searchParams.get("height")}`);
+    const header = base64(verifyBatch(committee, batch).certified.bytes);
+    const line = { type: "batch", certified_header: header, batch: base64(batch) };
+    response.end(`${JSON.stringify(line)}\n`);
+  });
+  const bytes = vector("preconfirmations", "early, and off the rival chain");
+  const [held, ledger] = [verifyPreconfirmation(committee, bytes), new Ledger(committee, urls[0])];
+  for (const wait of [ledger.waitHonoured, ledger.upgrade]) {
+    const error = await wait.call(ledger, held).catch((error) => error);
+    assert.deepEqual(verifyEvidence(committee, error.evidence).culprits, [0, 2]);
   }
 });
 

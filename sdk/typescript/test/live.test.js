@@ -32,6 +32,22 @@ async function confirm(client, transaction) {
   return outcome.preconfirmation;
 }
 
+test("either kind of certificate can be asked for, and an early one is upgraded", async () => {
+  for (const httpOnly of [false, true]) {
+    const client = (certificate) => new Client(committee, { certificate, httpOnly });
+    const final = await confirm(client("final"), sender.sign(committee, "pay 1 to Bo"));
+    assert.equal(final.certified.kind, "final");
+    // The final certificate may come first now and then, but not every time.
+    const [hasty, proofs] = [client("early"), []];
+    while (proofs.length < 20 && proofs.at(-1)?.certified.kind !== "early") {
+      proofs.push(await confirm(hasty, sender.sign(committee, "pay 2 to Bo")));
+    }
+    const early = proofs.at(-1);
+    const { certified, position } = verifyPreconfirmation(committee, (await hasty.upgrade(early)).bytes);
+    assert.deepEqual([early.certified.kind, certified.kind, position], ["early", "final", early.position]);
+  }
+});
+
 test("a payment is confirmed, found, accepted by the command line, and settled", async () => {
   const client = newClient();
   const transaction = sender.sign(committee, "pay 5 to Bo");

@@ -35,7 +35,10 @@ export const SECTIONS = {
     }),
   ],
   certified_headers: [sdk.verifyCertifiedHeader, certified],
-  preconfirmations: [sdk.verifyPreconfirmation, placed],
+  preconfirmations: [
+    sdk.verifyPreconfirmation,
+    (proof) => ({ ...placed(proof), certificate: proof.certified.kind }),
+  ],
   batches: [
     sdk.verifyBatch,
     (batch) => ({

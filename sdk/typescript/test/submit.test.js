@@ -35,6 +35,16 @@ function defineTests(fakes, transport) {
     return { client, urls, ...seen };
   }
 
+  test("a client that asks for a final certificate never takes an early one", async (t) => {
+    const early = verifyPreconfirmation(committee, vector("preconfirmations", "early"));
+    for (const certificate of ["early", "final"]) {
+      const members = [fakes.confirms(early), confirms];
+      const { client } = await clientOf(t, members, undefined, { certificate });
+      const { preconfirmation } = await client.submit(good.transaction);
+      assert.equal(preconfirmation.certified.kind, certificate);
+    }
+  });
+
   const FAULTS = {
     "is overloaded": refuses("overloaded"),
     "falsely refuses for good": refuses("bad_signature"),

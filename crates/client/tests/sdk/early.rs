@@ -1,7 +1,9 @@
 //! Asking for either kind of certificate, upgrading, and naming those behind a false early one.
 
-use larkspur_client::{Contradiction, Error, Outcome, Route};
-use larkspur_proof::{Batch, CertificateKind, MemberId, MemberSet, Preconfirmation, Rank, View};
+use std::{sync::Arc, time::Duration};
+
+use larkspur_client::{ChainSource, Code, Contradiction, Error, Outcome, Route, name_culprits};
+use larkspur_proof::{fixtures::Fixture, *};
 
 use crate::{
     member::Behaviour::{Hasty, Honest, Refuser},
@@ -32,7 +34,7 @@ async fn an_upgrade_waits_for_the_final_certificate() {
     let (client, transactions) = (stage.client().await, [stage.transaction(0)]);
     let expected = Chain::new(&stage.fixture).certify(&transactions).remove(0);
     let certify = async {
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
         stage.chain.certify(&transactions);
     };
     let held = early(&stage, expected.clone());
@@ -42,7 +44,7 @@ async fn an_upgrade_waits_for_the_final_certificate() {
 
 #[tokio::test]
 async fn an_upgrade_comes_from_the_ledger_once_members_have_pruned_the_batch() {
-    let stage = Stage::new(&[Refuser(larkspur_client::Code::Pruned); 4]).await;
+    let stage = Stage::new(&[Refuser(Code::Pruned); 4]).await;
     let expected = stage.ledger.chain.certify(&[stage.transaction(0)]).remove(0);
     let held = early(&stage, expected.clone());
     assert_eq!(eventually(stage.client().await.upgrade(&held)).await, Ok(expected));
@@ -80,5 +82,37 @@ async fn the_ledger_supplies_what_it_takes_to_name_those_behind_a_false_early_ce
             let Contradiction::Refuted { evidence, .. } = *found else { panic!("{found}") };
             assert_eq!(evidence.verify(client.committee()).unwrap().culprits, culprits);
         }
+    }
+}
+
+/// One chain, which has all that is asked of it or says at once that it has not.
+struct Batches(Vec<Batch>);
+
+impl ChainSource for Batches {
+    async fn header(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
+        Some(self.batch(height).await?.certified)
+    }
+
+    async fn batch(&self, height: Height) -> Option<Batch> {
+        self.0.get(height.0 as usize - 1).cloned()
+    }
+}
+
+/// An early certificate at height 5, against a rival that opened a later view at height 3.
+#[tokio::test]
+async fn either_side_of_a_fork_can_supply_the_culprits_and_a_short_chain_cannot() {
+    let fixture = Fixture::new(4);
+    let mut log = fixture.log();
+    let mut ours = Vec::from_iter((1..=2).map(|time_ms| log.append(time_ms, Vec::new())));
+    let (mut fork, mut theirs) = (log.clone(), ours.clone());
+    fork.signers = vec![1, 2, 3];
+    let tc = fixture.tc(View(0), Rank::default(), [0, 2, 3].into_iter());
+    theirs.push(fork.open(View(1), Some(tc), 3, Vec::new()));
+    ours.extend((3..=5).map(|time_ms| log.append(time_ms, Vec::new())));
+    let early = ConfirmedHeader::from(fixture.early(ours[4].header(), 0..3));
+    let bare = Evidence::new(early.into(), theirs[2].certified.clone().into());
+    for (chain, culprits) in [(ours[..2].to_vec(), 0), (ours, 0b0110), (theirs, 0b0101)] {
+        let evidence = name_culprits(bare.clone(), &fixture.committee, &Batches(chain)).await;
+        assert_eq!(evidence.verify(&fixture.committee).unwrap().culprits, MemberSet(culprits));
     }
 }

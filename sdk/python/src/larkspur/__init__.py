@@ -1,11 +1,11 @@
 """The Larkspur sequencer: sign, submit with failover, and verify offline."""
 
-from ._chain import Batch, CertifiedHeader, Header, Preconfirmation
+from ._chain import Batch, CertificateKind, CertifiedHeader, ConfirmedHeader, Header, Preconfirmation
 from ._client import Client
 from ._committee import Committee, Member, Parameters
 from ._encoding import Position
 from ._errors import Invalid, LarkspurError, Refusal, Retry, SafetyViolation
-from ._evidence import Claim, Conflict, Evidence, Verdict
+from ._evidence import Claim, Conflict, Evidence, Opening, Verdict
 from ._ledger import (
     AbsenceProof,
     Dead,
@@ -28,11 +28,13 @@ from ._verifier import Verifier
 __all__ = [
     "AbsenceProof",
     "Batch",
+    "CertificateKind",
     "CertifiedHeader",
     "Claim",
     "Client",
     "Committee",
     "Confirmed",
+    "ConfirmedHeader",
     "Conflict",
     "Dead",
     "Evidence",
@@ -47,6 +49,7 @@ __all__ = [
     "LarkspurError",
     "Member",
     "NotYetKnown",
+    "Opening",
     "Options",
     "Outcome",
     "Parameters",

@@ -2,6 +2,7 @@
 
 import time
 from dataclasses import dataclass, field
+from enum import StrEnum
 from functools import lru_cache
 from itertools import pairwise
 from typing import NamedTuple, Self
@@ -25,13 +26,24 @@ from ._errors import Invalid, require
 from ._transaction import Transaction
 
 MAX_BATCH_BYTES = 16 << 20
-_HEADER_BYTES = 253
+_HEADER_BYTES = 325
 # A certified header without a voucher.
-_PLAIN_CERTIFIED_BYTES = 318
+_PLAIN_CERTIFIED_BYTES = 390
+# The byte after a header, which is 0 for a final certificate with no voucher.
+_VOUCHED, _EARLY = 1, 2
 # That many empty transactions fill a batch.
 _MAX_SLOTS = 133_152
 # How far log time may be ahead of a verifier's clock.
 _MAX_CLOCK_ERROR_MS = 300_000
+
+
+class CertificateKind(StrEnum):
+    """With at most f faulty members, both kinds fix a position for ever."""
+
+    EARLY = "early"
+    """Comes sooner. If it is false, naming the culprits may take one batch of the rival chain."""
+    FINAL = "final"
+    """Names the culprits together with any final certificate that conflicts with it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,6 +52,7 @@ class Header:
 
     network: bytes = field(repr=False)
     epoch: int = field(repr=False)
+    view: int
     height: int
     log_time_ms: int
     first: Position
@@ -52,15 +65,19 @@ class Header:
     history_root: bytes = field(repr=False)
     inbox: bytes = field(repr=False)
     checkpoint: bytes = field(repr=False)
+    opened_by: bytes = field(repr=False)
+    next: bytes = field(repr=False)
     digest: bytes = field(repr=False)
+    encoded: bytes = field(repr=False)
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
         start = reader.at
-        reader.version()
+        reader.version(2)
         return cls(
             network=reader.take(8),
             epoch=reader.u64(),
+            view=reader.u64(),
             height=reader.u64(),
             log_time_ms=reader.u64(),
             first=reader.position(),
@@ -73,7 +90,10 @@ class Header:
             history_root=reader.digest(),
             inbox=reader.digest(),
             checkpoint=reader.digest(),
+            opened_by=reader.digest(),
+            next=reader.digest(),
             digest=tagged_hash(b"header", reader.since(start)),
+            encoded=reader.since(start),
         )
 
     def position(self, entry: int) -> Position:
@@ -112,6 +132,7 @@ class Header:
         return (
             self.height == last.height + 1
             and self.parent == last.digest
+            and self.view >= last.view
             and self.log_time_ms > last.log_time_ms
             and self.first_index == last.end_index
             and (goes_on or opens_next)
@@ -126,7 +147,7 @@ class Header:
         slots = later.first_index - self.end_index
         if later.log_time_ms - self.log_time_ms < steps or not 0 <= rounds <= steps:
             return False
-        if not 0 <= slots <= (steps - 1) * _MAX_SLOTS:
+        if later.view < self.view or not 0 <= slots <= (steps - 1) * _MAX_SLOTS:
             return False
         if rounds > 0:
             return later.first.offset <= min(slots, (steps - rounds) * _MAX_SLOTS)
@@ -141,7 +162,7 @@ class Header:
 
 
 # What stands before height 1.
-_GENESIS = Header(bytes(8), 0, 0, 0, Position(0, 0), 0, 0, 0, *[ZERO] * 7)
+_GENESIS = Header(bytes(8), 0, 0, 0, 0, Position(0, 0), 0, 0, 0, *[ZERO] * 10)
 
 
 class Voucher(NamedTuple):
@@ -150,31 +171,28 @@ class Voucher(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class CertifiedHeader:
-    """A header, and a quorum's signature on it or on a later header that vouches for it."""
+class ConfirmedHeader:
+    """A header, and a quorum's signature of either kind."""
 
     header: Header
+    kind: CertificateKind
     voucher: Voucher | None = field(repr=False)
     signers: tuple[int, ...]
     signature: bytes = field(repr=False)
     encoded: bytes = field(repr=False)
 
     @classmethod
-    def read(cls, reader: Reader) -> "CertifiedHeader":
+    def read(cls, reader: Reader) -> "ConfirmedHeader":
         # The pre-confirmations of one batch share their header, so it is decoded once.
         plain = reader.peek(_PLAIN_CERTIFIED_BYTES)
-        if len(plain) == _PLAIN_CERTIFIED_BYTES and plain[_HEADER_BYTES] == 0:
+        if len(plain) == _PLAIN_CERTIFIED_BYTES and plain[_HEADER_BYTES] != _VOUCHED:
             return _decode_plain(reader.take(len(plain)))
-        return cls._read(reader)
+        return _read_confirmed(reader)
 
-    @classmethod
-    def _read(cls, reader: Reader) -> Self:
-        start = reader.at
-        header = Header.read(reader)
-        voucher = Voucher(Header.read(reader), reader.path()) if reader.flag() else None
-        bits = int.from_bytes(reader.take(16))
-        signers = tuple(member for member in range(bits.bit_length()) if bits >> member & 1)
-        return cls(header, voucher, signers, reader.take(48), reader.since(start))
+    def as_final(self) -> "CertifiedHeader":
+        if not isinstance(self, CertifiedHeader):
+            raise Invalid("not_final", "the certificate is early, and a final one is needed")
+        return self
 
     def verify(self, committee: Committee) -> None:
         self.header.check(committee)
@@ -187,7 +205,9 @@ class CertifiedHeader:
         require(len(self.signers) >= committee.quorum, "too_few_signers", "no quorum signed")
         require(self.signers[-1] < len(committee.members), "bad_signature", "no such member")
         keys = (committee.members[signer].certifying_key for signer in self.signers)
-        holds = bls(sum(keys, G2Point.identity()), SIG, signed.digest, self.signature)
+        is_early = self.kind == CertificateKind.EARLY
+        message = tagged_hash(b"early", signed.digest) if is_early else signed.digest
+        holds = bls(sum(keys, G2Point.identity()), SIG, message, self.signature)
         require(holds, "bad_signature", "the committee's signature is wrong")
 
     def check_clock(self, now_ms: int | None = None) -> None:
@@ -198,30 +218,52 @@ class CertifiedHeader:
         require(ahead_ms <= _MAX_CLOCK_ERROR_MS, "future_time", message)
 
 
+@dataclass(frozen=True, slots=True)
+class CertifiedHeader(ConfirmedHeader):
+    """A header with a final certificate, on it or on a later header that vouches for it."""
+
+    @classmethod
+    def read(cls, reader: Reader) -> "CertifiedHeader":
+        return ConfirmedHeader.read(reader).as_final()
+
+
+def _read_confirmed(reader: Reader) -> ConfirmedHeader:
+    start = reader.at
+    header, kind = Header.read(reader), reader.u8()
+    require(kind <= _EARLY, "version", "this package knows no such kind of certificate")
+    voucher = Voucher(Header.read(reader), reader.path()) if kind == _VOUCHED else None
+    bits = int.from_bytes(reader.take(16))
+    signers = tuple(member for member in range(bits.bit_length()) if bits >> member & 1)
+    rest = (voucher, signers, reader.take(48), reader.since(start))
+    if kind == _EARLY:
+        return ConfirmedHeader(header, CertificateKind.EARLY, *rest)
+    return CertifiedHeader(header, CertificateKind.FINAL, *rest)
+
+
 @lru_cache(256)
-def _decode_plain(data: bytes) -> CertifiedHeader:
-    return CertifiedHeader._read(Reader(data))
+def _decode_plain(data: bytes) -> ConfirmedHeader:
+    return _read_confirmed(Reader(data))
 
 
 @dataclass(frozen=True, slots=True)
 class Preconfirmation:
     """The committee's promise that transaction `id` settles at `position`."""
 
-    certified: CertifiedHeader
+    certified: ConfirmedHeader
     slot: EntryProof
     transaction: Transaction | None
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        reader.file(b"LKPC")
-        certified, slot = CertifiedHeader.read(reader), EntryProof.read(reader)
+        reader.file(b"LKPC", 2)
+        certified, slot = ConfirmedHeader.read(reader), EntryProof.read(reader)
         return cls(certified, slot, Transaction.read(reader) if reader.flag() else None)
 
     @property
     def encoded(self) -> bytes:
         """The `.lkpc` file."""
         transaction = encode_optional(self.transaction.encoded if self.transaction else None)
-        return encode_file(b"LKPC", self.certified.encoded, self.slot.encode(), transaction)
+        return encode_file(b"LKPC", 2, self.certified.encoded, self.slot.encode(), transaction)
 
     @property
     def id(self) -> bytes:
@@ -230,6 +272,10 @@ class Preconfirmation:
     @property
     def position(self) -> Position:
         return self.certified.header.position(self.slot.entry)
+
+    @property
+    def kind(self) -> CertificateKind:
+        return self.certified.kind
 
     def __repr__(self) -> str:
         return f"Preconfirmation(id={self.id.hex()}, position={self.position})"
@@ -242,6 +288,7 @@ class Batch:
     certified: CertifiedHeader
     entries: tuple[tuple[Position, Transaction], ...] = field(repr=False)
     """Its transactions in order. Void slots are left out."""
+    checkpoint: bytes = field(repr=False)
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -257,18 +304,22 @@ class Batch:
         leaves = [(void_leaf if k in void else entry_leaf)(tx.id) for k, tx in enumerate(slots)]
         require(
             header.entries_root == root(leaves)
-            and header.signatures == hash_signatures(slots)
-            and header.checkpoint == tagged_hash(b"carry", checkpoint),
+            and header.signatures == hash_signatures(slots, header.forced)
+            and header.checkpoint == tagged_hash(b"checkpoint", checkpoint),
             "mismatch",
             "the batch is not what its header commits to",
         )
         entries = ((header.position(k), tx) for k, tx in enumerate(slots) if k not in void)
-        return cls(certified, tuple(entries))
+        return cls(certified, tuple(entries), checkpoint)
 
     @property
     def header(self) -> Header:
         return self.certified.header
 
 
-def hash_signatures(transactions: list[Transaction]) -> bytes:
-    return tagged_hash(b"signatures", b"".join(tx.signature for tx in transactions))
+def hash_signatures(transactions: list[Transaction], forced: int) -> bytes:
+    running = ZERO
+    for tx in transactions[:forced]:
+        running = tagged_hash(b"forced-signature", running + tx.signature)
+    others = b"".join(tx.signature for tx in transactions[forced:])
+    return tagged_hash(b"signatures", running + others)

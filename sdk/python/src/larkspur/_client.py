@@ -5,14 +5,15 @@ import time
 from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any, Self, TypeVar
 
 from ._bulk import BulkSubmission
-from ._chain import Batch, CertifiedHeader, Preconfirmation
+from ._chain import Batch, CertificateKind, CertifiedHeader, Preconfirmation
 from ._committee import Committee
 from ._encoding import Position
 from ._errors import Invalid, Refusal, SafetyViolation, require
-from ._evidence import Claim, Evidence
+from ._evidence import Claim, Evidence, Opening
 from ._feed import Feed
 from ._ledger import (
     Dead,
@@ -36,6 +37,8 @@ from .v1 import common_pb2, ledger_pb2, member_pb2
 T = TypeVar("T")
 
 _POLL_S = 0.25
+# It doubles with each look-up that finds nothing.
+_FIRST_UPGRADE_PAUSE_S = 0.025
 # How long a loop that only calls `send` may keep the event loop to itself.
 _MAX_TURN_S = 0.001
 _MAX_YIELDS = 32
@@ -138,7 +141,7 @@ class Client:
         self._has_room.set()
 
     async def lookup(self, key: bytes | Position) -> Preconfirmation | None:
-        """Finds a transaction by its id or position.
+        """Finds a transaction by its id or position. The certificate is final.
 
         None means that more than f members know of none now: ids are forgotten some time after
         their expiry, and then only `inclusion` finds them. Otherwise it raises `Refusal`.
@@ -151,6 +154,7 @@ class Client:
                 )
                 with as_refusal():
                     found = self.verifier.preconfirmation(response.preconfirmation)
+                    found.certified.as_final()
                     _require_about(found, key)
                 return found
             except Refusal as refusal:
@@ -160,6 +164,33 @@ class Client:
             if sum(map(_is_absent, refusals)) > self.committee.max_faulty:
                 return None
         raise _commonest_reason(refusals, self.committee.max_faulty)
+
+    async def upgrade(self, held: Preconfirmation) -> Preconfirmation:
+        """Waits, without limit, for the same pre-confirmation with a final certificate.
+
+        It comes from a member, or else from the ledger. A false one raises `SafetyViolation`.
+        """
+        pause_s = _FIRST_UPGRADE_PAUSE_S
+        while held.kind == CertificateKind.EARLY:
+            with suppress(Refusal):
+                if final := await self._final_for(held, ask_ledger=pause_s == _POLL_S):
+                    return replace(held, certified=final)
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, _POLL_S)
+        return held
+
+    async def _final_for(self, held: Preconfirmation, ask_ledger: bool) -> CertifiedHeader | None:
+        header, found = held.certified.header, None
+        with suppress(Refusal):
+            found = await self.lookup(held.position)
+        if found:
+            claim = Claim.of(found)
+        elif ask_ledger and await self._honoured(held):
+            claim = Claim(await self._settled_header(header.height))
+        else:
+            return None
+        await self._refute(held, claim)
+        return claim.certified.as_final() if claim.certified.header == header else None
 
     def follow(self, start: int | CertifiedHeader | None = None) -> AsyncGenerator[Batch, None]:
         """Every batch, once and in order, from whichever member serves it.
@@ -225,7 +256,9 @@ class Client:
             case "receipt":
                 return self.verifier.forced_receipt(response.receipt)
             case "preconfirmation":
-                return self.verifier.preconfirmation(response.preconfirmation)
+                posted = self.verifier.preconfirmation(response.preconfirmation)
+                posted.certified.as_final()
+                return posted
         raise Invalid("malformed", "the answer holds no proof")
 
     async def final_round(self) -> FinalRound | None:
@@ -260,21 +293,56 @@ class Client:
             return proof
         if final and (final.settled_height >= header.height or final.rules_out(header)):
             rival = await self._settled_header(min(header.height, final.settled_height))
-            evidence = Evidence(Claim.of(held), Claim(rival))
-            if conflict := evidence.conflict():
-                raise SafetyViolation(f"{held} is false: {conflict}", evidence.encoded)
+            await self._refute(held, Claim(rival))
         return None
 
+    async def _refute(self, held: Preconfirmation, rival: Claim) -> None:
+        """Raises `SafetyViolation` if the two conflict."""
+        evidence = Evidence(Claim.of(held), rival)
+        if not evidence.conflict():
+            return
+        ours = held.certified.header.height
+        # The ledger may not have reached our height. If it has, that height settles the matter.
+        for height in sorted({min(ours, rival.headers()[-1].height), ours}):
+            if evidence.lacks_opening():
+                with suppress(Refusal, Invalid):
+                    named = await self._name_culprits(evidence.first, rival, height)
+                    if self.verifier.evidence(named.encoded).culprits:
+                        evidence = named
+        raise SafetyViolation(f"{held} is contradicted: {evidence.conflict()}", evidence.encoded)
+
+    async def _name_culprits(self, early: Claim, rival: Claim, height: int) -> Evidence:
+        """Completes evidence against an early claim from the settled log, up to `height`."""
+        ours, theirs = early.certified.header, await self._settled_header(height)
+        if theirs.header == ours:
+            return Evidence(Claim(theirs, early.slot), rival)
+        if theirs.header.view <= ours.view:
+            return Evidence(early, Claim(theirs))
+        before, past, parent = 0, theirs.header.height, None
+        while past - before > 1:
+            middle = (before + past) // 2
+            header = (await self._settled_header(middle)).header
+            if header.view > ours.view:
+                past = middle
+            else:
+                before, parent = middle, header
+        batch = await self._settled(past, "batch", self.verifier.batch)
+        opening = Opening(batch.header, (), parent, batch.checkpoint)
+        return Evidence(early, Claim(batch.certified), opening)
+
     async def _settled_header(self, height: int) -> CertifiedHeader:
-        """The certified header that the ledger serves at a height that it has settled."""
+        return await self._settled(height, "certified_header", self.verifier.certified_header)
+
+    async def _settled(self, height: int, item: str, verify: Callable[[bytes], T]) -> T:
+        """The header or the batch that the ledger serves at a height that it has settled."""
         follow: Any = self._ledger.channel.unary_stream(self._ledger.path("Follow"))
-        request = common_pb2.FollowRequest(height=height, headers_only=True)
+        request = common_pb2.FollowRequest(height=height, headers_only=item != "batch")
         call = follow(request.SerializeToString(), timeout=self.options.silence_s)
         try:
             with as_refusal():
                 async for message in call:
-                    if data := common_pb2.FollowResponse.FromString(message).certified_header:
-                        return self.verifier.certified_header(data)
+                    if data := getattr(common_pb2.FollowResponse.FromString(message), item):
+                        return verify(data)
             raise Refusal("unreachable", "the feed ended")
         finally:
             call.cancel()

@@ -16,7 +16,7 @@ Point = TypeVar("Point", G1Point, G2Point)
 SIG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 POP = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 
-_TAG_VERSIONS = {b"committee": 2, b"round": 2}
+_TAG_VERSIONS = {b"committee": 2, b"header": 2, b"round": 2, b"signatures": 2}
 
 
 @cache

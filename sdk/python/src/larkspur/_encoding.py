@@ -103,8 +103,8 @@ def decode(data: bytes, read: Callable[[Reader], T]) -> T:
     return value
 
 
-def encode_file(letters: bytes, *fields: bytes) -> bytes:
-    return letters + bytes([VERSION]) + b"".join(fields)
+def encode_file(letters: bytes, version: int, *fields: bytes) -> bytes:
+    return letters + bytes([version]) + b"".join(fields)
 
 
 def encode_optional(value: bytes | None) -> bytes:

@@ -89,7 +89,7 @@ class Inbox:
         forced = [Transaction.read(reader) for _ in range(round_.forced)]
         require(
             round_.forced_root == root([entry_leaf(tx.id) for tx in forced])
-            and round_.forced_signatures == hash_signatures(forced),
+            and round_.forced_signatures == hash_signatures(forced, len(forced)),
             "mismatch",
             "the transactions are not those that the round forced",
         )

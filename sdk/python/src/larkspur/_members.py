@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+from ._chain import CertificateKind
 from ._errors import Refusal
 from ._rpc import Server
 from ._stream import HEARTBEAT_S, Stream, Token
@@ -25,6 +26,8 @@ _HEALTH_CHECK_S = 1.0
 class Options:
     """How a `Client` behaves. The defaults suit a committee on one continent."""
 
+    certificate: CertificateKind = CertificateKind.EARLY
+    """The kind that submissions wait for. With `EARLY`, they take whichever comes first."""
     deadline_s: float = 30.0
     """When a submission ends as `Unknown`, and a feed that nobody serves gives up."""
     hedge_after_s: float = 0.5
@@ -58,7 +61,7 @@ class Members:
         self.options = options
         self.timers = Timers()
         self.servers = [Server(url, "Member", options.root_certificates) for url in urls]
-        self.streams = [Stream(server, verifier, options.token) for server in self.servers]
+        self.streams = [Stream(server, verifier, options.token, options.certificate) for server in self.servers]
         # Shuffled, so that clients with nothing to go by do not all choose member 0.
         self._order = random.sample(range(len(members)), len(members))
         self._round_trip_s = [math.inf] * len(members)

@@ -12,14 +12,14 @@ from typing import Any
 
 import grpc
 
-from ._chain import Preconfirmation
+from ._chain import CertificateKind, Preconfirmation
 from ._crypto import EntryProof
 from ._encoding import decode_path
 from ._errors import Refusal, require
 from ._rpc import Server, as_refusal
 from ._transaction import Transaction
 from ._verifier import Verifier
-from .v1.member_pb2 import ConfirmedInBatch, Refused, SubmitRequest, SubmitResponse
+from .v1.member_pb2 import CERTIFICATE_KIND_FINAL, ConfirmedInBatch, Refused, SubmitRequest, SubmitResponse
 
 Token = str | Callable[[str], str | Awaitable[str]]
 """A bearer token, or a function from a member's URL to the current token."""
@@ -53,7 +53,10 @@ class Stream:
     It holds only attempts that someone waits for, so `Options.max_in_flight` bounds it.
     """
 
-    def __init__(self, server: Server, verifier: Verifier, token: Token | None) -> None:
+    def __init__(
+        self, server: Server, verifier: Verifier, token: Token | None, kind: CertificateKind
+    ) -> None:
+        self._wants_final = CertificateKind(kind) == CertificateKind.FINAL
         self._server = server
         self._token = token
         self._verifier = verifier
@@ -142,6 +145,8 @@ class Stream:
                     count += len(transactions)
                     renewed, sent_token = "" if token == sent_token else token, token
                     request = SubmitRequest(transactions=transactions, token=renewed)
+                    if self._wants_final:
+                        request.certificate = CERTIFICATE_KIND_FINAL
                     await call.write(request.SerializeToString())
         except (grpc.RpcError, asyncio.InvalidStateError):
             return  # The reader learns why, and answers everyone.
@@ -185,7 +190,9 @@ class Stream:
             self._refused(refused)
 
     def _confirmed(self, group: ConfirmedInBatch) -> None:
-        certified = self._verifier.certified_header(group.certified_header)
+        certified = self._verifier.confirmed_header(group.certified_header)
+        if self._wants_final:
+            certified.as_final()
         certified.check_clock()
         for entry in group.entries:
             if attempt := self._sent.get(entry.number):

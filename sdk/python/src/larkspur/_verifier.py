@@ -4,10 +4,10 @@ from collections.abc import Callable
 from functools import lru_cache
 from typing import TypeVar
 
-from ._chain import Batch, CertifiedHeader, Preconfirmation
+from ._chain import Batch, CertifiedHeader, ConfirmedHeader, Preconfirmation
 from ._committee import Committee
 from ._encoding import Reader, decode
-from ._errors import Invalid, require
+from ._errors import require
 from ._evidence import Evidence, Verdict
 from ._ledger import AbsenceProof, FinalRound, ForcedProof, ForcedReceipt, Inbox, SettlementProof
 from ._transaction import Transaction
@@ -25,8 +25,8 @@ class Verifier:
     """
 
     def __init__(self, committee: Committee, cached_certificates: int = 4096) -> None:
-        def verify(data: bytes) -> CertifiedHeader:
-            certified = decode(data, CertifiedHeader.read)
+        def verify(data: bytes) -> ConfirmedHeader:
+            certified = decode(data, ConfirmedHeader.read)
             certified.verify(committee)
             return certified
 
@@ -57,6 +57,11 @@ class Verifier:
         return proof
 
     def certified_header(self, data: bytes) -> CertifiedHeader:
+        """Verifies a header with a final certificate."""
+        return self._certified(decode(data, CertifiedHeader.read).encoded).as_final()
+
+    def confirmed_header(self, data: bytes) -> ConfirmedHeader:
+        """Verifies a header with a certificate of either kind."""
         return self._certified(bytes(data))
 
     def batch(self, data: bytes) -> Batch:
@@ -94,16 +99,11 @@ class Verifier:
     def evidence(self, data: bytes) -> Verdict:
         """Verifies a `.lkev` file, and names the members that it proves faulty."""
         evidence = decode(data, Evidence.read)
-        first, second = evidence.first, evidence.second
-        for claim in (first, second):
+        for claim in (evidence.first, evidence.second):
             header = self._certified(claim.certified.encoded).header
             if claim.slot:
                 claim.slot.check(header.count, header.entries_root)
-        conflict = evidence.conflict()
-        if conflict is None:
-            raise Invalid("no_conflict", "both claims may be true")
-        culprits = set(first.certified.signers) & set(second.certified.signers)
-        return Verdict(conflict, tuple(sorted(culprits)))
+        return evidence.judge(self.committee)
 
     def _signed(self, data: bytes, read: Callable[[Reader], Signed]) -> Signed:
         value = decode(data, read)

@@ -7,5 +7,4 @@ export { runnerFor } from "./pool.js";
 
 export const DEFAULT_CHECK_EVERY_MS: number = 0;
 
-export const openStream: OpenStream | undefined = (url, verifier, token, silenceMs) =>
-  new GrpcSubmitter(url, verifier, token, silenceMs);
+export const openStream: OpenStream | undefined = (...settings) => new GrpcSubmitter(...settings);

@@ -4,7 +4,7 @@ import * as grpc from "@grpc/grpc-js";
 
 import { decode } from "../proof/codec.js";
 import { ensure } from "../proof/error.js";
-import { readCertifiedHeader } from "../proof/header.js";
+import { type CertificateKind, readCertifiedHeader, readConfirmedHeader } from "../proof/header.js";
 import { type Preconfirmation, preconfirmationOf } from "../proof/preconfirmation.js";
 import { checkSlot, type Transaction } from "../proof/transaction.js";
 import { asRefusal, Refusal } from "../refusal.js";
@@ -56,6 +56,7 @@ export class GrpcSubmitter implements Submitter {
     readonly verifier: Verifier,
     readonly token: Token | undefined,
     silenceMs: number,
+    readonly certificate: CertificateKind,
   ) {
     this.#silence = new SilenceDetector(silenceMs);
   }
@@ -63,7 +64,9 @@ export class GrpcSubmitter implements Submitter {
   submit(transaction: Transaction, onSilence: () => void): Call<Preconfirmation> {
     if (!this.#stream || this.#stream.ended) {
       const token = () => currentToken(this.token, this.url);
-      this.#stream = new Stream(this.verifier, this.#silence, token, (first) => this.#open(first));
+      this.#stream = new Stream(this.verifier, this.certificate, this.#silence, token, (first) =>
+        this.#open(first),
+      );
     }
     return this.#stream.submit(transaction, onSilence);
   }
@@ -108,6 +111,7 @@ interface Attempt {
 class Stream {
   ended = false;
   readonly #verifier: Verifier;
+  readonly #certificate: CertificateKind;
   readonly #currentToken: () => Promise<string>;
   #sentToken = "";
   readonly #queued = new Set<Attempt>();
@@ -124,12 +128,14 @@ class Stream {
 
   constructor(
     verifier: Verifier,
+    certificate: CertificateKind,
     silence: SilenceDetector,
     token: () => Promise<string>,
     open: (token: string) => Duplex,
   ) {
     this.#currentToken = token;
     this.#verifier = verifier;
+    this.#certificate = certificate;
     this.#silence = silence;
     silence.opened();
     this.#run(open).then(
@@ -200,7 +206,11 @@ class Stream {
       const token = await this.#currentToken();
       const transactions = this.#takeQueued();
       if (transactions.length === 0) break;
-      const request = encodeRequest(transactions, token === this.#sentToken ? "" : token);
+      const request = encodeRequest(
+        transactions,
+        token === this.#sentToken ? "" : token,
+        this.#certificate,
+      );
       this.#sentToken = token;
       this.#idleTimer.refresh();
       await new Promise((written) => duplex.write(request, written));
@@ -232,7 +242,10 @@ class Stream {
       for (const number of numbers) this.#take(number)?.reject(refusal);
     }
     for (const { certifiedHeader, entries } of confirmed) {
-      decode(certifiedHeader, readCertifiedHeader);
+      decode(
+        certifiedHeader,
+        this.#certificate === "final" ? readCertifiedHeader : readConfirmedHeader,
+      );
       for (let start = 0; start < entries.length; start += ENTRIES_PER_CHECK) {
         while (this.#checks.length >= MAX_CHECKS) await this.#checks[0];
         const check = this.#confirm(

@@ -4,6 +4,7 @@
 import protobuf from "protobufjs/minimal.js";
 
 import { ensure } from "../proof/error.js";
+import type { CertificateKind } from "../proof/header.js";
 import { Refusal } from "../refusal.js";
 
 export interface Confirmed {
@@ -29,10 +30,15 @@ const varint = (field: number) => field << 3;
 const delimited = (field: number) => (field << 3) | 2;
 
 /** A `token` that is not empty replaces the stream's. */
-export function encodeRequest(transactions: readonly Uint8Array[], token: string): Uint8Array {
+export function encodeRequest(
+  transactions: readonly Uint8Array[],
+  token: string,
+  certificate: CertificateKind,
+): Uint8Array {
   const writer = protobuf.Writer.create();
   for (const transaction of transactions) writer.uint32(delimited(1)).bytes(transaction);
   if (token) writer.uint32(delimited(2)).string(token);
+  if (certificate === "final") writer.uint32(varint(3)).uint32(1);
   return writer.finish();
 }
 

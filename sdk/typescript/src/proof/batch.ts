@@ -18,6 +18,8 @@ export interface Entry {
 
 export interface Batch {
   readonly certified: CertifiedHeader;
+  /** Only members and evidence read it. */
+  readonly checkpoint: Uint8Array;
   /** In order, and without the void slots. */
   readonly entries: readonly Entry[];
 }
@@ -39,15 +41,15 @@ export function readBatch(reader: Reader): Batch {
   const leaves = slots.map(({ id }, slot) => (voids.has(slot) ? voidLeaf(id) : entryLeaf(id)));
   const committed =
     root(leaves) === header.entriesRoot &&
-    signaturesHash(slots) === header.signatures &&
-    hash("carry", checkpoint) === header.checkpoint;
+    signaturesHash(slots, header.forced) === header.signatures &&
+    hash("checkpoint", checkpoint) === header.checkpoint;
   ensure(committed, "mismatch", "the batch is not what its header commits to");
 
   const entries = slots.map((transaction, slot) => ({
     position: header.first.plus(slot),
     transaction,
   }));
-  return { certified, entries: entries.filter((_, slot) => !voids.has(slot)) };
+  return { certified, checkpoint, entries: entries.filter((_, slot) => !voids.has(slot)) };
 }
 
 function readVoids(reader: Reader, forced: number): Set<number> {

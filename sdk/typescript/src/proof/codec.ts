@@ -12,7 +12,7 @@ export type Hex = string;
 
 export const VERSION = 1;
 /** The files whose version is not `VERSION`. */
-const FILE_VERSIONS: Record<string, number> = { LKAP: 2, LKFP: 2, LKSP: 2 };
+const FILE_VERSIONS: Record<string, number> = { LKAP: 2, LKEV: 2, LKFP: 2, LKPC: 2, LKSP: 2 };
 export const ZERO: Hex = "00".repeat(32);
 
 /** A cursor over untrusted bytes. Nothing is allocated before its bytes are known to be there. */
@@ -130,7 +130,7 @@ export function decodeFile<T>(letters: string, bytes: Uint8Array, read: (reader:
 }
 
 export function encodeFile(letters: string, ...fields: Uint8Array[]): Uint8Array {
-  const front = Uint8Array.of(0, 0, 0, 0, VERSION);
+  const front = Uint8Array.of(0, 0, 0, 0, FILE_VERSIONS[letters] ?? VERSION);
   for (let index = 0; index < 4; index++) front[index] = letters.charCodeAt(index);
   return concatBytes(front, ...fields);
 }

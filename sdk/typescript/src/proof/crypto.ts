@@ -8,9 +8,26 @@ import { blsVerify, ed25519Verify, fromHex, type G2Point, sha256, toHex } from "
 import type { Hex } from "./codec.js";
 
 type Kind =
-  "id" | "tx" | "header" | "signatures" | "carry" | "round" | "receipt" | "absence" | "committee";
+  | "id"
+  | "tx"
+  | "header"
+  | "signatures"
+  | "forced-signature"
+  | "checkpoint"
+  | "early"
+  | "timeout"
+  | "member"
+  | "round"
+  | "receipt"
+  | "absence"
+  | "committee";
 
-const TAG_VERSIONS: Partial<Record<Kind, number>> = { committee: 2, round: 2 };
+const TAG_VERSIONS: Partial<Record<Kind, number>> = {
+  committee: 2,
+  header: 2,
+  round: 2,
+  signatures: 2,
+};
 const tags = new Map<Kind, Uint8Array>();
 
 function tagOf(kind: Kind): Uint8Array {

@@ -6,6 +6,7 @@ export type ProofErrorCode =
   | "wrong_epoch"
   | "oversized"
   | "too_few_signers"
+  | "not_final"
   | "bad_signature"
   | "mismatch"
   | "outside_lifetime"

@@ -1,5 +1,7 @@
 // Section 6: headers and certificates.
 
+import { fromHex } from "#primitives";
+
 import { decode, type Hex, type Reader, ZERO } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { hash } from "./crypto.js";
@@ -14,6 +16,7 @@ const MAX_SLOTS = 133_152n;
 export interface Header {
   readonly network: Hex;
   readonly epoch: bigint;
+  readonly view: bigint;
   readonly height: bigint;
   readonly logTimeMs: bigint;
   /** The position of the first slot, or where it would be in an empty batch. */
@@ -29,11 +32,22 @@ export interface Header {
   readonly historyRoot: Hex;
   readonly inbox: Hex;
   readonly checkpoint: Hex;
+  readonly openedBy: Hex;
+  readonly next: Hex;
   readonly digest: Hex;
+  readonly bytes: Uint8Array;
 }
 
-export interface CertifiedHeader {
+/**
+ * With at most f faulty members, both kinds fix a position for ever. An early certificate comes
+ * sooner. If it is false, naming the culprits may take one batch of the rival chain.
+ */
+export type CertificateKind = "early" | "final";
+
+/** A header with a certificate of either kind. */
+export interface ConfirmedHeader {
   readonly header: Header;
+  readonly kind: CertificateKind;
   /** If present, the members signed this later header, whose history holds `header`. */
   readonly voucher: { readonly later: Header; readonly path: Path } | undefined;
   /** Members' numbers, rising. */
@@ -42,12 +56,21 @@ export interface CertifiedHeader {
   readonly bytes: Uint8Array;
 }
 
+/** A header with a final certificate. The log and the ledger have no others. */
+export interface CertifiedHeader extends ConfirmedHeader {
+  readonly kind: "final";
+}
+
+/** The byte after a header, which is 0 for a final certificate with no voucher. */
+const [VOUCHED, EARLY] = [1, 2];
+
 export function readHeader(reader: Reader): Header {
   const start = reader.at;
-  reader.version();
+  reader.version(2);
   return {
     network: reader.hex(8),
     epoch: reader.u64(),
+    view: reader.u64(),
     height: reader.u64(),
     logTimeMs: reader.u64(),
     first: reader.position(),
@@ -60,22 +83,38 @@ export function readHeader(reader: Reader): Header {
     historyRoot: reader.digest(),
     inbox: reader.digest(),
     checkpoint: reader.digest(),
+    openedBy: reader.digest(),
+    next: reader.digest(),
     digest: hash("header", reader.since(start)),
+    bytes: reader.since(start),
   };
 }
 
 export function readCertifiedHeader(reader: Reader): CertifiedHeader {
+  return asFinal(readConfirmedHeader(reader));
+}
+
+export function asFinal(confirmed: ConfirmedHeader): CertifiedHeader {
+  const early = "the certificate is early, and a final one is needed";
+  ensure(confirmed.kind === "final", "not_final", early);
+  return confirmed as CertifiedHeader;
+}
+
+export function readConfirmedHeader(reader: Reader): ConfirmedHeader {
   const start = reader.at;
+  const [header, kind] = [readHeader(reader), reader.u8()];
+  ensure(kind <= EARLY, "version", "the kind of certificate is not known");
   return {
-    header: readHeader(reader),
-    voucher: reader.flag() ? { later: readHeader(reader), path: reader.path() } : undefined,
+    header,
+    kind: kind === EARLY ? "early" : "final",
+    voucher: kind === VOUCHED ? { later: readHeader(reader), path: reader.path() } : undefined,
     signers: setBits(reader.u128()),
     signature: reader.hex(48),
     bytes: reader.since(start),
   };
 }
 
-function setBits(bits: bigint): number[] {
+export function setBits(bits: bigint): number[] {
   const numbers = [];
   for (let number = 0; bits > 0n; number += 1, bits >>= 1n) {
     if (bits & 1n) numbers.push(number);
@@ -100,11 +139,12 @@ function saturate(value: bigint): bigint {
 /** What later headers depend on. */
 type Ancestor = Pick<
   Header,
-  "height" | "logTimeMs" | "first" | "count" | "firstIndex" | "inbox" | "digest"
+  "view" | "height" | "logTimeMs" | "first" | "count" | "firstIndex" | "inbox" | "digest"
 >;
 
 /** What stands before height 1. */
 const GENESIS: Ancestor = {
+  view: 0n,
   height: 0n,
   logTimeMs: 0n,
   first: new Position(0n, 0),
@@ -133,15 +173,20 @@ export function checkInHistory(header: Header, path: Path, count: bigint, root: 
   ensure(proved, "mismatch", "the header is not in the signed history");
 }
 
-export function checkCertifiedHeader(committee: Committee, certified: CertifiedHeader): void {
-  const { header, voucher, signers, signature } = certified;
+export function checkCertifiedHeader(committee: Committee, certified: ConfirmedHeader): void {
+  const { header, kind, voucher, signers, signature } = certified;
   checkHeader(committee, header);
   if (voucher) {
     checkHeader(committee, voucher.later);
     checkInHistory(header, voucher.path, voucher.later.height - 1n, voucher.later.historyRoot);
     ensure(mayLeadTo(header, voucher.later), "malformed", "the voucher cannot come later");
   }
-  committee.checkCertificate((voucher?.later ?? header).digest, signers, signature);
+  const { digest } = voucher?.later ?? header;
+  committee.checkCertificate(
+    kind === "early" ? hash("early", fromHex(digest)) : digest,
+    signers,
+    signature,
+  );
 }
 
 export function verifyCertifiedHeader(committee: Committee, bytes: Uint8Array): CertifiedHeader {
@@ -157,6 +202,7 @@ export function follows(b: Header, a: Ancestor): boolean {
   return (
     b.height === a.height + 1n &&
     b.parent === a.digest &&
+    b.view >= a.view &&
     b.logTimeMs > a.logTimeMs &&
     b.firstIndex === endIndex(a) &&
     (goesOn || opensNext)
@@ -170,7 +216,7 @@ export function mayLeadTo(a: Ancestor, b: Header): boolean {
   const rounds = b.first.round - a.first.round;
   const slots = b.firstIndex - endIndex(a);
   if (b.logTimeMs - a.logTimeMs < steps || rounds < 0n || rounds > steps) return false;
-  if (slots < 0n || slots > (steps - 1n) * MAX_SLOTS) return false;
+  if (b.view < a.view || slots < 0n || slots > (steps - 1n) * MAX_SLOTS) return false;
   const offset = BigInt(b.first.offset);
   if (rounds > 0n) return offset <= slots && offset <= (steps - rounds) * MAX_SLOTS;
   return b.inbox === a.inbox && b.forced === 0 && offset - BigInt(end(a).offset) === slots;

@@ -5,9 +5,10 @@ import type { Committee } from "./committee.js";
 import { ensure } from "./error.js";
 import {
   type CertifiedHeader,
+  type ConfirmedHeader,
   checkCertifiedHeader,
   type Header,
-  readCertifiedHeader,
+  readConfirmedHeader,
 } from "./header.js";
 import { entryLeaf, type Path, proves } from "./merkle.js";
 import type { Position } from "./position.js";
@@ -30,7 +31,7 @@ export interface Preconfirmation {
   readonly position: Position;
   /** The transaction, if the file has it. Those that honest members serve over HTTP do. */
   readonly transaction: Transaction | undefined;
-  readonly certified: CertifiedHeader;
+  readonly certified: ConfirmedHeader;
   readonly inclusion: Inclusion;
   /** The whole `.lkpc` file. */
   readonly bytes: Uint8Array;
@@ -61,7 +62,7 @@ export function checkLifetime(committee: Committee, header: Header, { id, slot }
 }
 
 /** A false header is certain to be exposed only once the settled log reaches its log time. */
-export function checkClock({ header, voucher }: CertifiedHeader, nowMs: number): void {
+export function checkClock({ header, voucher }: ConfirmedHeader, nowMs: number): void {
   const timely = (voucher?.later ?? header).logTimeMs <= nowMs + MAX_CLOCK_ERROR_MS;
   ensure(timely, "future_time", "its log time is over five minutes ahead of this machine's clock");
 }
@@ -70,7 +71,7 @@ const [ABSENT, PRESENT] = [Uint8Array.of(0), Uint8Array.of(1)];
 
 /** Assembles a pre-confirmation from parts that have been verified. */
 export function preconfirmationOf(
-  certified: CertifiedHeader,
+  certified: ConfirmedHeader,
   inclusion: Inclusion,
   transaction: Transaction | undefined,
 ): Preconfirmation {
@@ -80,10 +81,19 @@ export function preconfirmationOf(
   return { id: inclusion.id, position, certified, inclusion, transaction, bytes };
 }
 
+/** The same pre-confirmation under a verified final certificate, unless that is another header's. */
+export function upgraded(
+  { certified, inclusion, transaction }: Preconfirmation,
+  final: CertifiedHeader,
+): Preconfirmation | undefined {
+  if (final.header.digest !== certified.header.digest) return undefined;
+  return preconfirmationOf(final, inclusion, transaction);
+}
+
 /** Verifies nothing. */
 export function decodePreconfirmation(file: Uint8Array): Preconfirmation {
   return decodeFile("LKPC", file, (reader) => {
-    const certified = readCertifiedHeader(reader);
+    const certified = readConfirmedHeader(reader);
     const inclusion = readInclusion(reader);
     const transaction = reader.flag() ? readTransaction(reader) : undefined;
     const position = certified.header.first.plus(inclusion.slot);

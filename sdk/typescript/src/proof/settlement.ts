@@ -111,7 +111,7 @@ export function verifyInbox(committee: Committee, bytes: Uint8Array): Inbox {
     const transactions = reader.repeat(round.forced, readTransaction);
     const committed =
       root(transactions.map(({ id }) => entryLeaf(id))) === round.forcedRoot &&
-      signaturesHash(transactions) === round.forcedSignatures;
+      signaturesHash(transactions, transactions.length) === round.forcedSignatures;
     ensure(committed, "mismatch", "the inbox is not what its round commits to");
     for (const transaction of transactions) checkSlot(transaction, true);
     return { round, transactions };

@@ -1,8 +1,10 @@
 // Section 4: transactions.
 
+import { concatBytes } from "@noble/hashes/utils.js";
+
 import { fromHex } from "#primitives";
 
-import { decode, type Hex, type Reader } from "./codec.js";
+import { decode, type Hex, type Reader, ZERO } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { ed25519Holds, hash, tagged } from "./crypto.js";
 import { ensure } from "./error.js";
@@ -85,10 +87,16 @@ export function verifyTransaction(committee: Committee, bytes: Uint8Array): Tran
 }
 
 /** What a header or a round holds for its transactions' signatures. */
-export function signaturesHash(transactions: readonly Transaction[]): Hex {
-  const signatures = new Uint8Array(64 * transactions.length);
-  transactions.forEach(({ signature }, slot) => signatures.set(signature, 64 * slot));
-  return hash("signatures", signatures);
+export function signaturesHash(transactions: readonly Transaction[], forced: number): Hex {
+  let running = ZERO;
+  for (const { signature } of transactions.slice(0, forced)) {
+    running = hash("forced-signature", concatBytes(fromHex(running), signature));
+  }
+  const others = transactions.slice(forced);
+  const message = new Uint8Array(32 + 64 * others.length);
+  message.set(fromHex(running));
+  others.forEach(({ signature }, index) => message.set(signature, 32 + 64 * index));
+  return hash("signatures", message);
 }
 
 export function checkSize(committee: Committee, payload: Uint8Array): void {
