@@ -25,6 +25,17 @@ const FOR_RECOVERY: [Rule; 5] = [
     ResumeInLaterViews,
 ];
 
+/// The rules for early certificates, and the promise that each keeps. Journal 172 says which of the
+/// designs that fail leaves out which.
+const FOR_EARLY_SHARES: [(Rule, &str); 6] = [
+    (TentativeOnAQc, "early certificates agree with commits"),
+    (RecordBeforeEarlyShare, "early certificates agree with commits"),
+    (NoEarlyShareAfterTimeout, "early certificates agree with commits"),
+    (QuorumOfEarlyShares, "early certificates agree with commits"),
+    (NoTentativeTc, "no commit halts a member"),
+    (Abandon, "no commit halts a member"),
+];
+
 fn explore(views: u8, blocks: usize, wipes: u8, without: &[Rule]) -> Findings {
     let without = without.to_vec();
     Voting { views, blocks, wipes, early: false, without, check_signer: false }.explore(4)
@@ -36,7 +47,7 @@ fn the_real_signers_commits_never_conflict_with_a_byzantine_member_and_a_wiped_d
         views: 3,
         blocks: 3,
         wipes: 1,
-        early: false,
+        early: true,
         without: Vec::new(),
         check_signer: true,
     };
@@ -79,6 +90,7 @@ fn the_real_signer_keeps_each_of_its_rules() {
 #[test]
 fn each_voting_rule_prevents_a_fork() {
     let rules = Rule::value_variants().iter();
+    let rules = rules.filter(|rule| FOR_EARLY_SHARES.iter().all(|(early, _)| early != *rule));
     for rule in rules.filter(|rule| !SPARE.contains(rule) && !FOR_RECOVERY.contains(rule)) {
         assert!(!explore(3, 3, 0, &[*rule]).broken.is_empty(), "no fork without {rule:?}");
     }
@@ -114,5 +126,25 @@ fn no_spare_rule_is_needed_alone() {
             let findings = explore(views, blocks, 1, &[rule]);
             assert!(findings.broken.is_empty(), "without {rule:?}: {findings:#?}");
         }
+    }
+}
+
+fn explore_early(without: Rule, check_signer: bool) -> Findings {
+    let without = vec![without];
+    Voting { views: 3, blocks: 3, wipes: 0, early: true, without, check_signer }.explore(1)
+}
+
+#[test]
+fn each_rule_for_early_shares_keeps_a_promise() {
+    for (rule, promise) in FOR_EARLY_SHARES {
+        assert!(explore_early(rule, false).broken.contains_key(promise), "without {rule:?}");
+    }
+}
+
+#[test]
+fn the_real_signer_keeps_the_rules_for_early_shares() {
+    for rule in [RecordBeforeEarlyShare, NoEarlyShareAfterTimeout] {
+        let findings = explore_early(rule, true);
+        assert!(findings.broken.contains_key("the real signer agrees"), "without {rule:?}");
     }
 }

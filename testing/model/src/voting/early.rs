@@ -24,14 +24,14 @@ struct Known {
 
 impl Voting {
     fn known(&self, state: &State) -> Known {
-        let qcs = self.qcs(state);
+        let (blocks, qcs) = (state.blocks(), self.qcs(state));
         let below = |tips: &[Block]| -> Blocks {
-            let blocks = state.blocks().into_iter();
+            let blocks = blocks.iter().copied();
             blocks.filter(|&block| tips.iter().any(|tip| tip.extends(block))).collect()
         };
         Known {
             committed: below(&self.committed(state, &qcs)),
-            under_qcs: if self.keeps(Rule::TentativeOnAQc) { below(&qcs) } else { state.blocks() },
+            under_qcs: if self.keeps(Rule::TentativeOnAQc) { below(&qcs) } else { blocks.clone() },
         }
     }
 
@@ -106,9 +106,9 @@ impl Voting {
     pub(super) fn early_properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::always("early certificates agree with commits", |model: &Self, state| {
-                let early = model.early_certificates(state);
-                let all = || early.clone().into_iter().chain(model.known(state).committed);
-                early.iter().all(|&a| all().all(|b| a.extends(b) || b.extends(a)))
+                let (early, known) = (model.early_certificates(state), model.known(state));
+                let all = || early.iter().chain(&known.committed);
+                early.iter().all(|&a| all().all(|&b| a.extends(b) || b.extends(a)))
             }),
             Property::always("no commit halts a member", |model: &Self, state| {
                 !model.meets_a_rival(state, |head, rival| !model.may_abandon(head, rival))

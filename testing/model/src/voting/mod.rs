@@ -212,7 +212,7 @@ impl Model for Voting {
             Step::Wipe => next.wipes += 1,
             Step::Record(_) | Step::Recover { .. } => {}
         }
-        if self.early {
+        if self.early && !matches!(step, Step::TimeOut(_) | Step::Wipe) {
             self.send_early_shares(&mut next);
         }
         // A message that adds nothing only binds its sender, so no attack needs it.
