@@ -23,6 +23,8 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [164](164-keep-every-fault-test-as-strict.md) A review of every fault test that the new liveness design changed, and the limits on peers that it brought back.
 - [162](162-skip-down-leaders-at-the-handover.md) A handover skips the next leaders if they are down, and why Byzantine members gain nothing by it.
 - [163](163-attack-the-built-liveness-rules.md) New attackers on the built rules: a QC that came late split a view, and a leader could be made to serve without limit.
+- [172](172-sign-early-with-the-order-vote.md) The rules for early certificates: a handover needs no wait, and only a commit abandons a share. The designs that fail.
+- [173](173-model-blame-with-one-honest-member.md) The model checks early certificates with one Byzantine member, and evidence with three.
 
 ## Storage and recovery
 
