@@ -57,5 +57,5 @@ The last column is the planted bug that the [model](173-model-blame-with-one-hon
 
 ## What we gave up
 
-If a whole quorum is Byzantine, and signs a rival that it never publishes, the holder of an early certificate can prove the conflict and can name nobody.
+If a whole quorum is Byzantine, signs a rival whose chain it never publishes, and stops settlement, the holder of an early certificate can prove the conflict and can name nobody.
 With final certificates that cannot happen. A client that minds asks for a final one.

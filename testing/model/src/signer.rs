@@ -91,3 +91,38 @@ impl Verify for NoKeys {
         false
     }
 }
+
+/// What the models' bounds are too small for.
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::Header;
+
+    use super::*;
+
+    fn chain() -> impl Iterator<Item = Header> {
+        let child = |it: &Header| {
+            Some(Header { view: view(1), height: it.height.next(), parent: it.digest(), ..*it })
+        };
+        std::iter::successors(Some(Header::genesis(&COMMITTEE)), child).skip(1)
+    }
+
+    #[test]
+    fn a_commit_makes_room_for_one_more_tentative_header() {
+        let (mut signer, headers) = (new_signer(true), Vec::from_iter(chain().take(30)));
+        signer.record(&qc_at((1, 30)));
+        let taken = |signer: &mut Signer, from: usize| {
+            headers[from..].iter().take_while(|it| signer.extend_tentatively(it, false)).count()
+        };
+        assert_eq!(taken(&mut signer, 0), Signer::MAX_TENTATIVE);
+        signer.extend(&headers[0], None).unwrap();
+        assert_eq!(taken(&mut signer, 1), Signer::MAX_TENTATIVE);
+        assert_eq!(signer.head(), headers[Signer::MAX_TENTATIVE].rank());
+    }
+
+    #[test]
+    fn a_recovering_member_has_no_tentative_header() {
+        let mut signer = new_signer(false);
+        signer.record(&qc_at((1, 1)));
+        assert!(!signer.extend_tentatively(&chain().next().unwrap(), false));
+    }
+}

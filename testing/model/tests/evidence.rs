@@ -11,7 +11,8 @@ const FOR_TIMEOUTS: [Rule; 3] = [RecordBeforeEarlyShare, NoEarlyShareAfterTimeou
 
 /// Three views, with every rule.
 fn model(headers: usize, timeouts: usize) -> Blame {
-    Blame { views: 3, headers, timeouts, old_disk: false, without: Vec::new(), check_signer: false }
+    let (old_disk, without, check_signer, check_verifier) = Default::default();
+    Blame { views: 3, headers, timeouts, old_disk, without, check_signer, check_verifier }
 }
 
 fn without(rule: Rule) -> Blame {
@@ -70,4 +71,22 @@ fn each_rule_keeps_a_promise() {
 fn no_spare_rule_is_needed_against_framing() {
     let findings = Blame { without: SPARE.to_vec(), ..model(3, 0) }.explore(4);
     assert!(findings.broken.is_empty(), "{findings:#?}");
+}
+
+/// A member that abandons shares for any rival gives the real check cause to name it, too.
+#[test]
+fn the_real_verifier_names_whom_the_model_does() {
+    let careless = vec![AbandonByTc, TcOfViewBefore, TcGivesUpFirstView, TcNamesLowerRank];
+    for model in [model(3, 0), Blame { without: careless, ..model(2, 0) }] {
+        let findings = Blame { check_verifier: true, ..model }.explore(4);
+        assert!(findings.broken.is_empty(), "{findings:#?}");
+    }
+}
+
+#[test]
+fn the_real_verifier_keeps_each_of_its_rules() {
+    for rule in [TwoCertificatesAreNotEnough, OpeningOfTheNextView] {
+        let findings = Blame { check_verifier: true, ..without(rule) }.explore(1);
+        assert!(findings.broken.contains_key("the real verifier agrees"), "without {rule:?}");
+    }
 }

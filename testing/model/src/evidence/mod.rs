@@ -12,6 +12,7 @@
 mod conformance;
 mod header;
 mod rules;
+mod verifier;
 
 use std::collections::BTreeSet;
 
@@ -45,6 +46,9 @@ pub struct Blame {
     /// Also check, in every state, that the real signer does exactly what the model does.
     #[arg(long)]
     pub check_signer: bool,
+    /// Also check that the real check of evidence names whom the model does.
+    #[arg(long)]
+    pub check_verifier: bool,
 }
 
 /// What the honest member does next.
@@ -243,9 +247,14 @@ impl Model for Blame {
             Property::always("only an old disk is noticed, and is", Self::notices_old_disks_only),
             Property::always("the member reports its early shares", Self::reports_its_shares),
         ];
+        if (self.check_signer || self.check_verifier) && !self.without.is_empty() {
+            // A broken promise would end the run before the comparison had its say.
+            properties.clear();
+        }
+        if self.check_verifier {
+            properties.push(Property::always("the real verifier agrees", Self::matches_verifier));
+        }
         if self.check_signer {
-            // A rule that is left out must show here, before it breaks a promise.
-            properties.retain(|_| self.without.is_empty());
             properties.push(Property::always("the real signer agrees", Self::matches_signer));
         }
         if self.without.is_empty() {

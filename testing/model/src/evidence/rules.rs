@@ -54,7 +54,7 @@ pub enum Rule {
 }
 
 /// A header that the member answers for, as the signer of a certificate.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Claim {
     pub header: Header,
     pub is_early: bool,
