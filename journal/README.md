@@ -25,6 +25,8 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [163](163-attack-the-built-liveness-rules.md) New attackers on the built rules: a QC that came late split a view, and a leader could be made to serve without limit.
 - [172](172-sign-early-with-the-order-vote.md) The rules for early certificates: a handover needs no wait, and only a commit abandons a share. The designs that fail.
 - [173](173-model-blame-with-one-honest-member.md) The model checks early certificates with one Byzantine member, and evidence with three.
+- [174](174-one-header-for-early-certificates-epochs-and-ethereum.md) The second version of the header, and why neither epochs nor Ethereum should need a third.
+- [175](175-keep-early-certificates-out-of-the-log-by-type.md) Early certificates have a type that the log cannot take. Upgrading is a look-up, and the tools fetch the opening.
 
 ## Storage and recovery
 

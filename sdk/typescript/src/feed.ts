@@ -189,6 +189,7 @@ export class Feed {
       if (body.type !== "batch") continue;
       const batch = (await data) ?? {
         certified: decode(binary(body, "certified_header"), readCertifiedHeader),
+        checkpoint: new Uint8Array(),
         entries: [],
       };
       if (!this.#comesNext(batch, run.at(-1) ?? this.#last)) {

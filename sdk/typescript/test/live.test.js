@@ -43,8 +43,14 @@ test("either kind of certificate can be asked for, and an early one is upgraded"
       proofs.push(await confirm(hasty, sender.sign(committee, "pay 2 to Bo")));
     }
     const early = proofs.at(-1);
-    const { certified, position } = verifyPreconfirmation(committee, (await hasty.upgrade(early)).bytes);
-    assert.deepEqual([early.certified.kind, certified.kind, position], ["early", "final", early.position]);
+    const { certified, position } = verifyPreconfirmation(
+      committee,
+      (await hasty.upgrade(early)).bytes,
+    );
+    assert.deepEqual(
+      [early.certified.kind, certified.kind, position],
+      ["early", "final", early.position],
+    );
   }
 });
 

@@ -1,6 +1,13 @@
 """The Larkspur sequencer: sign, submit with failover, and verify offline."""
 
-from ._chain import Batch, CertificateKind, CertifiedHeader, ConfirmedHeader, Header, Preconfirmation
+from ._chain import (
+    Batch,
+    CertificateKind,
+    CertifiedHeader,
+    ConfirmedHeader,
+    Header,
+    Preconfirmation,
+)
 from ._client import Client
 from ._committee import Committee, Member, Parameters
 from ._encoding import Position

@@ -61,7 +61,9 @@ class Members:
         self.options = options
         self.timers = Timers()
         self.servers = [Server(url, "Member", options.root_certificates) for url in urls]
-        self.streams = [Stream(server, verifier, options.token, options.certificate) for server in self.servers]
+        self.streams = [
+            Stream(server, verifier, options.token, options.certificate) for server in self.servers
+        ]
         # Shuffled, so that clients with nothing to go by do not all choose member 0.
         self._order = random.sample(range(len(members)), len(members))
         self._round_trip_s = [math.inf] * len(members)

@@ -19,7 +19,13 @@ from ._errors import Refusal, require
 from ._rpc import Server, as_refusal
 from ._transaction import Transaction
 from ._verifier import Verifier
-from .v1.member_pb2 import CERTIFICATE_KIND_FINAL, ConfirmedInBatch, Refused, SubmitRequest, SubmitResponse
+from .v1.member_pb2 import (
+    CERTIFICATE_KIND_FINAL,
+    ConfirmedInBatch,
+    Refused,
+    SubmitRequest,
+    SubmitResponse,
+)
 
 Token = str | Callable[[str], str | Awaitable[str]]
 """A bearer token, or a function from a member's URL to the current token."""

@@ -1,5 +1,6 @@
 from larkspur.v1 import common_pb2 as _common_pb2
 from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from collections.abc import Iterable as _Iterable, Mapping as _Mapping
@@ -7,13 +8,22 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class CertificateKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    CERTIFICATE_KIND_EARLY: _ClassVar[CertificateKind]
+    CERTIFICATE_KIND_FINAL: _ClassVar[CertificateKind]
+CERTIFICATE_KIND_EARLY: CertificateKind
+CERTIFICATE_KIND_FINAL: CertificateKind
+
 class SubmitRequest(_message.Message):
-    __slots__ = ("transactions", "token")
+    __slots__ = ("transactions", "token", "certificate")
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
     transactions: _containers.RepeatedScalarFieldContainer[bytes]
     token: str
-    def __init__(self, transactions: _Optional[_Iterable[bytes]] = ..., token: _Optional[str] = ...) -> None: ...
+    certificate: CertificateKind
+    def __init__(self, transactions: _Optional[_Iterable[bytes]] = ..., token: _Optional[str] = ..., certificate: _Optional[_Union[CertificateKind, str]] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
     __slots__ = ("confirmed", "refused")
