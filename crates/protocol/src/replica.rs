@@ -233,7 +233,7 @@ impl Replica {
             qc_height: safety.signer().high_qc().ballot.block.height,
             committed: safety.committed_state().ballot.block.height,
             derived: safety.log().last().height,
-            derived_ahead: safety.newest_derived().height,
+            derived_ahead: safety.log().last().height.plus(safety.derived_ahead().len() as u64),
             certified: safety.log().certified_height(),
             absorbed: safety.tree().root().round,
             failed_views: self.pacemaker.failed_views(),

@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use larkspur_chain::{
-    BlockId, Bundle, ChainState, Checkpoint, Cursor, Halt, IdIndex, Log, Rank, Record, Recovered,
-    Source, Statement, UncertifiedBatch, View,
+    BlockId, Bundle, ChainState, Checkpoint, Cursor, Derived, Halt, IdIndex, Log, Rank, Record,
+    Recovered, Source, Statement, UncertifiedBatch, View,
 };
 use larkspur_proof::{
     Batch, CertificateKind, CertifiedHeader, Committee, Digest, Entries, Header, Height, MemberId,
@@ -138,9 +138,9 @@ impl Safety {
         &self.log
     }
 
-    /// The newest header that has been derived, whether or not its block is committed.
-    pub fn newest_derived(&self) -> &Header {
-        self.ahead.batches().last().map_or(self.log.last(), |derived| &derived.batch().header)
+    /// The batches that it has derived on top of the log, before their commit (C7).
+    pub fn derived_ahead(&self) -> &[Derived] {
+        self.ahead.batches()
     }
 
     /// The blocks.

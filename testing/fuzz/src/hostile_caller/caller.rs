@@ -3,11 +3,11 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use larkspur_chain::{Ballot, BlockId, Cursor, Halt, Rank, View};
-use larkspur_proof::{Height, MemberId, MemberSet, Share, Signature};
+use larkspur_chain::{Ballot, BlockId, Cursor, Halt, Rank, UncertifiedBatch, View};
+use larkspur_proof::{EarlyHeader, Height, MemberId, MemberSet, Share, Signature};
 use larkspur_safety::{
-    Authenticator, Check, PendingSync, Safety, SafetySetup, Signer, SyncKind, Synced, Timeout,
-    Vote, VotingMessage, initial_safety_state,
+    Authenticator, Check, EarlyShare, PendingSync, Safety, SafetySetup, Signer, SyncKind, Synced,
+    Timeout, Vote, VotingMessage, initial_safety_state,
 };
 use parking_lot::Mutex;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
@@ -15,6 +15,7 @@ use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use super::{
     Choices, ME,
     disk::{Disk, IndexFaults},
+    early::Batches,
     oracle::Oracle,
     peers::{self, OTHERS, Peers, Proposal, SIGNED},
 };
@@ -33,6 +34,8 @@ const CALLS: &[(u8, Call)] = &[
     (2, Caller::show_timeouts),
     (3, Caller::time_out),
     (2, Caller::commit),
+    (4, Caller::sign_early),
+    (1, Caller::certify_early),
     (3, Caller::sequence),
     (3, Caller::certify),
     (4, Caller::adopt),
@@ -57,6 +60,7 @@ pub struct Caller {
     /// A copy of the disk to roll back to, and what had been released by then.
     backup: Option<(Disk, Oracle)>,
     peers: Peers,
+    batches: Batches,
     pending: Vec<PendingSync>,
     /// These outlive a crash, as they would if a replica were restarted within its process.
     synced: Vec<Synced>,
@@ -69,7 +73,7 @@ impl Caller {
         let (mut disk, signatures) = (Disk::default(), FakeSignatures::new(OTHERS));
         disk.safety_state = Some(initial_safety_state());
         let (safety, index_faults) = start(&mut disk, &signatures, 0).expect("the disk is new");
-        let (starts, backup, peers, pending, synced, released) = Default::default();
+        let (starts, backup, peers, batches, pending, synced, released) = Default::default();
         let oracle = Oracle::new();
         Self {
             safety,
@@ -80,6 +84,7 @@ impl Caller {
             oracle,
             backup,
             peers,
+            batches,
             pending,
             synced,
             released,
@@ -90,6 +95,10 @@ impl Caller {
         let mut calls = CALLS.iter().flat_map(|(times, call)| (0..*times).map(move |_| call));
         let chosen = choices.below(CALLS.iter().map(|(times, _)| times).sum());
         calls.nth(chosen.into()).expect("it is below their number")(self, choices);
+        let signer = self.safety.signer();
+        if signer.is_recovering() && signer.tip_height() == Height(0) {
+            self.oracle.on_recovery_without_a_log();
+        }
     }
 
     pub fn has_released_a_share(&self) -> bool {
@@ -121,7 +130,7 @@ impl Caller {
         let released = self.safety.finish_sync(choices.take(&mut self.synced)?);
         let on_disk = self.signer_on_disk();
         for message in released.into_iter().map(|durable| durable.into_message()) {
-            self.oracle.judge(&message, &on_disk, &self.disk, &self.peers);
+            self.oracle.judge(&message, (&on_disk, &self.disk), &self.peers, &self.batches);
             self.released.push(message);
         }
         Some(())
@@ -190,10 +199,11 @@ impl Caller {
 impl Caller {
     /// Takes a block from its proposal to its certificate, but may leave out any stage.
     fn run_round(&mut self, choices: &mut Choices) -> Option<()> {
-        let stages: [Call; 8] = [
+        let stages: [Call; 9] = [
             Self::come_back,
             Self::propose_and_vote,
             Self::show_qc,
+            Self::sign_early,
             Self::commit,
             Self::sequence,
             Self::sync_all,
@@ -336,13 +346,53 @@ impl Caller {
         Some(())
     }
 
+    fn sign_early(&mut self, choices: &mut Choices) -> Option<()> {
+        let recent = self.peers.proposals.iter().rev().take(4 - usize::from(choices.below(4)));
+        for proposal in Vec::from_iter(recent.cloned()) {
+            self.fill(&proposal);
+            OTHERS.iter().for_each(|from| self.safety.on_claim(from, proposal.id(), MemberSet(15)));
+        }
+        let known = self.safety.derived_ahead().len();
+        let result = self.safety.sign_early();
+        for (nth, derived) in self.safety.derived_ahead().iter().enumerate() {
+            if nth >= known {
+                self.oracle.judge_derived(derived.batch().header.height, &self.disk);
+            }
+            self.batches.note_derived(derived.batch());
+        }
+        result.ok()
+    }
+
+    /// Shares of one kind must not make a certificate of the other (C10).
+    fn certify_early(&mut self, choices: &mut Choices) -> Option<()> {
+        let ahead = Vec::from_iter(self.safety.derived_ahead());
+        let (header, signers) = (choices.recent(&ahead)?.batch().header.clone(), signers(choices));
+        let is_early = !choices.one_in(4);
+        let count = if is_early { Safety::on_early_share } else { Safety::on_share };
+        for from in signers.iter() {
+            let share = Share([choices.one_in(16).into(); _]);
+            count(&mut self.safety, from, header.height, header.digest(), share);
+        }
+        self.peers.signed_early.extend(is_early.then(|| header.digest()));
+        while let Some(batch) = self.safety.certify_early() {
+            let EarlyHeader { header, certificate } = &*batch.certified;
+            let is_signed = self.peers.signed_early.contains(&header.digest())
+                && certificate.signers.len() >= committee().quorum();
+            assert!(is_signed, "C10: an early certificate without a quorum's early shares");
+        }
+        Some(())
+    }
+
     fn sequence(&mut self, choices: &mut Choices) -> Option<()> {
         while !choices.one_in(16) {
             let id: BlockId = *self.safety.committed().front()?;
-            self.fill(&self.peers.block(id)?.clone());
+            if !choices.one_in(8) {
+                self.fill(&self.peers.block(id)?.clone());
+            }
             let lanes = self.safety.undecided_lanes(id);
             OTHERS.iter().for_each(|from| self.safety.on_claim(from, id, lanes));
             let appended = self.safety.sequence().ok()??;
+            self.batches.note_committed(self.safety.log().uncertified().back()?);
             self.oracle.judge_derived(id.height, &self.disk);
             self.oracle.on_appended(&appended.checkpoint);
         }
@@ -377,8 +427,9 @@ impl Caller {
             if probe.is_some() {
                 self.safety.probe(&batch);
             } else if self.safety.may_adopt()
-                && let Ok((_, Some(appended))) = self.safety.adopt(batch)
+                && let Ok((batch, Some(appended))) = self.safety.adopt(batch)
             {
+                self.batches.note_committed(&UncertifiedBatch::of(&batch));
                 self.oracle.on_appended(&appended.checkpoint);
             }
         }
@@ -391,9 +442,16 @@ impl Caller {
         _ = match choices.recent(&self.released)? {
             VotingMessage::Vote(vote) => self.safety.on_own_signatures(from, Some(vote), None),
             VotingMessage::Timeout(it, _) => self.safety.on_own_signatures(from, None, Some(it)),
-            VotingMessage::Share(..)
-            | VotingMessage::EarlyShare(..)
-            | VotingMessage::OrderVote(_) => {
+            VotingMessage::EarlyShare(_, digest, share) => {
+                let header = self.batches.get(digest).header.clone();
+                let signer = self.safety.signer();
+                let is_newer = header.rank() > signer.head() && header.view > signer.timed_out();
+                let shown = self.safety.on_own_early_share(from, &EarlyShare { header, share });
+                let is_noticed = !is_newer || self.safety.signer().is_recovering();
+                assert!(is_noticed, "R2: it overlooked an early share that is newer than its disk");
+                shown
+            }
+            VotingMessage::Share(..) | VotingMessage::OrderVote(_) => {
                 let batch = peers::certify(self.proposal(choices)?.log.last()?, signers(choices));
                 self.safety.on_certificate(from, &batch.certified)
             }
@@ -426,6 +484,7 @@ impl Caller {
         _ = (safety.has_qc(id), safety.voters_for(id), safety.holders_of_a_higher_qc());
         _ = (safety.timed_out(), safety.highest_shown_height(), safety.has_lost_its_log());
         _ = (safety.newest_signed_by(choices.member()), safety.tree().ancestry(id).count());
+        _ = (safety.newest_early_share_of(choices.member()), safety.writes().holds_a_vote());
         _ = (safety.writes().backlog(), safety.writes().is_urgent());
         safety.sign_bundle(Cursor::default(), &[peers::transaction(0, choices)]);
         Some(())

@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use larkspur_chain::{Body, IdIndex, IndexFailure, Record, Recovered, UncertifiedBatch, Write};
+use larkspur_chain::{
+    Body, Contents, IdIndex, IndexFailure, Record, Recovered, UncertifiedBatch, Write,
+};
 use larkspur_proof::{Batch, CertifiedHeader, Height, TxId};
 use parking_lot::Mutex;
 
@@ -30,7 +32,10 @@ impl Disk {
 
     fn append(&mut self, record: Record) {
         match record {
-            Record::Body(body) => self.bodies.push(body),
+            Record::Body(body) => {
+                assert!(Contents::from_body(&body).is_ok(), "C2: a body was written incomplete");
+                self.bodies.push(body);
+            }
             Record::Batch(batch, _) => {
                 let last = self.batches.last();
                 let follows = last.is_none_or(|last| batch.header.follows(&last.header));

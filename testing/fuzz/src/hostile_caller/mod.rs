@@ -6,6 +6,7 @@
 
 mod caller;
 mod disk;
+mod early;
 mod oracle;
 mod peers;
 

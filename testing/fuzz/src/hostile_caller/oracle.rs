@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_chain::{Ballot, Block, Checkpoint, Rank, View};
-use larkspur_proof::{Digest, Height};
+use larkspur_proof::{CertificateKind, Digest, Height};
 use larkspur_safety::{Signer, Tc, Timeout, VotingMessage};
 
-use super::{disk::Disk, peers::Peers};
+use super::{disk::Disk, early::Batches, peers::Peers};
 use crate::sample::committee;
 
 /// What the member has released. It is rolled back or lost together with the safety state, as the
@@ -17,6 +17,9 @@ pub struct Oracle {
     order_voted: Rank,
     timed_out: View,
     shares: BTreeMap<Height, Digest>,
+    early_shares: BTreeSet<Digest>,
+    /// The height of the first batch in the log.
+    log_start: Option<Height>,
     /// `Some` from the loss of the safety state until one of these fresh nonces is in a batch.
     awaited_nonces: Option<Vec<u128>>,
     /// The lowest view in which such a nonce was committed.
@@ -32,6 +35,8 @@ impl Oracle {
             order_voted: Rank::default(),
             timed_out: View(0),
             shares: BTreeMap::new(),
+            early_shares: BTreeSet::new(),
+            log_start: None,
             awaited_nonces: None,
             recovered_in: None,
             search_goal: Height(0),
@@ -53,7 +58,14 @@ impl Oracle {
         // A recovering member with no log starts afresh (R4).
         if on_disk.is_recovering() && disk.batches.is_empty() {
             self.shares.clear();
+            self.early_shares.clear();
         }
+        self.log_start = disk.batches.first().map(|batch| batch.header.height);
+    }
+
+    /// So does one that finds out while it runs that its disk is old, and has committed nothing.
+    pub fn on_recovery_without_a_log(&mut self) {
+        self.early_shares.clear();
     }
 
     pub fn on_search(&mut self, goal: Height) {
@@ -71,6 +83,7 @@ impl Oracle {
     }
 
     pub fn on_appended(&mut self, checkpoint: &Checkpoint) {
+        self.log_start.get_or_insert(checkpoint.state.ballot.block.height);
         let (fresh, view) = (self.awaited_nonces.as_deref(), checkpoint.state.ballot.view);
         if checkpoint.recovery_nonces.iter().any(|it| fresh.unwrap_or(&[]).contains(&it.nonce)) {
             self.recovered_in = Some(self.recovered_in.map_or(view, |known| known.min(view)));
@@ -78,7 +91,13 @@ impl Oracle {
     }
 
     /// `on_disk` is what the member would remember if it crashed now.
-    pub fn judge(&mut self, message: &VotingMessage, on_disk: &Signer, disk: &Disk, peers: &Peers) {
+    pub fn judge(
+        &mut self,
+        message: &VotingMessage,
+        (on_disk, disk): (&Signer, &Disk),
+        peers: &Peers,
+        batches: &Batches,
+    ) {
         if self.awaited_nonces.is_some() {
             let view = self.recovered_in.expect("R1: it signed before its nonce was committed");
             self.timed_out = self.timed_out.max(view);
@@ -100,9 +119,19 @@ impl Oracle {
                 self.judge_timeout(timeout);
                 on_disk.timed_out() >= timeout.view
             }
-            VotingMessage::EarlyShare(..) => panic!("C8: `Safety` asks for no early share"),
+            &VotingMessage::EarlyShare(rank, digest, _) => {
+                assert_eq!(rank, batches.get(digest).header.rank());
+                self.judge_early_share(rank, digest, peers, batches);
+                on_disk.high_qc().ballot.rank() >= rank && on_disk.head() >= rank
+            }
             &VotingMessage::Share(height, digest, _) => {
                 self.judge_share(height, digest, disk);
+                for &early in &self.early_shares {
+                    batches.judge_pair(
+                        (CertificateKind::Early, early),
+                        (CertificateKind::Final, digest),
+                    );
+                }
                 on_disk.tip_height() >= height
             }
         };
@@ -135,6 +164,18 @@ impl Oracle {
         assert!(timeout.high >= self.order_voted, "V6: a timeout hides an order-voted QC");
         assert!(timeout.view >= self.voted.view, "V6: a timeout is behind a vote");
         self.timed_out = self.timed_out.max(timeout.view);
+    }
+
+    fn judge_early_share(&mut self, rank: Rank, digest: Digest, peers: &Peers, batches: &Batches) {
+        assert!(peers.qcs().any(|qc| qc.rank() >= rank), "C8: an early share is above every QC");
+        assert!(rank.view > self.timed_out, "C8: an early share in a view given up");
+        self.order_voted = self.order_voted.max(rank);
+        batches.judge_early(digest, self.log_start.unwrap_or_default(), peers);
+        let early = self.early_shares.iter().map(|&it| (CertificateKind::Early, it));
+        for earlier in early.chain(self.shares.values().map(|&it| (CertificateKind::Final, it))) {
+            batches.judge_pair(earlier, (CertificateKind::Early, digest));
+        }
+        self.early_shares.insert(digest);
     }
 
     /// The disk has checked that its batches form one valid chain.

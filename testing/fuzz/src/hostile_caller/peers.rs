@@ -7,8 +7,8 @@ use larkspur_chain::{
     UncertifiedBatch, View, interleave,
 };
 use larkspur_proof::{
-    Batch, Certificate, CertifiedHeader, Height, Inbox, MemberId, MemberSet, MultiSignature,
-    PublicKey, Signature, Transaction, TransactionDraft, Via,
+    Batch, Certificate, CertifiedHeader, Digest, Height, Inbox, MemberId, MemberSet,
+    MultiSignature, PublicKey, Signature, Transaction, TransactionDraft, Via,
 };
 use larkspur_safety::{Qc, Tc, Timeout};
 
@@ -36,6 +36,8 @@ pub struct Peers {
     pub proposals: Vec<Arc<Proposal>>,
     /// The recovery nonces that the member has asked for, in any of its lives.
     pub nonces: Vec<u128>,
+    /// The headers over which the member has been shown early shares.
+    pub signed_early: Vec<Digest>,
     /// The votes that the member has been shown with good signatures.
     votes: Vec<(Ballot, MemberSet)>,
 }
