@@ -15,8 +15,8 @@ use larkspur_harness::{
 };
 use larkspur_member::Config;
 use larkspur_proof::{
-    Committee, Height, MemberId, Parameters, Preconfirmation, SecretKey, codec::Codec,
-    fixtures::Fixture,
+    Committee, ConfirmedHeader, Height, MemberId, Parameters, Preconfirmation, SecretKey, View,
+    codec::Codec, fixtures::Fixture,
 };
 use serde_json::{Value, json};
 use tokio::{
@@ -116,6 +116,20 @@ fn evidence_is_made_and_verified_offline_and_never_from_consistent_files() {
     assert_eq!(run(dir, "verify changed").0, 3);
 }
 
+#[test]
+fn offline_an_early_certificate_and_a_later_view_prove_a_conflict_and_name_nobody() {
+    let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
+    let write = |name: &str, bytes: Vec<u8>| fs::write(dir.path().join(name), bytes).unwrap();
+    write("committee.json", serde_json::to_vec(fixture.committee.file()).unwrap());
+    let ours = fixture.log().append(1, Vec::new());
+    write("early", ConfirmedHeader::from(fixture.early(ours.header(), 0..3)).to_bytes());
+    write("rival", fixture.log().open(View(1), None, 1, Vec::new()).certified.to_bytes());
+    assert_eq!(run(dir.path(), "evidence early rival --offline").0, 0);
+    let (code, verdict) = run(dir.path(), "verify evidence.lkev");
+    assert_eq!((code, &verdict["conflict"]), (0, &json!("two_headers")));
+    assert_eq!(verdict["culprits"], json!([]));
+}
+
 /// Ports that are bound and never listened on: a child may take one, and nobody else is given it.
 #[derive(Default)]
 struct Ports(Vec<TcpSocket>);
@@ -194,12 +208,16 @@ async fn twins_of_f_plus_one_members_really_fork_and_the_evidence_names_only_the
     let (to_ann, to_bo) =
         tokio::join!(pay(&east.client, b"all to Ann"), pay(&west.client, b"all to Bo"));
     assert_eq!(to_ann.position(), to_bo.position());
-    let (mut later, early) = (to_bo.clone(), to_ann.certified.header().height);
-    while later.certified.header().height < early.plus(2) || later.id == to_bo.id {
+    let (mut later, first) = (to_bo.clone(), to_ann.header().height);
+    while later.header().height < first.plus(2) || later.id == to_bo.id {
         later = pay(&west.client, b"and more").await;
     }
-    for (name, proof) in [("ann", to_ann), ("bo", to_bo), ("later", later)] {
-        fs::write(dir.join(name), proof.to_bytes()).unwrap();
+    for (name, proof, half) in
+        [("ann", to_ann, &east), ("bo", to_bo, &west), ("later", later, &west)]
+    {
+        let upgraded = timeout(TIMEOUT, half.client.upgrade(&proof)).await.unwrap().unwrap();
+        fs::write(dir.join(name), upgraded.to_bytes()).unwrap();
+        fs::write(dir.join(format!("early-{name}")), proof.to_bytes()).unwrap();
     }
 
     let names_only_the_twins = |file: &str| {
@@ -210,8 +228,11 @@ async fn twins_of_f_plus_one_members_really_fork_and_the_evidence_names_only_the
     assert_eq!((code, &verdict["conflict"]), (0, &json!("two_transactions")));
     assert_eq!(run(dir, "evidence ann later --out different-heights").0, 0);
     assert_eq!(run(dir, "evidence ann --out from-one-file").0, 0);
+    assert_eq!(run(dir, "evidence early-ann early-bo --out both-early").0, 0);
+    assert_eq!(run(dir, "evidence early-bo --out one-early").0, 0);
     assert_eq!(eventually("the alarm", async || watcher.exit_code()).await, 6);
     drop((east, west));
+    ["both-early", "one-early"].into_iter().for_each(names_only_the_twins);
     for file in
         ["same-position", "different-heights", "from-one-file", "larkspur-watch/alarms/001.lkev"]
     {

@@ -110,7 +110,7 @@ impl Checker<'_> {
                 let opened = Preconfirmation::open(&bytes, self.committee);
                 if let Some(proof) = self.report.accept(Check::Proofs, "standing", opened) {
                     self.see_certified(&proof.certified, call.answered_ms);
-self.require_final(&proof.certified, "the ledger's look-up");
+                    self.require_final(&proof.certified, "the ledger's look-up");
                     self.exact_position(&tracked, proof.id, proof.position);
                 }
             }

@@ -192,10 +192,10 @@ impl<'a> Checker<'a> {
         if !is_settled
             && self.report.evidence.len() < MAX_EVIDENCE
             && let Ok(settled) = decode(&settled.certified, Certified::read)
+            // Without an opening, such a pair would name nobody.
+            && !(shown.is_early && shown.header.view < settled.header.view)
         {
-            // Without an opening, such a conflict names nobody.
-            let may_be_abandoned = shown.is_early && shown.header.view < settled.header.view;
-            let both = if may_be_abandoned { 0 } else { settled.seal.signers & shown.seal.signers };
+            let both = settled.seal.signers & shown.seal.signers;
             self.report.evidence.push(Evidence {
                 culprits: (0..u128::BITS).filter(|member| both >> member & 1 == 1).collect(),
                 hex: hex::encode(evidence(&settled, shown)),

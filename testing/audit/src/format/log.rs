@@ -101,7 +101,10 @@ impl<'a> Batch<'a> {
             if self.is_void(slot) { merkle::void_leaf(id) } else { merkle::entry_leaf(id) }
         });
         ensure!(merkle::root(leaves) == header.entries_root, "wrong entries");
-        ensure!(hash_signatures(&self.transactions, header.forced) == header.signatures, "wrong signatures");
+        ensure!(
+            hash_signatures(&self.transactions, header.forced) == header.signatures,
+            "wrong signatures"
+        );
         ensure!(
             hash("larkspur/checkpoint/v1", self.checkpoint) == header.checkpoint,
             "wrong checkpoint"
@@ -170,7 +173,10 @@ impl<'a> Inbox<'a> {
     pub fn verify(&self, committee: &Committee) -> Result<()> {
         let leaves = self.forced.iter().map(|transaction| merkle::entry_leaf(&transaction.id));
         ensure!(merkle::root(leaves) == self.round.forced_root, "wrong entries");
-        ensure!(hash_signatures(&self.forced, self.round.forced) == self.round.forced_signatures, "wrong signatures");
+        ensure!(
+            hash_signatures(&self.forced, self.round.forced) == self.round.forced_signatures,
+            "wrong signatures"
+        );
         ensure!(!self.forced.iter().any(|it| it.committee_only), "committee-only, and forced");
         self.round.verify(committee)
     }

@@ -70,7 +70,8 @@ impl Link {
         if self.sendings.is_empty() {
             return;
         }
-        let (mut request, sendings) = (std::mem::take(&mut self.request), self.sendings.split_off(0));
+        let (mut request, sendings) =
+            (std::mem::take(&mut self.request), self.sendings.split_off(0));
         self.request_bytes = 0;
         if asks_for_final(&sendings) {
             request.set_certificate(v1::CertificateKind::Final);
