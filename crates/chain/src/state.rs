@@ -104,3 +104,51 @@ impl ChainState {
         Some(state)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use larkspur_proof::{Rank, View, fixtures::Fixture};
+
+    use super::*;
+
+    #[test]
+    fn a_block_has_a_tc_exactly_if_its_view_needs_one() {
+        let fixture = Fixture::new(4);
+        // The parent has rank (3, 7). How many views it ends, the child's view, the view of the
+        // child's TC and the height that it names in view 3, and whether the child is valid.
+        let table = [
+            (0, 3, None, true),
+            (0, 3, Some((2, 7)), false),
+            (2, 5, None, true),
+            (2, 5, Some((4, 7)), false),
+            (1, 5, None, false),
+            (1, 5, Some((4, 7)), true),
+            (0, 5, Some((4, 6)), true),
+            (0, 5, Some((4, 8)), false),
+            (0, 5, Some((3, 7)), false),
+            (0, 5, Some((5, 7)), false),
+        ];
+        for row @ (views_ended, view, tc, is_valid) in table {
+            let mut parent = ChainState::genesis(&fixture.committee);
+            parent.ballot = Ballot { view: View(3), views_ended, ..parent.ballot };
+            parent.ballot.block.height = Height(7);
+            let tc = tc.map(|(view, height)| {
+                let high = Rank { view: View(3), height: Height(height) };
+                Arc::new(fixture.tc(View(view), high, 0..3))
+            });
+            let block = Block {
+                view: View(view),
+                parent: parent.ballot.block,
+                views_ended: 0,
+                log_time_ms: 1,
+                round: None,
+                bundles: Vec::new(),
+                recovery_nonces: Vec::new(),
+                tc,
+            };
+            assert_eq!(parent.after(&fixture.committee, &block).is_some(), is_valid, "{row:?}");
+        }
+    }
+}

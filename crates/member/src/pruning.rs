@@ -43,7 +43,7 @@ fn release(reader: &Reader, settled: Height, retain_from_ms: u64) -> Option<()> 
 mod tests {
     use bytes::Bytes;
     use larkspur_chain::{ChainState, IdIndex, Record, Source, UncertifiedBatch, Write};
-    use larkspur_proof::{Batch, Entries, fixtures::Fixture, merkle::History};
+    use larkspur_proof::{Batch, Entries, Tc, fixtures::Fixture, merkle::History};
     use larkspur_store::{Options, Store};
 
     use super::*;
@@ -55,7 +55,8 @@ mod tests {
             let closed_ms = height / 10 * 10_000;
             let state = ChainState { closed_ms, ..ChainState::genesis(&fixture.committee) };
             let rest = [0_u32.to_bytes(), History::default().to_bytes(), 0_u64.to_bytes()];
-            let checkpoint = Bytes::from([state.to_bytes(), rest.concat()].concat());
+            let checkpoint =
+                Bytes::from([None::<Tc>.to_bytes(), state.to_bytes(), rest.concat()].concat());
             let transaction = fixture.transaction(height, height * 1000);
             assert_eq!(store.ids.claim(transaction.id(), height - 1), Ok(true));
             let entries = Entries::new(vec![transaction], Vec::new());

@@ -1,10 +1,14 @@
 //! What a member tells its peers about the highest header that it may have signed (R7).
 
-use larkspur_proof::{Height, MemberId, TxId, fixtures::Fixture};
+use std::sync::Arc;
+
+use larkspur_proof::{
+    CertificateKind, Header, Height, MemberId, NetworkId, TxId, fixtures::Fixture,
+};
 
 use larkspur_protocol::{
-    Action, Event, IdIndex, IndexFailure, Keys, Message, Now, Recovered, Replica, Setup, Tuning,
-    Verifier, initial_safety_state,
+    Action, EarlyShare, Event, IdIndex, IndexFailure, Keys, Message, Now, Progress, Qc, Recovered,
+    Replica, Report, Setup, Tuning, Verifier, View, initial_safety_state,
 };
 use larkspur_safety::{Authenticator, Signer};
 
@@ -63,4 +67,23 @@ fn a_member_owns_up_to_a_header_whose_batch_its_disk_has_lost() {
 #[test]
 fn a_member_with_an_empty_disk_may_have_signed_anything() {
     assert_eq!(says_it_signed(start(None)), Some(Height(u64::MAX)));
+}
+
+/// Old disk (R2). The same key may have signed for another network, which shows nothing.
+#[test]
+fn a_member_that_is_shown_an_early_share_which_it_forgot_no_longer_says_how_high_it_signed() {
+    let fixture = Fixture::new(4);
+    let header = Header { view: View(1), ..fixture.log().append(1, Vec::new()).header().clone() };
+    let foreign = Header { network: NetworkId([9; 8]), ..header.clone() };
+    let table = [(&header, 0, Height(u64::MAX)), (&header, 1, Height(0)), (&foreign, 0, Height(0))];
+    for (header, signer, signed) in table {
+        let share =
+            fixture.certifiers[signer].share(&CertificateKind::Early.message(&header.digest()));
+        let mut report = Report::from(Progress { qc: Arc::new(Qc::GENESIS), tc: None });
+        report.your_early_share = Some(EarlyShare { header: header.clone(), share });
+        let mut replica = start(Some(initial_safety_state()));
+        let shown = Event::Message(MemberId(2), Message::Report(0, Arc::new(report)));
+        replica.handle(shown, Now::default());
+        assert_eq!(says_it_signed(replica), Some(signed));
+    }
 }

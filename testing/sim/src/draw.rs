@@ -112,6 +112,15 @@ impl Scenario {
                 self.faults.push(Planned { at_ms, for_ms, target, fault });
             }
         }
+        // One member alone sees QCs and is not heard, so it has early shares to take back.
+        if rng.percent(30) {
+            let (at_ms, lone) = (rng.within(0..=self.healed_ms / 2), rng.some_of(self.honest(), 1));
+            let others = Target::Members(MemberSet(self.everyone().0 & !lone.0));
+            let for_ms = rng.within(100..=600);
+            self.faults.push(Planned { at_ms, for_ms, target: others, fault: few_see_qcs });
+            let (for_ms, target) = (self.healed_ms - at_ms, Target::Members(lone));
+            self.faults.push(Planned { at_ms, for_ms, target, fault: Fault::Mute(None) });
+        }
     }
 
     fn draw_bandwidth(&mut self, rng: &mut Rng) {

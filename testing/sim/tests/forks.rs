@@ -1,10 +1,26 @@
 //! Accountability (P7). With f+1 twins the committee can fork, and then the fork must name them and
 //! nobody else.
 
-use larkspur_proof::{Evidence, NetworkId, codec::Codec, fixtures::Fixture};
-use larkspur_sim::{Options, Scenario, run};
+use std::sync::Arc;
+
+use larkspur_proof::{
+    CertifiedHeader, Claim, Committee, EarlyHeader, Evidence, Height, NetworkId, Opening,
+    codec::Codec, fixtures::Fixture,
+};
+use larkspur_sim::{Options, Outcome, Scenario, run};
 
 const SEEDS: u64 = 12;
+
+fn committee_of(scenario: &Scenario) -> Arc<Committee> {
+    Fixture::with(scenario.size, NetworkId(*b"simulate"), scenario.parameters).committee
+}
+
+fn assert_names_twins(evidence: &Evidence, committee: &Committee, scenario: &Scenario) {
+    let carried = Evidence::from_bytes(evidence.to_bytes()).unwrap();
+    let (culprits, seed) = (carried.verify(committee).unwrap().culprits, scenario.seed);
+    assert!(culprits.len() > scenario.max_faulty(), "with seed {seed}");
+    assert_eq!(culprits.intersection(scenario.twins), culprits, "with seed {seed}");
+}
 
 /// Whether the seed forked.
 fn play(seed: u64) -> bool {
@@ -12,17 +28,13 @@ fn play(seed: u64) -> bool {
     let outcome = run(&scenario, Options::default());
     assert_eq!(outcome.violation, None, "with seed {seed}");
 
-    let committee =
-        Fixture::with(scenario.size, NetworkId(*b"simulate"), scenario.parameters).committee;
-    let published: Vec<_> = outcome.published.into_values().collect();
+    let committee = committee_of(&scenario);
+    let published: Vec<_> = outcome.published.values().collect();
     let rivals = published.windows(2).filter(|pair| pair[0].header.height == pair[1].header.height);
     let mut has_forked = false;
     for pair in rivals {
         let evidence = Evidence::new(pair[0].clone().into(), pair[1].clone().into());
-        let carried = Evidence::from_bytes(evidence.to_bytes()).unwrap();
-        let culprits = carried.verify(&committee).unwrap().culprits;
-        assert!(culprits.len() > scenario.max_faulty(), "with seed {seed}");
-        assert_eq!(culprits.intersection(scenario.twins), culprits, "with seed {seed}");
+        assert_names_twins(&evidence, &committee, &scenario);
         has_forked = true;
     }
     has_forked
@@ -34,4 +46,57 @@ fn every_fork_by_twins_yields_evidence_that_names_only_twins() {
     let forks = runs.into_iter().map(|played| u64::from(played.join().unwrap())).sum::<u64>();
     println!("{forks} of {SEEDS} seeds forked");
     assert!(forks > SEEDS / 2, "only {forks} of {SEEDS} seeds forked");
+}
+
+/// The evidence against an early certificate from a rival final one of its height. If that needs an
+/// opening (A3), the rival becomes the first batch of its chain that is past the early one's view.
+fn against_early(
+    outcome: &Outcome,
+    early: &Arc<EarlyHeader>,
+    rival: &Arc<CertifiedHeader>,
+) -> Evidence {
+    let claim = || Claim { certified: early.clone().into(), entry: None };
+    let evidence = Evidence::new(claim(), rival.clone().into());
+    if evidence.lacks_opening().is_none() {
+        return evidence;
+    }
+    let parent = |it: &&Arc<CertifiedHeader>| {
+        outcome.published.get(&(Height(it.header.height.0 - 1), it.header.parent))
+    };
+    let chain = std::iter::successors(Some(rival), parent);
+    let first = chain.take_while(|it| it.header.view > early.header.view).last().unwrap();
+    let opening = Opening {
+        header: first.header.clone(),
+        path: Default::default(),
+        parent: parent(&first).map(|it| it.header.clone()),
+        checkpoint: outcome.checkpoints[&first.header.digest()].clone(),
+    };
+    Evidence { first: claim(), second: first.clone().into(), opening: Some(opening) }
+}
+
+/// How many early certificates were broken, and for how many of them that took an opening to show.
+fn play_early(seed: u64) -> [usize; 2] {
+    let scenario = Scenario::draw_fork(seed);
+    let outcome = run(&scenario, Options::default());
+    let committee = committee_of(&scenario);
+    let mut counts = [0; 2];
+    for (&(height, digest), early) in &outcome.published_early {
+        let rivals = outcome.published.iter().filter(|(it, _)| it.0 == height && it.1 != digest);
+        for (_, rival) in rivals {
+            let evidence = against_early(&outcome, early, rival);
+            counts = [counts[0] + 1, counts[1] + usize::from(evidence.opening.is_some())];
+            assert_names_twins(&evidence, &committee, &scenario);
+        }
+    }
+    counts
+}
+
+#[test]
+fn every_early_certificate_that_twins_break_yields_evidence_that_names_only_twins() {
+    let runs: Vec<_> =
+        (0..SEEDS).map(|seed| std::thread::spawn(move || play_early(seed))).collect();
+    let counts = Vec::from_iter(runs.into_iter().map(|played| played.join().unwrap()));
+    let has_both = counts.iter().any(|[_, opened]| *opened > 0)
+        && counts.iter().any(|[broken, opened]| broken > opened);
+    assert!(has_both, "{counts:?}");
 }

@@ -91,6 +91,24 @@ async fn one_post_returns_a_file_that_verifies_and_can_be_looked_up() {
 }
 
 #[tokio::test]
+async fn a_post_gets_an_early_certificate_unless_it_asks_for_a_final_one() {
+    let mut rig = Rig::new();
+    let (to, sent) = (rig.gateway.api_address(), rig.transactions(1));
+    let transaction = BASE64_STANDARD.encode(sent[0].bytes());
+    let for_final = json!({ "transaction": transaction, "certificate": "final" }).to_string();
+    let [early, late] = [body(&sent[0]), for_final].map(|body| tokio::spawn(post(to, body)));
+    rig.take(2).await;
+    let batch = rig.certify_early(&sent);
+    let early = early.await.unwrap().1;
+    rig.commit(batch);
+    for (answer, kind) in [(early, "early"), (late.await.unwrap().1, "final")] {
+        let file: Preconfirmation = decode(&answer["preconfirmation"]);
+        assert_eq!(file.verify(&rig.fixture.committee), Ok(at(0, 0)));
+        assert_eq!((file.kind().to_string(), &answer["certificate"]), (kind.into(), &json!(kind)));
+    }
+}
+
+#[tokio::test]
 async fn a_grpc_call_to_the_wrong_kind_of_server_is_refused_in_grpc() {
     let rig = Rig::new();
     let url = format!("http://{}", rig.gateway.api_address());

@@ -3,6 +3,7 @@
 
 mod abuse;
 mod credentials;
+mod early;
 mod heartbeats;
 mod http;
 mod read;

@@ -9,7 +9,7 @@ use tonic::Streaming;
 
 use crate::rig::{Rig, at, soon, until};
 
-fn id(id: &TxId) -> By {
+pub fn id(id: &TxId) -> By {
     By::Id(id.to_bytes().into())
 }
 
@@ -17,7 +17,7 @@ fn position(round: u64, offset: u32) -> By {
     By::Position(at(round, offset).into())
 }
 
-async fn lookup(rig: &Rig, by: By) -> Result<(Position, Transaction), Code> {
+pub async fn lookup(rig: &Rig, by: By) -> Result<(Position, Transaction), Code> {
     let found = rig.client().lookup(v1::LookupRequest { by: Some(by) }).await;
     let found = found.map_err(|status| Refusal::from(status).code)?.into_inner();
     let proof = Preconfirmation::from_bytes(found.preconfirmation).unwrap();

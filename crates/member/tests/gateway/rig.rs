@@ -15,12 +15,12 @@ use larkspur_member::{
     gateway::{Context, Gateway},
 };
 use larkspur_proof::{
-    Batch, ConfirmedHeader, Digest, Inbox, MemberId, Position, Preconfirmation, Round, Transaction,
-    TransactionDraft, Verifier, Via,
+    Batch, CertificateKind, ConfirmedHeader, Digest, Inbox, MemberId, Position, Preconfirmation,
+    Round, Transaction, TransactionDraft, Verifier, Via,
     codec::Codec,
     fixtures::{Fixture, Log},
 };
-use larkspur_protocol::{IdIndex, Record, Source, UncertifiedBatch, Write};
+use larkspur_protocol::{EarlyBatch, IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_store::{Options, Store};
 use tokio::sync::{mpsc, watch};
 use tonic::Streaming;
@@ -142,6 +142,21 @@ impl Rig {
         batch
     }
 
+    /// Publishes the next batch with an early certificate. Its ids are not claimed until it commits.
+    pub fn certify_early(&mut self, transactions: &[Transaction]) -> Batch {
+        self.log_time_ms += 1;
+        let batch = self.log.append(self.log_time_ms, transactions.to_vec());
+        let certified = self.fixture.early(batch.header(), 0..3);
+        self.gateway.publish_early(EarlyBatch { certified, entries: batch.entries.clone() });
+        batch
+    }
+
+    /// Gives such a batch its final certificate.
+    pub fn commit(&mut self, batch: Batch) {
+        let batch = self.claim(batch);
+        self.gateway.publish(batch);
+    }
+
     /// Certifies the batch that opens round 1 with these forced transactions.
     pub fn absorb(&mut self, forced: &[Transaction], voids: Vec<u32>) -> Inbox {
         let (inbox, batch) = self.sequence_round(forced, voids);
@@ -158,7 +173,7 @@ impl Rig {
         (inbox, self.claim(batch))
     }
 
-    fn claim(&mut self, batch: Batch) -> Batch {
+    pub fn claim(&mut self, batch: Batch) -> Batch {
         let header = batch.header().clone();
         for (entry, transaction) in batch.entries.live() {
             let index = header.first_index + u64::from(entry);
@@ -225,6 +240,8 @@ pub struct Stream {
     pub requests: mpsc::Sender<v1::SubmitRequest>,
     pub responses: Streaming<v1::SubmitResponse>,
     pub answered: BTreeMap<u64, Outcome>,
+    /// The kind of each confirmation's certificate.
+    pub kinds: BTreeMap<u64, CertificateKind>,
     sent: Vec<Bytes>,
     verifier: Verifier,
 }
@@ -247,13 +264,21 @@ impl Stream {
         }
         let responses = client.submit(call).await.unwrap().into_inner();
         let verifier = Verifier::new(fixture.committee.clone());
-        Self { requests, responses, answered: BTreeMap::new(), sent: Vec::new(), verifier }
+        let (answered, kinds, sent) = Default::default();
+        Self { requests, responses, answered, kinds, sent, verifier }
     }
 
     pub async fn send(&mut self, transactions: &[Transaction]) {
         for request in transactions.chunks(2_000) {
             self.send_bytes(request.iter().map(|tx| tx.bytes().clone()).collect()).await;
         }
+    }
+
+    pub async fn send_for(&mut self, kind: CertificateKind, transactions: &[Transaction]) {
+        let request =
+            v1::SubmitRequest::of(transactions.iter().map(|tx| tx.bytes().clone()).collect());
+        self.sent.extend(request.transactions.clone());
+        self.requests.send(request.asking_for(kind)).await.unwrap();
     }
 
     pub async fn send_bytes(&mut self, transactions: Vec<Bytes>) {
@@ -270,6 +295,7 @@ impl Stream {
                 for v1::Confirmed { number, entry, path } in group.entries {
                     let sent = Transaction::from_bytes(self.sent[number as usize].clone()).unwrap();
                     let (id, path) = (*sent.id(), Codec::from_bytes(path).unwrap());
+                    self.kinds.insert(number, certified.kind());
                     let certified = certified.clone();
                     let proof = Preconfirmation { certified, id, entry, path, transaction: None };
                     let position = self.verifier.verify(&proof).unwrap();

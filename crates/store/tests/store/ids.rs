@@ -60,6 +60,24 @@ fn a_run_has_its_ids_and_no_others() {
 }
 
 #[test]
+fn many_ids_at_once_are_found_in_memory_and_in_runs_and_looking_claims_none() {
+    let (disk, log, _) = flushed();
+    let (mut store, first_index) = (disk.open(), log.last.end_index());
+    let (in_run, late, live) =
+        (transaction(5, 1005), transaction(9999, 1005), transaction(0, 99_000));
+    let ids = [in_run.id(), late.id(), live.id()];
+    assert_eq!(store.ids.are_known(&ids), Ok(vec![true, false, false]));
+
+    let entries = Entries::new(vec![in_run.clone(), late.clone(), live.clone()], vec![0]);
+    assert_eq!(store.ids.claim_all(first_index, &entries), Ok(true));
+    assert_eq!(store.ids.are_known(&ids), Ok(vec![true; 3]));
+    assert_eq!(store.ids.get(live.id()).unwrap(), Some(first_index + 2));
+    for known in [in_run, late, live] {
+        assert_eq!(store.ids.claim_all(0, &Entries::new(vec![known], Vec::new())), Ok(false));
+    }
+}
+
+#[test]
 fn a_forced_id_joins_a_flushed_second_and_a_void_slot_changes_nothing() {
     let (disk, mut log, mut batches) = flushed();
     batches.push(forced(&mut log, vec![transaction(5, 1005), transaction(9999, 1005)], vec![0]));

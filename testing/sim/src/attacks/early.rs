@@ -43,12 +43,17 @@ impl Behavior for WithholdCommits {
     }
 }
 
-/// Completes QCs that honest members alone cannot, and shows each to one victim only. That member signs
-/// early, and must take its share back if the view then fails.
+/// Completes QCs that honest members alone cannot, and shows each only to the honest member with the
+/// highest number. That member signs early. If its timeout is too late for the TC, it must take the
+/// share back.
 #[derive(Default)]
 pub struct LoneEarlyShare {
     quorums: Quorums,
     shown: Rank,
+}
+
+fn victim(context: &Context) -> MemberId {
+    context.honest.iter().last().expect("there is an honest member")
 }
 
 impl Behavior for LoneEarlyShare {
@@ -58,8 +63,7 @@ impl Behavior for LoneEarlyShare {
         let qc = self.quorums.highest_qc();
         if qc.ballot.rank() > self.shown && !context.is_honestly_led(qc.ballot.view) {
             self.shown = qc.ballot.rank();
-            let victim = context.victims.iter().next().expect("there is a victim");
-            context.messages.push((victim, report_of(Progress { qc, tc: None })));
+            context.messages.push((victim(context), report_of(Progress { qc, tc: None })));
         }
         true
     }
@@ -70,10 +74,12 @@ impl Behavior for LoneEarlyShare {
             Message::Timeout(timeout, _) => Some(context.resignation(timeout.view)),
             // Later blocks would carry the QC. The others would fetch the first and vote for it (E4),
             // unless they have timed out.
-            Message::Proposal(block, progress) => match context.short_of_quorum().contains(to) {
-                true => (progress.qc.ballot.view < block.view).then_some(sent),
-                false => Some(context.resignation(block.view)),
-            },
+            Message::Proposal(block, progress) => {
+                match context.short_of_quorum().contains(to) || to == victim(context) {
+                    true => (progress.qc.ballot.view < block.view).then_some(sent),
+                    false => Some(context.resignation(block.view)),
+                }
+            }
             _ => Some(sent),
         }
     }
