@@ -209,7 +209,7 @@ impl Signer {
     }
 
     /// The lock (V3): the first vote in a view may extend a QC from an earlier view only if that QC
-    /// hands over to this view, or is as high as any named by a TC for the view before.
+    /// hands over to this view, or is as high as any named by the block's TC for the view before.
     fn may_open(&self, view: View, parent: &Ballot, tc: Option<&Verified<Tc>>) -> bool {
         let handed_over = parent.view_after() == view;
         let taken_over =
@@ -305,7 +305,7 @@ impl Signer {
             && rank.view > self.timed_out;
         let share =
             is_allowed.then(|| self.keys.share(&CertificateKind::Early.message(&digest)))?;
-        Some(Unsynced(VotingMessage::EarlyShare(rank.height, digest, share)))
+        Some(Unsynced(VotingMessage::EarlyShare(rank, digest, share)))
     }
 
     /// A torn first write can leave a tip without its batches. A recovering member has signed

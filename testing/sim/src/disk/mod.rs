@@ -99,6 +99,10 @@ impl Disk {
         Ok(())
     }
 
+    pub fn has_body(&self, height: Height, key: Digest) -> bool {
+        self.bodies.iter().any(|body| (body.height, body.key) == (height, key))
+    }
+
     fn body(&self, height: Height, key: Digest) -> Option<Vec<u8>> {
         let body = self.bodies.iter().find(|body| (body.height, body.key) == (height, key))?;
         Some(body.parts.concat())
@@ -203,15 +207,25 @@ pub struct Ids {
     lacks_some: Arc<AtomicBool>,
 }
 
-impl IdIndex for Ids {
-    fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
+impl Ids {
+    fn contains(&self, id: &TxId) -> Result<bool, IndexFailure> {
         if id.expiry_ms() < self.forgotten_before_ms {
             return Err(IndexFailure(format!("{id} was claimed after it could be forgotten")));
         }
         if !self.is_complete() {
             return Err(IndexFailure(format!("{id} was claimed while some ids were unreadable")));
         }
-        let is_new = !self.indexes.contains_key(id);
+        Ok(self.indexes.contains_key(id))
+    }
+}
+
+impl IdIndex for Ids {
+    fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+        ids.iter().map(|id| self.contains(id)).collect()
+    }
+
+    fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
+        let is_new = !self.contains(id)?;
         self.indexes.entry(*id).or_insert(index);
         Ok(is_new)
     }
