@@ -4,7 +4,7 @@
 //! production `Signer` must sign exactly when the model does, and end in the same safety state. So
 //! the runs explored are the real signer's runs, and what is proved of them is proved of it.
 
-use std::{cell::RefCell, collections::HashMap};
+use std::{cell::RefCell, collections::HashMap, sync::Arc};
 
 use larkspur_chain::{self as chain, Ballot, ChainState};
 use larkspur_proof::{Header, Height};
@@ -115,6 +115,7 @@ fn signer_in(me: SafetyState) -> Option<Signer> {
     Some(signer)
 }
 
+/// Its TC, if it needs one, always keeps B7. The signer is offered the TCs that exist instead.
 fn real(block: Block) -> chain::Block {
     let link = block.link();
     chain::Block {
@@ -125,7 +126,7 @@ fn real(block: Block) -> chain::Block {
         round: None,
         bundles: Vec::new(),
         recovery_nonces: Vec::new(),
-        tc: None,
+        tc: block.has_tc().then(|| Arc::clone(&tc(link.view - 1, block.parent().rank()))),
     }
 }
 
