@@ -70,7 +70,7 @@ impl Memtable {
     /// Inserts many ids.
     pub fn extend(&self, ids: impl Iterator<Item = (ShortId, u64)>) {
         for (mut shard, slots) in self.by_shard(ids) {
-            for Slot { key, index } in slots {
+            for (_, Slot { key, index }) in slots {
                 shard.insert(key, index);
             }
         }
@@ -81,12 +81,12 @@ impl Memtable {
     pub fn by_shard(
         &self,
         ids: impl Iterator<Item = (ShortId, u64)>,
-    ) -> impl Iterator<Item = (MutexGuard<'_, Shard>, Vec<Slot>)> {
+    ) -> impl Iterator<Item = (MutexGuard<'_, Shard>, Vec<(ShortId, Slot)>)> {
         let each = 2 * ids.size_hint().1.unwrap_or(0) / self.shards.len();
         let mut by_shard = Vec::from_iter(self.shards.iter().map(|_| Vec::with_capacity(each)));
         for (id, index) in ids {
             let key = self.key(id);
-            by_shard[key.shard()].push(Slot { key, index });
+            by_shard[key.shard()].push((id, Slot { key, index }));
         }
         self.shards().zip(by_shard)
     }
