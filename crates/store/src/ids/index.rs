@@ -10,7 +10,7 @@ use std::{
 
 use larkspur_chain::{IdIndex, IndexFailure};
 use larkspur_proof::{Entries, Height, TxId};
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 
 use super::{
     flushed::Flushed,
@@ -45,7 +45,7 @@ struct Shared {
     excluded: Memtable,
     /// No excluded batch has an id in this second or a later one.
     excluded_before_s: AtomicU64,
-    /// The excluded batches that await repair, each with a second that all its ids expire before.
+    /// The excluded batches that await repair, each with the last expiry that it could hold.
     unrestored: Mutex<RangeMap<Height, u64>>,
     /// The runs that are damaged and not yet rebuilt.
     broken_runs: Mutex<BTreeSet<u64>>,
@@ -78,36 +78,37 @@ impl Ids {
     /// Only the expiry's second and half of the hash are compared. Check an id that you did not
     /// compute against the entry itself.
     pub fn get(&self, id: &TxId) -> Result<Option<u64>, Error> {
-        let key = self.0.memtable.key(ShortId::of(id));
+        let id = ShortId::of(id);
+        let key = self.0.memtable.key(id);
         // The memtable comes before the runs: an id leaves it only after its run can be found.
         let index = self.0.memtable.shard(key).get(key);
-        match index.map_or_else(|| self.in_runs(key), |index| Ok(Some(index)))? {
-            None => self.in_excluded(key),
+        match index.map_or_else(|| self.in_runs(id, key), |index| Ok(Some(index)))? {
+            None => self.in_excluded(id, key),
             found => Ok(found),
         }
     }
 
     /// Whether an id is in a run or an excluded batch. The caller keeps its shard locked, so that it
     /// cannot move from memory to a run between the two looks.
-    fn is_elsewhere(&self, key: Key) -> Result<bool, Error> {
-        Ok(self.in_runs(key)?.is_some() || self.in_excluded(key)?.is_some())
+    fn is_elsewhere(&self, id: ShortId, key: Key) -> Result<bool, Error> {
+        Ok(self.in_runs(id, key)?.is_some() || self.in_excluded(id, key)?.is_some())
     }
 
-    fn in_excluded(&self, key: Key) -> Result<Option<u64>, Error> {
+    fn in_excluded(&self, id: ShortId, key: Key) -> Result<Option<u64>, Error> {
         if key.bucket >= self.0.excluded_before_s.load(SeqCst) {
             return Ok(None);
         }
         // Held throughout, so that a repair cannot finish between the look-up and the check.
         let unrestored = self.0.unrestored.lock().expect(NO_PANIC);
         let index = self.0.excluded.shard(key).get(key);
-        if index.is_none() && unrestored.iter().any(|(_, &before_s)| key.bucket < before_s) {
+        if index.is_none() && unrestored.iter().any(|(_, &last_ms)| id.expiry_ms <= last_ms) {
             return Err(self.0.log.damaged("some ids are unknown until their batch is repaired"));
         }
         Ok(index)
     }
 
-    fn in_runs(&self, key: Key) -> Result<Option<u64>, Error> {
-        if key.bucket * BUCKET_MS >= self.0.flushed_before_ms.load(SeqCst) {
+    fn in_runs(&self, id: ShortId, key: Key) -> Result<Option<u64>, Error> {
+        if id.expiry_ms >= self.0.flushed_before_ms.load(SeqCst) {
             return Ok(None);
         }
         for run in self.flushed().runs.iter().filter(|run| run.may_have(key)) {
@@ -152,11 +153,18 @@ impl Ids {
         self.0.memtable.extend(ids.filter(|&id| !covers(watermark, id)));
     }
 
-    /// Records that a batch's ids, which expire by `expiry_ms`, are unknown until supplied.
-    pub(crate) fn exclude(&self, height: Height, expiry_ms: u64) {
-        let before_s = expiry_ms / BUCKET_MS + 1;
-        self.0.excluded_before_s.fetch_max(before_s, SeqCst);
-        self.0.unrestored.lock().expect(NO_PANIC).insert(height..height.next(), before_s);
+    /// Keeps the ids of these batches in memory. Those that cannot be read are unknown until supplied.
+    pub(crate) fn exclude(&self, heights: &RangeSet<Height>) -> Result<(), Error> {
+        let log = &self.0.log;
+        for height in heights.iter().flat_map(|run| run.start.0..run.end.0).map(Height) {
+            let last_ms = log.last_possible_expiry_ms(height)?;
+            self.0.excluded_before_s.fetch_max(last_ms / BUCKET_MS + 1, SeqCst);
+            self.0.unrestored.lock().expect(NO_PANIC).insert(height..height.next(), last_ms);
+            if let Some(found) = log.read(height, |it| log.ids(it)).unless_damaged()?.flatten() {
+                self.supply(height, found.into_iter());
+            }
+        }
+        Ok(())
     }
 
     /// Takes in the ids of a batch, if they were unknown.
@@ -205,6 +213,10 @@ impl Ids {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn has_broken_runs(&self) -> bool {
+        !self.0.broken_runs.lock().expect(NO_PANIC).is_empty()
     }
 
     fn is_broken(&self, run: &Run) -> bool {
@@ -294,29 +306,30 @@ impl IdIndex for Ids {
         let mut are_known = vec![false; ids.len()];
         let numbered = ids.iter().map(|id| ShortId::of(id)).zip(0..);
         for (shard, slots) in self.0.memtable.by_shard(numbered) {
-            for Slot { key, index: number } in slots {
+            for (id, Slot { key, index: number }) in slots {
                 are_known[number as usize] =
-                    shard.get(key).is_some() || self.is_elsewhere(key).map_err(failed)?;
+                    shard.get(key).is_some() || self.is_elsewhere(id, key).map_err(failed)?;
             }
         }
         Ok(are_known)
     }
 
     fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
-        let key = self.0.memtable.key(ShortId::of(id));
+        let id = ShortId::of(id);
+        let key = self.0.memtable.key(id);
         self.0.end_index.fetch_max(index.saturating_add(1), Relaxed);
         let mut shard = self.0.memtable.shard(key);
-        Ok(!self.is_elsewhere(key).map_err(failed)? && shard.insert(key, index))
+        Ok(!self.is_elsewhere(id, key).map_err(failed)? && shard.insert(key, index))
     }
 
     fn claim_all(&mut self, first_index: u64, entries: &Entries) -> Result<bool, IndexFailure> {
         let index = |entry: u32| first_index.saturating_add(entry.into());
         let ids = entries.live().map(|(entry, tx)| (ShortId::of(tx.id()), index(entry)));
         for (mut shard, slots) in self.0.memtable.by_shard(ids) {
-            let Some(last) = slots.last() else { continue };
+            let Some((_, last)) = slots.last() else { continue };
             self.0.end_index.fetch_max(last.index.saturating_add(1), Relaxed);
-            for Slot { key, index } in slots {
-                if self.is_elsewhere(key).map_err(failed)? || !shard.insert(key, index) {
+            for (id, Slot { key, index }) in slots {
+                if self.is_elsewhere(id, key).map_err(failed)? || !shard.insert(key, index) {
                     return Ok(false);
                 }
             }
@@ -334,6 +347,6 @@ impl IdIndex for Ids {
 
     fn is_complete(&self) -> bool {
         let is_restored = self.0.unrestored.lock().expect(NO_PANIC).is_empty();
-        is_restored && self.0.broken_runs.lock().expect(NO_PANIC).is_empty()
+        is_restored && !self.has_broken_runs()
     }
 }
