@@ -188,7 +188,7 @@ test("a dropped file is verified with no network, and a changed one is rejected"
   const { bytes, position } = preconfirmation;
   await drop(page, bytes);
   await shows(page, "#verified .good", `Pre-confirmed at ${position}`);
-  await drop(page, bytes.with(30, bytes[30] ^ 1));
+  await drop(page, bytes.with(38, bytes[38] ^ 1));
   await shows(page, "#verified .bad", "the committee's signature does not verify");
 });
 
@@ -206,6 +206,9 @@ test("the reader's own committee file overrules the member's", async (t) => {
     ["forced_proofs", "the first slot", "final at 1:0 or earlier"],
     ["settlement_proofs", "in a later round", "Settled at 0:3"],
     ["evidence", "another parent", "broken chain"],
+    ["preconfirmations", "early", "Early"],
+    ["evidence", "early, against a later view's final", "naming them takes one batch"],
+    ["evidence", "opened by a TC that drops it", "member-0, member-2"],
   ]) {
     await drop(page, vector(section, name));
     await shows(page, "#verified", verdict);

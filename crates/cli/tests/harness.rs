@@ -110,21 +110,34 @@ fn bench_plays_every_kind_of_row_and_every_fault_and_no_promise_is_broken() {
 /// The proxy never delays by less than it is asked, so these bounds hold however busy the machine is.
 #[test]
 fn bench_reports_stages_that_show_the_network_and_fit_within_the_latency() {
+    let report = stages_with("final", &["proposal", "qc", "commit", "certification"]);
+    assert_eq!(report["confirmed_early"], 0);
+}
+
+#[test]
+fn bench_reports_that_clients_get_early_certificates_when_they_ask_for_them() {
+    let report = stages_with("early", &["proposal", "qc", "certification"]);
+    assert!(report["confirmed_early"].as_u64() > Some(0), "{report}");
+}
+
+/// The report of a run in which each of `slow_stages` took a message delay.
+fn stages_with(certificate: &str, slow_stages: &[&str]) -> Value {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("far.csv"), "0,80,80,80\n80,0,80,80\n80,80,0,80\n80,80,80,0\n")
         .unwrap();
     let arguments =
         "bench --members 4 --rate 1000 --seconds 4 --round-seconds 1 --topology far.csv";
-    let report = finish(start(dir.path(), arguments), 0);
+    let report = finish(start(dir.path(), &format!("{arguments} --certificate {certificate}")), 0);
     let [medians, means] =
         ["stages_ms", "stages_mean_ms"].map(|key| report[key].as_object().unwrap());
     assert_eq!((medians.len(), means.len()), (8, 8));
     let mean = |stage: &str| means[stage].as_f64().unwrap();
-    for stage in ["proposal", "qc", "commit", "certification"] {
+    for stage in slow_stages {
         assert!(mean(stage) > 20.0, "{stage} takes at least one message delay of 40 ms: {report}");
     }
     let slowest_ms = report["p99_ms"].as_f64().unwrap_or(f64::INFINITY);
     assert!(means.keys().map(|stage| mean(stage)).sum::<f64>() < slowest_ms, "{report}");
+    report
 }
 
 #[test]

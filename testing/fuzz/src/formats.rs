@@ -52,6 +52,7 @@ pub const PRECONFIRMATION: Target = Target {
         proofs[0].certified = Arc::new(SAMPLE.vouched()).into();
         proofs[0].transaction = Some(SAMPLE.transactions[0].clone());
         proofs[1].transaction = None;
+        proofs[2].certified = SAMPLE.fixture.early(proofs[2].header(), 0..3).into();
         proofs.iter().map(Codec::to_bytes).collect()
     },
     run: |input| {

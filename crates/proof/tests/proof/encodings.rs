@@ -39,6 +39,9 @@ fn every_format_has_one_encoding() {
     assert_eq!(proof.header().to_bytes().len(), Header::BYTES);
     story.batches.iter().for_each(assert_canonical::<Batch>);
     story.rounds.iter().for_each(assert_canonical::<Inbox>);
+    let (_, opened, _) =
+        crate::early::trials().into_iter().find(|it| it.1.opening.is_some()).unwrap();
+    assert_canonical(&opened);
     let second = forgeries::signed_by(&story, &[1, 2, 3]).certified.into();
     assert_canonical(&Evidence::new(proof.into(), second));
 }
