@@ -133,19 +133,10 @@ async fn play_load(
     fs::create_dir_all(&args.out)
         .with_context(|| format!("cannot create {}", args.out.display()))?;
 
-    let (shares, ahead_mib) = (vec![(share, Default::default())], args.load.ahead_mib);
-    let certificate = args.load.certificate;
+    let (shares, ahead_mib) = (vec![(share, args.load.client_options())], args.load.ahead_mib);
     let issuer = larkspur_harness::layout::issuer_beside(&Layout::at(&args.net).committee())?;
-    let options = load::Options {
-        trace,
-        seed,
-        regions,
-        shares,
-        latest_start: start,
-        ahead_mib,
-        certificate,
-        issuer,
-    };
+    let options =
+        load::Options { trace, seed, regions, shares, latest_start: start, ahead_mib, issuer };
     let load = Load::prepare(committee.clone(), options).await?;
     let lead = start.duration_since(SystemTime::now()).context("the start has already passed");
     let lead = lead.advise("choose a --start-unix-ms that leaves every host a few seconds")?;

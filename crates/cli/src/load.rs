@@ -57,20 +57,11 @@ pub async fn run(args: Args, output: Output) -> Result {
     let start = given.unwrap_or_else(|| SystemTime::now() + LEAD);
     let (regions, (part, parts)) = (args.regions, args.part);
     let ours = args.region.map_or(0..=regions - 1, |region| region..=region);
-    let shares = ours.map(|region| (Share { region, part, parts }, Default::default())).collect();
+    let shares =
+        ours.map(|region| (Share { region, part, parts }, args.load.client_options())).collect();
     let (seconds, ahead_mib) = (trace.duration().as_secs_f64(), args.load.ahead_mib);
-    let certificate = args.load.certificate;
     let issuer = layout::issuer_beside(&args.committee.path)?;
-    let options = Options {
-        trace,
-        seed,
-        regions,
-        shares,
-        latest_start: start,
-        ahead_mib,
-        certificate,
-        issuer,
-    };
+    let options = Options { trace, seed, regions, shares, latest_start: start, ahead_mib, issuer };
     let load = Load::prepare(committee, options).await?;
 
     let lead = start.duration_since(SystemTime::now()).context("the start has already passed");

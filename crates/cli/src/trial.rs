@@ -39,6 +39,11 @@ pub struct TraceArgs {
 }
 
 impl TraceArgs {
+    /// The options of each of the load's clients.
+    pub fn client_options(&self) -> larkspur_client::Options {
+        larkspur_client::Options { certificate: self.certificate, ..Default::default() }
+    }
+
     /// The trace and the seed. A file is read through once, to check it.
     pub fn open(&self) -> Result<(Trace, u64)> {
         // Short enough to read out, and for any JSON parser to keep exact.

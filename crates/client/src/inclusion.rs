@@ -88,7 +88,7 @@ impl Inclusion {
     /// The header of its batch. `None` for a forced slot, which may yet turn out to be void.
     pub fn header(&self) -> Option<&Header> {
         match self {
-            Self::Certified(proof) | Self::Posted(proof) => Some(&proof.header()),
+            Self::Certified(proof) | Self::Posted(proof) => Some(proof.header()),
             Self::Accepted(_) | Self::SettledAhead(_) => None,
             Self::Settled(proof) => Some(&proof.header),
         }

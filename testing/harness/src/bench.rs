@@ -54,17 +54,8 @@ pub struct Options {
 
 /// Runs a benchmark. Dropping the future ends it, and cleans up.
 pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Result<Report, Error> {
-    let Options {
-        cluster,
-        trace,
-        seed,
-        ahead_mib,
-        certificate,
-        down,
-        down_region,
-        faults,
-        history,
-    } = options;
+    let Options { cluster, trace, seed, ahead_mib, down, down_region, faults, history, .. } =
+        options;
     let setup = equip(cluster, &faults);
     if down >= setup.members {
         return Err(Error::Input(format!("{down} of {} members cannot be down", setup.members)));
@@ -85,20 +76,12 @@ pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Resu
     progress(format!("Signing ahead, with seed {seed}."));
     let signing_ahead = MAX_SIGNING_AHEAD.min(load::lifetime(cluster.committee()) / 2);
     let (duration, regions) = (trace.duration(), setup.topology.regions() as u32);
-    let share = |region| (Share::all_of(region), cluster.client_options(region as usize));
+    let asking = |client| larkspur_client::Options { certificate: options.certificate, ..client };
+    let share = |region| (Share::all_of(region), asking(cluster.client_options(region as usize)));
     let (shares, latest_start) =
         ((0..regions).map(share).collect(), SystemTime::now() + signing_ahead);
     let issuer = crate::layout::issuer_beside(&cluster.layout().committee())?;
-    let load = load::Options {
-        trace,
-        seed,
-        regions,
-        shares,
-        latest_start,
-        ahead_mib,
-        certificate,
-        issuer,
-    };
+    let load = load::Options { trace, seed, regions, shares, latest_start, ahead_mib, issuer };
     let load = Load::prepare(cluster.committee().clone(), load).await?;
     let left = latest_start.duration_since(SystemTime::now()).unwrap_or_default();
     let _ = timeout(left, load.signed_ahead()).await;

@@ -24,7 +24,7 @@ use std::{
 use futures::future::{join_all, try_join_all};
 use larkspur_api::token::{Claims, Issuer};
 use larkspur_client::{Certificates, Client, Token};
-use larkspur_proof::{CertificateKind, Committee};
+use larkspur_proof::Committee;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::mpsc, task::JoinSet, time::timeout};
 use tokio_util::sync::CancellationToken;
@@ -86,8 +86,6 @@ pub struct Options {
     pub latest_start: SystemTime,
     /// The most memory for transactions that are signed and not yet due.
     pub ahead_mib: usize,
-    /// The kind of certificate that the clients wait for.
-    pub certificate: CertificateKind,
     /// Signs a token for each of the trace's clients. Without it, they are all anonymous.
     pub issuer: Option<Issuer>,
 }
@@ -123,11 +121,8 @@ struct Sender {
 impl Load {
     /// Starts signing, and connects the clients.
     pub async fn prepare(committee: Arc<Committee>, options: Options) -> Result<Self, Error> {
-        let Options { trace, seed, regions, shares, latest_start, ahead_mib, certificate, issuer } =
-            options;
-        let asking =
-            |(share, options)| (share, larkspur_client::Options { certificate, ..options });
-        let (shares, client_options): (Vec<_>, Vec<_>) = shares.into_iter().map(asking).unzip();
+        let Options { trace, seed, regions, shares, latest_start, ahead_mib, issuer } = options;
+        let (shares, client_options): (Vec<_>, Vec<_>) = shares.into_iter().unzip();
         if let Some(bad) = shares.iter().find(|it| it.region >= regions || it.part >= it.parts) {
             return Err(Error::Input(format!("there is no {bad}: both count from 0")));
         }
