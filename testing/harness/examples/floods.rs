@@ -50,7 +50,6 @@ async fn main() -> Result<()> {
         shares: (0..4).map(share).collect(),
         latest_start: SystemTime::now() + Duration::from_secs(10),
         ahead_mib: 2048,
-        certificate: Default::default(),
     };
     let load = Load::prepare(committee.clone(), options).await?;
     load.signed_ahead().await;
