@@ -7,7 +7,7 @@ use std::{
 };
 
 use larkspur_api::{Code, Refusal, v1};
-use larkspur_proof::{CertifiedHeader, MemberId, Transaction, codec::Codec};
+use larkspur_proof::{ConfirmedHeader, MemberId, Transaction, codec::Codec};
 use tokio::sync::{mpsc, watch};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -73,9 +73,9 @@ async fn run(
         let mut unanswered = unanswered.lock().unwrap();
         let mut take = |number| unanswered.remove(&number).expect("one answer each");
         for batch in answer.confirmed {
-            let certified = CertifiedHeader::from_bytes(batch.certified_header).unwrap();
+            let certified = ConfirmedHeader::from_bytes(batch.certified_header).unwrap();
             for entry in &batch.entries {
-                till.note(certified.header.first.plus(entry.entry), *take(entry.number).0.id());
+                till.note(certified.header().first.plus(entry.entry), *take(entry.number).0.id());
             }
             tally.send_modify(|tally| tally.confirmed += batch.entries.len() as u64);
         }
