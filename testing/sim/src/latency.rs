@@ -4,6 +4,7 @@
 use std::{sync::mpsc, thread};
 
 use larkspur_proof::{CertificateKind, MemberId};
+use larkspur_protocol::Tuning;
 use larkspur_sim::{Answer, Attack, Fault, Options, Outcome, Scenario, Traffic, run};
 use parking_lot::Mutex;
 
@@ -47,6 +48,9 @@ pub struct Table {
     /// The kind of certificate that clients ask for: `early` or `final`.
     #[arg(long, default_value_t)]
     certificate: CertificateKind,
+    /// How many members beyond the f+1 needed check each signature.
+    #[arg(long, default_value_t = Tuning::default().spare_checkers)]
+    spare_checkers: usize,
 }
 
 impl Table {
@@ -113,7 +117,8 @@ impl Table {
     fn continent(&self) -> Scenario {
         let light = Scenario::continent(0, 31, WARM_UP_MS / 1_000 + self.seconds);
         let traffic = Traffic { clients: 4, gap_ms: self.gap_ms, ..light.traffic };
-        Scenario { traffic, bandwidth_mbit: self.mbit, ..light }
+        let tuning = Tuning { spare_checkers: self.spare_checkers, ..light.tuning };
+        Scenario { traffic, tuning, bandwidth_mbit: self.mbit, ..light }
     }
 }
 

@@ -159,7 +159,7 @@ impl Caller {
             self.disk.raise_floor();
         }
         match choices.below(24) {
-            14 | 15 => self.disk.cut_log(0),
+            12..16 => self.disk.cut_log(0),
             16 | 17 => self.backup = Some((self.disk.clone(), self.oracle.clone())),
             18 | 19 => self.roll_back(),
             20 => self.disk.cut_log(choices.below(4).into()),
@@ -460,7 +460,8 @@ impl Caller {
     }
 
     fn come_back(&mut self, choices: &mut Choices) -> Option<()> {
-        if choices.one_in(3) {
+        let is_lost = self.safety.has_lost_its_log() && !self.safety.has_joined();
+        if is_lost != choices.one_in(3) {
             let recent = self.proposal(choices).map_or(0, |it| it.block.parent.height.0);
             let goal = Height(if choices.one_in(3) { 1 } else { choices.near(recent) });
             self.safety.search_for_start(goal);
