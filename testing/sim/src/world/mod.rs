@@ -150,8 +150,8 @@ struct World<'a> {
     log: CertifiedLog,
     /// When an honest member first published each height, with a certificate of either kind.
     published_ms: BTreeMap<Height, u64>,
-    /// The blocks that honest members have voted for.
-    voted: BTreeMap<Rank, BTreeSet<Digest>>,
+    /// The blocks that honest members have written. A crash can keep the vote from leaving.
+    written_blocks: BTreeMap<Rank, BTreeSet<Digest>>,
     /// The current timely period, if the network is in one.
     timely: Option<Timely>,
     /// Until when the faults so far can still have an effect.
@@ -189,7 +189,7 @@ impl<'a> World<'a> {
             ),
             log: CertifiedLog::new(committee.clone(), scenario.dishonest()),
             published_ms: BTreeMap::new(),
-            voted: BTreeMap::new(),
+            written_blocks: BTreeMap::new(),
             verify: keyring.verify(rng.secret()),
             timely: None,
             disturbed_until_ms: 0,

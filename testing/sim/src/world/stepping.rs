@@ -2,7 +2,7 @@
 
 use larkspur_proof::{Height, MemberId, codec::Codec};
 use larkspur_protocol::{
-    Action, Check, Event, Halt, Message, Recipient, Record, Source, SyncKind, Write,
+    Action, Block, Check, Event, Halt, Message, Recipient, Record, Source, SyncKind, Write,
 };
 
 use super::{Scheduled, World, trace::Brief};
@@ -188,6 +188,10 @@ impl World<'_> {
         process.saved_sync = process.saved_sync.max(number);
         let (member, is_honest) = (self.hosts[host].address.member, self.hosts[host].is_honest);
         for record in write.records.iter().filter(|_| is_honest) {
+            if let Record::Body(body) = record {
+                let block = Block::read(&mut body.parts[0].clone()).expect("it begins the body");
+                self.written_blocks.entry(block.rank()).or_default().insert(body.key);
+            }
             if let Record::Batch(batch, _) = record {
                 let has_abandoned = !self.log.early.abandoned_for(member, &batch.header).is_empty();
                 self.outcome.coverage.note_if(has_abandoned, Path::AbandonedEarlyShare);

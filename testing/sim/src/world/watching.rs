@@ -85,7 +85,6 @@ impl World<'_> {
         let verdict = target.signing_history.observe(member, message);
         self.judge(verdict);
         if let Message::Vote(vote) = message {
-            self.voted.entry(vote.ballot.rank()).or_default().insert(vote.ballot.block.digest);
             for ahead in 1..vote.ballot.views_ended {
                 let view = vote.ballot.view.plus(ahead.into());
                 let skipped = leader(&self.keyring.fixture.committee, view);
@@ -127,7 +126,7 @@ impl World<'_> {
     /// P6: the block or the batch of each early certificate after `height` is on an honest disk.
     pub(super) fn check_early_durable(&self, height: Height) -> Verdict {
         for (rank, digest) in self.log.early.certified_after(height.max(self.log.height())) {
-            let blocks = || self.voted.get(rank).into_iter().flatten();
+            let blocks = || self.written_blocks.get(rank).into_iter().flatten();
             let holds = |disk: &Disk| {
                 disk.header(rank.height).is_some_and(|header| header.digest() == *digest)
                     || blocks().any(|&block| disk.has_body(rank.height, block))
