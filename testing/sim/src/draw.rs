@@ -22,6 +22,9 @@ impl Scenario {
     /// These seeds limit every member's bandwidth, silence single links, and draw from more attacks.
     pub const BANDWIDTH_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
 
+    /// Those of them that draw from all attacks, so that adding an attack changes no other seed.
+    pub const ALL_ATTACKS_SEEDS: Range<u64> = 2_500_000_000..3_000_000_000;
+
     /// These seeds attack early certificates, lose the order votes that go with early shares, and
     /// restart members between an early share and its commit.
     pub const EARLY_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
@@ -126,7 +129,9 @@ impl Scenario {
     fn draw_bandwidth(&mut self, rng: &mut Rng) {
         self.bandwidth_mbit = Some(rng.one_of(&[300, 1_000, 10_000]));
         if !self.byzantine.is_empty() {
-            let later = Attack::WITH_BANDWIDTH;
+            let has_all = Self::ALL_ATTACKS_SEEDS.contains(&self.seed);
+            let end = if has_all { Attack::ALL.len() } else { Attack::FalseDemand as usize };
+            let later = &Attack::ALL[Attack::ORDINARY.len()..end];
             self.attacks.extend((0..rng.within(1..=2)).map(|_| rng.one_of(later)));
         }
         if rng.percent(30) {

@@ -23,8 +23,8 @@ use prost::encoding::{WireType, decode_key, decode_varint};
 use tonic::Status;
 
 use super::{
-    connection::{Buffered, CALL_BYTES, Connection},
-    received::RequestBody,
+    connection::{Buffered, CALL_BYTES, Connection, Held},
+    request_body::RequestBody,
 };
 use crate::{
     Code, Refusal,
@@ -36,6 +36,9 @@ use crate::{
 const PREFIX_BYTES: usize = 5;
 /// A field takes two bytes to send, and about this many to decode and keep in a growing list.
 const FIELD_BYTES: usize = 64;
+/// Up to this size a buffer is always a power of two. The allocator has separate pages for each size
+/// of short buffer, so a client that could choose the size could leave many pages almost empty.
+const ROUNDED_BYTES: usize = 128 << 10;
 
 /// The memory of one call, which stays charged until its request and its response have both ended.
 #[derive(Clone)]
@@ -139,7 +142,8 @@ impl Call {
     fn append(&self, buffer: &mut Vec<u8>, bytes: &[u8], max_length: usize, other_bytes: usize) {
         let length = buffer.len() + bytes.len();
         if length > buffer.capacity() {
-            let capacity = (2 * buffer.len()).min(max_length).max(length);
+            let capacity =
+                length.next_power_of_two().min(max_length.max(ROUNDED_BYTES)).max(length);
             self.charge.lock().resize(CALL_BYTES + other_bytes + capacity);
             buffer.reserve_exact(capacity - buffer.len());
         }
@@ -207,7 +211,9 @@ impl HttpBody for Metered {
         let polled = Pin::new(&mut self.body).poll_frame(context);
         polled.map_ok(|frame| {
             frame.map_data(|bytes| {
-                self.last = self.call.connection.hold(bytes);
+                // A short part keeps alive the buffer in which it was made, for which the call pays.
+                let charges = (self.call.connection.buffer(bytes.len()), self.call.clone());
+                self.last = Held::bytes(bytes, charges);
                 self.last.clone()
             })
         })

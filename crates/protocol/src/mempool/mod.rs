@@ -20,7 +20,7 @@ use self::{
     lane::Lane,
     pool::{Pool, PooledLane},
     queueing::Queueing,
-    window::Window,
+    window::{QUEUE_MS, REOPEN_MS, Window},
 };
 use crate::{
     Acknowledgements, Reason, Recipient, Status,
@@ -28,12 +28,13 @@ use crate::{
     clock::Repeat,
     context::Context,
     lag::{is_far_behind, is_voting},
+    limits::UNCERTIFIED_BLOCKS,
     message::NonVoting,
 };
 
 /// Optimistic proposals (L8) pause for 1 ms for each this much that had to be served, so that
-/// serving them takes at most 2 MiB a second in the long run.
-const SERVED_BYTES_PER_MS: usize = 2 << 10;
+/// serving them takes at most an eighth of a link of 1 Gbit/s.
+const SERVED_BYTES_PER_MS: usize = 16 << 10;
 
 /// The most bundles of a stuck lane that are sent again at a time. Usually only the first was lost.
 const REPEATED_BUNDLES: usize = 16;
@@ -56,11 +57,13 @@ pub struct Mempool {
 
 /// Reading the state.
 impl Mempool {
-    pub fn new(committee: &Committee, me: MemberId, random: u64) -> Self {
+    pub fn new(committee: &Committee, random: u64) -> Self {
         Self {
             lane: Lane::new(Load::lane_limit(committee), random),
             pool: Pool::new(committee),
-            window: Window::new(me, committee.size()),
+            // No more can be uncertified anyway (E2). The rest would wait for a block, which shows as
+            // no queue, until honest leaders missed their deadline.
+            window: Window::new(committee.size(), UNCERTIFIED_BLOCKS * cost(Load::BLOCK_LIMIT)),
             queueing: Queueing::new(committee),
             inboxes: BTreeMap::new(),
             bundle_seen_ms: None,
@@ -73,6 +76,13 @@ impl Mempool {
     /// What waits in this member's own lane.
     pub fn lane_load(&self) -> Load {
         self.lane.load()
+    }
+
+    /// The most that it may hold (L6).
+    pub fn lane_share(&self, cx: &Context, round_trip_ms: u64) -> u64 {
+        let interval_ms = cx.pace.stretch(cx.tuning.bundle_ms + cx.tuning.linger_ms);
+        let paced = self.window.paced(cx.me, interval_ms, round_trip_ms);
+        self.window.share(cx.me).min(cost(self.lane.sent_load()) + paced)
     }
 
     pub fn bundle_seen_ms(&self) -> Option<u64> {
@@ -269,11 +279,15 @@ impl Mempool {
         let now_ms = cx.clock.now_ms;
         self.queueing.on_reported(cx.me, queue_ms, now_ms);
         let working = cx.committee.ids().filter(|&member| cx.is_working(member)).collect();
-        let costs = Vec::from_iter(self.pool.lanes.iter().map(PooledLane::costs));
+        // On full links a proposal overtakes its bundles, and voters fetch what is on its way (L8).
+        if self.queueing.on_links_ms(working, now_ms) > QUEUE_MS {
+            self.cautious_until_ms = now_ms + REOPEN_MS;
+        }
+        let unsequenced = self.pool.lanes.iter().map(PooledLane::acknowledged_cost).sum();
         self.window.on_certified(safety.log().certified_height());
         self.window.step(
             now_ms,
-            &costs,
+            unsequenced,
             (self.queueing.of_quorum_ms(working, now_ms), round_trip_ms),
         );
     }
@@ -383,9 +397,9 @@ impl Mempool {
     /// some lane is giving its bundles to the leader alone.
     pub fn on_served(&mut self, cx: &Context, name: &BundleRef) {
         if self.bundle(name).is_some() && !self.is_available(name) {
-            let pause_ms = cx.tuning.block_ms + (name.load.bytes / SERVED_BYTES_PER_MS) as u64;
+            let pause_ms = name.load.bytes.div_ceil(SERVED_BYTES_PER_MS) as u64;
             let until_ms = self.cautious_until_ms.max(cx.clock.now_ms) + pause_ms;
-            self.cautious_until_ms = until_ms.min(cx.clock.now_ms + cx.tuning.term_ms);
+            self.cautious_until_ms = until_ms.min(cx.clock.now_ms + REOPEN_MS);
         }
     }
 }

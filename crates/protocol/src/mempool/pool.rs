@@ -48,10 +48,8 @@ impl PooledLane {
         oldest.and_then(|name| self.arrived_ms(name)).is_some_and(|at_ms| at_ms <= then_ms)
     }
 
-    /// The cost of what is acknowledged, and of all that its member has sent.
-    pub fn costs(&self) -> (u64, u64) {
-        let acknowledged = self.acknowledged.load();
-        (cost(acknowledged), cost(acknowledged + self.waiting.load()))
+    pub fn acknowledged_cost(&self) -> u64 {
+        cost(self.acknowledged.load())
     }
 
     /// A lane that forged a signature is not acknowledged for a while.
@@ -59,26 +57,24 @@ impl PooledLane {
         self.barred_until_ms = now_ms + BARRED_MS;
     }
 
-    /// The bundles with which a leader may continue the lane from `from`, each with whether it is
-    /// optimistic.
-    fn run(&self, from: Cursor, now_ms: u64) -> impl Iterator<Item = (&BundleRef, bool)> {
+    /// The bundles with which a leader may continue the lane from `from`.
+    fn run(&self, from: Cursor, now_ms: u64) -> impl Iterator<Item = &BundleRef> {
         let next = move |cursor: Cursor| {
             let optimistic = || {
                 let held = self.acknowledged.names(cursor..).next();
                 held.filter(|name| cursor.admits(name.cursor) && self.barred_until_ms <= now_ms)
             };
-            let available = self.availability.next(cursor).map(|name| (name, false));
-            available.or_else(|| Some((optimistic()?, true)))
+            self.availability.next(cursor).or_else(optimistic)
         };
-        iter::successors(next(from), move |(name, _)| {
+        iter::successors(next(from), move |name| {
             next(name.cursor.next()).filter(|_| name.cursor.next() > name.cursor)
         })
     }
 
-    /// The size of the bundles from `from` to `to` that are not available.
+    /// How much of the bundles from `from` to `to` a leader may have to serve.
     fn optimistic_bytes(&self, from: Cursor, to: Cursor) -> usize {
         let names = self.acknowledged.names(from..to.max(from));
-        names.filter(|name| !self.availability.is_available(name)).map(|it| it.load.bytes).sum()
+        names.map(|name| self.availability.at_risk_bytes(name)).sum()
     }
 }
 
@@ -173,7 +169,7 @@ impl Pool {
 
     /// Selection (L3): every lane first gets an equal share of the block, so a light lane never
     /// waits behind heavy ones. What is left goes round in turns of one full bundle's load,
-    /// starting where the last full block stopped. At most `optimistic_bytes` are not available.
+    /// starting where the last full block stopped. At most `optimistic_bytes` are at risk (L8).
     pub fn select(
         &mut self,
         cursors: &[Cursor],
@@ -188,10 +184,8 @@ impl Pool {
             let before = bundles.len();
             for index in (0..size).map(|step| (self.cut_off + step) % size) {
                 let mut turn = Load::default();
-                for (name, is_optimistic) in
-                    self.lanes[index].run(cursors[index], now_ms).take(turn_bundles)
-                {
-                    let at_risk_bytes = if is_optimistic { name.load.bytes } else { 0 };
+                for name in self.lanes[index].run(cursors[index], now_ms).take(turn_bundles) {
+                    let at_risk_bytes = self.lanes[index].availability.at_risk_bytes(name);
                     turn += name.load;
                     if !turn.fits(turn_limit) || at_risk_bytes > optimistic_bytes {
                         break;

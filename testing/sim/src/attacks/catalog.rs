@@ -8,7 +8,7 @@ use larkspur_protocol::Tuning;
 use super::{
     Behavior, LARGE_BYTES, SMALL_BYTES,
     availability::{self, Holders, ScarceBundles, ServeNothing},
-    early, framing, hidden_qc, lanes, late_handover, leaders, noise,
+    early, false_demand, framing, hidden_qc, lanes, late_handover, leaders, noise,
     private::{DecoyVotes, PrivateBundles},
     reports, rotation, selection, signers, skips,
     sync::{SlowSource, Tactic},
@@ -134,6 +134,8 @@ listed! {
         LateHandover,
         /// Gives large bundles to the leader and f others, and acknowledges them to the leader only.
         LeaderServes,
+        /// Makes f honest members allow honest lanes less, and acknowledges to a lane's member only.
+        FalseDemand,
         /// Sends the victims early shares over rival headers, and shares of one kind as the other.
         FalseEarlyShares,
         /// Signs early and withholds its order votes, then opens a view on an old QC to undo those blocks.
@@ -153,10 +155,6 @@ impl Attack {
     /// The attacks that ordinary seeds draw from. Later ones have seeds of their own, so that adding
     /// an attack changes no other seed.
     pub(crate) const ORDINARY: &[Self] = Self::ALL.split_at(Self::PrivateBundles as usize).0;
-
-    /// Those that [`crate::Scenario::BANDWIDTH_SEEDS`] add.
-    pub(crate) const WITH_BANDWIDTH: &[Self] =
-        Self::ALL.split_at(Self::FalseEarlyShares as usize).0.split_at(Self::ORDINARY.len()).1;
 
     /// Those that [`crate::Scenario::EARLY_SEEDS`] draw.
     pub(crate) const ON_EARLY_CERTIFICATES: &[Self] =
@@ -275,6 +273,7 @@ impl Attack {
             ],
             Self::FalseCommits => vec![Box::new(signers::FalseCommits)],
             Self::LateHandover => vec![Box::<late_handover::LateHandover>::default()],
+            Self::FalseDemand => vec![Box::<false_demand::FalseDemand>::default()],
             Self::LeaderServes => vec![scarce(Holders::ShownToLeader), serve_nothing],
             Self::FalseEarlyShares => vec![Box::new(early::FalseEarlyShares)],
             Self::UndoEarlyCertificates => vec![

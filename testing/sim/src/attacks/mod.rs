@@ -5,6 +5,7 @@
 mod availability;
 mod catalog;
 mod early;
+mod false_demand;
 mod framing;
 mod hidden_qc;
 mod lanes;

@@ -181,3 +181,18 @@ fn a_member_cannot_name_more_bundles_than_it_may_hold() {
     assert_eq!((0..5_000).filter(|&sequence| add(3, sequence)).count(), Queue::MAX_BUNDLES);
     assert!(add(4, 4_999));
 }
+
+#[test]
+fn a_bundle_takes_less_of_a_leaders_optimism_the_more_honest_members_must_hold_it() {
+    for (acknowledged, parts) in [(1, 1), (11, 1), (12, 2), (16, 6), (20, 10)] {
+        let mut scene = Scene::new();
+        let name = scene.arrive(LANE, (1, 0), 60);
+        scene.acknowledge(u64::MAX);
+        scene.say(acknowledged, Word::Acknowledgement, name);
+        let needed_bytes = name.load.bytes / parts;
+        assert_eq!(
+            (scene.proposed(needed_bytes - 1), scene.proposed(needed_bytes)),
+            (vec![], vec![name])
+        );
+    }
+}
