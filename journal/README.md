@@ -27,6 +27,8 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [173](173-model-blame-with-one-honest-member.md) The model checks early certificates with one Byzantine member, and evidence with three.
 - [174](174-one-header-for-early-certificates-epochs-and-ethereum.md) The second version of the header, and why neither epochs nor Ethereum should need a third.
 - [175](175-keep-early-certificates-out-of-the-log-by-type.md) Early certificates have a type that the log cannot take. Upgrading is a look-up, and the tools fetch the opening.
+- [176](176-derive-without-changing-the-log.md) Deriving a batch changes nothing, and the commit claims its ids, a shard at a time.
+- [177](177-sign-early-in-the-replica.md) How a member derives ahead and signs early. What that gains in the simulator, what it costs, and why verdicts limit it.
 
 ## Storage and recovery
 

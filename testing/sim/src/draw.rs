@@ -91,7 +91,7 @@ impl Scenario {
             scenario.draw_damage(rng);
         }
         if Self::BANDWIDTH_SEEDS.contains(&seed) {
-            scenario.draw_bandwidth(rng);
+            scenario.draw_bandwidth(Self::ALL_ATTACKS_SEEDS.contains(&seed), rng);
         }
         if Self::EARLY_SEEDS.contains(&seed) {
             scenario.draw_early(rng);
@@ -126,10 +126,9 @@ impl Scenario {
         }
     }
 
-    fn draw_bandwidth(&mut self, rng: &mut Rng) {
+    fn draw_bandwidth(&mut self, has_all: bool, rng: &mut Rng) {
         self.bandwidth_mbit = Some(rng.one_of(&[300, 1_000, 10_000]));
         if !self.byzantine.is_empty() {
-            let has_all = Self::ALL_ATTACKS_SEEDS.contains(&self.seed);
             let end = if has_all { Attack::ALL.len() } else { Attack::FalseDemand as usize };
             let later = &Attack::ALL[Attack::ORDINARY.len()..end];
             self.attacks.extend((0..rng.within(1..=2)).map(|_| rng.one_of(later)));
