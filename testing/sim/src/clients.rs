@@ -37,7 +37,8 @@ pub struct Clients {
     early_ms: Vec<BTreeMap<TxId, u64>>,
     /// When each host was given the transactions that came after the last one that it confirmed.
     unserved_ms: Vec<VecDeque<u64>>,
-    /// The last transaction that each host was given in place of those.
+    /// The transaction that each host was given in place of those, until it is answered. If it is
+    /// then sent again as a duplicate, that gets no answer here, and must not hold up the next retry.
     retries: Vec<Option<TxId>>,
     /// The transactions sent since the faults healed, and the hosts that have confirmed one.
     probes: BTreeSet<TxId>,
@@ -153,9 +154,7 @@ impl Clients {
         (now_ms, unix_ms): (u64, u64),
     ) -> Option<Transaction> {
         let is_late = now_ms >= self.unserved_since_ms(host)? + RETRY_MS;
-        let is_under_way =
-            self.retries[host].is_some_and(|id| self.waiting[host].contains_key(&id));
-        ((has_failed || is_late) && !is_under_way).then(|| {
+        ((has_failed || is_late) && self.retries[host].is_none()).then(|| {
             let retry = if is_late { self.living(unix_ms, u64::MAX) } else { self.fresh(unix_ms) };
             self.retries[host] = Some(*retry.id());
             retry
@@ -193,6 +192,7 @@ impl Clients {
 
     fn answer(&mut self, host: usize, id: &TxId, confirmed_ms: Option<u64>) {
         if let Some(sent_ms) = self.waiting[host].remove(id) {
+            self.retries[host].take_if(|retry| retry == id);
             let confirmed_early_ms = self.early_ms[host].remove(id);
             self.answers.push(Answer { sent_ms, confirmed_ms, confirmed_early_ms, host });
             if confirmed_ms.is_some() {
@@ -206,6 +206,7 @@ impl Clients {
     pub fn on_crash(&mut self, host: usize) {
         self.waiting[host].clear();
         self.early_ms[host].clear();
+        self.retries[host] = None;
         self.unserved_ms[host].clear();
     }
 }
