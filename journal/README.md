@@ -24,6 +24,12 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [170](170-a-window-for-each-source-and-paced-lanes.md) Fetching has a window for each source, lanes share by what was certified and are paced, and why 250,000 a second is slow.
 - [162](162-skip-down-leaders-at-the-handover.md) A handover skips the next leaders if they are down, and why Byzantine members gain nothing by it.
 - [163](163-attack-the-built-liveness-rules.md) New attackers on the built rules: a QC that came late split a view, and a leader could be made to serve without limit.
+- [172](172-sign-early-with-the-order-vote.md) The rules for early certificates: a handover needs no wait, and only a commit abandons a share. The designs that fail.
+- [173](173-model-blame-with-one-honest-member.md) The model checks early certificates with one Byzantine member, and evidence with three.
+- [174](174-one-header-for-early-certificates-epochs-and-ethereum.md) The second version of the header, and why neither epochs nor Ethereum should need a third.
+- [175](175-keep-early-certificates-out-of-the-log-by-type.md) Early certificates have a type that the log cannot take. Upgrading is a look-up, and the tools fetch the opening.
+- [176](176-derive-without-changing-the-log.md) Deriving a batch changes nothing, and the commit claims its ids, a shard at a time.
+- [177](177-sign-early-in-the-replica.md) How a member derives ahead and signs early. What that gains in the simulator, what it costs, and why verdicts limit it.
 
 ## Storage and recovery
 

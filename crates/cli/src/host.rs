@@ -133,7 +133,7 @@ async fn play_load(
     fs::create_dir_all(&args.out)
         .with_context(|| format!("cannot create {}", args.out.display()))?;
 
-    let (shares, ahead_mib) = (vec![(share, Default::default())], args.load.ahead_mib);
+    let (shares, ahead_mib) = (vec![(share, args.load.client_options())], args.load.ahead_mib);
     let issuer = larkspur_harness::layout::issuer_beside(&Layout::at(&args.net).committee())?;
     let options =
         load::Options { trace, seed, regions, shares, latest_start: start, ahead_mib, issuer };

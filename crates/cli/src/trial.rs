@@ -7,6 +7,7 @@ use larkspur_harness::{
     load::{Burst, Trace, Traffic},
     report::Report,
 };
+use larkspur_proof::CertificateKind;
 
 use crate::common::{Exit, Failure, Output, Result};
 
@@ -32,9 +33,17 @@ pub struct TraceArgs {
     /// The most memory for transactions that are signed before they are due
     #[arg(long, value_name = "MIB", default_value_t = 2048)]
     pub ahead_mib: usize,
+    /// The kind of certificate that clients wait for
+    #[arg(long, value_name = "early|final", default_value_t)]
+    pub certificate: CertificateKind,
 }
 
 impl TraceArgs {
+    /// The options of each of the load's clients.
+    pub fn client_options(&self) -> larkspur_client::Options {
+        larkspur_client::Options { certificate: self.certificate, ..Default::default() }
+    }
+
     /// The trace and the seed. A file is read through once, to check it.
     pub fn open(&self) -> Result<(Trace, u64)> {
         // Short enough to read out, and for any JSON parser to keep exact.

@@ -16,7 +16,7 @@ const MAX_HELD: usize = 4096;
 type Key = (Height, Height);
 
 fn key(claim: &Claim) -> Key {
-    (signed_height(claim), claim.certified.header.height)
+    (signed_height(claim), claim.certified.header().height)
 }
 
 fn file_name(claim: &Claim) -> String {
@@ -60,8 +60,10 @@ impl Held {
         if let Some(rival) = claims.values().find(|held| held.conflict_with(claim).is_some()) {
             return Ok(Offered::Rival(rival.clone()));
         }
-        if !claims.contains_key(&key(claim)) {
-            if claims.len() >= MAX_HELD {
+        // A final certificate replaces an early one, as it names the culprits by itself.
+        let held = claims.get(&key(claim)).map(|held| held.certified.kind());
+        if held < Some(claim.certified.kind()) {
+            if held.is_none() && claims.len() >= MAX_HELD {
                 return Ok(Offered::Full);
             }
             files::write(&self.dir, &file_name(claim), &claim.to_bytes())?;

@@ -5,12 +5,11 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_chain::HeaderChain;
+use larkspur_chain::{HeaderChain, IdKey};
 use larkspur_proof::{
     Batch, Committee, Digest, Entries, Header, Inbox, Position, Round, RoundHeader, SecretKey,
     Transaction, TxId, codec::length, merkle::History,
 };
-use larkspur_store::Ids;
 
 use crate::{Archive, Rejection};
 
@@ -159,7 +158,7 @@ impl LedgerState {
         let same = header.inbox == round.digest()
             && header.forced == round.forced
             && forced.tree().root() == round.forced_root
-            && forced.signatures() == round.forced_signatures;
+            && forced.signatures(round.forced) == round.forced_signatures;
         if same { Ok(()) } else { Err(Rejection::WrongInbox(round.round)) }
     }
 
@@ -239,7 +238,7 @@ impl LedgerState {
             parent: self.last_round.as_ref().map_or(Digest::ZERO, RoundHeader::digest),
             forced: length(self.open.len()),
             forced_root: entries.tree().root(),
-            forced_signatures: entries.signatures(),
+            forced_signatures: entries.signatures(length(self.open.len())),
             settled_height: self.settled.height,
             settled_head: self.settled.end(),
             settled_root: self.settled_root,
@@ -301,7 +300,7 @@ fn check_positions<'a>(
 ) -> Result<(), Rejection> {
     let mut seen = HashSet::with_capacity(ids.len());
     for (entry, id) in (0..).zip(ids) {
-        let earlier = !seen.insert(Ids::compared_part(id)) || archive.index_of(id)?.is_some();
+        let earlier = !seen.insert(IdKey::of(id)) || archive.index_of(id)?.is_some();
         match (voids.binary_search(&entry).is_ok(), earlier) {
             (true, false) => return Err(Rejection::FalseVoid(first.plus(entry))),
             (false, true) => return Err(Rejection::Duplicate(first.plus(entry))),

@@ -66,10 +66,31 @@ impl Fixture {
             .sign(&self.sender)
     }
 
-    /// The sum of these members' shares, whether or not they are a quorum.
+    /// The sum of these members' final shares, whether or not they are a quorum.
     pub fn certificate(&self, header: &Header, signers: impl Iterator<Item = u8>) -> Certificate {
+        self.sum(CertificateKind::Final.message(&header.digest()), signers)
+    }
+
+    /// `header` with the sum of these members' early shares, whether or not they are a quorum.
+    pub fn early(&self, header: &Header, signers: impl Iterator<Item = u8>) -> Arc<EarlyHeader> {
+        let certificate = self.sum(CertificateKind::Early.message(&header.digest()), signers);
+        Arc::new(EarlyHeader { header: header.clone(), certificate })
+    }
+
+    /// These members' timeouts for `view`, each of which names `high`.
+    pub fn tc(&self, view: View, high: Rank, signers: impl Iterator<Item = u8>) -> Tc {
+        let signers: MemberSet = signers.map(MemberId).collect();
+        let statement = Timeout::statement(&self.committee, view, high);
+        let timeout = |member: MemberId| {
+            let signature = self.identities[member.index()].sign(MEMBER_DOMAIN, &statement.0);
+            Timeout { view, high, signature }
+        };
+        Tc { signers, timeouts: signers.iter().map(timeout).collect() }
+    }
+
+    fn sum(&self, message: Digest, signers: impl Iterator<Item = u8>) -> Certificate {
         let signers: Vec<_> = signers.map(MemberId).collect();
-        let share = |member: &MemberId| self.certifiers[member.index()].share(&header.digest());
+        let share = |member: &MemberId| self.certifiers[member.index()].share(&message);
         let shares: Vec<_> = signers.iter().map(share).collect();
         let signature = MultiSignature::sum(&shares).expect("somebody signs");
         Certificate { signers: signers.into_iter().collect(), signature }
@@ -81,6 +102,7 @@ impl Fixture {
             signers: (0..self.committee.quorum() as u8).collect(),
             last: Header::genesis(&self.committee),
             history: History::default(),
+            checkpoint: Bytes::from_static(b"fixture"),
             fixture: self.clone(),
         }
     }
@@ -95,10 +117,28 @@ pub struct Log {
     pub last: Header,
     /// All headers so far.
     pub history: History,
+    /// The next batch's checkpoint.
+    pub checkpoint: Bytes,
     fixture: Fixture,
 }
 
 impl Log {
+    /// The first batch of `view`, whose checkpoint begins with `tc`. Later batches stay in that view.
+    pub fn open(
+        &mut self,
+        view: View,
+        tc: Option<Tc>,
+        log_time_ms: u64,
+        transactions: Vec<Transaction>,
+    ) -> Batch {
+        let checkpoint = [codec::Codec::to_bytes(&tc), self.checkpoint.to_vec()].concat();
+        let usual = std::mem::replace(&mut self.checkpoint, checkpoint.into());
+        let entries = Entries::new(transactions, Vec::new());
+        let batch = self.append_with(log_time_ms, entries, |header| header.view = view);
+        self.checkpoint = usual;
+        batch
+    }
+
     /// The next batch of the same segment.
     pub fn append(&mut self, log_time_ms: u64, transactions: Vec<Transaction>) -> Batch {
         self.append_with(log_time_ms, Entries::new(transactions, Vec::new()), |_| ())
@@ -112,15 +152,16 @@ impl Log {
         parent: Digest,
         forced: Vec<Transaction>,
     ) -> Inbox {
+        let count = codec::length(forced.len());
         let entries = Entries::new(forced, Vec::new());
         let header = RoundHeader {
             network: self.fixture.committee.network(),
             round,
             closed_ms,
             parent,
-            forced: codec::length(entries.transactions().len()),
+            forced: count,
             forced_root: entries.tree().root(),
-            forced_signatures: entries.signatures(),
+            forced_signatures: entries.signatures(count),
             settled_height: self.last.height,
             settled_head: self.last.end(),
             settled_root: self.history.root(),
@@ -141,14 +182,15 @@ impl Log {
         })
     }
 
-    /// The next batch, with its header changed by `edit` before it is signed.
+    /// The next batch, with its header changed by `edit` before it is signed. Unless `edit` sets
+    /// `signatures`, that follows `forced`.
     pub fn append_with(
         &mut self,
         log_time_ms: u64,
         entries: Entries,
         edit: impl FnOnce(&mut Header),
     ) -> Batch {
-        let checkpoint = Bytes::from_static(b"fixture");
+        let checkpoint = self.checkpoint.clone();
         let mut header = Header {
             height: self.last.height.next(),
             log_time_ms,
@@ -158,12 +200,15 @@ impl Log {
             first_index: self.last.end_index(),
             parent: self.last.digest(),
             entries_root: entries.tree().root(),
-            signatures: entries.signatures(),
+            signatures: entries.signatures(0),
             history_root: self.history.root(),
             checkpoint: Batch::checkpoint_digest(&checkpoint),
             ..self.last.clone()
         };
         edit(&mut header);
+        if header.signatures == entries.signatures(0) {
+            header.signatures = entries.signatures(header.forced);
+        }
         self.history.push(&header.digest());
         self.last = header.clone();
         let certificate = self.fixture.certificate(&header, self.signers.iter().copied());

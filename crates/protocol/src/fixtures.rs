@@ -25,6 +25,10 @@ pub const SIZE: usize = 7;
 struct NoIds;
 
 impl IdIndex for NoIds {
+    fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+        Ok(vec![false; ids.len()])
+    }
+
     fn claim(&mut self, _: &TxId, _: u64) -> Result<bool, IndexFailure> {
         Ok(true)
     }
@@ -102,10 +106,10 @@ impl Member {
     pub fn votes_for_block(&mut self, views_ended: u8) -> bool {
         let Self { cx, safety, voter, fetcher, pacemaker, mempool, .. } = self;
         let (view, parent, unix_ms) = (View(1), Ballot::GENESIS.block, cx.clock.unix_ms);
-        let (round, bundles, recovery_nonces) = Default::default();
+        let (round, bundles, recovery_nonces, tc) = Default::default();
         let log_time_ms = unix_ms + 1;
         let block =
-            Block { view, parent, views_ended, log_time_ms, round, bundles, recovery_nonces };
+            Block { view, parent, views_ended, log_time_ms, round, bundles, recovery_nonces, tc };
         let id = block.id();
         voter.accept(cx, safety, fetcher, Arc::new(block));
         let Some(path) = fetcher.link(safety, id) else { return false };

@@ -5,6 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use larkspur_proof::CertificateKind;
 use larkspur_proof::MemberSet;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -39,6 +40,8 @@ pub struct Options {
     pub seed: u64,
     /// The most memory for transactions that are signed and not yet due.
     pub ahead_mib: usize,
+    /// The kind of certificate that the clients wait for.
+    pub certificate: CertificateKind,
     /// How many members are killed before the load, the leader among them.
     pub down: u8,
     /// The others are taken from this region, and then from those after it.
@@ -51,7 +54,8 @@ pub struct Options {
 
 /// Runs a benchmark. Dropping the future ends it, and cleans up.
 pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Result<Report, Error> {
-    let Options { cluster, trace, seed, ahead_mib, down, down_region, faults, history } = options;
+    let Options { cluster, trace, seed, ahead_mib, down, down_region, faults, history, .. } =
+        options;
     let setup = equip(cluster, &faults);
     if down >= setup.members {
         return Err(Error::Input(format!("{down} of {} members cannot be down", setup.members)));
@@ -72,7 +76,8 @@ pub async fn bench(options: Options, progress: &(dyn Fn(String) + Sync)) -> Resu
     progress(format!("Signing ahead, with seed {seed}."));
     let signing_ahead = MAX_SIGNING_AHEAD.min(load::lifetime(cluster.committee()) / 2);
     let (duration, regions) = (trace.duration(), setup.topology.regions() as u32);
-    let share = |region| (Share::all_of(region), cluster.client_options(region as usize));
+    let asking = |client| larkspur_client::Options { certificate: options.certificate, ..client };
+    let share = |region| (Share::all_of(region), asking(cluster.client_options(region as usize)));
     let (shares, latest_start) =
         ((0..regions).map(share).collect(), SystemTime::now() + signing_ahead);
     let issuer = crate::layout::issuer_beside(&cluster.layout().committee())?;

@@ -25,6 +25,10 @@ impl Scenario {
     /// Those of them that draw from all attacks, so that adding an attack changes no other seed.
     pub const ALL_ATTACKS_SEEDS: Range<u64> = 2_500_000_000..3_000_000_000;
 
+    /// These seeds attack early certificates, lose the order votes that go with early shares, and
+    /// restart members between an early share and its commit.
+    pub const EARLY_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
+
     /// The scenario of a seed, with at most f members faulty at a time. Terms last a second or
     /// less, except in every eleventh seed, which has the default.
     pub fn draw(seed: u64) -> Self {
@@ -87,15 +91,44 @@ impl Scenario {
             scenario.draw_damage(rng);
         }
         if Self::BANDWIDTH_SEEDS.contains(&seed) {
-            scenario.draw_bandwidth(rng);
+            scenario.draw_bandwidth(Self::ALL_ATTACKS_SEEDS.contains(&seed), rng);
+        }
+        if Self::EARLY_SEEDS.contains(&seed) {
+            scenario.draw_early(rng);
         }
         scenario
     }
 
-    fn draw_bandwidth(&mut self, rng: &mut Rng) {
+    fn draw_early(&mut self, rng: &mut Rng) {
+        if !self.byzantine.is_empty() {
+            self.attacks.truncate(rng.index(2));
+            self.attacks.push(rng.one_of(Attack::ON_EARLY_CERTIFICATES));
+        }
+        let unordered = Fault::Mute(Some(Kind::OrderVote));
+        let few_see_qcs = Fault::Deaf(Some(Kind::Vote));
+        for _ in 0..rng.within(1..=6) {
+            let at_ms = rng.within(0..=self.healed_ms - 1);
+            let target = self.draw_target(rng);
+            for _ in 0..rng.within(1..=2) {
+                let fault = rng.one_of(&[Fault::CrashAfterEarlyShare, unordered, few_see_qcs]);
+                let for_ms = rng.within(1..=1_500).min(self.healed_ms - at_ms);
+                self.faults.push(Planned { at_ms, for_ms, target, fault });
+            }
+        }
+        // One member alone sees QCs and is not heard, so it has early shares to take back.
+        if rng.percent(30) {
+            let (at_ms, lone) = (rng.within(0..=self.healed_ms / 2), rng.some_of(self.honest(), 1));
+            let others = Target::Members(MemberSet(self.everyone().0 & !lone.0));
+            let for_ms = rng.within(100..=600);
+            self.faults.push(Planned { at_ms, for_ms, target: others, fault: few_see_qcs });
+            let (for_ms, target) = (self.healed_ms - at_ms, Target::Members(lone));
+            self.faults.push(Planned { at_ms, for_ms, target, fault: Fault::Mute(None) });
+        }
+    }
+
+    fn draw_bandwidth(&mut self, has_all: bool, rng: &mut Rng) {
         self.bandwidth_mbit = Some(rng.one_of(&[300, 1_000, 10_000]));
         if !self.byzantine.is_empty() {
-            let has_all = Self::ALL_ATTACKS_SEEDS.contains(&self.seed);
             let end = if has_all { Attack::ALL.len() } else { Attack::FalseDemand as usize };
             let later = &Attack::ALL[Attack::ORDINARY.len()..end];
             self.attacks.extend((0..rng.within(1..=2)).map(|_| rng.one_of(later)));

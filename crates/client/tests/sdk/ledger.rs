@@ -45,7 +45,7 @@ impl Ledger {
             parent: Digest::ZERO,
             forced: 0,
             forced_root: nothing.tree().root(),
-            forced_signatures: nothing.signatures(),
+            forced_signatures: nothing.signatures(0),
             settled_height: Height(batches.len() as u64),
             settled_head: batches.last().map(|last| last.header().end()).unwrap_or_default(),
             settled_root: tree.root(),
@@ -66,8 +66,11 @@ impl v1::ledger_server::Ledger for Ledger {
         Err(Status::unimplemented("clients do not post"))
     }
 
-    async fn read(&self, _: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
-        Err(Status::unimplemented("clients follow"))
+    /// Gives only the first batch.
+    async fn read(&self, request: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
+        let at = request.into_inner().from_height as usize - 1;
+        let batch = self.chain.batches.borrow()[at].to_bytes().into();
+        Ok(Response::new(stream::iter([Ok(v1::ReadResponse { batch })]).boxed()))
     }
 
     async fn force(
@@ -107,7 +110,7 @@ impl v1::ledger_server::Ledger for Ledger {
     async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
         let Preconfirmation { certified, id, entry, path, .. } =
             self.chain.find(request.into_inner())?;
-        let ((round, tree), header) = (self.settle(1), certified.header.clone());
+        let ((round, tree), header) = (self.settle(1), certified.header().clone());
         let header_path = tree.path(header.height.0 as usize - 1);
         let proof = SettlementProof { round, header, header_path, id, entry, path }.to_bytes();
         Ok(Response::new(v1::Standing { proof: Some(Proof::SettlementProof(proof.into())) }))

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The most blocks in one answer.
-const ANSWER_BLOCKS: usize = 32;
+const ANSWER_BLOCKS: usize = 28;
 
 pub struct Fetcher {
     /// Blocks being fetched, each with whether the current step has missed it.

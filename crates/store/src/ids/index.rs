@@ -9,7 +9,7 @@ use std::{
 };
 
 use larkspur_chain::{IdIndex, IndexFailure};
-use larkspur_proof::{Height, TxId};
+use larkspur_proof::{Entries, Height, TxId};
 use rangemap::RangeSet;
 
 use super::{
@@ -88,10 +88,10 @@ impl Ids {
         }
     }
 
-    /// All that the index compares of an id. Two ids that agree in it count as one.
-    pub fn compared_part(id: &TxId) -> (u64, u128) {
-        let ShortId { expiry_ms, hash } = ShortId::of(id);
-        (expiry_ms / BUCKET_MS, hash)
+    /// Whether an id is in a run or an excluded batch. The caller keeps its shard locked, so that it
+    /// cannot move from memory to a run between the two looks.
+    fn is_elsewhere(&self, id: ShortId, key: Key) -> Result<bool, Error> {
+        Ok(self.in_runs(id, key)?.is_some() || self.in_excluded(id, key)?.is_some())
     }
 
     fn in_excluded(&self, id: ShortId, key: Key) -> Result<Option<u64>, Error> {
@@ -317,17 +317,44 @@ fn covers(watermark: Watermark, (id, index): (ShortId, u64)) -> bool {
     watermark.covers(id.expiry_ms, index.saturating_add(1))
 }
 
+fn failed(error: Error) -> IndexFailure {
+    IndexFailure(error.to_string())
+}
+
 impl IdIndex for Ids {
+    fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+        let mut are_known = vec![false; ids.len()];
+        let numbered = ids.iter().map(|id| ShortId::of(id)).zip(0..);
+        for (shard, slots) in self.0.memtable.by_shard(numbered) {
+            for (id, Slot { key, index: number }) in slots {
+                are_known[number as usize] =
+                    shard.get(key).is_some() || self.is_elsewhere(id, key).map_err(failed)?;
+            }
+        }
+        Ok(are_known)
+    }
+
     fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
-        let failed = |error: Error| IndexFailure(error.to_string());
         let id = ShortId::of(id);
         let key = self.0.memtable.key(id);
         self.0.end_index.fetch_max(index.saturating_add(1), Relaxed);
-        // Held throughout, so that the id cannot move from memory to a run between the two looks.
         let mut shard = self.0.memtable.shard(key);
-        Ok(self.in_runs(id, key).map_err(failed)?.is_none()
-            && self.in_excluded(id, key).map_err(failed)?.is_none()
-            && shard.insert(key, index))
+        Ok(!self.is_elsewhere(id, key).map_err(failed)? && shard.insert(key, index))
+    }
+
+    fn claim_all(&mut self, first_index: u64, entries: &Entries) -> Result<bool, IndexFailure> {
+        let index = |entry: u32| first_index.saturating_add(entry.into());
+        let ids = entries.live().map(|(entry, tx)| (ShortId::of(tx.id()), index(entry)));
+        for (mut shard, slots) in self.0.memtable.by_shard(ids) {
+            let Some((_, last)) = slots.last() else { continue };
+            self.0.end_index.fetch_max(last.index.saturating_add(1), Relaxed);
+            for (id, Slot { key, index }) in slots {
+                if self.is_elsewhere(id, key).map_err(failed)? || !shard.insert(key, index) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     fn may_forget_before(&mut self, expiry_ms: u64) {

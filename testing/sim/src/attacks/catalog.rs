@@ -8,7 +8,7 @@ use larkspur_protocol::Tuning;
 use super::{
     Behavior, LARGE_BYTES, SMALL_BYTES,
     availability::{self, Holders, ScarceBundles, ServeNothing},
-    crossed_answers, false_demand, framing, hidden_qc, lanes, late_handover, leaders, load,
+    crossed_answers, early, false_demand, framing, hidden_qc, lanes, late_handover, leaders, load,
     lone_commit, noise,
     private::{DecoyVotes, PrivateBundles},
     reports, rotation, selection, signers, skips,
@@ -153,6 +153,12 @@ listed! {
         CrossedAnswers,
         /// Poses as a holder of bundles that look optimistic, and answers at once for the wrong block.
         UselessAnswers,
+        /// Sends the victims early shares over rival headers, and shares of one kind as the other.
+        FalseEarlyShares,
+        /// Signs early and withholds its order votes, then opens a view on an old QC to undo those blocks.
+        UndoEarlyCertificates,
+        /// Shows a QC to one member, which signs early, and then has the view fail without that QC.
+        LoneEarlyShare,
     }
 }
 
@@ -163,9 +169,13 @@ impl fmt::Display for Attack {
 }
 
 impl Attack {
-    /// The attacks that ordinary seeds draw from. Only [`crate::Scenario::BANDWIDTH_SEEDS`] draw the
-    /// later ones, so that adding an attack changes no other seed.
+    /// The attacks that ordinary seeds draw from. Later ones have seeds of their own, so that adding
+    /// an attack changes no other seed.
     pub(crate) const ORDINARY: &[Self] = Self::ALL.split_at(Self::PrivateBundles as usize).0;
+
+    /// Those that [`crate::Scenario::EARLY_SEEDS`] draw.
+    pub(crate) const ON_EARLY_CERTIFICATES: &[Self] =
+        Self::ALL.split_at(Self::FalseEarlyShares as usize).1;
 
     /// The timing that the attack gives the attacker's own replica.
     pub(super) fn tuning(self, honest: Tuning) -> Tuning {
@@ -298,6 +308,14 @@ impl Attack {
                 Box::new(crossed_answers::UselessAnswers),
             ],
             Self::LeaderServes => vec![scarce(Holders::ShownToLeader), serve_nothing],
+            Self::FalseEarlyShares => vec![Box::new(early::FalseEarlyShares)],
+            Self::UndoEarlyCertificates => vec![
+                Box::new(early::WithholdCommits),
+                Box::<leaders::StaleQc>::default(),
+                Box::new(rotation::BlameLeaders),
+                Box::new(signers::SignEverything::but_order_votes()),
+            ],
+            Self::LoneEarlyShare => vec![Box::<early::LoneEarlyShare>::default()],
         }
     }
 }

@@ -5,6 +5,7 @@
 mod availability;
 mod catalog;
 mod crossed_answers;
+mod early;
 mod false_demand;
 mod framing;
 mod hidden_qc;
