@@ -59,7 +59,7 @@ pub async fn check(
         for _ in 0..last.header.round.0 {
             log.push_round(next(&mut rounds).await?.inbox)?;
         }
-        log = read_batches(&mut ledger, log, last.header.settled_height).await?;
+        log = read_batches(ledger_url, log, last.header.settled_height).await?;
     }
     blocking(move || judge_all(&log, &histories)).await
 }
@@ -136,11 +136,9 @@ async fn wait_for_settlement(
     }
 }
 
-async fn read_batches(
-    ledger: &mut LedgerClient<Channel>,
-    mut log: Log,
-    last: Height,
-) -> Result<Log, Error> {
+/// Adds the ledger's batches to `log`, from the first to `last`.
+pub async fn read_batches(ledger_url: &str, mut log: Log, last: Height) -> Result<Log, Error> {
+    let mut ledger = larkspur_api::ledger_client(ledger_url).map_err(unreadable)?;
     let (steps, mut incoming) = mpsc::channel(1);
     let checking = blocking(move || {
         while let Some(step) = incoming.blocking_recv() {

@@ -18,7 +18,7 @@ pub mod history;
 pub mod host;
 pub mod layout;
 pub mod load;
-mod proxy;
+pub mod proxy;
 pub mod report;
 mod runner;
 mod table;

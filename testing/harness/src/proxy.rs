@@ -35,6 +35,23 @@ const MAX_THREADS: usize = 16;
 /// Listeners' tokens start here. Below it, link `n` has the tokens `2n` and `2n + 1`.
 const FIRST_LISTENER: usize = usize::MAX / 2;
 
+/// Enough for 200 MB/s on one connection with a delay of 40 ms.
+pub(crate) const MAX_HELD_BYTES: usize = 8 << 20;
+
+/// Delays connections to `to` by `round_trip`, and returns the address to connect to instead.
+///
+/// TCP itself sees only loopback. So the proxy stands in for its window: each connection carries
+/// about `window_bytes` in a round trip, each way.
+pub fn distant(
+    to: SocketAddr,
+    round_trip: Duration,
+    window_bytes: usize,
+) -> Result<(SocketAddr, Proxy), Error> {
+    let (mut routes, delays) = (Routes::default(), [round_trip / 2; 2]);
+    let route = Route { to, delays, max_held_bytes: window_bytes / 2, cut: Cut::default() };
+    Ok((routes.add(route)?, routes.serve()?))
+}
+
 /// Cuts one route. A cut is silent: nothing is reset, and what was sent arrives after the heal.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cut(Arc<AtomicBool>);
@@ -55,6 +72,8 @@ pub(crate) struct Route {
     pub to: SocketAddr,
     /// Towards `to`, and back.
     pub delays: [Duration; 2],
+    /// A flow that holds this much stops reading, so the sender feels TCP's own backpressure.
+    pub max_held_bytes: usize,
     pub cut: Cut,
 }
 
@@ -91,7 +110,7 @@ impl Routes {
 }
 
 /// Serves its routes until it is dropped.
-pub(crate) struct Proxy {
+pub struct Proxy {
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }

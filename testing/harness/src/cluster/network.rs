@@ -164,5 +164,5 @@ impl Network {
 
 fn route(topology: &Topology, from: usize, to: usize, address: SocketAddr) -> Route {
     let delays = [topology.delay(from, to), topology.delay(to, from)];
-    Route { to: address, delays, cut: Cut::default() }
+    Route { to: address, delays, max_held_bytes: crate::proxy::MAX_HELD_BYTES, cut: Cut::default() }
 }

@@ -12,9 +12,6 @@ use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 
 use super::Route;
 
-/// A flow that holds this much stops reading, so the sender feels TCP's own backpressure. It is
-/// enough for 200 MB/s on one connection with a delay of 40 ms.
-const MAX_HELD_BYTES: usize = 8 << 20;
 const MAX_CHUNKS_A_WRITE: usize = 32;
 
 pub(super) struct Link {
@@ -65,8 +62,8 @@ impl Link {
         let (Some(far), [out, back]) = (&mut self.far, &mut self.flows) else { return false };
         out.write(now, far);
         back.write(now, &mut self.near);
-        out.read(&mut self.near, buffer);
-        back.read(far, buffer);
+        out.read(&mut self.near, buffer, self.route.max_held_bytes);
+        back.read(far, buffer, self.route.max_held_bytes);
         !(out.finished && back.finished)
     }
 
@@ -106,8 +103,8 @@ impl Flow {
         Self { delay, held: VecDeque::new(), held_bytes: 0, read_to_end: false, finished: false }
     }
 
-    fn read(&mut self, from: &mut End, buffer: &mut [u8]) {
-        while from.readable && !self.read_to_end && self.held_bytes < MAX_HELD_BYTES {
+    fn read(&mut self, from: &mut End, buffer: &mut [u8], max_held_bytes: usize) {
+        while from.readable && !self.read_to_end && self.held_bytes < max_held_bytes {
             let len = match from.stream.read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     from.readable = false;

@@ -18,7 +18,9 @@ impl Setup {
         let (server, cut) = (TcpListener::bind("127.0.0.1:0").unwrap(), Cut::default());
         let (to, delays) = (server.local_addr().unwrap(), delays_ms.map(Duration::from_millis));
         let mut routes = Routes::default();
-        let entrance = routes.add(Route { to, delays, cut: cut.clone() }).unwrap();
+        let entrance = routes
+            .add(Route { to, delays, max_held_bytes: MAX_HELD_BYTES, cut: cut.clone() })
+            .unwrap();
         Self { _proxy: routes.serve().unwrap(), server, entrance, cut }
     }
 
