@@ -10,6 +10,7 @@ mod refusal;
 #[cfg(feature = "server")]
 pub mod server;
 pub mod socket;
+pub mod stripes;
 pub mod token;
 
 pub use channel::{Channel, ChannelError, channel, ledger_client, member_client};
@@ -39,6 +40,13 @@ impl v1::SubmitRequest {
     /// A request that submits these transactions, and leaves the stream's token as it is.
     pub fn of(transactions: Vec<prost::bytes::Bytes>) -> Self {
         Self { transactions, token: String::new() }
+    }
+}
+
+impl v1::FollowRequest {
+    /// A request for every batch, or every header, from `from` on.
+    pub fn of(from: Option<v1::follow_request::From>, headers_only: bool) -> Self {
+        Self { from, headers_only, stride: 1 }
     }
 }
 

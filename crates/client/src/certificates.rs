@@ -51,7 +51,12 @@ impl Certificates {
 
 /// Runs work of a millisecond or more where it holds up no other task.
 pub(crate) async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+    joined(tokio::task::spawn_blocking(work).await).await
+}
+
+/// The value of a task that has ended. Its panic becomes ours.
+pub(crate) async fn joined<T>(ended: Result<T, tokio::task::JoinError>) -> T {
+    match ended.map_err(|error| error.try_into_panic()) {
         Ok(value) => value,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and is about to drop this task too.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_api::ChannelError;
-use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, Via};
+use larkspur_proof::{Committee, MemberEntry, SecretKey, Transaction, TransactionDraft, Via};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -33,15 +33,20 @@ impl Client {
     /// Outside a tokio runtime, or if `options.certificates` is of another committee.
     pub fn new(committee: Arc<Committee>, options: Options) -> Result<Self, ChannelError> {
         let file = committee.file();
-        let members = committee.ids().zip(&file.members).map(|(member, entry)| {
-            larkspur_api::member_client(options.member_urls.get(&member).unwrap_or(&entry.url))
-        });
-        let members: Vec<_> = members.collect::<Result<_, _>>()?;
-        let followers = options.follower_urls.iter().map(|url| larkspur_api::member_client(url));
-        let followers: Vec<_> = followers.collect::<Result<_, _>>()?;
-        let feed_sources = if followers.is_empty() { members.clone() } else { followers };
-        let ledger_url = options.ledger_url.as_ref().unwrap_or(&file.ledger.url);
-        let ledger = larkspur_api::ledger_client(ledger_url)?;
+        let url = |(member, entry): (_, &MemberEntry)| {
+            options.member_urls.get(&member).unwrap_or(&entry.url).clone()
+        };
+        let member_urls: Vec<_> = committee.ids().zip(&file.members).map(url).collect();
+        let connect = |urls: &[String]| -> Result<Vec<_>, _> {
+            urls.iter().map(|url| larkspur_api::member_client(url)).collect()
+        };
+        let members = connect(&member_urls)?;
+        let (feed_sources, feed_urls) = match &options.follower_urls[..] {
+            [] => (members.clone(), member_urls),
+            urls => (connect(urls)?, urls.to_vec()),
+        };
+        let ledger_url = options.ledger_url.as_ref().unwrap_or(&file.ledger.url).clone();
+        let ledger = larkspur_api::ledger_client(&ledger_url)?;
         let shared = options.certificates.clone();
         let certificates = shared.unwrap_or_else(|| Certificates::new(committee.clone()));
         assert!(certificates.are_of(&committee), "the shared certificates are another committee's");
@@ -51,7 +56,9 @@ impl Client {
             certificates,
             members,
             feed_sources,
+            feed_urls,
             ledger,
+            ledger_url,
             newest_seen: Default::default(),
         });
         Ok(Self { network, driver: Arc::default(), runtime: Handle::current() })

@@ -103,7 +103,7 @@ impl Client {
     ) -> Result<Arc<CertifiedHeader>, Error> {
         let from = Some(follow_request::From::Height(height.0));
         let read = async {
-            let request = v1::FollowRequest { from, headers_only: true };
+            let request = v1::FollowRequest::of(from, true);
             let mut feed = self.network.ledger.clone().follow(request).await?.into_inner();
             loop {
                 let item = feed.message().await?.ok_or_else(Error::stream_ended)?.item;

@@ -71,7 +71,10 @@ pub(crate) struct Network {
     pub members: Vec<MemberClient<Channel>>,
     /// Whom feeds read from: the followers if any are given, and otherwise the members.
     pub feed_sources: Vec<MemberClient<Channel>>,
+    /// Their URLs, for a feed that needs further connections.
+    pub feed_urls: Vec<String>,
     pub ledger: LedgerClient<Channel>,
+    pub ledger_url: String,
     pub newest_seen: watch::Sender<NewestSeen>,
 }
 

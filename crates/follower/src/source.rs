@@ -53,7 +53,7 @@ impl Source {
     }
 
     async fn first_header_from(self, height: Height) -> Result<CertifiedHeader, Refusal> {
-        let request = FollowRequest { from: Some(From::Height(height.0)), headers_only: true };
+        let request = FollowRequest::of(Some(From::Height(height.0)), true);
         let mut feed = match self {
             Self::Member(mut member) => member.follow(request).await?.into_inner(),
             Self::Ledger(mut ledger) => ledger.follow(request).await?.into_inner(),

@@ -192,7 +192,7 @@ async fn watch(ledger: &BaseLedger, certified: &Certified) -> Result<()> {
 }
 
 async fn follow(address: SocketAddr, certified: &Certified) -> Result<()> {
-    let request = v1::FollowRequest { from: Some(From::Height(1)), headers_only: false };
+    let request = v1::FollowRequest::of(Some(From::Height(1)), false);
     let started = Instant::now();
     let feed = larkspur_api::ledger_client(&format!("http://{address}"))?.follow(request).await?;
     let batches = feed

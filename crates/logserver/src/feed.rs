@@ -1,4 +1,5 @@
-//! The certified log as a stream. It reads only as fast as its client does, and skips nothing.
+//! The certified log as a stream. It reads only as fast as its client does, and skips nothing
+//! that was asked for.
 //!
 //! A reader that keeps up is served from memory, and takes no turn at the disk. So a reader that
 //! has fallen behind competes only with others that have.
@@ -34,15 +35,17 @@ struct Feed {
     host: Arc<dyn Host>,
     connection: Connection,
     cursor: Cursor,
+    stride: u64,
     encoding: Encoding,
     round_sent: Round,
 }
 
-/// A feed from `from`, or else from the newest batch. Its last item is why it ended.
+/// Every `stride`-th batch from `from`, or else from the newest. Its last item is why it ended.
 pub async fn open(
     host: Arc<dyn Host>,
     connection: Connection,
     from: Option<Cursor>,
+    stride: u32,
     encoding: Encoding,
 ) -> Result<impl Stream<Item = Result<Item, Refusal>>, Refusal> {
     host.check_serving()?;
@@ -54,8 +57,8 @@ pub async fn open(
         Cursor::Height(height) => Cursor::Height(height.max(Height(1))),
         position => position,
     };
-    let round_sent = Round(0);
-    let mut feed = Feed { host, connection, cursor, encoding, round_sent };
+    let (stride, round_sent) = (stride.max(1).into(), Round(0));
+    let mut feed = Feed { host, connection, cursor, stride, encoding, round_sent };
     if feed.next_height().await?.is_some_and(|height| height < feed.host.log().oldest_height()) {
         return Err(Code::Pruned.into());
     }
@@ -74,7 +77,7 @@ impl Feed {
                 return Ok(Item::Round(Box::new(round)));
             }
             if let Some(height) = self.next_height().await? {
-                self.cursor = Cursor::Height(height.next());
+                self.cursor = Cursor::Height(height.plus(self.stride));
                 return self.read(height).await.map(Item::Batch);
             }
             // A feed that only waited would hide the batches that other servers have.

@@ -37,12 +37,13 @@ pub async fn follow(
     request: Request<v1::FollowRequest>,
 ) -> Result<Response<BoxStream<'static, Result<v1::FollowResponse, Status>>>, Status> {
     let connection = Connection::of(&request)?;
-    let v1::FollowRequest { from, headers_only } = request.into_inner();
+    let v1::FollowRequest { from, headers_only, stride } = request.into_inner();
     let from = from.map(|from| match from {
         v1::follow_request::From::Height(height) => Cursor::Height(Height(height)),
         v1::follow_request::From::Position(position) => Cursor::Position(position.into()),
     });
-    let feed = feed::open(host, connection, from, Encoding { json: false, headers_only }).await?;
+    let feed =
+        feed::open(host, connection, from, stride, Encoding { json: false, headers_only }).await?;
     let feed = feed.map_ok(move |item| follow_response(item, headers_only));
     Ok(Response::new(feed.map_err(Status::from).boxed()))
 }

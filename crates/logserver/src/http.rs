@@ -92,7 +92,8 @@ pub async fn follow(
 ) -> Result<impl IntoResponse, Refusal> {
     let Query(query) = query.map_err(malformed)?;
     let (from, headers_only) = (query.start(Cursor::Height, Cursor::Position)?, query.headers_only);
-    let items = feed::open(host, connection, from, Encoding { json: true, headers_only }).await?;
+    let items =
+        feed::open(host, connection, from, 1, Encoding { json: true, headers_only }).await?;
     let lines = items.map(|item| {
         Ok::<_, Infallible>(match item {
             Ok(Item::Batch(line)) => line,

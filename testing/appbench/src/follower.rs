@@ -118,7 +118,7 @@ async fn open(
     headers_only: bool,
 ) -> Result<Streaming<FollowResponse>> {
     let mut server = larkspur_api::member_client(url)?;
-    Ok(server.follow(FollowRequest { from, headers_only }).await?.into_inner())
+    Ok(server.follow(FollowRequest::of(from, headers_only)).await?.into_inner())
 }
 
 /// Reads up to the `last` height, and fails on a gap. A batch's encoding begins with its header.

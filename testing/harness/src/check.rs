@@ -15,9 +15,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use larkspur_api::{
-    Channel,
-    v1::{self, follow_response::Item, ledger_client::LedgerClient},
+    Channel, Code, Refusal,
+    stripes::{MAX_STRIPES, Message, Stripes},
+    v1::{self, ledger_client::LedgerClient},
 };
 use larkspur_proof::{Committee, FinalRound, ForcedReceipt, Height, Position, codec::Codec};
 pub use log::Log;
@@ -138,7 +140,6 @@ async fn wait_for_settlement(
 
 /// Adds the ledger's batches to `log`, from the first to `last`.
 pub async fn read_batches(ledger_url: &str, mut log: Log, last: Height) -> Result<Log, Error> {
-    let mut ledger = larkspur_api::ledger_client(ledger_url).map_err(unreadable)?;
     let (steps, mut incoming) = mpsc::channel(1);
     let checking = blocking(move || {
         while let Some(step) = incoming.blocking_recv() {
@@ -147,16 +148,14 @@ pub async fn read_batches(ledger_url: &str, mut log: Log, last: Height) -> Resul
         Ok(log)
     });
     let reading = async move {
-        let from = Some(v1::follow_request::From::Height(1));
-        let feed = ledger.follow(v1::FollowRequest { from, headers_only: false }).await;
-        let (mut feed, mut left) = (feed.map_err(unreadable)?.into_inner(), last.0);
-        while left > 0 && !steps.is_closed() {
+        let mut feed =
+            Feed { url: ledger_url, next: Height(1), connections: MAX_STRIPES, stripes: None };
+        while feed.next <= last && !steps.is_closed() {
             let (mut step, mut bytes) = (Vec::new(), 0);
-            while left > 0 && bytes < STEP_BYTES {
-                if let Some(Item::Batch(batch)) = next(&mut feed).await?.item {
-                    (left, bytes) = (left - 1, bytes + batch.len());
-                    step.push(batch);
-                }
+            while feed.next <= last && bytes < STEP_BYTES {
+                let batch = feed.next_batch().await?;
+                bytes += batch.len();
+                step.push(batch);
             }
             // If the checker has stopped, its own error says why.
             let _ = steps.send(step).await;
@@ -164,6 +163,50 @@ pub async fn read_batches(ledger_url: &str, mut log: Log, last: Height) -> Resul
         Ok(())
     };
     tokio::try_join!(checking, reading).map(|(log, ())| log)
+}
+
+/// The ledger's feed, over as many connections as it will give.
+struct Feed<'a> {
+    url: &'a str,
+    next: Height,
+    connections: usize,
+    stripes: Option<Stripes<Bytes>>,
+}
+
+impl Feed<'_> {
+    async fn next_batch(&mut self) -> Result<Bytes, Error> {
+        loop {
+            match timeout(TIMEOUT, self.next_message()).await.map_err(unreadable)? {
+                Ok(Message::Round { .. }) => {}
+                Ok(Message::Batch(batch)) => {
+                    self.next = self.next.next();
+                    return Ok(batch);
+                }
+                // Checkers on many machines share the ledger's feeds and its memory.
+                Err(Refusal { code: Code::Overloaded | Code::Unreachable, .. })
+                    if self.connections > 1 =>
+                {
+                    (self.connections, self.stripes) = (self.connections / 2, None);
+                    tokio::time::sleep(POLL).await;
+                }
+                Err(refusal) => return Err(unreadable(refusal)),
+            }
+        }
+    }
+
+    async fn next_message(&mut self) -> Result<Message<Bytes>, Refusal> {
+        let (url, from) = (self.url, v1::follow_request::From::Height(self.next.0));
+        let call = |request| async move {
+            let mut ledger = larkspur_api::ledger_client(url).map_err(|_| Code::Unreachable)?;
+            Ok(ledger.follow(request).await?)
+        };
+        let request = v1::FollowRequest::of(Some(from), false);
+        let stripes = match &mut self.stripes {
+            Some(stripes) => stripes,
+            none => none.insert(Stripes::open(request, self.connections, call, |it| it).await?),
+        };
+        stripes.next().await
+    }
 }
 
 async fn next<T>(stream: &mut Streaming<T>) -> Result<T, Error> {

@@ -156,7 +156,7 @@ async fn clients_that_read_nothing_hold_up_nobody() {
     let (mut feeds, mut streams) = (Vec::new(), Vec::new());
     for _ in 0..32 {
         let from = Some(v1::follow_request::From::Height(1));
-        let request = v1::FollowRequest { from, headers_only: false };
+        let request = v1::FollowRequest::of(from, false);
         feeds.push(connect().unwrap().follow(request).await.unwrap());
     }
     // Each of these earns a refusal of its own, and none is garbage, which would end the connection.

@@ -169,7 +169,7 @@ async fn addresses_that_take_every_feed_make_way_for_a_newcomer() {
     let (member, ledger) = (member_url(&stage), ledger_url(&stage));
     for url in [&member, &ledger] {
         let open = async |channel: Channel| {
-            let request = v1::FollowRequest { from: None, headers_only: true };
+            let request = v1::FollowRequest::of(None, true);
             match url == &member {
                 true => MemberClient::new(channel).follow(request).await,
                 false => LedgerClient::new(channel).follow(request).await,

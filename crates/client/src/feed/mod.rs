@@ -1,12 +1,15 @@
 //! Following the log. `reader` finds a source and leaves it when it fails; `lag` decides how
 //! long to wait for it; `staleness` learns how far the other sources have got; `cursor` decides what
-//! may come next; `settlement` compares the ledger's rounds with what was given.
+//! may come next; `settlement` compares the ledger's rounds with what was given; `width`
+//! decides over how many connections to read; `source` opens them, and verifies what arrives.
 
 mod cursor;
 mod lag;
 mod reader;
 mod settlement;
+mod source;
 mod staleness;
+mod width;
 
 use std::{future::pending, sync::Arc};
 

@@ -3,24 +3,22 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use larkspur_api::{
-    Code, Refusal,
-    v1::{self, follow_request::From, follow_response},
-};
+use larkspur_api::{Code, Refusal, stripes::Message, v1::follow_request::From};
 use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Round, codec::Codec};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
 };
-use tonic::{Response, Streaming};
 
 use super::{
     IN_SYNC_WITHIN, Start, Update,
     cursor::{Cursor, Step},
     lag::Lag,
     settlement::Settlement,
+    source::{self, Source, Verified},
+    width::Width,
 };
-use crate::{Client, Error, certificates::off_thread};
+use crate::{Client, Error};
 
 /// How far a source may fall behind log time while we wait for it.
 const LAG_LIMIT: Duration = IN_SYNC_WITHIN;
@@ -59,11 +57,12 @@ pub enum Extent {
     Settled,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Source {
-    /// A member or a follower, by its index among the feed sources.
-    Server(usize),
-    Ledger,
+/// Why a source's feed is opened again.
+enum Reopen {
+    /// The cursor asks to go back to this height.
+    Back(Height),
+    /// It needs another number of connections.
+    Resized,
 }
 
 pub struct Reader<T> {
@@ -74,6 +73,8 @@ pub struct Reader<T> {
     settlement: Settlement,
     /// The newest round received, and the last batch that it settles.
     settled: (Round, Height),
+    settled_log_time_ms: u64,
+    width: Width,
     /// The servers that have failed in this pass.
     failed: BTreeSet<usize>,
     /// The last failure of a server since the feed advanced, for the warning.
@@ -98,6 +99,8 @@ impl<T: Item> Reader<T> {
             updates,
             settlement: Settlement::default(),
             settled: Default::default(),
+            settled_log_time_ms: 0,
+            width: Width::new(Instant::now()),
             failed,
             server_failure: None,
             lag_limit: LAG_LIMIT,
@@ -176,36 +179,64 @@ impl<T: Item> Reader<T> {
 
     /// Delivers what a source has until it fails, and returns the failure.
     async fn read_from(&mut self, source: Source) -> Error {
-        let back = match self.read(source, self.cursor.request()).await {
-            Ok(height) => self.read(source, Some(From::Height(height.0))).await,
-            Err(error) => return error,
-        };
-        // A source that sends us back twice started too late.
-        back.err().unwrap_or(Error::UNRELATED_PROOF)
+        let (mut lag, mut has_gone_back) = (Lag::new(self.lag_limit), false);
+        let mut from = self.cursor.request();
+        loop {
+            let (connections, first) = (self.width.connections(), self.cursor.next_height());
+            let ended = self.read(source, from, &mut lag).await;
+            from = self.cursor.request();
+            match ended {
+                Ok(Reopen::Resized) => {}
+                // A source that sends us back twice started too late.
+                Ok(Reopen::Back(_)) if has_gone_back => return Error::UNRELATED_PROOF,
+                Ok(Reopen::Back(height)) => {
+                    (lag, has_gone_back) = (Lag::new(self.lag_limit), true);
+                    from = Some(From::Height(height.0));
+                }
+                Err(error) if connections == 1 => return error,
+                Err(error) if error == Error::timed_out() => {
+                    // Stripes share our own link, so on a slow one none may finish a batch in time.
+                    if self.cursor.next_height() < first.map(|it| it.plus(connections as u64)) {
+                        self.width.back_off(Instant::now());
+                    }
+                    return error;
+                }
+                Err(error)
+                    if matches!(error.code(), Some(Code::Overloaded | Code::Unreachable)) =>
+                {
+                    self.width.back_off(Instant::now());
+                }
+                Err(error) => return error,
+            }
+        }
     }
 
-    /// Reads until the source fails, or until the cursor asks to go back to a height.
-    async fn read(&mut self, source: Source, from: Option<From>) -> Result<Height, Error> {
-        let (mut lag, mut round_sent) = (Lag::new(self.lag_limit), Round(0));
-        let opening = Self::call(self.client.clone(), source, from);
-        let mut call = self.wait(source, &mut lag, opening).await??.into_inner();
-        loop {
-            let response = match self.extent {
-                Extent::Certified => self.wait(source, &mut lag, call.message()).await??,
+    /// Reads until the source fails, or until the feed must be opened in another way.
+    async fn read(
+        &mut self,
+        source: Source,
+        from: Option<From>,
+        lag: &mut Lag,
+    ) -> Result<Reopen, Error> {
+        let connections = self.width.connections();
+        let opening = source::open(self.client.clone(), source, from, connections);
+        let mut stripes = self.wait(source, lag, opening).await??;
+        let mut rounds_sent = vec![Round(0); connections];
+        while self.width.connections() == connections {
+            let message = match self.extent {
+                Extent::Certified => self.wait(source, lag, stripes.next()).await??,
                 // The settled log stands still for a whole round.
-                Extent::Settled => call.message().await?,
+                Extent::Settled => stripes.next().await?,
             };
             let before = self.cursor.log_time_ms();
-            match response.and_then(|response| response.item).ok_or_else(Error::stream_ended)? {
-                follow_response::Item::FinalRound(bytes) => {
-                    round_sent =
-                        self.take_round(FinalRound::from_bytes(bytes)?, round_sent).await?;
+            match message {
+                Message::Round { stripe, bytes } => {
+                    let round = FinalRound::from_bytes(bytes)?;
+                    rounds_sent[stripe] = self.take_round(round, rounds_sent[stripe]).await?;
                 }
-                follow_response::Item::Batch(bytes)
-                | follow_response::Item::CertifiedHeader(bytes) => {
-                    let item = off_thread(|| T::from_bytes(bytes)).await?;
-                    if let Step::Back(height) = self.take_batch(item).await? {
-                        return Ok(height);
+                Message::Batch(verifying) => {
+                    if let Step::Back(height) = self.take_batch(verifying.finish().await?).await? {
+                        return Ok(Reopen::Back(height));
                     }
                 }
             }
@@ -219,6 +250,7 @@ impl<T: Item> Reader<T> {
                 return Err(Refusal::new(Code::NotFound, "the next batch is not settled").into());
             }
         }
+        Ok(Reopen::Resized)
     }
 
     /// Waits for a source for as long as `lag` allows, and charges it that time.
@@ -248,18 +280,6 @@ impl<T: Item> Reader<T> {
         Err(Error::timed_out())
     }
 
-    async fn call(
-        client: Client,
-        source: Source,
-        from: Option<From>,
-    ) -> tonic::Result<Response<Streaming<v1::FollowResponse>>> {
-        let request = v1::FollowRequest { from, headers_only: T::HEADERS_ONLY };
-        match source {
-            Source::Server(it) => client.network.feed_sources[it].clone().follow(request).await,
-            Source::Ledger => client.network.ledger.clone().follow(request).await,
-        }
-    }
-
     /// Returns the round's number. It must be above the one that this source sent before: only
     /// waiting counts as lag, so a source could otherwise hold the feed by repeating one round.
     async fn take_round(&mut self, round: FinalRound, before: Round) -> Result<Round, Error> {
@@ -270,15 +290,18 @@ impl<T: Item> Reader<T> {
         round.verify(self.client.committee())?;
         if number > self.settled.0 {
             self.settled = (number, round.header.settled_height);
+            self.settled_log_time_ms = round.header.settled_log_time_ms;
             self.settlement.add_round(round)?;
             self.deliver_proved_rounds().await?;
         }
         Ok(number)
     }
 
-    async fn take_batch(&mut self, mut item: T) -> Result<Step, Error> {
+    async fn take_batch(
+        &mut self,
+        Verified { mut item, bytes }: Verified<T>,
+    ) -> Result<Step, Error> {
         let certified = item.certified();
-        *certified = self.client.network.certificates.adopt(certified.clone()).await?;
         let (round, height) = self.settled;
         // Whoever has a batch of a segment knows the round that opened it, or soon will.
         let withholds_rounds = certified.header.round() > round.next();
@@ -290,12 +313,24 @@ impl<T: Item> Reader<T> {
         let step = self.cursor.advance(certified)?;
         if !matches!(step, Step::Back(_)) {
             self.settlement.add_header(certified)?;
+            let log_time_ms = certified.header.log_time_ms;
+            self.width.note_batch(bytes, log_time_ms, self.behind(log_time_ms), Instant::now());
         }
         if step == Step::Deliver {
             self.deliver(Update::Batch(item)).await;
         }
         self.deliver_proved_rounds().await?;
         Ok(step)
+    }
+
+    /// How much log time is left to read after a batch, or zero if that leaves the feed in sync.
+    fn behind(&self, log_time_ms: u64) -> Duration {
+        match self.extent {
+            Extent::Certified => self.client.staleness(log_time_ms).saturating_sub(IN_SYNC_WITHIN),
+            Extent::Settled => {
+                Duration::from_millis(self.settled_log_time_ms.saturating_sub(log_time_ms))
+            }
+        }
     }
 
     async fn deliver_proved_rounds(&mut self) -> Result<(), Error> {

@@ -5,10 +5,10 @@ use std::{
 };
 
 use larkspur_client::{Contradiction, Error, Feed, Start, Update};
-use larkspur_proof::{Batch, Entries, Height, Position, Round};
+use larkspur_proof::{Batch, Entries, Height, Position, Round, TransactionDraft, Via};
 
 use crate::{
-    member::Behaviour::*,
+    member::Behaviour::{self, *},
     stage::{Chain, Stage, eventually},
 };
 
@@ -203,4 +203,42 @@ async fn a_round_is_given_only_if_the_feed_can_compare_it() {
         assert!(matches!(eventually(feed.next()).await, Ok(Update::Batch(_))));
         assert_eq!(matches!(eventually(feed.next()).await, Ok(Update::Settled(_))), is_given);
     }
+}
+
+/// Reads a backlog of 12 MB from `sources`, and returns the most connections that the first served.
+async fn read_backlog_from(sources: &[Behaviour]) -> usize {
+    let mut stage = Stage::new(&[sources, &[Honest; 3]].concat()[..4]).await;
+    stage.options.follower_urls =
+        stage.options.member_urls.values().take(sources.len()).cloned().collect();
+    let (network, expiry_ms) = (stage.fixture.committee.network(), Chain::START_MS + 60_000);
+    let draft =
+        TransactionDraft { network, via: Via::Either, expiry_ms, salt: 0, payload: &[0; 50_000] };
+    let signed = |salt| TransactionDraft { salt, ..draft }.sign(&stage.fixture.sender);
+    for first in (0..240).step_by(4) {
+        stage.chain.certify_after(20, &Vec::from_iter((first..first + 4).map(signed)));
+    }
+    let (mut feed, batches) = (
+        stage.client().await.follow(Start::Height(Height(1))),
+        stage.chain.batches.borrow().clone(),
+    );
+    for batch in batches {
+        let height = batch.header().height;
+        assert!(eventually(feed.next()).await == Ok(Update::Batch(batch)), "at height {height}");
+    }
+    stage.members[0].widest_feed.load(Ordering::SeqCst)
+}
+
+#[tokio::test]
+async fn a_backlog_comes_in_order_over_many_connections() {
+    assert!(read_backlog_from(&[Honest]).await > 4);
+}
+
+#[tokio::test]
+async fn a_backlog_comes_over_as_many_connections_as_the_server_gives() {
+    assert_eq!(read_backlog_from(&[Crowded]).await, 4);
+}
+
+#[tokio::test]
+async fn a_forged_batch_is_refused_among_many_connections_too() {
+    assert!(read_backlog_from(&[StripeForger, Honest]).await > 1);
 }

@@ -65,12 +65,18 @@ pub enum Behaviour {
     Drummer,
     /// Refuses with a message of 4 MiB.
     Bloater,
+    /// Honest, but it refuses a feed that is spread over more than four connections.
+    Crowded,
+    /// Honest, but in a feed over several connections, batch 40 has the certificate of another.
+    StripeForger,
 }
 
 #[derive(Clone)]
 pub struct Member {
     pub received: Arc<AtomicUsize>,
     pub feeds_opened: Arc<AtomicUsize>,
+    /// The greatest stride of any feed that it has served.
+    pub widest_feed: Arc<AtomicUsize>,
     fixture: Arc<Fixture>,
     chain: Arc<Chain>,
     behaviour: Behaviour,
@@ -79,7 +85,8 @@ pub struct Member {
 impl Member {
     pub fn new(fixture: &Fixture, chain: &Arc<Chain>, behaviour: Behaviour) -> Self {
         let (fixture, chain) = (Arc::new(fixture.clone()), chain.clone());
-        Self { received: Arc::default(), feeds_opened: Arc::default(), fixture, chain, behaviour }
+        let (received, feeds_opened, widest_feed) = Default::default();
+        Self { received, feeds_opened, widest_feed, fixture, chain, behaviour }
     }
 
     fn answer(&self, first: u64, request: v1::SubmitRequest) -> Result<v1::SubmitResponse> {
@@ -201,6 +208,12 @@ impl v1::member_server::Member for Member {
         let (request, chain) = (request.into_inner(), self.chain.clone());
         let start = chain.start(&request);
         self.feeds_opened.fetch_add(1, Ordering::SeqCst);
+        let stride = request.stride.max(1) as usize;
+        if self.behaviour == Behaviour::Crowded && stride > 4 {
+            return Err(Code::Overloaded.into());
+        }
+        self.widest_feed.fetch_max(stride, Ordering::SeqCst);
+        let forges = self.behaviour == Behaviour::StripeForger && stride > 1;
         let heights = match self.behaviour {
             Behaviour::Pruner if start < 4 => return Err(Code::Pruned.into()),
             Behaviour::Mute => stream::iter(start..start + 2).chain(stream::pending()).boxed(),
@@ -225,14 +238,19 @@ impl v1::member_server::Member for Member {
             Behaviour::Forger => {
                 return Ok(repeat(Item::Batch(self.forged_batch().to_bytes().into())));
             }
-            _ => stream::iter(start..).boxed(),
+            _ => stream::iter((start..).step_by(stride)).boxed(),
         };
         let items = heights.flat_map(move |height| {
             let chain = chain.clone();
             let round = chain.round.borrow().clone().filter(|(after, _)| after + 1 == height);
             let round = round.map(|(_, round)| Item::FinalRound(round.to_bytes().into()));
             let round = round.map(|item| Ok(v1::FollowResponse { item: Some(item) }));
-            let batch = async move { Ok(chain.item(height, request.headers_only).await) };
+            let batch = async move {
+                Ok(match height {
+                    40 if forges => with_forged_certificate(&chain, height),
+                    _ => chain.item(height, request.headers_only).await,
+                })
+            };
             stream::iter(round).chain(stream::once(batch))
         });
         Ok(Response::new(items.boxed()))
@@ -270,4 +288,12 @@ impl v1::member_server::Member for Member {
 
 fn repeat(item: Item) -> Response<BoxStream<'static, Result<v1::FollowResponse>>> {
     Response::new(stream::repeat(v1::FollowResponse { item: Some(item) }).map(Ok).boxed())
+}
+
+/// The true batch at `height`, with the certificate of the first.
+fn with_forged_certificate(chain: &Chain, height: u64) -> v1::FollowResponse {
+    let batches = chain.batches.borrow();
+    let mut batch = batches[height as usize - 1].clone();
+    Arc::make_mut(&mut batch.certified).certificate = batches[0].certified.certificate.clone();
+    v1::FollowResponse { item: Some(Item::Batch(batch.to_bytes().into())) }
 }

@@ -34,7 +34,7 @@ async fn read(stage: &Stage, url: String, count: usize) -> Vec<Batch> {
 async fn open_feed(stage: &Stage) -> Result<tonic::Streaming<v1::FollowResponse>, Refusal> {
     let from = Some(v1::follow_request::From::Height(1));
     let mut follower = larkspur_api::member_client(&stage.url()).unwrap();
-    Ok(follower.follow(v1::FollowRequest { from, headers_only: false }).await?.into_inner())
+    Ok(follower.follow(v1::FollowRequest::of(from, false)).await?.into_inner())
 }
 
 async fn get(stage: &Stage, path: &str) -> Value {
@@ -220,4 +220,24 @@ async fn readers_that_stop_reading_hold_up_no_other_and_miss_nothing() {
             assert!(bytes == expected.next().unwrap());
         }
     }
+}
+
+#[tokio::test]
+async fn a_feed_with_a_stride_has_only_its_own_batches() {
+    let (mut stage, mut ours) = follower_stage().await;
+    stage.serve(0..4, ours.add(0..1).add(1..2).add(2..3).add(3..4));
+    stage.start();
+    stage.until_height(Height(4)).await;
+    let from = Some(v1::follow_request::From::Height(2));
+    let request = v1::FollowRequest { from, headers_only: false, stride: 2 };
+    let mut follower = larkspur_api::member_client(&stage.url()).unwrap();
+    let mut feed = follower.follow(request).await.unwrap().into_inner();
+    let mut heights = Vec::new();
+    while heights.len() < 2 {
+        let item = feed.message().await.unwrap().unwrap().item;
+        if let Some(v1::follow_response::Item::Batch(batch)) = item {
+            heights.push(Batch::from_bytes(batch).unwrap().header().height.0);
+        }
+    }
+    assert_eq!(heights, [2, 4]);
 }

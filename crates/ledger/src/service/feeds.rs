@@ -33,6 +33,7 @@ pub(super) enum Item<'a> {
 
 struct Cursor<T> {
     next: Start,
+    stride: u64,
     /// The newest round that it has been sent.
     round: Round,
     headers_only: bool,
@@ -62,12 +63,13 @@ impl Ledger {
         self.capacity.of(party).round_feeds.open(party, rounds)
     }
 
-    /// The settled log, by default from its newest batch. A batch comes after a round that
-    /// settles it.
+    /// Every `stride`-th batch of the settled log, by default from its newest. A batch comes after
+    /// a round that settles it.
     pub(super) fn follow<T: Send + 'static>(
         self: &Arc<Self>,
         connection: Connection,
         start: Option<Start>,
+        stride: u32,
         headers_only: bool,
         encode: fn(Item) -> T,
     ) -> Result<impl Stream<Item = Result<T, Refusal>> + use<T>, Refusal> {
@@ -75,7 +77,8 @@ impl Ledger {
             Start::Height(height) => Start::Height(height.max(Height(1))),
             start => start,
         };
-        let cursor = Cursor { next, round: Round(0), headers_only, encode };
+        let cursor =
+            Cursor { next, stride: stride.max(1).into(), round: Round(0), headers_only, encode };
         let (party, start) = (connection.party, (self.clone(), connection, cursor));
         let chunks = stream::try_unfold(start, move |(ledger, connection, cursor)| async move {
             let (tip, payer) =
@@ -149,7 +152,7 @@ impl<T> Cursor<T> {
                 payer.buffer(batch.as_ref().map_or(size_of::<CertifiedHeader>(), Bytes::len));
             bytes += charge.bytes();
             chunk.push(((self.encode)(Item::Batch(&header, batch)), charge));
-            self.next = Start::Height(height.next());
+            self.next = Start::Height(height.plus(self.stride));
         }
         Ok((chunk, self))
     }

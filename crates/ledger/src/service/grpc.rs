@@ -89,7 +89,7 @@ impl ledger_server::Ledger for Grpc {
         request: Request<v1::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>> {
         let connection = Connection::of(&request)?;
-        let v1::FollowRequest { from, headers_only } = request.into_inner();
+        let v1::FollowRequest { from, headers_only, stride } = request.into_inner();
         let start = from.map(|from| match from {
             follow_request::From::Height(height) => Start::Height(Height(height)),
             follow_request::From::Position(position) => Start::Position(position.into()),
@@ -102,7 +102,7 @@ impl ledger_server::Ledger for Grpc {
             }),
         };
         Ok(Response::new(
-            self.0.follow(connection, start, headers_only, message)?.err_into().boxed(),
+            self.0.follow(connection, start, stride, headers_only, message)?.err_into().boxed(),
         ))
     }
 

@@ -173,7 +173,7 @@ async fn follow(
             FeedLine::Batch(BatchSummary::new(header, batch.as_deref())).encode()
         }
     };
-    let lines = ledger.follow(connection, start, headers_only, encode)?.map(|line| {
+    let lines = ledger.follow(connection, start, 1, headers_only, encode)?.map(|line| {
         Ok::<_, Infallible>(line.unwrap_or_else(|end| FeedLine::Error(end.into()).encode()))
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))

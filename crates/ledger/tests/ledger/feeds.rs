@@ -11,7 +11,7 @@ use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use crate::support::*;
 
 async fn follow(ledger: &TestLedger, from: Option<From>) -> tonic::Streaming<v1::FollowResponse> {
-    let request = v1::FollowRequest { from, headers_only: true };
+    let request = v1::FollowRequest::of(from, true);
     ledger.client().follow(request).await.unwrap().into_inner()
 }
 
@@ -99,4 +99,20 @@ async fn the_publics_feeds_are_bounded_and_a_member_catches_up_regardless() {
     drop(feeds);
     let admitted = async || client.follow(v1::FollowRequest::default()).await.is_ok();
     eventually("a follower is admitted again", admitted).await;
+}
+
+#[tokio::test]
+async fn a_feed_with_a_stride_has_every_round_and_only_its_own_batches() {
+    let ledger = TestLedger::new();
+    let mut log = ledger.fixture.log();
+    let batches: Vec<_> = (1..=6).map(|time_ms| log.append(time_ms, vec![])).collect();
+    ledger.post(&batches.iter().collect::<Vec<_>>()).await.unwrap();
+    ledger.close().await;
+    let request = v1::FollowRequest { from: Some(From::Height(2)), headers_only: true, stride: 3 };
+    let mut feed = ledger.client().follow(request).await.unwrap().into_inner();
+    for expected in ["round 1", "header 2", "header 5"] {
+        assert_eq!(next(&mut feed).await, expected);
+    }
+    ledger.close().await;
+    assert_eq!(next(&mut feed).await, "round 2");
 }

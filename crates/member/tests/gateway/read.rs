@@ -28,7 +28,7 @@ pub struct Feed(Streaming<v1::FollowResponse>);
 
 impl Feed {
     pub async fn open(rig: &Rig, from: Option<From>, headers_only: bool) -> Result<Self, Code> {
-        let opened = rig.client().follow(v1::FollowRequest { from, headers_only }).await;
+        let opened = rig.client().follow(v1::FollowRequest::of(from, headers_only)).await;
         opened.map(|feed| Self(feed.into_inner())).map_err(|status| Refusal::from(status).code)
     }
 

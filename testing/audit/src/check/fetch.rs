@@ -45,7 +45,7 @@ pub async fn rounds(
 
 pub async fn batches(committee: &Committee, count: u64, mut take: impl FnMut(Bytes)) -> Result<()> {
     let mut client = wire::ledger(&wire::endpoint(&committee.ledger.url)?);
-    let request = v1::FollowRequest { from: Some(From::Height(1)), headers_only: false };
+    let request = v1::FollowRequest { from: Some(From::Height(1)), headers_only: false, stride: 1 };
     let call = client.follow(request);
     let mut responses =
         timeout(MAX_SILENCE, call).await.context("asking for batches")??.into_inner();

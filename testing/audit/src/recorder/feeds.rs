@@ -51,7 +51,7 @@ async fn stay(
         Start::Position(position) => Some(From::Position(position.into())),
     };
     let mut client = wire::member(&context.members[usize::from(member)]);
-    let call = client.follow(v1::FollowRequest { from, headers_only });
+    let call = client.follow(v1::FollowRequest { from, headers_only, stride: 1 });
     let mut responses = timeout(MAX_SILENCE, call).await.ok()?.ok()?.into_inner();
     let leave_ms = context.now_ms() + fastrand::u64(..MAX_STAY_MS);
     while context.now_ms() < leave_ms {

@@ -108,7 +108,7 @@ fn reads(service: &str) -> Vec<Vec<u8>> {
     let lookups = [By::Id(id.to_bytes().into()), By::Position(position.into())]
         .map(|by| grpc(&format!("{service}/Lookup"), &v1::LookupRequest { by: Some(by) }));
     let follows = [From::Height(1), From::Position(position.into())].map(|from| {
-        let request = v1::FollowRequest { from: Some(from), headers_only: false };
+        let request = v1::FollowRequest::of(Some(from), false);
         grpc(&format!("{service}/Follow"), &request)
     });
     let gets = paths.map(|path| format!("GET /v1/{path}\torigin: http://a\n").into());

@@ -306,3 +306,36 @@ fn a_history_whose_times_would_fill_the_memory_is_refused() {
     world.rows[0].latency_us = DAY_US;
     assert!(world.judged(0, 0..6, DAY_US).is_err());
 }
+
+/// Checkers on many machines read at once, and together want more feeds than the ledger has.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_is_read_in_order_from_a_ledger_with_few_feeds_to_spare() {
+    let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
+    larkspur_ledger::create_directory(dir.path(), &fixture.ledger.public()).unwrap();
+    let service = larkspur_ledger::Service::open(larkspur_ledger::Config {
+        committee: fixture.committee.clone(),
+        key: fixture.ledger.clone(),
+        data: dir.path().to_owned(),
+        round_length: Duration::from_millis(200),
+        signing_delay: Duration::ZERO,
+        min_free_disk_bytes: 0,
+        tls: None,
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (_running, stopped) = tokio::sync::oneshot::channel::<()>();
+    tokio::spawn(service.unwrap().serve(listener, None, async { _ = stopped.await }));
+    let (mut ledger, mut log) = (larkspur_api::ledger_client(&url).unwrap(), fixture.log());
+    let batches = (1..=40).map(|time_ms| log.append(time_ms, vec![]).to_bytes().into()).collect();
+    ledger.post(v1::PostRequest { batches }).await.unwrap();
+
+    let mut others = Vec::new();
+    while let Ok(feed) = ledger.follow(v1::FollowRequest::of(None, true)).await {
+        others.push(feed);
+    }
+    others.truncate(others.len() - 5);
+    let read = read_batches(&url, Log::new(fixture.committee.clone()), Height(40)).await.unwrap();
+    for height in (1..=40).map(Height) {
+        assert_eq!(read.certified(height).map(|it| it.header.height), Some(height));
+    }
+}

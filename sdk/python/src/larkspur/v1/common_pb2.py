@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/common.proto\x12\x0blarkspur.v1\")\n\x08Position\x12\r\n\x05round\x18\x01 \x01(\x04\x12\x0e\n\x06offset\x18\x02 \x01(\r\"@\n\x07Refusal\x12\x0c\n\x04\x63ode\x18\x01 \x01(\t\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\"N\n\rLookupRequest\x12\x0c\n\x02id\x18\x01 \x01(\x0cH\x00\x12)\n\x08position\x18\x02 \x01(\x0b\x32\x15.larkspur.v1.PositionH\x00\x42\x04\n\x02\x62y\"j\n\rFollowRequest\x12\x10\n\x06height\x18\x01 \x01(\x04H\x00\x12)\n\x08position\x18\x02 \x01(\x0b\x32\x15.larkspur.v1.PositionH\x00\x12\x14\n\x0cheaders_only\x18\x03 \x01(\x08\x42\x06\n\x04\x66rom\"\\\n\x0e\x46ollowResponse\x12\x0f\n\x05\x62\x61tch\x18\x01 \x01(\x0cH\x00\x12\x1a\n\x10\x63\x65rtified_header\x18\x02 \x01(\x0cH\x00\x12\x15\n\x0b\x66inal_round\x18\x03 \x01(\x0cH\x00\x42\x06\n\x04itemb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/common.proto\x12\x0blarkspur.v1\")\n\x08Position\x12\r\n\x05round\x18\x01 \x01(\x04\x12\x0e\n\x06offset\x18\x02 \x01(\r\"@\n\x07Refusal\x12\x0c\n\x04\x63ode\x18\x01 \x01(\t\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\"N\n\rLookupRequest\x12\x0c\n\x02id\x18\x01 \x01(\x0cH\x00\x12)\n\x08position\x18\x02 \x01(\x0b\x32\x15.larkspur.v1.PositionH\x00\x42\x04\n\x02\x62y\"z\n\rFollowRequest\x12\x10\n\x06height\x18\x01 \x01(\x04H\x00\x12)\n\x08position\x18\x02 \x01(\x0b\x32\x15.larkspur.v1.PositionH\x00\x12\x14\n\x0cheaders_only\x18\x03 \x01(\x08\x12\x0e\n\x06stride\x18\x04 \x01(\rB\x06\n\x04\x66rom\"\\\n\x0e\x46ollowResponse\x12\x0f\n\x05\x62\x61tch\x18\x01 \x01(\x0cH\x00\x12\x1a\n\x10\x63\x65rtified_header\x18\x02 \x01(\x0cH\x00\x12\x15\n\x0b\x66inal_round\x18\x03 \x01(\x0cH\x00\x42\x06\n\x04itemb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -38,7 +38,7 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_LOOKUPREQUEST']._serialized_start=150
   _globals['_LOOKUPREQUEST']._serialized_end=228
   _globals['_FOLLOWREQUEST']._serialized_start=230
-  _globals['_FOLLOWREQUEST']._serialized_end=336
-  _globals['_FOLLOWRESPONSE']._serialized_start=338
-  _globals['_FOLLOWRESPONSE']._serialized_end=430
+  _globals['_FOLLOWREQUEST']._serialized_end=352
+  _globals['_FOLLOWRESPONSE']._serialized_start=354
+  _globals['_FOLLOWRESPONSE']._serialized_end=446
 # @@protoc_insertion_point(module_scope)

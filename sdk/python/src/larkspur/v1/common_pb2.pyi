@@ -32,14 +32,16 @@ class LookupRequest(_message.Message):
     def __init__(self, id: _Optional[bytes] = ..., position: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class FollowRequest(_message.Message):
-    __slots__ = ("height", "position", "headers_only")
+    __slots__ = ("height", "position", "headers_only", "stride")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     HEADERS_ONLY_FIELD_NUMBER: _ClassVar[int]
+    STRIDE_FIELD_NUMBER: _ClassVar[int]
     height: int
     position: Position
     headers_only: bool
-    def __init__(self, height: _Optional[int] = ..., position: _Optional[_Union[Position, _Mapping]] = ..., headers_only: _Optional[bool] = ...) -> None: ...
+    stride: int
+    def __init__(self, height: _Optional[int] = ..., position: _Optional[_Union[Position, _Mapping]] = ..., headers_only: _Optional[bool] = ..., stride: _Optional[int] = ...) -> None: ...
 
 class FollowResponse(_message.Message):
     __slots__ = ("batch", "certified_header", "final_round")
