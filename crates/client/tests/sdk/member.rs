@@ -294,6 +294,6 @@ fn repeat(item: Item) -> Response<BoxStream<'static, Result<v1::FollowResponse>>
 fn with_forged_certificate(chain: &Chain, height: u64) -> v1::FollowResponse {
     let batches = chain.batches.borrow();
     let mut batch = batches[height as usize - 1].clone();
-    Arc::make_mut(&mut batch.certified).certificate = batches[0].certified.certificate.clone();
+    Arc::make_mut(&mut batch.certified).certificate = batches[0].certified.certificate;
     v1::FollowResponse { item: Some(Item::Batch(batch.to_bytes().into())) }
 }
