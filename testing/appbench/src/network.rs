@@ -27,6 +27,7 @@ use tokio::{
 pub const DEADLINE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args, Serialize)]
+#[group(skip)]
 pub struct Args {
     #[arg(long, default_value_t = 4)]
     members: u8,
