@@ -67,7 +67,7 @@ impl Source {
 
     /// The first header or batch of a feed from `height`.
     async fn item_at(&self, height: Height, headers_only: bool) -> Result<Item, Refusal> {
-        let request = FollowRequest { from: Some(From::Height(height.0)), headers_only };
+        let request = FollowRequest::of(Some(From::Height(height.0)), headers_only);
         let read = async {
             let mut feed = match self.clone() {
                 Self::Member(mut member) => member.follow(request).await?.into_inner(),
