@@ -496,7 +496,7 @@ impl Replica {
     }
 
     fn commit(&mut self) -> Result<(), Halt> {
-        self.safety.commit(|block| self.fetcher.on_missing(block))?;
+        self.safety.commit(|block| self.fetcher.on_missing(block, true))?;
         let mut complete = Vec::from(self.safety.committed().clone());
         complete.retain(|&id| self.prepare(id));
         self.checker.step_in(&mut self.cx, &self.safety, &complete);

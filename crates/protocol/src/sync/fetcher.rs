@@ -18,8 +18,8 @@ use crate::{
 const ANSWER_BLOCKS: usize = 28;
 
 pub struct Fetcher {
-    /// Blocks being fetched, each with whether the current step has missed it.
-    missing_blocks: BTreeMap<BlockId, bool>,
+    /// Blocks being fetched, each with whether a commit needs it, once the current step has missed it.
+    missing_blocks: BTreeMap<BlockId, Option<bool>>,
     /// The contents that the current step has missed, oldest block first.
     missing_contents: Vec<Want>,
     /// The lanes whose last bundle had to be fetched.
@@ -46,15 +46,15 @@ impl Fetcher {
     }
 
     /// Has a block fetched, for as long as each step says again that it is missing.
-    pub fn on_missing(&mut self, id: BlockId) {
-        self.missing_blocks.insert(id, true);
+    pub fn on_missing(&mut self, id: BlockId, is_committed: bool) {
+        *self.missing_blocks.entry(id).or_default().get_or_insert(false) |= is_committed;
     }
 
     /// The valid chain from the log to `tip`, if it is here. A missing block will be fetched.
     pub fn link(&mut self, safety: &mut Safety, tip: BlockId) -> Option<Vec<BlockId>> {
         let path = safety.tree_mut().link(tip);
         if let Err(Gap::Missing(id)) = path {
-            self.on_missing(id);
+            self.on_missing(id, false);
         }
         path.ok()
     }
@@ -66,10 +66,14 @@ impl Fetcher {
         safety: &Safety,
         (leader, deadline_ms): (MemberId, u64),
     ) {
-        self.missing_blocks.retain(|_, missed| std::mem::take(missed));
-        let blocks = self.missing_blocks.keys().map(|&block| {
-            let holders = safety.voters_for(block);
-            Want { item: Item::Block(block), block, leader, holders, is_on_its_way: true }
+        self.missing_blocks.retain(|_, missed| missed.is_some());
+        let blocks = self.missing_blocks.iter_mut().map(|(&block, missed)| Want {
+            item: Item::Block(block),
+            block,
+            leader,
+            holders: safety.voters_for(block),
+            is_committed: missed.take() == Some(true),
+            is_on_its_way: true,
         });
         let wants = blocks.chain(self.missing_contents.drain(..)).collect();
         let mut contents = BTreeMap::<_, (Vec<_>, bool)>::new();
@@ -139,9 +143,16 @@ impl Fetcher {
         }
         let contents = safety.tree().get(&id).expect("it is linked").contents();
         let (block, voters) = (contents.block(), safety.voters_for(id));
-        let leader = leader(&cx.committee, block.view);
-        let want =
-            |item, holders, is_on_its_way| Want { item, block: id, leader, holders, is_on_its_way };
+        let (leader, is_committed) =
+            (leader(&cx.committee, block.view), safety.committed().contains(&id));
+        let want = |item, holders, is_on_its_way| Want {
+            item,
+            block: id,
+            leader,
+            holders,
+            is_committed,
+            is_on_its_way,
+        };
         let sending = MemberSet(cx.peers.heard().0 & !self.withheld.0);
         let names = contents.empty_places().into_iter().map(|place| block.bundles[place]);
         let bundles = names.map(|name| {

@@ -3,8 +3,12 @@
 //! Each peer has a small window of open requests, which only its own answers free. So a Byzantine
 //! holder can tie up no more than its own window, while honest ones are asked again as fast as they
 //! answer, on a link of any speed. What is overdue is asked of f+1 holders, which includes an honest
-//! one, but only with room that no first request wants. This is BitTorrent's endgame mode. The
-//! bound on fetching needs nothing more: that fast peers are preferred only saves time.
+//! one, but only with room that no first request wants. This is BitTorrent's endgame mode.
+//!
+//! That makes fetching fast. That it ends at all rests on less, and not on knowing who holds what.
+//! Committed items, which are never made up, do not share their windows with any others. Every
+//! request ends within a deadline. The oldest item then has the first choice, and asks no peer twice
+//! until it has asked all. So it reaches an honest holder.
 
 use std::collections::BTreeMap;
 
@@ -40,6 +44,8 @@ pub struct Want {
     pub leader: MemberId,
     /// The members that say that they have it.
     pub holders: MemberSet,
+    /// Whether that block is committed, or lies on the way to one that is.
+    pub is_committed: bool,
     /// Whether it may well arrive unasked.
     pub is_on_its_way: bool,
 }
@@ -50,18 +56,22 @@ struct Missing {
     first_asked_ms: Option<u64>,
     /// The peers that have an open request for it.
     asked: MemberSet,
+    /// Those, and the ones that were asked before.
+    tried: MemberSet,
 }
 
 struct Request {
     sent_ms: u64,
     /// Whether the peer had said that it has the item.
     is_owed: bool,
+    is_committed: bool,
 }
 
 #[derive(Default)]
 struct Peer {
     open: BTreeMap<Item, Request>,
-    open_bytes: usize,
+    /// For items that are not committed, and for those that are.
+    open_bytes: [usize; 2],
     /// The longest that it has lately taken. Each request that it never answers adds a deadline.
     took_ms: Option<u64>,
 }
@@ -83,7 +93,7 @@ impl Requests {
     pub fn on_answer(&mut self, from: MemberId, item: &Item, now_ms: u64) -> bool {
         let peer = &mut self.peers[from.index()];
         if let Some(request) = peer.open.remove(item) {
-            peer.open_bytes -= item.bytes();
+            peer.open_bytes[usize::from(request.is_committed)] -= item.bytes();
             peer.took_ms = peer.took_ms.map(|it| it * 7 / 8).max(Some(now_ms - request.sent_ms));
         }
         // The answer may complete another block than the one that needs the item by now.
@@ -131,7 +141,7 @@ impl Requests {
                     (clock.passed(request.sent_ms, deadline_ms), self.missing.get_mut(item));
                 let is_over = is_late || (!request.is_owed && missing.is_none());
                 if is_over {
-                    peer.open_bytes -= item.bytes();
+                    peer.open_bytes[usize::from(request.is_committed)] -= item.bytes();
                     missing.into_iter().for_each(|it| it.asked.remove(id));
                 }
                 has_missed |= is_late;
@@ -155,21 +165,32 @@ impl Requests {
         let others = want.holders.iter().filter(|&it| it != want.leader);
         let answerable = (others.count() <= self.max_faulty).then_some(want.leader);
         let holders = MemberSet::from_iter(want.holders.iter().chain(answerable));
-        let unasked = MemberSet(heard.0 & !missing.asked.0);
-        let candidates = Some(holders.intersection(unasked)).filter(|it| !it.is_empty());
+        if heard.0 & !missing.tried.0 == 0 {
+            missing.tried = missing.asked;
+        }
+        let untried = MemberSet(heard.0 & !missing.tried.0);
+        // A copy does not wait for holders that may all be lying, as they can keep their windows full.
+        let may_guess = answerable.is_some() && !missing.tried.is_empty();
+        let candidates =
+            Some(holders.intersection(untried)).filter(|it| !it.is_empty() && !may_guess);
         let has_room = |&id: &MemberId| {
             let window = if answerable == Some(id) { OPTIMISTIC_BYTES } else { WINDOW_BYTES };
             let peer = &self.peers[id.index()];
-            peer.open_bytes < window && !peer.open.contains_key(&want.item)
+            let open_bytes: usize = peer.open_bytes[usize::from(want.is_committed)..].iter().sum();
+            open_bytes < window && !peer.open.contains_key(&want.item)
         };
         // Among equals each member prefers the next after itself, so that not all ask the same.
-        let id = candidates.unwrap_or(unasked).iter().filter(has_room).min_by_key(|&id| {
+        let id = candidates.unwrap_or(untried).iter().filter(has_room).min_by_key(|&id| {
             let took_ms = self.peers[id.index()].took_ms.unwrap_or(deadline_ms / 8);
-            (answerable != Some(id), took_ms, id.0.wrapping_sub(self.me.0))
+            (answerable != Some(id), !holders.contains(id), took_ms, id.0.wrapping_sub(self.me.0))
         })?;
         let (peer, is_owed) = (&mut self.peers[id.index()], want.holders.contains(id));
-        peer.open.insert(want.item, Request { sent_ms: clock.now_ms, is_owed });
-        peer.open_bytes += want.item.bytes();
+        peer.open.insert(
+            want.item,
+            Request { sent_ms: clock.now_ms, is_owed, is_committed: want.is_committed },
+        );
+        peer.open_bytes[usize::from(want.is_committed)] += want.item.bytes();
+        missing.tried.insert(id);
         missing.asked.insert(id);
         missing.first_asked_ms.get_or_insert(clock.now_ms);
         clock.wake_in(deadline_ms);
@@ -186,6 +207,8 @@ mod tests {
     use crate::Now;
 
     const FULL: usize = Load::BUNDLE_LIMIT.bytes;
+    /// Bundles from this number on are committed.
+    const COMMITTED: u64 = 100;
     /// Of ten members, 0 fetches and 9 leads.
     const OTHERS: MemberSet = MemberSet(0b11_1111_1110);
     const SEVEN: MemberSet = MemberSet(0b00_1111_1110);
@@ -208,8 +231,14 @@ mod tests {
         holders: MemberSet,
     ) -> Vec<(u8, u64)> {
         let (block, leader) = (Ballot::GENESIS.block, MemberId(9));
-        let want =
-            |&nth: &u64| Want { item: bundle(nth), block, leader, holders, is_on_its_way: true };
+        let want = |&nth: &u64| Want {
+            item: bundle(nth),
+            block,
+            leader,
+            holders,
+            is_committed: nth >= COMMITTED,
+            is_on_its_way: true,
+        };
         let clock = Clock::new(Now { steady_ms, unix_ms: 0 });
         let planned = it.plan(&clock, missing.iter().map(want).collect(), (OTHERS, 400));
         let nth = |want: Want| *missing.iter().find(|&&nth| bundle(nth) == want.item).unwrap();
@@ -257,5 +286,27 @@ mod tests {
         assert_eq!(asked, [0, 1, 4]);
         ask(requests, 160, &[1], SEVEN);
         assert_eq!(ask(requests, 210, &[1], SEVEN), [(1, 1)]);
+    }
+
+    #[test]
+    fn made_up_items_take_no_room_from_a_committed_one() {
+        let (requests, made_up) = (&mut requests(), Vec::from_iter(0..50));
+        ask(requests, 0, &made_up, OTHERS);
+        assert_eq!(ask(requests, 50, &made_up, OTHERS).len(), 9);
+        let all = [&[COMMITTED], &made_up[..]].concat();
+        let asked = [60, 110, 210].map(|at_ms| ask(requests, at_ms, &all, SEVEN).len());
+        assert_eq!(asked, [0, 1, 4]);
+    }
+
+    /// Nobody answers, and each peer has only as much room as the other items leave.
+    #[test]
+    fn the_oldest_item_is_asked_of_every_peer_whoever_claims_to_hold_it() {
+        for holders in [MemberSet::default(), MemberSet(0b1110), SEVEN] {
+            let (requests, missing) = (&mut requests(), Vec::from_iter(COMMITTED..COMMITTED + 50));
+            let asked =
+                (0..8_000).step_by(10).flat_map(|at_ms| ask(requests, at_ms, &missing, holders));
+            let peers = asked.filter(|&(_, nth)| nth == COMMITTED).map(|(peer, _)| MemberId(peer));
+            assert_eq!(MemberSet::from_iter(peers), OTHERS);
+        }
     }
 }
