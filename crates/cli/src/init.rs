@@ -1,6 +1,9 @@
 use std::path::PathBuf;
 
-use larkspur_harness::layout::{Endpoints, Layout, Plan, Setting};
+use larkspur_harness::{
+    Topology,
+    layout::{Endpoints, Layout, Plan, Setting},
+};
 use larkspur_proof::MemberId;
 use serde_json::json;
 
@@ -31,6 +34,9 @@ pub struct Args {
     /// Puts member m's disk in DIR/member-m, instead of in its folder
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Marks the members of far regions as remote: loopback, continent, world or a CSV file
+    #[arg(long, value_name = "NAME|FILE", default_value = "loopback")]
+    topology: String,
     /// Sets a key in every member's configuration, as in retention_seconds=5
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Setting>,
@@ -40,12 +46,21 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result {
     let data = args.data.map(std::path::absolute).transpose()?;
+    let topology = Topology::named(&args.topology)?;
     let member = |(m, host): (u8, &String)| {
         let endpoints =
             Endpoints::numbered(&host.replace("{m}", &m.to_string()), args.base_port, MemberId(m));
         let disk = data.as_ref().map(|dir| format!("{}/member-{m}", dir.display()));
         let disk = disk.map(|path| Setting::new("data", path));
-        (endpoints, args.set.iter().cloned().chain(disk).collect())
+        (
+            endpoints,
+            topology
+                .settings_of(MemberId(m))
+                .into_iter()
+                .chain(args.set.clone())
+                .chain(disk)
+                .collect(),
+        )
     };
     let plan = Plan {
         members: (0..args.members).zip(args.hosts.iter().cycle()).map(member).collect(),

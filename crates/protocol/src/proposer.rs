@@ -127,7 +127,8 @@ impl Proposer {
         let must_hand_over = timing.is_retiring || is_view_full;
         // A leader that has to hold bundles back does not hand over, so its view counts as failed (E2).
         let has_room = height <= safety.log().certified_height().plus(UNCERTIFIED_BLOCKS);
-        let is_last = must_hand_over || (has_room && clock.passed(entered_ms, tuning.term_ms));
+        let is_last =
+            must_hand_over || (has_room && clock.passed(entered_ms, tuning.own_term_ms()));
         let log_time_ms = timing.unix_ms.max(parent.log_time_ms.saturating_add(1));
 
         // A round is due at once (T4), so a leader whose clock is a little behind moves log time up to
@@ -240,6 +241,16 @@ mod tests {
             member.set_time(now_ms);
             member.hear_down(members, down);
             assert_eq!(member.propose()[0].views_ended, views_ended, "{members} list {down:?}");
+        }
+    }
+
+    #[test]
+    fn a_remote_leader_hands_over_after_a_tenth_of_a_term() {
+        for (remote, views_ended) in [(false, 0), (true, 1)] {
+            let mut member = Member::leader_of(1);
+            member.cx.tuning.remote = remote;
+            member.set_time(1_000);
+            assert_eq!(member.propose()[0].views_ended, views_ended);
         }
     }
 

@@ -20,6 +20,8 @@ pub struct Tuning {
     pub prompt_ms: u64,
     /// How long a leader keeps the lead, unless it is slow. With 0, it changes at every block.
     pub term_ms: u64,
+    /// Whether this member is much farther from the others than most, and so hands over early.
+    pub remote: bool,
     /// How long an idle leader waits before an empty block, which moves log time.
     pub idle_ms: u64,
     /// The unit of the protocol's timers. A leader's deadline is at least four fifths of it.
@@ -40,6 +42,7 @@ impl Default for Tuning {
             linger_ms: 6,
             prompt_ms: 2,
             term_ms: 10_000,
+            remote: false,
             idle_ms: 1_000,
             timeout_ms: 500,
             silence_ms: 300,
@@ -50,6 +53,12 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// Terms (E2): how long this member keeps the lead. It is the operator who says that a member is
+    /// remote, since Byzantine members could make any other look so.
+    pub fn own_term_ms(&self) -> u64 {
+        if self.remote { self.term_ms / 10 } else { self.term_ms }
+    }
+
     /// How long a [`crate::Status`] may be believed. The replica steps at least twice in that time,
     /// unless it is paused.
     pub fn status_lifetime_ms(&self) -> u64 {

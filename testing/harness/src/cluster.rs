@@ -146,7 +146,8 @@ impl Cluster {
         let mut volumes = mount_volumes(options, &layout);
 
         let (mut members, parameters) = (network.members.clone(), options.parameters);
-        for (_, settings) in &mut members {
+        for (id, (_, settings)) in (0..).map(MemberId).zip(&mut members) {
+            settings.extend(options.topology.settings_of(id));
             // Many clusters may share a machine, and only a benchmark needs its members warm.
             settings.push(Setting::new("warm_memory_mib", 0));
             settings.extend(options.settings.clone());

@@ -4,7 +4,7 @@ use std::{fs::File, io::Read, path::Path, time::Duration};
 
 use larkspur_proof::{MemberId, MemberSet};
 
-use crate::{Error, error::Doing, table::Table};
+use crate::{Error, error::Doing, layout::Setting, table::Table};
 
 const CONTINENT: &str = "1,20,60,70\n20,1,45,55\n60,45,1,25\n70,55,25,1";
 const WORLD: &str = "1,70,80,160\n70,1,140,110\n80,140,1,220\n160,110,220,1";
@@ -78,6 +78,14 @@ impl Topology {
         self.round_trips[from][to] / 2
     }
 
+    /// The settings that a member needs in its region. It is remote if its mean round trip is over a
+    /// third longer than that of the most central region.
+    pub fn settings_of(&self, member: MemberId) -> Option<Setting> {
+        let sums = Vec::from_iter(self.round_trips.iter().map(|row| row.iter().sum::<Duration>()));
+        let is_remote = sums.iter().any(|&other| sums[self.region_of(member)] > other * 4 / 3);
+        is_remote.then(|| Setting::new("tuning.remote", true))
+    }
+
     /// Whether any message is delayed.
     pub fn has_delays(&self) -> bool {
         self.round_trips.iter().flatten().any(|round_trip| !round_trip.is_zero())
@@ -94,6 +102,15 @@ mod tests {
         assert_eq!(continent.delay(1, 2), Duration::from_micros(22_500));
         assert_eq!(continent.region_of(MemberId(30)), 2);
         assert!(continent.has_delays() && !Topology::named("loopback").unwrap().has_delays());
+    }
+
+    #[test]
+    fn only_the_two_far_regions_of_the_world_are_remote() {
+        for (name, remote) in [("loopback", &[][..]), ("continent", &[]), ("world", &[2, 3])] {
+            let topology = Topology::named(name).unwrap();
+            let found = (0..4).filter(|&it| topology.settings_of(MemberId(it)).is_some());
+            assert_eq!(Vec::from_iter(found), remote, "{name}");
+        }
     }
 
     #[test]

@@ -277,6 +277,7 @@ fn tuning(rng: &mut Rng) -> Tuning {
         return Tuning { term_ms: 1_000, ..Tuning::default() };
     }
     Tuning {
+        remote: false,
         prompt_ms: Tuning::default().prompt_ms,
         bundle_ms: rng.one_of(&[0, 10, 40]),
         block_ms: rng.one_of(&[0, 20, 60]),
