@@ -152,7 +152,10 @@ impl Proposer {
             safety.view_began_by_tc() && high.view < view && high.view_after() == voter.view();
         // Voters may have timed out before they saw the handover's QC. Then they have not committed
         // it, even if this member has.
-        let inherits = parent.ballot.view < view;
+        let has_given_up =
+            |id| safety.newest_signed_by(id).1.is_some_and(|it| it.view >= parent.ballot.view);
+        let inherits =
+            parent.ballot.view < view && (is_uncommitted || cx.committee.ids().any(has_given_up));
         let takes_over = ((inherits || is_handover_late) && !is_early)
             || (is_uncommitted && clock.passed(waited_from_ms, pacemaker.deadline_ms() / 2));
         let has_work = !bundles.is_empty() || round.is_some() || !self.recovery_nonces.is_empty();

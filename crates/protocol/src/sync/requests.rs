@@ -170,7 +170,9 @@ impl Requests {
         }
         let untried = MemberSet(heard.0 & !missing.tried.0);
         // A copy does not wait for holders that may all be lying, as they can keep their windows full.
-        let may_guess = answerable.is_some() && !missing.tried.is_empty();
+        // Nor does a committed item, once it is overdue.
+        let is_overdue = want.is_committed && clock.passed(missing.since_ms, deadline_ms / 4);
+        let may_guess = answerable.is_some() && (is_overdue || !missing.tried.is_empty());
         let candidates =
             Some(holders.intersection(untried)).filter(|it| !it.is_empty() && !may_guess);
         let has_room = |&id: &MemberId| {
