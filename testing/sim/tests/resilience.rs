@@ -346,3 +346,37 @@ fn bundles_that_all_become_due_at_once_keep_clients_within_p3() {
     let during = WARM_UP_MS..scenario.healed_ms;
     assert_within(latency_ms(&play(&scenario).answers, scenario.honest(), during), P3_MS);
 }
+
+/// Each attacker's window is full with one of the missing bundles, so the copies must go to members
+/// that are not known to be holders (L7). The attack leaves the victim behind, which can cost views.
+#[test]
+fn bundles_whose_known_holders_are_all_false_are_asked_of_other_members() {
+    for size in [7, 13] {
+        let scenario = Scenario { delays_ms: vec![vec![20]], ..attacked(size, 10, &[BuriedVotes]) };
+        let during = WARM_UP_MS..scenario.healed_ms;
+        assert_within(latency_ms(&play(&scenario).answers, scenario.honest(), during), P3_MS);
+    }
+}
+
+/// A member that was sent into recovery would leave the others without a quorum (R2).
+#[test]
+fn early_shares_that_are_replayed_send_no_member_into_recovery() {
+    assert_within(withstand(&attacked(4, 10, &[ReplayEarlyShares, Abstain])), P3_MS);
+}
+
+/// The longest stall is the attacker's term, so terms have their full length.
+fn withstand_false_wants(size: usize, attack: Attack) {
+    let mut scenario = attacked(size, 15, &[attack]);
+    (scenario.tuning.term_ms, scenario.delays_ms) = (10_000, vec![vec![20]]);
+    assert_within(withstand(&scenario), P3_MS);
+}
+
+#[test]
+fn guesses_for_a_false_block_do_not_starve_a_committed_one() {
+    withstand_false_wants(10, CloggedWindows);
+}
+
+#[test]
+fn requests_for_bundles_that_their_holders_dropped_do_not_starve_a_committed_block() {
+    [4, 7].into_iter().for_each(|size| withstand_false_wants(size, StaleHolders));
+}

@@ -13,6 +13,7 @@ use super::{
     private::{DecoyVotes, PrivateBundles},
     reports, rotation, selection, signers, skips,
     sync::{SlowSource, Tactic},
+    windows,
 };
 use crate::{coverage::listed, name_of};
 
@@ -159,6 +160,14 @@ listed! {
         UndoEarlyCertificates,
         /// Shows a QC to one member, which signs early, and then has the view fail without that QC.
         LoneEarlyShare,
+        /// Makes one member forget who voted for a block, so that it knows only false holders.
+        BuriedVotes,
+        /// Fills one member's windows with guesses at a false block's bundles, and withholds a real one.
+        CloggedWindows,
+        /// Fills them with requests for bundles that honest members have acknowledged and since dropped.
+        StaleHolders,
+        /// Shows honest members their own early shares again, to send them into recovery.
+        ReplayEarlyShares,
     }
 }
 
@@ -174,8 +183,11 @@ impl Attack {
     pub(crate) const ORDINARY: &[Self] = Self::ALL.split_at(Self::PrivateBundles as usize).0;
 
     /// Those that [`crate::Scenario::EARLY_SEEDS`] draw.
-    pub(crate) const ON_EARLY_CERTIFICATES: &[Self] =
-        Self::ALL.split_at(Self::FalseEarlyShares as usize).1;
+    pub(crate) const ON_EARLY_CERTIFICATES: &[Self] = Self::ALL
+        .split_at(Self::BuriedVotes as usize)
+        .0
+        .split_at(Self::FalseEarlyShares as usize)
+        .1;
 
     /// The timing that the attack gives the attacker's own replica.
     pub(super) fn tuning(self, honest: Tuning) -> Tuning {
@@ -193,7 +205,9 @@ impl Attack {
             Self::InstantHandover => Tuning { term_ms: 0, idle_ms: 1, ..honest },
             Self::CensorAndOverstay => Tuning { term_ms: 3_600_000, idle_ms: 100, ..honest },
             Self::LoneCommit => Tuning { term_ms: lone_commit::TERM_MS, ..honest },
-            Self::JustInTime => Tuning { block_ms: honest.timeout_ms / 2, ..honest },
+            Self::JustInTime | Self::CloggedWindows | Self::StaleHolders => {
+                Tuning { block_ms: honest.timeout_ms / 2, ..honest }
+            }
             _ => honest,
         }
     }
@@ -316,6 +330,16 @@ impl Attack {
                 Box::new(signers::SignEverything::but_order_votes()),
             ],
             Self::LoneEarlyShare => vec![Box::<early::LoneEarlyShare>::default()],
+            Self::BuriedVotes => {
+                vec![Box::<windows::BuriedVotes>::default(), Box::new(windows::CertifyNothing)]
+            }
+            Self::StaleHolders => {
+                vec![Box::<windows::StaleHolders>::default(), Box::new(windows::CertifyNothing)]
+            }
+            Self::ReplayEarlyShares => vec![Box::<early::ReplayEarlyShares>::default()],
+            Self::CloggedWindows => {
+                vec![Box::<windows::CloggedWindows>::default(), Box::new(windows::CertifyNothing)]
+            }
         }
     }
 }

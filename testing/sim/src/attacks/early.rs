@@ -1,12 +1,17 @@
 //! Attacks on early certificates.
 
-use larkspur_proof::{CertificateKind, Digest, MemberId};
-use larkspur_protocol::{Event, Message, Progress, Rank};
+use std::collections::BTreeMap;
+
+use larkspur_proof::{CertificateKind, Digest, Header, MemberId, Share};
+use larkspur_protocol::{EarlyShare, Event, Message, Progress, Qc, Rank, Report, Status};
 
 use super::{
     Behavior, Context,
     quorums::{Quorums, report_of},
 };
+
+/// How many of the newest headers have their shares replayed at each tick.
+const REPLAYED_HEADERS: usize = 8;
 
 impl Context {
     pub fn early_share(&self, rank: Rank, header: Digest) -> Message {
@@ -81,6 +86,46 @@ impl Behavior for LoneEarlyShare {
                 }
             }
             _ => Some(sent),
+        }
+    }
+}
+
+/// Shows each honest member its own early shares again, abandoned ones too, in the hope that it takes
+/// its disk for an old one (R2). It learns the headers from the reports that it asks for.
+#[derive(Default)]
+pub struct ReplayEarlyShares {
+    shares: BTreeMap<Digest, Vec<(MemberId, Share)>>,
+    headers: Vec<Header>,
+}
+
+impl Behavior for ReplayEarlyShares {
+    fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
+        match event {
+            &Event::Message(from, Message::EarlyShare(rank, header, share))
+                if context.honest.contains(from) =>
+            {
+                self.shares.entry(header).or_default().push((from, share));
+                // A report shows a header only to a member that has signed it.
+                if from == victim(context) {
+                    let ask = [context.early_share(rank, header), Message::ReportRequest(0)];
+                    context.messages.extend(ask.map(|message| (from, message)));
+                }
+            }
+            Event::Message(_, Message::Report(_, report)) => {
+                self.headers.extend(report.your_early_share.iter().map(|it| it.header.clone()));
+            }
+            _ => {}
+        }
+        true
+    }
+
+    fn on_tick(&mut self, context: &mut Context, _: Status) {
+        for header in self.headers.iter().rev().take(REPLAYED_HEADERS) {
+            for &(to, share) in self.shares.get(&header.digest()).into_iter().flatten() {
+                let mut report = Report::from(Progress { qc: Qc::GENESIS.into(), tc: None });
+                report.your_early_share = Some(EarlyShare { header: header.clone(), share });
+                context.messages.push((to, Message::Report(0, report.into())));
+            }
         }
     }
 }

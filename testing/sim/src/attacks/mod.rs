@@ -24,6 +24,7 @@ mod selection;
 mod signers;
 mod skips;
 mod sync;
+mod windows;
 
 use std::{collections::BTreeMap, sync::Arc};
 
