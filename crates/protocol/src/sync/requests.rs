@@ -169,8 +169,10 @@ impl Requests {
             missing.tried = missing.asked;
         }
         let untried = MemberSet(heard.0 & !missing.tried.0);
-        // A copy does not wait for holders that may all be lying, as they can keep their windows full.
-        let may_guess = answerable.is_some() && !missing.tried.is_empty();
+        // Holders that may all be lying can keep their windows full. So no copy waits for them, and
+        // a committed item not for long.
+        let is_late = want.is_committed && clock.passed(missing.since_ms, deadline_ms / 4);
+        let may_guess = answerable.is_some() && (is_late || !missing.tried.is_empty());
         let candidates =
             Some(holders.intersection(untried)).filter(|it| !it.is_empty() && !may_guess);
         let has_room = |&id: &MemberId| {
