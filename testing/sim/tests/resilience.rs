@@ -380,3 +380,11 @@ fn guesses_for_a_false_block_do_not_starve_a_committed_one() {
 fn requests_for_bundles_that_their_holders_dropped_do_not_starve_a_committed_block() {
     [4, 7].into_iter().for_each(|size| withstand_false_wants(size, StaleHolders));
 }
+
+/// First requests must not wait for the attackers' windows either (L7).
+#[test]
+fn false_holders_do_not_set_the_pace_of_fetching_many_committed_blocks() {
+    let scenario = Scenario { delays_ms: vec![vec![10]], ..attacked(7, 8, &[DeepBuriedVotes]) };
+    let during = WARM_UP_MS..scenario.healed_ms;
+    assert_within(latency_ms(&play(&scenario).answers, scenario.honest(), during), P3_MS);
+}

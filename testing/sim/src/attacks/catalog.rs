@@ -168,6 +168,8 @@ listed! {
         StaleHolders,
         /// Shows honest members their own early shares again, to send them into recovery.
         ReplayEarlyShares,
+        /// Buries the votes for four full blocks, far more than fits in the false holders' windows.
+        DeepBuriedVotes,
     }
 }
 
@@ -337,6 +339,9 @@ impl Attack {
                 vec![Box::<windows::StaleHolders>::default(), Box::new(windows::CertifyNothing)]
             }
             Self::ReplayEarlyShares => vec![Box::<early::ReplayEarlyShares>::default()],
+            Self::DeepBuriedVotes => {
+                vec![Box::new(windows::BuriedVotes::deep()), Box::new(windows::CertifyNothing)]
+            }
             Self::CloggedWindows => {
                 vec![Box::<windows::CloggedWindows>::default(), Box::new(windows::CertifyNothing)]
             }

@@ -24,6 +24,8 @@ const WINDOW_BYTES: usize = 128 << 10;
 const CLOG_MS: u64 = 80;
 /// How long the others take to sequence a block, if a message takes about 20 ms.
 const SEQUENCED_MS: u64 = 40;
+/// How long a bundle is held back, while the others are fetched.
+const LATE_MS: u64 = 250;
 
 fn victim(context: &Context) -> MemberId {
     context.honest.iter().next().expect("some member is honest")
@@ -70,6 +72,9 @@ impl Term {
 /// the first. The only holders that it knows are then the attackers, who never answer.
 #[derive(Default)]
 pub struct BuriedVotes {
+    /// How many blocks after the first are full too. It then serves the first bundle late, so that
+    /// the votes for all of them come at once.
+    more_blocks: u64,
     term: Term,
     bundles: Vec<Arc<Bundle>>,
     chain: Vec<(Arc<Block>, Progress)>,
@@ -78,15 +83,27 @@ pub struct BuriedVotes {
 }
 
 impl BuriedVotes {
+    pub fn deep() -> Self {
+        Self { more_blocks: 3, ..Self::default() }
+    }
+
     fn forge(&mut self, context: &mut Context, first: &Block, progress: &Progress) {
         let start = context.new_incarnation(0);
         let bundle = |sequence| context.bundle(Cursor { sequence, ..start }, LARGE_BYTES);
-        self.bundles = (0..BUNDLES).map(bundle).collect();
-        let bundles = self.bundles.iter().map(|bundle| *bundle.name()).collect();
-        let first = Block { bundles, round: None, views_ended: 0, ..first.clone() };
+        self.bundles = (0..BUNDLES * (1 + self.more_blocks)).map(bundle).collect();
+        let names = Vec::from_iter(self.bundles.iter().map(|bundle| *bundle.name()));
+        let mut names = names.chunks(BUNDLES as usize);
+        let mut next_names = || names.next().unwrap_or_default().to_vec();
+        let first = Block { bundles: next_names(), round: None, views_ended: 0, ..first.clone() };
         let child = |parent: &Block| {
             let (id, log_time_ms) = (parent.id(), parent.log_time_ms + 1);
-            Some(Block { parent: id, log_time_ms, bundles: vec![], tc: None, ..parent.clone() })
+            Some(Block {
+                parent: id,
+                log_time_ms,
+                bundles: next_names(),
+                tc: None,
+                ..parent.clone()
+            })
         };
         let chain = std::iter::successors(Some(first), child).take(CHAIN_BLOCKS);
         self.chain = chain.map(|block| (block.into(), progress.clone())).collect();
@@ -100,6 +117,9 @@ impl BuriedVotes {
     fn send_up_to(&self, context: &mut Context, to: MemberId, end: usize) {
         let taken = self.taken.get(&to).copied().unwrap_or(0);
         for (block, progress) in self.chain.iter().take(end).skip(taken) {
+            if to == victim(context) && !block.bundles.is_empty() {
+                context.messages.push((to, Context::vouch_for(block.bundles.clone())));
+            }
             let proposal = Message::Proposal(block.clone(), progress.clone());
             context.messages.extend((to != victim(context)).then_some((to, proposal)));
             context.messages.push((to, Message::Vote(context.vote(block.ballot()))));
@@ -115,9 +135,16 @@ impl Behavior for BuriedVotes {
             Message::ContentsRequest(..) if from == victim(context) => return false,
             Message::BlocksRequest(..) if from == victim(context) => return false,
             Message::ContentsRequest(id, names, _) => {
-                let asked = self.bundles.iter().filter(|it| names.contains(it.name()));
-                let answer = |it: &Arc<Bundle>| (from, Message::FetchedBundle(*id, it.clone()));
-                context.messages.extend(asked.map(answer));
+                for (place, bundle) in self.bundles.iter().enumerate() {
+                    if names.contains(bundle.name()) {
+                        let delay_ms = if place == 0 && self.more_blocks > 0 { LATE_MS } else { 0 };
+                        context.send_after(
+                            delay_ms,
+                            from,
+                            Message::FetchedBundle(*id, bundle.clone()),
+                        );
+                    }
+                }
             }
             Message::Proposal(block, _) if !context.honest.contains(from) => {
                 let names = block.bundles.iter().filter(|it| it.load.bytes >= LARGE_BYTES);
@@ -155,7 +182,8 @@ impl Behavior for BuriedVotes {
 
     fn on_tick(&mut self, context: &mut Context, status: Status) {
         if self.term.follow(context, &status) {
-            *self = Self { term: std::mem::take(&mut self.term), ..Self::default() };
+            let (term, more_blocks) = (std::mem::take(&mut self.term), self.more_blocks);
+            *self = Self { term, more_blocks, ..Self::default() };
         }
     }
 }
