@@ -23,6 +23,10 @@ A liar now ties up its own window and nothing else, and honest holders are asked
 Blocks and rounds had a rule of their own with the same flaw, and now share this one. `leader-serves,abstain,false-complaints` deposed three honest leaders of 19, and
 `halves` at 300 Mbit/s one. Neither deposes any now.
 
+That argument was not enough. Two more attacks ([171](171-attack-fetching-and-the-window.md), [181](181-attack-the-windows-of-open-requests.md)) each halted the committee through it, since it assumed that a member knows an honest holder,
+and that what it asks for exists. So we wrote a second argument that assumes neither: committed items have windows of their own, and an item asks no peer twice until it has asked all.
+The old rule had that last property, and a unit test of it. We had dropped both.
+
 ## Lanes' shares
 
 Any demand that a member works out from what it is sent can be forged for that member alone, even if it counts only acknowledged bundles. So shares now follow

@@ -12,6 +12,9 @@ use larkspur_proof::{Digest, Height, Share};
 
 use crate::{Progress, Timeout, Vote};
 
+/// An order vote that is this many views old is of no use to anyone.
+const HELD_VIEWS: u64 = 64;
+
 /// The messages that bind their sender. Each goes to every member.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VotingMessage {
@@ -196,12 +199,15 @@ impl WriteBuffer {
     }
 
     /// An order vote covers the earlier ones of its view (V8), so it replaces any that no sync has
-    /// taken up yet. Otherwise a fast leader could pile them up behind a slow disk.
+    /// taken up yet, and those of views long past. Otherwise fast leaders could pile them up behind a
+    /// slow disk.
     pub(crate) fn hold_order_vote(&mut self, vote: Option<Unsynced>) {
         if let Some(Unsynced(VotingMessage::OrderVote(newest))) = &vote {
             self.held.retain(|held| match held.message {
                 VotingMessage::OrderVote(rank) => {
-                    rank.view != newest.view || held.needs <= self.begun
+                    let is_of_use =
+                        rank.view != newest.view && rank.view.plus(HELD_VIEWS) > newest.view;
+                    is_of_use || held.needs <= self.begun
                 }
                 _ => true,
             });
@@ -336,6 +342,13 @@ mod tests {
         let (mut restarted, own) = WriteBuffer::writing_a_block();
         assert_eq!(restarted.finish(before), []);
         assert_eq!(restarted.finish(own), [vote()]);
+    }
+
+    #[test]
+    fn order_votes_do_not_pile_up_behind_a_disk_that_hangs_while_views_change() {
+        let mut buffer = WriteBuffer::default();
+        (1..1_000).for_each(|view| buffer.hold_order_vote(Some(Unsynced(order_vote(view)))));
+        assert_eq!(buffer.backlog(), HELD_VIEWS as usize);
     }
 
     #[test]

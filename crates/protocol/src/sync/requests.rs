@@ -311,4 +311,11 @@ mod tests {
             assert_eq!(MemberSet::from_iter(peers), OTHERS);
         }
     }
+
+    #[test]
+    fn once_every_peer_has_missed_an_item_its_holders_are_asked_again() {
+        let (requests, holder) = (&mut requests(), MemberSet(0b10));
+        let asked = (0..2_000).step_by(10).flat_map(|at_ms| ask(requests, at_ms, &[0], holder));
+        assert!(asked.filter(|&(peer, _)| peer == 1).count() >= 2);
+    }
 }
