@@ -34,6 +34,8 @@ pub struct Timing<'a> {
 pub struct Proposer {
     /// If the view hands over to this member: the state after each block that it has sent early.
     sent_early: Vec<Arc<ChainState>>,
+    /// The newest view that anyone says it has given up, even if that view had ended here by then.
+    given_up: Option<View>,
     /// The nonces that recovering members want committed.
     recovery_nonces: BTreeMap<MemberId, u128>,
 }
@@ -43,6 +45,11 @@ impl Proposer {
     /// second chain for that view would displace them at some voters and not at others.
     pub fn enter_view(&mut self, view: View) {
         self.sent_early.retain(|sent| sent.ballot.view > view);
+    }
+
+    /// The timeout need not be valid, as a false one costs only an empty block in each view.
+    pub fn on_timeout(&mut self, view: View) {
+        self.given_up = self.given_up.max(Some(view));
     }
 
     pub fn on_recovery_nonce(&mut self, from: MemberId, nonce: u128) {
@@ -152,10 +159,8 @@ impl Proposer {
             safety.view_began_by_tc() && high.view < view && high.view_after() == voter.view();
         // Voters may have timed out before they saw the handover's QC. Then they have not committed
         // it, even if this member has.
-        let has_given_up =
-            |id| safety.newest_signed_by(id).1.is_some_and(|it| it.view >= parent.ballot.view);
-        let inherits =
-            parent.ballot.view < view && (is_uncommitted || cx.committee.ids().any(has_given_up));
+        let inherits = parent.ballot.view < view
+            && (is_uncommitted || self.given_up >= Some(parent.ballot.view));
         let takes_over = ((inherits || is_handover_late) && !is_early)
             || (is_uncommitted && clock.passed(waited_from_ms, pacemaker.deadline_ms() / 2));
         let has_work = !bundles.is_empty() || round.is_some() || !self.recovery_nonces.is_empty();

@@ -383,6 +383,7 @@ impl Replica {
     ) -> Result<(), Misbehaviour> {
         self.learn(from, progress, false)?;
         self.bring_along(from, timeout.view);
+        self.proposer.on_timeout(timeout.view);
         if !self.safety.is_new_timeout(from, &timeout) {
             return Ok(());
         }

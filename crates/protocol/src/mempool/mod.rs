@@ -280,7 +280,7 @@ impl Mempool {
         self.queueing.on_reported(cx.me, queue_ms, now_ms);
         let working = cx.committee.ids().filter(|&member| cx.is_working(member)).collect();
         // On full links a proposal overtakes its bundles, and voters fetch what is on its way (L8).
-        if self.queueing.on_links_ms(working, now_ms) > QUEUE_MS {
+        if self.queueing.on_links_ms(now_ms) > QUEUE_MS {
             self.cautious_until_ms = now_ms + REOPEN_MS;
         }
         let unsequenced = self.pool.lanes.iter().map(PooledLane::acknowledged_cost).sum();

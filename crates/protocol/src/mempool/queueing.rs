@@ -77,18 +77,17 @@ impl Queueing {
     /// The queue that a quorum of the `working` members stay within. It is 0 if they are too few,
     /// as nothing is certified then anyway.
     pub fn of_quorum_ms(&self, working: MemberSet, now_ms: u64) -> u64 {
-        let both_ms = |it: Peer| it.reported.queue_ms(now_ms).max(it.on_the_way.queue_ms(now_ms));
-        self.within_quorum_ms(working, both_ms)
-    }
-
-    /// The same for the way to them alone.
-    pub fn on_links_ms(&self, working: MemberSet, now_ms: u64) -> u64 {
-        self.within_quorum_ms(working, |it| it.on_the_way.queue_ms(now_ms))
-    }
-
-    fn within_quorum_ms(&self, working: MemberSet, queue_ms: impl Fn(Peer) -> u64) -> u64 {
-        let queues_ms = working.iter().map(|it| Reverse(queue_ms(self.peers[it.index()])));
+        let peers = working.iter().map(|member| self.peers[member.index()]);
+        let queues_ms = peers
+            .map(|it| Reverse(it.reported.queue_ms(now_ms).max(it.on_the_way.queue_ms(now_ms))));
         nth_highest(queues_ms, self.quorum).map_or(0, |it| it.0)
+    }
+
+    /// The queue on the way to f+1 members or more. Full links delay what goes to everyone, while one
+    /// slow machine does not, even if every quorum needs it.
+    pub fn on_links_ms(&self, now_ms: u64) -> u64 {
+        let queues_ms = self.peers.iter().map(|it| it.on_the_way.queue_ms(now_ms));
+        nth_highest(queues_ms, self.peers.len() - self.quorum + 1).unwrap_or(0)
     }
 }
 
@@ -109,5 +108,16 @@ mod tests {
         let trips =
             [(0, 220), (100, 220), (200, 900), (250, 230), (300, 300), (400, 310), (999, 900)];
         assert_eq!(trips.map(|(now_ms, trip_ms)| hear(now_ms, trip_ms)), [0, 0, 0, 0, 10, 80, 0]);
+    }
+
+    #[test]
+    fn one_slow_survivor_does_not_make_the_links_look_full() {
+        let mut queueing = Queueing::new(&Fixture::new(4).committee);
+        for (slow, on_links_ms) in [(1, 0), (2, 80)] {
+            for (now_ms, trip_ms) in [(0, 20), (100, 100), (200, 100)] {
+                queueing.on_acknowledged(MemberId(slow), trip_ms, now_ms);
+            }
+            assert_eq!(queueing.on_links_ms(200), on_links_ms);
+        }
     }
 }
