@@ -388,3 +388,24 @@ fn false_holders_do_not_set_the_pace_of_fetching_many_committed_blocks() {
     let during = WARM_UP_MS..scenario.healed_ms;
     assert_within(latency_ms(&play(&scenario).answers, scenario.honest(), during), P3_MS);
 }
+
+/// The next leader has left the view by the time that the timeouts reach it (E5).
+#[test]
+fn timeouts_that_reach_the_next_leader_too_late_cost_it_nothing() {
+    for size in [4, 7] {
+        let mut scenario = attacked(size, 40, &[LateTimeout]);
+        scenario.traffic.gap_ms = 3_000;
+        assert_within(withstand(&scenario), P3_MS);
+    }
+}
+
+/// Honest holders must be asked again for the real block, without a wait for the attackers (L7).
+#[test]
+fn answers_that_were_wasted_on_false_blocks_do_not_slow_the_real_one() {
+    for size in [4, 7] {
+        let mut scenario = attacked(size, 15, &[WastedAnswers]);
+        (scenario.tuning.term_ms, scenario.delays_ms) = (10_000, vec![vec![10]]);
+        let during = WARM_UP_MS..scenario.healed_ms;
+        assert_within(latency_ms(&play(&scenario).answers, scenario.honest(), during), P3_MS);
+    }
+}

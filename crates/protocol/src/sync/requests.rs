@@ -8,7 +8,8 @@
 //! That makes fetching fast. That it ends at all rests on less, and not on knowing who holds what.
 //! Committed items, which are never made up, do not share their windows with any others. Every
 //! request ends within a deadline. The oldest item then has the first choice, and asks no peer twice
-//! until it has asked all. So it reaches an honest holder.
+//! until it has asked all. So it reaches an honest holder. Only requests that were made for its block
+//! since the commit count, so a leader cannot use up the honest holders' turns beforehand.
 
 use std::collections::BTreeMap;
 
@@ -56,8 +57,10 @@ struct Missing {
     first_asked_ms: Option<u64>,
     /// The peers that have an open request for it.
     asked: MemberSet,
-    /// Those, and the ones that were asked before.
+    /// The peers that have been asked since `purpose` last changed.
     tried: MemberSet,
+    /// The block that needs it, and whether that has been committed.
+    purpose: Option<(BlockId, bool)>,
 }
 
 struct Request {
@@ -165,6 +168,13 @@ impl Requests {
         let others = want.holders.iter().filter(|&it| it != want.leader);
         let answerable = (others.count() <= self.max_faulty).then_some(want.leader);
         let holders = MemberSet::from_iter(want.holders.iter().chain(answerable));
+        // An answer for another block, or none before the commit, does not show that a peer lacks it.
+        let is_same =
+            |(block, was_committed)| block == want.block && (was_committed || !want.is_committed);
+        if !missing.purpose.is_some_and(is_same) {
+            missing.purpose = Some((want.block, want.is_committed));
+            missing.tried = MemberSet::default();
+        }
         if heard.0 & !missing.tried.0 == 0 {
             missing.tried = missing.asked;
         }

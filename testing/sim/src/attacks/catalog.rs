@@ -8,12 +8,12 @@ use larkspur_protocol::Tuning;
 use super::{
     Behavior, LARGE_BYTES, SMALL_BYTES,
     availability::{self, Holders, ScarceBundles, ServeNothing},
-    crossed_answers, early, false_demand, framing, hidden_qc, lanes, late_handover, leaders, load,
-    lone_commit, noise,
+    crossed_answers, early, false_demand, framing, hidden_qc, lanes, late_handover, late_timeout,
+    leaders, load, lone_commit, noise,
     private::{DecoyVotes, PrivateBundles},
     reports, rotation, selection, signers, skips,
     sync::{SlowSource, Tactic},
-    windows,
+    wasted_answers, windows,
 };
 use crate::{coverage::listed, name_of};
 
@@ -170,6 +170,10 @@ listed! {
         ReplayEarlyShares,
         /// Buries the votes for four full blocks, far more than fits in the false holders' windows.
         DeepBuriedVotes,
+        /// Lets only the next leader commit its last block, and has others time out once it leads.
+        LateTimeout,
+        /// Wastes the honest answers to one member on false blocks, so only attackers are left to ask.
+        WastedAnswers,
     }
 }
 
@@ -206,7 +210,9 @@ impl Attack {
             }
             Self::InstantHandover => Tuning { term_ms: 0, idle_ms: 1, ..honest },
             Self::CensorAndOverstay => Tuning { term_ms: 3_600_000, idle_ms: 100, ..honest },
-            Self::LoneCommit => Tuning { term_ms: lone_commit::TERM_MS, ..honest },
+            Self::LoneCommit | Self::LateTimeout => {
+                Tuning { term_ms: lone_commit::TERM_MS, ..honest }
+            }
             Self::JustInTime | Self::CloggedWindows | Self::StaleHolders => {
                 Tuning { block_ms: honest.timeout_ms / 2, ..honest }
             }
@@ -309,6 +315,11 @@ impl Attack {
             Self::LateHandover => vec![Box::<late_handover::LateHandover>::default()],
             Self::FalseDemand => vec![Box::<false_demand::FalseDemand>::default()],
             Self::LoneCommit => vec![Box::<lone_commit::LoneCommit>::default()],
+            Self::LateTimeout => vec![Box::<late_timeout::LateTimeout>::default()],
+            Self::WastedAnswers => vec![
+                Box::<wasted_answers::WastedAnswers>::default(),
+                Box::new(windows::CertifyNothing),
+            ],
             Self::Stockpile => vec![Box::<load::Stockpile>::default(), serve_nothing],
             Self::StrandedBundles => vec![Box::<load::StrandedBundles>::default()],
             Self::GreedyRequests => vec![Box::<load::GreedyRequests>::default()],

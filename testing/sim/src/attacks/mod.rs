@@ -11,6 +11,7 @@ mod framing;
 mod hidden_qc;
 mod lanes;
 mod late_handover;
+mod late_timeout;
 mod leaders;
 mod load;
 mod lone_commit;
@@ -24,6 +25,7 @@ mod selection;
 mod signers;
 mod skips;
 mod sync;
+mod wasted_answers;
 mod windows;
 
 use std::{collections::BTreeMap, sync::Arc};
