@@ -51,6 +51,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [169](169-attack-the-storage-again.md) An independent attack on the storage under load: a stale manifest let the ledger prove a payment dead, and three more fixes.
 - [171](171-attack-fetching-and-the-window.md) An outside attack on fetching and the window: a peer that has answered may be asked again, and a leader always opens its view with a block.
 - [181](181-attack-the-windows-of-open-requests.md) An outside attack on the windows of open requests found a halt and three stalls. Replayed early shares did no harm.
+- [182](182-attack-the-last-fixes-to-fetching-and-handovers.md) An outside attack on the last fixes found a stall of 4.7 s in fetching, and a way to cost an idle leader its view.
 - [096](096-charge-a-source-for-its-time.md) A member that catches up asks the peers that have kept it waiting least.
 
 ## Admission, overload and fairness
