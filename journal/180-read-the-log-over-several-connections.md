@@ -58,3 +58,9 @@ We also ran a follower of a live committee at 60,000 a second for 12 s, once, on
 - **Posts** wait for their answers, so 16 of them fill about half of 16 connections. A larger window would need a larger reserve at the ledger.
 - **A reader that is far behind changes its source every 1.25 s,** and makes its connections anew. The proxy has no slow start, so real links will lose more by that than the table shows.
 - **A follower's own indexing and disk** were not timed. Nor were the Python and TypeScript feeds. They set no window of their own, and their CPU limits them to about what one connection carries.
+
+## What real machines showed
+
+We took the change to members' posts and catching up out again. On 31 machines at 250,000 a second, 8 s of load had not settled 15 s later in two runs of three, which never
+happened before. With 16 posts sharing a link, the first of them is slow, so the ledger's head stands still and other members take turns at posting too. One run logged over 30 turns, where
+four connections had needed one. The proxy gives each connection a window and has no shared link, so it could not show this.

@@ -3,7 +3,10 @@
 
 use std::{
     ops::Range,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -25,8 +28,8 @@ use crate::SEEN_ROUND_HEADER;
 /// The most batches in one post. Each costs the ledger a certificate's check, however small it is.
 pub const MAX_POST_BATCHES: usize = 256;
 
-/// Each carries only a [TCP window](larkspur_api::stripes) in a round trip. They connect when needed.
-const BULK_CONNECTIONS: usize = 16;
+/// With Linux's default buffers, one connection carries at most 4 MiB in a round trip.
+const BULK_CONNECTIONS: usize = 4;
 const NO_PANIC: &str = "nothing panics while the lock is held";
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
@@ -61,8 +64,8 @@ pub struct BaseLedger {
     member: Option<(MemberId, Arc<SecretKey>)>,
     client: LedgerClient<Channel>,
     /// Separate from `client`, so that no small call waits behind batches.
-    /// Each call holds a reference to its connection, so the counts of references show the load.
-    bulk: Arc<[Arc<LedgerClient<Channel>>]>,
+    bulk: Arc<[LedgerClient<Channel>]>,
+    bulk_calls: Arc<AtomicUsize>,
     /// The newest round that it has verified, which it shows in every call (G22).
     newest_round: Arc<Mutex<Option<FinalRound>>>,
 }
@@ -70,10 +73,10 @@ pub struct BaseLedger {
 impl BaseLedger {
     /// Connects on first use, and again after a break. Call it inside a tokio runtime.
     pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, ChannelError> {
-        let bulk = (0..BULK_CONNECTIONS).map(|_| ledger_client(url).map(Arc::new));
-        let bulk = bulk.collect::<Result<_, _>>()?;
+        let bulk = (0..BULK_CONNECTIONS).map(|_| ledger_client(url)).collect::<Result<_, _>>()?;
         let client = ledger_client(url)?;
-        Ok(Self { committee, member: None, client, bulk, newest_round: Arc::default() })
+        let (bulk_calls, newest_round) = Default::default();
+        Ok(Self { committee, member: None, client, bulk, bulk_calls, newest_round })
     }
 
     /// Authenticates every call as `member`, to be served from reserved capacity (rule G16).
@@ -111,9 +114,8 @@ impl BaseLedger {
     /// Posts encoded batches of consecutive heights. Posts may overlap in time: one that arrives
     /// early waits a little for those before it.
     pub async fn post(&self, batches: Vec<Bytes>) -> Result<Posted, Refusal> {
-        let connection = self.bulk();
         let v1::PostResponse { status, repeats } =
-            answer((*connection).clone().post(self.request(v1::PostRequest { batches }))).await?;
+            answer(self.bulk().post(self.request(v1::PostRequest { batches }))).await?;
         Ok(Posted { status: self.verify_status(status.unwrap_or_default())?, repeats })
     }
 
@@ -147,20 +149,15 @@ impl BaseLedger {
         count: u32,
     ) -> impl Stream<Item = Result<Batch, Refusal>> + Send + Unpin + use<> {
         let request = self.request(v1::ReadRequest { from_height: from.0, count });
-        let connection = self.bulk();
-        let mut client = (*connection).clone();
+        let mut client = self.bulk();
         let call = async move { Ok(answer(client.read(request)).await?.map_err(Refusal::from)) };
-        let decode = move |read: v1::ReadResponse| {
-            let _in_use = &connection;
-            off_thread(|| Ok(Batch::from_bytes(read.batch)?))
-        };
+        let decode = |read: v1::ReadResponse| off_thread(|| Ok(Batch::from_bytes(read.batch)?));
         call.try_flatten_stream().and_then(decode).take(count as usize).boxed()
     }
 
-    /// The first connection for bulk data that has the fewest calls. A light load thus stays on one,
-    /// whose congestion window would shrink if it were left idle.
-    fn bulk(&self) -> Arc<LedgerClient<Channel>> {
-        self.bulk.iter().min_by_key(|it| Arc::strong_count(it)).expect("there are several").clone()
+    /// The next of the connections for bulk data, in rotation.
+    fn bulk(&self) -> LedgerClient<Channel> {
+        self.bulk[self.bulk_calls.fetch_add(1, Ordering::Relaxed) % BULK_CONNECTIONS].clone()
     }
 
     async fn receive_round(

@@ -28,7 +28,7 @@ use crate::{BaseLedger, MAX_POST_BATCHES, Status, base_ledger::off_thread};
 /// A post is this large at most, unless it is one batch.
 const POST_BYTES: usize = 4 << 20;
 /// No post is begun with this much unanswered.
-const WINDOW_BYTES: usize = 64 << 20;
+const WINDOW_BYTES: usize = 32 << 20;
 const WINDOW_POSTS: usize = 16;
 /// This many posts in a row with repeats mean a competing poster, and not just one probe.
 const MAX_OVERLAPS: u32 = 3;

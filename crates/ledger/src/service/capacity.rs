@@ -12,8 +12,8 @@ use larkspur_proof::Committee;
 const PUBLIC: Limits = Limits { connections: 2_000, buffered_bytes: 512 << 20, threads: 4 };
 const PUBLIC_LOG_FEEDS: usize = 128;
 const PUBLIC_ROUND_FEEDS: usize = 512;
-/// What each member is guaranteed, which is more than an honest one uses: 17 connections, 17 feeds,
-/// and 64 MiB of posts in flight with one more on top.
+/// What each member is guaranteed, which is more than an honest one uses: 5 connections, 17 feeds,
+/// and 32 MiB of posts in flight with one more on top.
 const EACH_MEMBER: Limits =
     Limits { connections: 32, buffered_bytes: 96 << 20, threads: MAX_PARTY_THREADS };
 const EACH_MEMBER_FEEDS: usize = 32;
