@@ -58,7 +58,7 @@ The pacemaker is now PBFT's one timer: a member complains when some work has bee
 
 All runs had 31 four-core machines on `continent`, with `larkspur host`. The machines lost 5 to 8% of their CPU to neighbours, and eleven of them failed within
 40 minutes. The builds ran in turn, with leaders from the same regions. Figures are p50/p99 in ms
-([reports of the new build](../docs/performance/committee), and [the rest](158)).
+([reports](158)).
 
 | flags | `99910d6` | `b99c5e8` |
 |---|---|---|
