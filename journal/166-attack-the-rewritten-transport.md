@@ -58,3 +58,8 @@ forgotten, padded or prioritised blocks reached the library unchanged, and our t
 
 Our first change put a request's values in one buffer, and charged it to the call. But the library's table for responses keeps any value that a response quotes,
 and with it the whole buffer. The charge now stays with the buffer.
+
+## Afterwards
+
+We kept 12,000 connections, and now state 4 GiB. Another reader attacked `8f54ede` with strides, held look-ups, the `certificate` field and the headers of G22. Nothing panicked or stopped, and the worst attack above reached 2,036 MiB.
+The machine was too busy to judge the 50 ms for submissions. Two addresses that read old headers from the ledger raised the median look-up from 6 to 708 ms, as one turn builds 1 MiB of headers. That is not fixed.

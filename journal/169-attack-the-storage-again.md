@@ -46,3 +46,8 @@ Two earlier runs have no verdict on settlement, because of mistakes in the attac
   and a light client's p99 went from 9 to 14 ms. We did not try it with a member's token.
 - With all pruned history gone from the ledger, each member of one other run in turn recovered from an empty disk within 5 s.
 - After the loss of a whole store of 3,162 batches, at 4,000 a second and with the default lifetime and retention, forcing and settlement were back in 16 s. The ids that come back still stay in memory for good.
+
+## Afterwards
+
+Another reader attacked `8f54ede`, which has these fixes and early certificates, in nine runs with 385 strikes. None broke a promise, in 263,776 answers and 2,969,668 pre-confirmations that were checked against settlement.
+295 of the sampled ones had only an early certificate when members were killed or lost power. Rolling back all four members failed the checks, as it should.
