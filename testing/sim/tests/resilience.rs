@@ -409,3 +409,12 @@ fn answers_that_were_wasted_on_false_blocks_do_not_slow_the_real_one() {
         assert_within(latency_ms(&play(&scenario).answers, scenario.honest(), during), P3_MS);
     }
 }
+
+/// Voters must judge a block by its own TC (V3). With these attackers, getting that wrong stays within
+/// the bound, so only the lost views show it.
+#[test]
+fn a_qc_that_two_attackers_hide_costs_no_honest_leader_its_view() {
+    let mut scenario = Scenario::continent(0, 7, 60).attacked_by(&[4, 5], &[HiddenQc]);
+    scenario.tuning.term_ms = 10_000;
+    assert_eq!(play(&scenario).deposed.len(), 0);
+}
