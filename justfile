@@ -40,7 +40,7 @@ fuzz seconds +targets:
 # Look for known vulnerabilities in dependencies. It downloads the RustSec database
 advisories: (deny "advisories")
 
-# Formatting, clippy, rustdoc, the order of imports, and links in documents
+# Formatting, clippy, rustdoc, the order of imports, links in documents, and the list of known issues
 [group("checks")]
 lint:
     cargo fmt --all --check
@@ -48,6 +48,7 @@ lint:
     RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps
     tools/check-dependencies
     tools/check-links
+    tools/check-known-issues
 
 # The licences and sources of dependencies
 [group("checks")]

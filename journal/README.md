@@ -171,6 +171,10 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [113](113-checks-in-a-justfile-under-nextest.md) The checks are in a justfile, and Rust tests run under nextest.
 - [120](120-split-the-core-by-who-owns-which-state.md) The protocol is split into `chain`, `safety` and `protocol`, by who owns which state.
 
+## Bugs
+
+One entry for each: how it showed, its cause, the fix, what that cost, and the test.
+
 ## The old words
 
 [The glossary](../docs/glossary.md) defines the present terms.
