@@ -175,6 +175,8 @@ An entry describes the code as it was when the entry was written, so its paths, 
 
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
 
+- [255](255-expired-of-a-posted-transaction.md) The ledger called a posted transaction expired
+
 ## The old words
 
 [The glossary](../docs/glossary.md) defines the present terms.

@@ -53,7 +53,9 @@ impl Ledger {
                 match self.blocking(connection, move |ledger| ledger.of_id(id, None)).await? {
                     Some(Inclusion::Settled(proof)) => return Ok(ForceAnswer::Settled(proof)),
                     Some(Inclusion::SettledAhead(proof)) => slot_of(&proof),
-                    _ => return Err(Rejection::Expired.into()),
+                    Some(Inclusion::Accepted(receipt)) => receipt.position,
+                    Some(Inclusion::Posted(_)) => return Err(already_sequenced()),
+                    None => return Err(Rejection::Expired.into()),
                 }
             }
             Err(rejection) => return Err(rejection.into()),
@@ -92,15 +94,18 @@ impl Ledger {
         encoding: &[u8],
     ) -> Result<AbsenceProof, Refusal> {
         let transaction = Transaction::from_bytes(Bytes::copy_from_slice(encoding))?;
+        let id = *transaction.id();
+        // The slot first: if the writer has forgotten it, the tip that is read next has its round.
+        let slot = self.ask(|to| Command::Slot(id, to)).await?;
         let prove = move |ledger: &Self| {
             transaction.verify(&ledger.committee)?;
-            let (tip, id) = (ledger.tip.borrow().clone(), *transaction.id());
+            let tip = ledger.tip.borrow().clone();
+            if slot.is_some() || ledger.of_id_at(tip.clone(), id, None)?.is_some() {
+                return Err(already_sequenced());
+            }
             let round = tip.final_round.clone().filter(|it| it.header.closed_ms >= id.expiry_ms());
             let too_early = "no round has closed after the expiry, so it can still be forced";
             let round = round.ok_or_else(|| Refusal::new(Code::NotFound, too_early))?;
-            if ledger.of_id_at(tip, id, None)?.is_some() {
-                return Err(Refusal::new(Code::AlreadySequenced, "it has a position: look it up"));
-            }
             if !round.header.decides(&transaction) {
                 let unposted = "the settled log ends before the expiry, so it can still settle";
                 return Err(Refusal::new(Code::NotFound, unposted));
@@ -181,6 +186,10 @@ impl Ledger {
     fn receipt(&self, id: TxId, slot: Position) -> ForcedReceipt {
         ForcedReceipt::sign(self.committee.network(), id, slot, &self.key)
     }
+}
+
+fn already_sequenced() -> Refusal {
+    Refusal::new(Code::AlreadySequenced, "it has a position: look it up")
 }
 
 pub(super) fn slot_of(proof: &ForcedProof) -> Position {

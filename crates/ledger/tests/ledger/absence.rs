@@ -57,6 +57,20 @@ async fn a_round_after_the_expiry_proves_nothing_while_a_certified_batch_can_be_
 }
 
 #[tokio::test]
+async fn a_transaction_with_a_slot_is_already_sequenced_long_before_its_expiry() {
+    let ledger = TestLedger::new();
+    let [posted, forced, unsent] = ledger.transactions();
+    ledger.post(&[&ledger.fixture.log().append(1, vec![posted.clone()])]).await.unwrap();
+    ledger.force(&forced).await.unwrap();
+    for _ in ["in the open round", "and once it is final"] {
+        assert_eq!(absence(&ledger, &posted).await, Err(Code::AlreadySequenced));
+        assert_eq!(absence(&ledger, &forced).await, Err(Code::AlreadySequenced));
+        assert_eq!(absence(&ledger, &unsent).await, Err(Code::NotFound));
+        ledger.close().await;
+    }
+}
+
+#[tokio::test]
 async fn a_forced_transaction_is_never_absent_even_after_its_expiry_and_a_restart() {
     let mut ledger = TestLedger::new();
     let (forced, expiry_ms) = loop {
@@ -69,7 +83,7 @@ async fn a_forced_transaction_is_never_absent_even_after_its_expiry_and_a_restar
     let mut log = ledger.fixture.log();
     ledger.post(&[&log.append(expiry_ms + 1, vec![])]).await.unwrap();
     eventually("it expires", async || now_ms() > expiry_ms).await;
-    assert_eq!(absence(&ledger, &forced).await, Err(Code::NotFound));
+    assert_eq!(absence(&ledger, &forced).await, Err(Code::AlreadySequenced));
     let inbox = ledger.close().await;
     ledger.close().await;
     ledger.restart();

@@ -160,6 +160,18 @@ async fn a_forced_transaction_is_still_found_after_it_has_expired() {
 }
 
 #[tokio::test]
+async fn a_posted_transaction_is_never_called_expired() {
+    let ledger = TestLedger::new();
+    let expiry_ms = now_ms() - 10_000;
+    let [posted, lost] = [0, 1].map(|salt| ledger.fixture.transaction(salt, expiry_ms));
+    ledger.post(&[&ledger.fixture.log().append(expiry_ms, vec![posted.clone()])]).await.unwrap();
+    assert_eq!(ledger.force(&posted).await, Err(Code::AlreadySequenced));
+    assert_eq!(ledger.force(&lost).await, Err(Code::Expired));
+    assert_eq!(ledger.close().await.round.header.forced, 0);
+    assert_eq!(ledger.force(&posted).await, Ok(Settled(at(0, 0))));
+}
+
+#[tokio::test]
 async fn an_id_that_only_begins_like_a_settled_one_is_not_found() {
     let ledger = TestLedger::new();
     let [settled] = ledger.transactions();
