@@ -176,6 +176,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
 
 - [255](255-expired-of-a-posted-transaction.md) The ledger called a posted transaction expired
+- [256](256-a-strangers-read-on-the-writer.md) One address stopped settlement by forcing old transactions
 
 ## The old words
 

@@ -88,6 +88,11 @@ impl Batches {
         Ok(HeaderRecord::at(&self.headers, height)?.header)
     }
 
+    /// The running index that gives `id` its position.
+    pub(crate) fn index_of(&self, id: &TxId) -> Result<Option<u64>, DiskError> {
+        Ok(self.ids.get(id)?)
+    }
+
     /// The batch and the entry that give `id` its position, among the batches up to `last`.
     pub(crate) fn with_id(
         &self,

@@ -12,7 +12,7 @@ use larkspur_proof::{
 
 use super::{
     Ledger,
-    writer::{Command, Tip},
+    writer::{Command, Posting, Tip},
 };
 use crate::{Forced, Rejection};
 
@@ -41,7 +41,9 @@ impl Ledger {
         // Authenticity (G7).
         transaction.verify(&self.committee)?;
         let id = *transaction.id();
-        let slot = match self.ask(|to| Command::Force(connection.party, transaction, to)).await? {
+        let posting = self.posting(connection, id).await?;
+        let force = |to| Command::Force(connection.party, transaction, posting, to);
+        let slot = match self.ask(force).await? {
             Ok(Forced::New(slot)) => {
                 self.metrics.forced.inc();
                 slot
@@ -61,6 +63,20 @@ impl Ledger {
             Err(rejection) => return Err(rejection.into()),
         };
         Ok(ForceAnswer::Receipt(self.receipt(id, slot)))
+    }
+
+    /// Reserved capacity (G16): an id that expired before the log's time may be on disk, so it is
+    /// looked up here, at its sender's expense, and never by the writer that everyone waits for.
+    async fn posting(
+        self: &Arc<Self>,
+        connection: &Connection,
+        id: TxId,
+    ) -> Result<Posting, Refusal> {
+        if id.expiry_ms() >= self.tip.borrow().posted.log_time_ms {
+            return Ok(Posting::Open);
+        }
+        let look_up = move |ledger: &Self| Ok(Posting::Known(ledger.batches.index_of(&id)?));
+        self.blocking(connection, look_up).await
     }
 
     pub(super) async fn look_up_id(

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::inbox_shares::InboxShares;
 use crate::{
-    Accepted, Forced, LedgerState, Rejection,
+    Accepted, Archive, Forced, LedgerState, Rejection,
     disk::{Disk, DiskError},
 };
 
@@ -22,7 +22,7 @@ pub(super) enum Command {
     /// Batches whose certificates are good. Answered with how many were repeats.
     Post(Vec<Batch>, oneshot::Sender<Result<u32, Rejection>>),
     /// A transaction whose signature is good.
-    Force(Party, Transaction, oneshot::Sender<Result<Forced, Rejection>>),
+    Force(Party, Transaction, Posting, oneshot::Sender<Result<Forced, Rejection>>),
     /// See [`LedgerState::slot_of`].
     Slot(TxId, oneshot::Sender<Option<Position>>),
     /// The open round's time is up.
@@ -32,6 +32,16 @@ pub(super) enum Command {
     /// The ledger has signed this, and the directory does not have it (G22).
     Halt(String),
     Stop,
+}
+
+/// Where a transaction that is being forced has been posted.
+#[derive(Clone, Copy)]
+pub(super) enum Posting {
+    /// At this running index, or nowhere. The log is past its expiry, so no later batch can hold it,
+    /// except in a slot that the writer knows of (G5).
+    Known(Option<u64>),
+    /// A later batch may hold it. The writer looks it up, as such ids are in memory.
+    Open,
 }
 
 impl Command {
@@ -100,8 +110,8 @@ impl Writer {
                         let repeats = self.post(&batches);
                         self.answer(to, repeats);
                     }
-                    Command::Force(party, transaction, to) => {
-                        let forced = self.force(party, transaction);
+                    Command::Force(party, transaction, posting, to) => {
+                        let forced = self.force(party, transaction, posting);
                         self.answer(to, forced);
                     }
                     Command::Slot(id, to) => self.answer(to, self.state.slot_of(&id)),
@@ -129,9 +139,18 @@ impl Writer {
         })
     }
 
-    fn force(&mut self, party: Party, transaction: Transaction) -> Result<Forced, Rejection> {
+    fn force(
+        &mut self,
+        party: Party,
+        transaction: Transaction,
+        posting: Posting,
+    ) -> Result<Forced, Rejection> {
         let has_share = self.shares.allow(party, &transaction);
-        let forced = self.state.force_if(has_share, &transaction, now_ms(), &self.disk.batches)?;
+        let forced =
+            self.state.force_if(has_share, &transaction, now_ms(), |id| match posting {
+                Posting::Known(index) => Ok(index),
+                Posting::Open => self.disk.batches.index_of(id),
+            })?;
         if let Forced::New(_) = forced {
             self.shares.grant(party, &transaction);
             self.disk.force(transaction);

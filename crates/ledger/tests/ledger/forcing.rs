@@ -1,10 +1,11 @@
 //! Forced inclusion (P8), and why it cannot break the settlement promise (P2).
 
-use std::time::Duration;
+use std::{fs, process::Command, time::Duration};
 
 use larkspur_api::{Code, v1::lookup_request::By};
 use larkspur_ledger::{Forced, LedgerState, MemoryArchive, Rejection};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     http::post,
@@ -181,6 +182,52 @@ async fn an_id_that_only_begins_like_a_settled_one_is_not_found() {
     assert_eq!(ledger.look_up(By::Id(id.into())).await, Err(Code::NotFound));
 }
 
+/// A named pipe stands in for a cold disk: whoever opens it waits until the test lets go.
+#[tokio::test]
+async fn a_stranger_who_forces_old_ids_holds_up_no_round_and_no_other_sender() {
+    let ledger = TestLedger::new();
+    // The log's time may be ahead of the ledger's clock, so an id on disk need not have expired.
+    let [expired, unexpired] =
+        [now_ms() - 60_000, now_ms() + 240_000].map(|ms| ledger.fixture.transaction(0, ms));
+    let (mut log, ahead_ms) = (ledger.fixture.log(), unexpired.id().expiry_ms() + 2_000);
+    let mut batches = vec![log.append(1, vec![expired.clone(), unexpired.clone()])];
+    // Old ids go to a file after this many batches.
+    batches.extend((1..=4_096).map(|step| log.append(ahead_ms + step, vec![])));
+    for post in Vec::from_iter(&batches).chunks(256) {
+        ledger.post(post).await.unwrap();
+    }
+    ledger.close().await;
+    let run = || {
+        let files = fs::read_dir(ledger.file("batches")).unwrap();
+        files.map(|it| it.unwrap().path()).find(|it| it.extension().is_some_and(|it| it == "ids"))
+    };
+    eventually("it has a run", async || run().is_some_and(|it| it.metadata().unwrap().len() > 0))
+        .await;
+    let (run, warm, pipe) = (run().unwrap(), ledger.file("warm"), ledger.file("pipe"));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    fs::rename(&run, &warm).unwrap();
+    fs::hard_link(&pipe, &run).unwrap();
+
+    // Their ids are absent, so the search cannot end in memory.
+    let old = [expired, unexpired].map(|it| ledger.fixture.transaction(1, it.id().expiry_ms()));
+    let stranger = async { tokio::join!(ledger.force(&old[0]), ledger.force(&old[1])) };
+    let others = async {
+        sleep(Duration::from_millis(500)).await;
+        let payment = ledger.fixture.transaction(0, ahead_ms + 10_000);
+        let served =
+            async { (ledger.force(&payment).await, ledger.close().await.round.header.forced) };
+        let served = timeout(Duration::from_secs(20), served).await;
+        fs::rename(&warm, &run).unwrap();
+        (served, fs::File::options().read(true).write(true).open(&pipe).unwrap())
+    };
+    let (_, (served, _pipe)) = tokio::join!(stranger, others);
+    let (forced, count) = served.expect("the writer waited for a stranger's read");
+    assert!(matches!(forced, Ok(Receipt(_))) && count > 0);
+    assert_eq!(ledger.force(&old[0]).await, Err(Code::Expired));
+    let settled = &batches[0].entries.transactions()[1];
+    assert_eq!(ledger.force(settled).await, Ok(Settled(at(0, 1))));
+}
+
 #[tokio::test]
 async fn a_stalled_ledger_takes_everything_and_closes_nothing() {
     let mut ledger = TestLedger::with(Fixture::new(4), Duration::from_millis(20));
@@ -189,7 +236,7 @@ async fn a_stalled_ledger_takes_everything_and_closes_nothing() {
     let (round, [posted, forced]) = (ledger.metric("round").await, ledger.transactions());
     ledger.post(&[&ledger.fixture.log().append(1, vec![posted.clone()])]).await.unwrap();
     assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(round + 1, 0))));
-    tokio::time::sleep(10 * ledger.round_length).await;
+    sleep(10 * ledger.round_length).await;
     assert_eq!(ledger.metric("round").await, round);
 
     ledger.admin("POST /resume").await;
