@@ -174,6 +174,8 @@ An entry describes the code as it was when the entry was written, so its paths, 
 ## Bugs
 
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
+- [A relay cut the links between honest members](240-a-relay-cuts-honest-links.md)
+- [Bytes that never became a message cost no tokens](241-bytes-that-cost-no-tokens.md)
 
 - [255](255-expired-of-a-posted-transaction.md) The ledger called a posted transaction expired
 - [256](256-a-strangers-read-on-the-writer.md) One address stopped settlement by forcing old transactions

@@ -17,6 +17,8 @@ pub enum Event {
     LinkDown(MemberId),
     /// A peer sent bytes that are not a message.
     Garbled(MemberId),
+    /// A peer's link ended when this many bytes of a frame had been read, which were thrown away.
+    Discarded(MemberId, usize),
     /// A batch of this many bytes has gone to a peer, for an [`Action::Serve`].
     Served(MemberId, usize),
     /// Clients' transactions, in order, each of which has passed [`Transaction::verify`].

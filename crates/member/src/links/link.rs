@@ -14,6 +14,7 @@ use larkspur_protocol::{Event, Message};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{Semaphore, mpsc},
+    task::{JoinHandle, spawn_blocking},
     time::sleep,
 };
 
@@ -21,6 +22,7 @@ use super::{
     channel::Channel,
     gate::Gate,
     handshake::{Stream, Streams},
+    meter::{Meter, Wasteful},
     queue::{Frame, Queue},
 };
 use crate::{input::Input, metrics::Metrics};
@@ -54,6 +56,28 @@ pub enum Broken {
     Banned,
 }
 
+/// The frame that one channel is reading. It outlives the link, so that a peer which ends the link,
+/// or replaces it, still answers for what it has sent.
+#[derive(Default)]
+pub struct Unfinished {
+    /// How much has been read. The replica has not seen it, and so has taken no tokens.
+    bytes: usize,
+    decoding: Option<JoinHandle<Result<Message, larkspur_proof::Error>>>,
+    /// TLS rules out damage on the way, and the greeting another version. So the peer is to blame.
+    is_garbled: bool,
+}
+
+impl Unfinished {
+    async fn decode(&mut self, bytes: Vec<u8>) -> Result<Message, Broken> {
+        if bytes.len() <= INLINE_DECODE_BYTES {
+            return Ok(Message::from_bytes(bytes)?);
+        }
+        let decoded = self.decoding.insert(spawn_blocking(|| Message::from_bytes(bytes))).await;
+        self.decoding = None;
+        Ok(decoded.map_err(io::Error::other)??)
+    }
+}
+
 /// This member's side of its links to one peer, one after another.
 pub struct Link {
     pub peer: MemberId,
@@ -64,35 +88,51 @@ pub struct Link {
 }
 
 impl Link {
-    /// Runs until either channel breaks, and then closes both.
-    pub async fn run(&self, [control, bulk]: Streams) -> Broken {
+    /// Runs until either channel breaks, and then closes both. However it ends, `unfinished` must
+    /// then go to [`Self::account_for`].
+    pub async fn run(&self, [control, bulk]: Streams, unfinished: &mut [Unfinished; 2]) -> Broken {
+        let [of_control, of_bulk] = unfinished;
         let Err(broken) = tokio::select! {
             biased;
-            ended = self.run_channel(Channel::Control, control) => ended,
-            ended = self.run_channel(Channel::Bulk, bulk) => ended,
+            ended = self.run_channel(Channel::Control, control, of_control) => ended,
+            ended = self.run_channel(Channel::Bulk, bulk, of_bulk) => ended,
             () = self.gate.banned() => Err(Broken::Banned),
         };
         match broken {
             // Every restart of a peer ends so, and the TLS library words it as a fault.
             Broken::Io(error) if error.kind() == io::ErrorKind::UnexpectedEof => Broken::Closed,
-            // TLS rules out damage on the way, and the greeting another version.
-            Broken::Malformed(_) => {
-                _ = self.inputs.send(Event::Garbled(self.peer).into()).await;
-                broken
-            }
             broken => broken,
         }
     }
 
-    async fn run_channel(&self, channel: Channel, stream: Stream) -> Ended {
+    /// Tells the replica of a frame that never reached it. The next link waits for this, so a peer
+    /// has at most one frame of each channel being decoded.
+    pub async fn account_for(&self, Unfinished { bytes, decoding, mut is_garbled }: Unfinished) {
+        if let Some(decoding) = decoding {
+            is_garbled |= matches!(decoding.await, Ok(Err(_)));
+        }
+        if is_garbled {
+            _ = self.inputs.send(Event::Garbled(self.peer).into()).await;
+        } else if bytes > 0 {
+            _ = self.inputs.send(Event::Discarded(self.peer, bytes).into()).await;
+        }
+    }
+
+    async fn run_channel(&self, channel: Channel, stream: Stream, frame: &mut Unfinished) -> Ended {
+        let meter = stream.get_ref().0.meter();
         let (reader, writer) = tokio::io::split(stream);
         let (heard, spoke) = (AtomicBool::new(false), AtomicBool::new(false));
-        tokio::select! {
+        let Err(broken) = tokio::select! {
             biased;
             ended = self.write(channel, writer, &spoke) => ended,
-            ended = self.read(channel, reader, &heard) => ended,
+            ended = self.read(channel, reader, &meter, &heard, frame) => ended,
             ended = self.watch(channel, &heard, &spoke) => ended,
-        }
+        };
+        frame.is_garbled = match &broken {
+            Broken::Io(error) => error.get_ref().is_some_and(|cause| cause.is::<Wasteful>()),
+            broken => matches!(broken, Broken::Malformed(_)),
+        };
+        Err(broken)
     }
 
     async fn write(
@@ -117,7 +157,9 @@ impl Link {
         &self,
         channel: Channel,
         mut reader: impl AsyncRead + Unpin,
+        meter: &Meter,
         heard: &AtomicBool,
+        frame: &mut Unfinished,
     ) -> Ended {
         let max_bytes = channel.max_frame_bytes();
         let room = Arc::new(Semaphore::new(max_bytes));
@@ -125,6 +167,7 @@ impl Link {
         loop {
             self.gate.readable().await;
             let length = reader.read_u32().await? as usize;
+            meter.on_frame();
             heard.store(true, Relaxed);
             if length > max_bytes {
                 return Err(larkspur_proof::Error::Malformed("too long").into());
@@ -136,18 +179,19 @@ impl Link {
             let share = length.max(max_bytes / WAITING_MESSAGES) as u32;
             let room = room.clone().acquire_many_owned(share).await.map_err(io::Error::other)?;
             let mut bytes = Vec::new();
-            read_frame(&mut reader, length, &mut bytes).await?;
-            self.metrics.peer_received_bytes.inc_by(length as u64);
-            let decode = || Message::from_bytes(bytes);
-            let message = match length <= INLINE_DECODE_BYTES {
-                true => decode(),
-                false => tokio::task::spawn_blocking(decode).await.map_err(io::Error::other)?,
+            let on_read = |count| {
+                meter.on_contents(count);
+                frame.bytes += count;
             };
-            let input = Input { event: Event::Message(self.peer, message?), _room: Some(room) };
+            read_frame(&mut reader, length, &mut bytes, on_read).await?;
+            self.metrics.peer_received_bytes.inc_by(length as u64);
+            let message = frame.decode(bytes).await?;
+            let input = Input { event: Event::Message(self.peer, message), _room: Some(room) };
             self.inputs
                 .send(input)
                 .await
                 .map_err(|_| io::Error::other("the member has stopped"))?;
+            frame.bytes = 0;
             turn_bytes += length;
             if turn_bytes >= TURN_BYTES {
                 turn_bytes = 0;
@@ -173,17 +217,19 @@ type Ended = Result<std::convert::Infallible, Broken>;
 
 /// Reads `length` bytes. Memory follows the bytes that arrive, and not the length that was claimed.
 async fn read_frame(
-    reader: impl AsyncRead + Unpin,
+    mut reader: impl AsyncRead + Unpin,
     length: usize,
     bytes: &mut Vec<u8>,
+    mut on_read: impl FnMut(usize),
 ) -> io::Result<()> {
-    let mut rest = reader.take(length as u64);
     while bytes.len() < length {
         if bytes.len() == bytes.capacity() {
             bytes.reserve_exact(bytes.len().max(INLINE_DECODE_BYTES).min(length - bytes.len()));
         }
-        if rest.read_buf(bytes).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        let part = (length - bytes.len()).min(Meter::MAX_READ_BYTES);
+        match (&mut reader).take(part as u64).read_buf(bytes).await? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            count => on_read(count),
         }
     }
     Ok(())
@@ -196,9 +242,9 @@ mod tests {
     #[tokio::test]
     async fn a_frame_takes_memory_only_as_its_bytes_arrive() {
         let (sent, mut half, mut whole) = (vec![7; 1_500_000], Vec::new(), Vec::new());
-        read_frame(&sent[..], Message::MAX_BYTES, &mut half).await.unwrap_err();
+        read_frame(&sent[..], Message::MAX_BYTES, &mut half, drop).await.unwrap_err();
         assert!(half.capacity() <= 2 * sent.len());
-        read_frame(&sent[..], sent.len() - 1, &mut whole).await.unwrap();
+        read_frame(&sent[..], sent.len() - 1, &mut whole, drop).await.unwrap();
         assert_eq!((whole.len(), whole.capacity()), (sent.len() - 1, sent.len() - 1));
     }
 }

@@ -5,6 +5,7 @@ mod channel;
 mod gate;
 mod handshake;
 mod link;
+mod meter;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -184,15 +185,19 @@ async fn serve(
     link.queue.reset(true);
     tracing::debug!(peer = %link.peer, "a link is up");
     link.inputs.send(Event::LinkUp(link.peer).into()).await.ok()?;
+    let mut unfinished = Default::default();
     let replacement = tokio::select! {
         replacement = replacement => replacement,
-        cause = link.run(streams) => {
+        cause = link.run(streams, &mut unfinished) => {
             tracing::info!(peer = %link.peer, %cause, "a link is down");
             None
         }
     };
     link.queue.reset(false);
     link.inputs.send(Event::LinkDown(link.peer).into()).await.ok()?;
+    for frame in unfinished {
+        link.account_for(frame).await;
+    }
     // So that a peer cannot keep this member busy with sending its lane again and again.
     sleep(REDIAL.0).await;
     replacement

@@ -6,7 +6,7 @@ use larkspur_proof::{Signature, fixtures::Fixture};
 use larkspur_protocol::{Bundle, Cursor, Rank};
 use prometheus_client::registry::Registry;
 use tokio::{
-    io::{AsyncReadExt, copy},
+    io::{AsyncReadExt, AsyncWriteExt, copy},
     sync::Notify,
     time::timeout,
 };
@@ -22,6 +22,7 @@ const ANSWERER: MemberId = MemberId(3);
 struct End {
     links: Links,
     inputs: mpsc::Receiver<Input>,
+    metrics: Arc<Metrics>,
 }
 
 impl End {
@@ -33,7 +34,7 @@ impl End {
         let (sender, inputs) = mpsc::channel(WAITING_MESSAGES);
         let metrics = &Arc::new(Metrics::new(&mut Registry::default()));
         let context = Context { committee, me, keys, config, inputs: &sender, metrics };
-        Self { links: Links::start(listener, &context), inputs }
+        Self { links: Links::start(listener, &context), inputs, metrics: metrics.clone() }
     }
 
     async fn next(&mut self) -> Input {
@@ -129,7 +130,12 @@ async fn when_one_connection_breaks_the_whole_link_goes_down_and_comes_back() {
     proxy.cut_stalled.notify_one();
     for end in [&mut caller, &mut answerer] {
         assert!(matches!(end.next().await.event, Event::LinkDown(_)));
-        assert!(matches!(end.next().await.event, Event::LinkUp(_)));
+        let mut event = end.next().await.event;
+        // The answerer may have read a part of the transfer.
+        if matches!(event, Event::Discarded(CALLER, _)) {
+            event = end.next().await.event;
+        }
+        assert!(matches!(event, Event::LinkUp(_)));
     }
     caller.links.send(Recipient::All, &vote());
     answerer.expect_vote().await;
@@ -172,4 +178,91 @@ async fn a_handshake_takes_no_time_from_the_thread_of_the_links() {
     };
     // This blocks the only thread of this test's runtime.
     std::thread::spawn(dial).join().unwrap().unwrap();
+}
+
+/// The answerer, and a caller that writes whatever it likes on the connections of its links.
+struct Hostile {
+    answerer: End,
+    address: SocketAddr,
+}
+
+impl Hostile {
+    async fn new() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        Self { answerer: End::start(ANSWERER, listener, address), address }
+    }
+
+    async fn link(&mut self) -> Streams {
+        let keys = Keys::from_seeds(Fixture::seed(CALLER.0), Fixture::seed(CALLER.0));
+        let caller = Handshaker::new(Fixture::new(4).committee, &keys);
+        let streams = caller.dial(ANSWERER, &self.address.to_string()).await.unwrap();
+        assert!(matches!(self.answerer.next().await.event, Event::LinkUp(CALLER)));
+        streams
+    }
+
+    /// What the replica is told after the link has gone down.
+    async fn verdict(&mut self) -> Event {
+        assert!(matches!(self.answerer.next().await.event, Event::LinkDown(CALLER)));
+        self.answerer.next().await.event
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_puts_one_byte_in_each_tls_record_is_blamed() {
+    let mut hostile = Hostile::new().await;
+    let [_control, mut bulk] = hostile.link().await;
+    bulk.write_u32(1 << 20).await.unwrap();
+    for _ in 0..20_000 {
+        _ = bulk.write_u8(0).await;
+    }
+    _ = bulk.flush().await;
+    assert!(matches!(hostile.verdict().await, Event::Garbled(CALLER)));
+}
+
+#[tokio::test]
+async fn the_smallest_messages_may_each_have_a_tls_record() {
+    let mut hostile = Hostile::new().await;
+    let [mut control, _bulk] = hostile.link().await;
+    let (queue, mut frame) = (Queue::new(usize::MAX), Vec::new());
+    queue.reset(true);
+    queue.push(Frame::of(&vote()));
+    queue.take(Channel::Control, &mut frame).await;
+    for _ in 0..20_000 {
+        control.write_all(&frame).await.unwrap();
+        control.flush().await.unwrap();
+        hostile.answerer.expect_vote().await;
+    }
+}
+
+#[tokio::test]
+async fn a_frame_that_never_ends_takes_tokens() {
+    let mut hostile = Hostile::new().await;
+    let [_control, mut bulk] = hostile.link().await;
+    bulk.write_u32(2 << 20).await.unwrap();
+    bulk.write_all(&vec![0; 1 << 20]).await.unwrap();
+    bulk.shutdown().await.unwrap();
+    assert!(matches!(hostile.verdict().await, Event::Discarded(CALLER, bytes) if bytes == 1 << 20));
+}
+
+#[test]
+fn a_peer_that_ends_its_link_while_its_frame_is_decoded_is_still_blamed() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let mut hostile = Hostile::new().await;
+        let [control, mut bulk] = hostile.link().await;
+        // This occupies the only thread that could decode the frame.
+        let (release, released) = tokio::sync::oneshot::channel::<()>();
+        tokio::task::spawn_blocking(|| released.blocking_recv());
+        bulk.write_u32(1 << 20).await.unwrap();
+        bulk.write_all(&vec![0xff; 1 << 20]).await.unwrap();
+        bulk.flush().await.unwrap();
+        while hostile.answerer.metrics.peer_received_bytes.get() == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        drop(control);
+        assert!(matches!(hostile.answerer.next().await.event, Event::LinkDown(CALLER)));
+        drop(release);
+        assert!(matches!(hostile.answerer.next().await.event, Event::Garbled(CALLER)));
+    });
 }
