@@ -88,7 +88,8 @@ class Network:
         text = (DEPLOY / name).read_text()
         text = re.sub(r"\b7\d\d\d\b", lambda port: str(int(port[0]) + self.shift), text)
         hosts = (
-            r"0\.0\.0\.0|member-\{m\}|(?<=--ledger-host )ledger|(member-\d|ledger|watcher)(?=:\d)"
+            r"0\.0\.0\.0|10\.213\.0\.6|member-\{m\}|(?<=--ledger-host )ledger"
+            r"|(member-\d|ledger|watcher)(?=:\d)"
         )
         return re.sub(hosts, "127.0.0.1", text)
 

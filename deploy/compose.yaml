@@ -47,7 +47,8 @@ services:
     <<: *server
     command: >-
       ledger --key net/ledger/ledger.key --data net/ledger/data
-      --listen 0.0.0.0:7000 --admin-listen 0.0.0.0:7001 --round-seconds 5
+      --listen 0.0.0.0:7000 --admin-listen 10.213.0.6:7001 --round-seconds 5
+    networks: { default: {}, monitoring: { ipv4_address: 10.213.0.6 } }
   watcher:
     <<: *server
     command: watch --data watcher --listen 0.0.0.0:7900
@@ -60,6 +61,7 @@ services:
     image: prom/prometheus:v2.42.0
     volumes: ["./prometheus:/etc/prometheus:ro"]
     ports: ["127.0.0.1:9090:9090"]
+    networks: [default, monitoring]
   grafana:
     image: grafana/grafana:11.3.0
     environment:
@@ -69,6 +71,12 @@ services:
       - ./grafana/dashboard.json:/etc/grafana/larkspur.json:ro
       - ./grafana/datasource.yml:/etc/grafana/provisioning/datasources/prometheus.yml:ro
     ports: ["127.0.0.1:3000:3000"]
+
+networks:
+  # The ledger's admin port has no authentication, so it listens only where Prometheus is.
+  monitoring:
+    internal: true
+    ipam: { config: [{ subnet: 10.213.0.0/29 }] }
 
 volumes:
   network:

@@ -179,6 +179,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 
 - [255](255-expired-of-a-posted-transaction.md) The ledger called a posted transaction expired
 - [256](256-a-strangers-read-on-the-writer.md) One address stopped settlement by forcing old transactions
+- [257](257-a-web-page-stalls-the-ledger.md) Any web page could stall the ledger
 
 - [225](225-a-dropped-acknowledgement-halted-the-committee.md) One Byzantine member halted the committee for good, by making members drop an acknowledgement of a badly signed bundle.
 

@@ -9,7 +9,7 @@ scrape_configs:
       - targets: ["member-0:7300", "member-1:7301", "member-2:7302", "member-3:7303"]
   - job_name: larkspur-ledger
     static_configs:
-      - targets: ["ledger:7001"]
+      - targets: ["10.213.0.6:7001"]
   - job_name: larkspur-watcher
     static_configs:
       - targets: ["watcher:7900"]

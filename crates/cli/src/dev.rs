@@ -35,6 +35,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         round: args.round_seconds,
         base_port: Some(args.base_port).filter(|&port| port != 0),
         dir: args.dir,
+        may_stall_ledger: false,
         ..Options::new(env::current_exe()?, args.members)
     };
     if let Some(Err(failure)) = trial::unless_interrupted(serve(&options, output)).await? {

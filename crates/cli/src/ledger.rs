@@ -24,9 +24,12 @@ pub struct Args {
     /// Where to serve gRPC and HTTP/JSON
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
-    /// Where to serve /metrics, /livez, /readyz, /stall and /resume. Keep it private
+    /// Where to serve /metrics, /livez and /readyz. Keep it private
     #[arg(long, value_name = "ADDR")]
     admin_listen: Option<SocketAddr>,
+    /// For tests only: also serve /stall and /resume there, with which any caller stops settlement
+    #[arg(long, env = "LARKSPUR_TEST_CONTROLS")]
+    test_controls: bool,
     /// How long a round lasts. Fractions are allowed
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     round_seconds: Duration,
@@ -62,7 +65,7 @@ pub async fn run(args: Args) -> Result {
     };
     let stop = stop_signal()?;
     tracing::info!(address = %api.local_addr()?, "the ledger is serving");
-    let served = service.serve(api, admin, stop).await;
+    let served = service.with_test_controls(args.test_controls).serve(api, admin, stop).await;
     served.map_err(|error| advised(error, "repair the disk, and start the ledger again"))
 }
 

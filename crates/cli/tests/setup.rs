@@ -159,6 +159,26 @@ fn the_ledger_signs_neither_from_an_empty_directory_nor_from_an_old_copy() {
 }
 
 #[test]
+fn the_ledger_can_be_stalled_only_if_it_was_started_for_tests() {
+    follow_guide(
+        JOINED,
+        "export LARKSPUR_COMMITTEE=committee.json
+         unset LARKSPUR_TEST_CONTROLS
+         ledger='larkspur ledger --key ledger/ledger.key --data ledger/data
+                 --listen 127.0.1.5:7000 --admin-listen 127.0.1.5:7300'
+         answers() {
+           status=$1; shift; env $@ & running=$!
+           until curl -sf 127.0.1.5:7300/livez; do sleep 0.2; done
+           test $(curl -s -o answer -w '%{http_code}' -X POST 127.0.1.5:7300/stall) = $status
+           kill $running; wait $running
+         }
+         answers 404 $ledger
+         answers 200 $ledger --test-controls
+         answers 200 LARKSPUR_TEST_CONTROLS=true $ledger",
+    );
+}
+
+#[test]
 fn keys_found_once_even_if_all_else_is_lost() {
     let more = format!(
         "mv alder lost; mkdir alder; cp -p lost/member.key alder

@@ -125,7 +125,9 @@ async fn main() -> Result<()> {
     let (api, admin, delayed) = (listen().await?, listen().await?, listen().await?);
     let (direct, admin_address) = (api.local_addr()?, admin.local_addr()?);
     let (stop, stopped) = oneshot::channel::<()>();
-    let serving = tokio::spawn(open()?.serve(api, Some(admin), async { _ = stopped.await }));
+    let serving = tokio::spawn(
+        open()?.with_test_controls(true).serve(api, Some(admin), async { _ = stopped.await }),
+    );
     let url = format!("http://{}", delayed.local_addr()?);
     tokio::spawn(delay(delayed, direct, Duration::from_millis(args.round_trip_ms) / 2));
 

@@ -191,7 +191,7 @@ impl Bench {
             tls: None,
         })?;
         let ((api, address), (admin, admin_address)) = (listen().await?, listen().await?);
-        tokio::spawn(service.serve(api, Some(admin), pending()));
+        tokio::spawn(service.with_test_controls(true).serve(api, Some(admin), pending()));
         Ok((address, admin_address))
     }
 

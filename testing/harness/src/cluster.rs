@@ -57,6 +57,8 @@ pub struct Options {
     pub members: u8,
     /// The length of the ledger's rounds.
     pub round: Duration,
+    /// Starts the ledger with `--test-controls`, so that it can be stalled.
+    pub may_stall_ledger: bool,
     /// The network's limits.
     pub parameters: Parameters,
     /// Replace the defaults in every member's configuration.
@@ -85,6 +87,7 @@ impl Options {
             attackers: Attackers::default(),
             members,
             round: Duration::from_secs(1),
+            may_stall_ledger: true,
             parameters: Parameters::default(),
             settings: Vec::new(),
             topology: Topology::default(),
@@ -163,7 +166,8 @@ impl Cluster {
         let logs = layout.dir().join("logs");
         fs::create_dir(&logs).doing_to("create", &logs)?;
         let surroundings = Surroundings { layout: &layout, logs: &logs, group: killer.group() };
-        let command = vec![options.binary.clone().into(), "ledger".into()];
+        let mut command = vec![options.binary.clone().into(), "ledger".into()];
+        command.extend(options.may_stall_ledger.then(|| "--test-controls".into()));
         let (listen, admin) = (network.ledger, network.ledger_admin);
         let ledger = Server::ledger(command, listen, admin, options.round, &surroundings);
         let (mut servers, snapshots) =

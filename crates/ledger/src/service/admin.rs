@@ -1,11 +1,14 @@
-//! The operator's port: health, metrics, and stalling. It has no authentication: keep it private.
+//! The operator's port: health and metrics, and for tests a way to stall. It has no authentication.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
     extract::State,
-    http::header::CONTENT_TYPE,
+    http::{
+        HeaderMap,
+        header::{CONTENT_TYPE, ORIGIN},
+    },
     response::IntoResponse,
     routing::{get, post},
 };
@@ -18,6 +21,9 @@ use prometheus_client::{
 
 use super::{Ledger, writer::Command};
 
+/// A round is overdue after two rounds' time and this much more, which allows for slow syncs.
+const OVERDUE_MARGIN: Duration = Duration::from_secs(5);
+
 /// What is counted since the start. All else is read from the tip when asked for.
 #[derive(Default)]
 pub(super) struct Metrics {
@@ -27,31 +33,49 @@ pub(super) struct Metrics {
     pub(super) forced: Counter,
 }
 
-pub(super) fn router(ledger: Arc<Ledger>) -> Router {
-    Router::new()
+pub(super) fn router(ledger: Arc<Ledger>, has_test_controls: bool) -> Router {
+    let mut router = Router::new()
         .route("/livez", get(async || "alive\n"))
         .route("/readyz", get(ready))
-        .route("/metrics", get(metrics))
-        .route("/stall", post(|ledger| stall(ledger, true)))
-        .route("/resume", post(|ledger| stall(ledger, false)))
-        .with_state(ledger)
+        .route("/metrics", get(metrics));
+    if has_test_controls {
+        router = router
+            .route("/stall", post(|ledger, headers| stall(ledger, headers, true)))
+            .route("/resume", post(|ledger, headers| stall(ledger, headers, false)));
+    }
+    router.with_state(ledger)
 }
 
 impl Ledger {
-    /// A stalled ledger is ready: it still takes posts and forced transactions.
-    pub(super) fn is_ready(&self) -> bool {
-        !self.commands.is_closed()
+    /// It is ready while its rounds close.
+    pub(super) fn readiness(&self) -> Result<(), Refusal> {
+        if self.commands.is_closed() {
+            return Err(Code::ShuttingDown.into());
+        }
+        let tip = self.tip.borrow();
+        if tip.stalled || tip.open_since.elapsed() > 2 * self.round_length + OVERDUE_MARGIN {
+            return Err(Refusal::new(Code::Stalled, "the ledger's rounds do not close"));
+        }
+        Ok(())
     }
 }
 
 async fn ready(State(ledger): State<Arc<Ledger>>) -> Result<&'static str, Refusal> {
-    if ledger.is_ready() { Ok("ready\n") } else { Err(Code::ShuttingDown.into()) }
+    ledger.readiness().map(|()| "ready\n")
 }
 
 /// Once a stall is answered no round closes. Once a resume is answered, one has.
-async fn stall(State(ledger): State<Arc<Ledger>>, stalled: bool) -> Result<&'static str, Refusal> {
+async fn stall(
+    State(ledger): State<Arc<Ledger>>,
+    headers: HeaderMap,
+    stalled: bool,
+) -> Result<&'static str, Refusal> {
+    // A browser names the page's origin in every POST, and the page cannot prevent that.
+    if headers.contains_key(ORIGIN) {
+        return Err(Refusal::new(Code::UnknownPath, "this is not served to web pages"));
+    }
     ledger.ask(|to| Command::Stall(stalled, to)).await?;
-    tracing::warn!(stalled, "the operator has stalled or resumed the ledger");
+    tracing::warn!(stalled, "a test has stalled or resumed the ledger");
     Ok(if stalled { "stalled\n" } else { "running\n" })
 }
 
@@ -75,7 +99,7 @@ async fn metrics(State(ledger): State<Arc<Ledger>>) -> Result<impl IntoResponse,
         ("posted_entries", "Entries in all posted batches", tip.posted.end_index()),
         ("settled_height", "The last batch settled", tip.settled_height().0),
         ("settled_ahead_transactions", "Forced, final, and ahead of the head", tip.settled_ahead),
-        ("stalled", "1 while the operator has stalled the ledger", tip.stalled.into()),
+        ("stalled", "1 while a test has stalled the ledger", tip.stalled.into()),
         ("free_disk_bytes", "Free space on the data disk", ledger.batches.free_bytes()?),
         ("damaged_batches", "Batches that await repair", damaged),
     ] {

@@ -25,7 +25,7 @@ use super::{
 pub(super) fn router(ledger: Arc<Ledger>) -> Router {
     let server = ledger_server::LedgerServer::new(Grpc(ledger.clone()));
     let server = server.max_decoding_message_size(MAX_MESSAGE_BYTES);
-    health_and_reflection(ledger_server::SERVICE_NAME, move || ledger.is_ready())
+    health_and_reflection(ledger_server::SERVICE_NAME, move || ledger.readiness().is_ok())
         .route_service("/larkspur.v1.Ledger/{call}", server)
 }
 

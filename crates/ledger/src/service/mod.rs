@@ -79,6 +79,7 @@ pub struct Service {
     writer: Writer,
     commands: mpsc::Receiver<Command>,
     options: server::Options,
+    has_test_controls: bool,
 }
 
 impl Service {
@@ -112,7 +113,13 @@ impl Service {
             queued,
             metrics: Metrics::default(),
         };
-        Ok(Self { ledger: Arc::new(ledger), writer, commands, options })
+        Ok(Self { ledger: Arc::new(ledger), writer, commands, options, has_test_controls: false })
+    }
+
+    /// Serves `/stall` and `/resume` on the admin port, with which any caller stops settlement.
+    #[must_use]
+    pub fn with_test_controls(self, has_test_controls: bool) -> Self {
+        Self { has_test_controls, ..self }
     }
 
     /// The most connections that it keeps open, from the public and from members.
@@ -128,7 +135,7 @@ impl Service {
         admin: Option<TcpListener>,
         stop: impl Future<Output = ()>,
     ) -> Result<(), ServiceError> {
-        let Self { ledger, writer, commands, options } = self;
+        let Self { ledger, writer, commands, options, has_test_controls } = self;
         let writer = spawn_blocking(move || writer.run(commands));
         let stopped = async {
             tokio::select! {
@@ -146,7 +153,8 @@ impl Service {
         let api = server::serve(api, router, options, stopped.clone());
         let admin = async {
             let Some(listener) = admin else { return };
-            server::serve_admin(listener, admin::router(ledger.clone()), stopped).await;
+            let router = admin::router(ledger.clone(), has_test_controls);
+            server::serve_admin(listener, router, stopped).await;
         };
         tokio::join!(api, admin);
         Ok(writer.await??)

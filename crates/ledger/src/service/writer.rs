@@ -1,7 +1,7 @@
 //! The one thread that changes the ledger. It applies all queued commands, syncs once, and then
 //! answers them (group commit).
 
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use larkspur_api::fair_share::Party;
 use larkspur_proof::{
@@ -58,6 +58,8 @@ pub(super) struct Tip {
     pub(super) final_round: Option<FinalRound>,
     pub(super) settled_ahead: u64,
     pub(super) stalled: bool,
+    /// When the last round closed, or else when the ledger started.
+    pub(super) open_since: Instant,
 }
 
 impl Tip {
@@ -92,6 +94,7 @@ impl Writer {
             final_round: disk.last_round()?,
             settled_ahead: state.settled_ahead(),
             stalled: false,
+            open_since: Instant::now(),
         });
         Ok(Self { shares: InboxShares::new(&state), state, disk, key, tip, answers: Vec::new() })
     }
@@ -175,6 +178,7 @@ impl Writer {
         self.tip.send_modify(|tip| {
             tip.posted = self.state.posted().clone();
             tip.final_round = Some(round);
+            tip.open_since = Instant::now();
             tip.settled_ahead = self.state.settled_ahead();
         });
         Ok(())

@@ -94,6 +94,31 @@ async fn every_bad_request_gets_a_code() {
 }
 
 #[tokio::test]
+async fn no_web_page_can_stall_the_ledger() {
+    let ledger = TestLedger::new();
+    let answer = http(ledger.admin_address(), "POST /stall", "").await;
+    assert!(answer.starts_with("HTTP/1.0 404"), "{answer}");
+    assert_eq!(ledger.metric("stalled").await, 0);
+}
+
+#[tokio::test]
+async fn the_ledger_is_not_ready_while_its_rounds_do_not_close() {
+    let is_stalled = async |ledger: &TestLedger| {
+        let answer = http(ledger.admin_address(), "GET /readyz", "").await;
+        answer.starts_with("HTTP/1.0 503") && answer.contains("stalled")
+    };
+    let mut ledger = TestLedger::new();
+    ledger.admin("POST /stall").await;
+    assert!(is_stalled(&ledger).await);
+    ledger.admin("POST /resume").await;
+    ledger.admin("GET /readyz").await;
+
+    (ledger.round_length, ledger.signing_delay) = (std::time::Duration::from_millis(1), BY_HAND);
+    ledger.restart();
+    eventually("a round is overdue", async || is_stalled(&ledger).await).await;
+}
+
+#[tokio::test]
 async fn the_committed_openapi_document_is_current() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/integrate/ledger-openapi.json");
     let ledger = TestLedger::new();

@@ -89,7 +89,10 @@ impl TestLedger {
                 listener.set_nonblocking(true).unwrap();
                 tokio::net::TcpListener::from_std(listener).unwrap()
             });
-            service.serve(api, Some(admin), async { _ = stopped.await }).await
+            service
+                .with_test_controls(true)
+                .serve(api, Some(admin), async { _ = stopped.await })
+                .await
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         self.running = Some((stop, thread::spawn(move || runtime.block_on(serve))));
@@ -132,8 +135,12 @@ impl TestLedger {
         BaseLedger::new(&url, self.fixture.committee.clone()).unwrap()
     }
 
+    pub fn admin_address(&self) -> SocketAddr {
+        self.listeners[1].local_addr().unwrap()
+    }
+
     pub async fn admin(&self, request: &str) -> String {
-        let answer = http(self.listeners[1].local_addr().unwrap(), request, "").await;
+        let answer = exchange(self.admin_address(), format!("{request} HTTP/1.0\r\n\r\n")).await;
         assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
         answer
     }
@@ -230,12 +237,16 @@ impl Drop for TestLedger {
     }
 }
 
-/// One HTTP exchange: `request` is like `GET /path`. Returns the whole answer, head and body.
+/// One HTTP exchange, as from a web page: `request` is like `GET /path`. Returns the whole answer, head and body.
 pub async fn http(address: SocketAddr, request: &str, body: &str) -> String {
-    let (mut socket, mut answer) = (TcpStream::connect(address).await.unwrap(), String::new());
     let head = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
     let request =
         format!("{request} HTTP/1.0\r\nOrigin: http://shop.example\r\n{head}\r\n\r\n{body}");
+    exchange(address, request).await
+}
+
+async fn exchange(address: SocketAddr, request: String) -> String {
+    let (mut socket, mut answer) = (TcpStream::connect(address).await.unwrap(), String::new());
     socket.write_all(request.as_bytes()).await.unwrap();
     socket.read_to_string(&mut answer).await.unwrap();
     answer

@@ -77,7 +77,10 @@ impl Ledger {
                 tokio::net::TcpListener::from_std(listener).expect("there is a runtime")
             });
             // Stopping is the right answer to damage.
-            _ = service.serve(api, Some(admin), async { _ = stopped.await }).await;
+            _ = service
+                .with_test_controls(true)
+                .serve(api, Some(admin), async { _ = stopped.await })
+                .await;
         };
         let runtime = runtime::Builder::new_current_thread().enable_all().build();
         let thread = thread::spawn(move || runtime.expect("it can start").block_on(serve));

@@ -108,7 +108,8 @@ impl Cluster {
                 let is_local = host == "localhost" || host == "127.0.0.1";
                 let ip = if is_local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
                 let admin = SocketAddr::from((Ipv4Addr::LOCALHOST, port.saturating_add(1)));
-                let command = [options.binary.clone().into(), "ledger".into()];
+                let command =
+                    [options.binary.clone().into(), "ledger".into(), "--test-controls".into()];
                 let command = [&command, &options.ledger_arguments[..]].concat();
                 Server::ledger(command, (ip, port).into(), admin, options.round, &surroundings)
             }
