@@ -46,7 +46,7 @@ services:
   ledger:
     <<: *server
     command: >-
-      ledger --key net/ledger/ledger.key --data net/ledger/data
+      ledger --key net/ledger/ledger.key --data net/ledger/data --mirror net/ledger/data-mirror
       --listen 0.0.0.0:7000 --admin-listen 10.213.0.6:7001 --round-seconds 5
     networks: { default: {}, monitoring: { ipv4_address: 10.213.0.6 } }
   watcher:

@@ -183,6 +183,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 
 - [225](225-a-dropped-acknowledgement-halted-the-committee.md) One Byzantine member halted the committee for good, by making members drop an acknowledgement of a badly signed bundle.
 
+- [190](190-the-ledger-on-an-old-disk.md): the ledger's two copies shared one directory, so an old disk lost confirmed transactions.
+- [191](191-one-bad-bit-in-a-settled-batch.md): one bad bit at the ledger destroyed a settled batch.
+
 ## The old words
 
 [The glossary](../docs/glossary.md) defines the present terms.

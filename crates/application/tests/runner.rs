@@ -77,11 +77,12 @@ impl Network {
         file.ledger.url = format!("http://{}", api.local_addr().unwrap());
         file.members.iter_mut().for_each(|member| member.url = "http://127.0.0.1:1".into());
         let committee = Arc::new(Committee::new(file).unwrap());
-        larkspur_ledger::create_directory(dir.path(), &fixture.ledger.public()).unwrap();
+        let dirs = larkspur_ledger::Directories::under(dir.path());
+        larkspur_ledger::create_directories(&dirs, &fixture.ledger.public()).unwrap();
         let service = Service::open(larkspur_ledger::Config {
             committee: committee.clone(),
             key: fixture.ledger.clone(),
-            data: dir.path().into(),
+            dirs,
             round_length: Duration::from_millis(200),
             signing_delay: Duration::ZERO,
             min_free_disk_bytes: 0,

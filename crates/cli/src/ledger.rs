@@ -1,7 +1,7 @@
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use larkspur_api::server::Tls;
-use larkspur_ledger::{Config, DiskError, Service, ServiceError};
+use larkspur_ledger::{Config, Directories, DiskError, Service, ServiceError};
 
 use crate::common::{CommitteeArg, Failure, Result, bind, reserve_descriptors, stop_signal};
 
@@ -9,6 +9,8 @@ use crate::common::{CommitteeArg, Failure, Result, bind, reserve_descriptors, st
 const SIGNING_DELAY: Duration = Duration::from_secs(2);
 const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
     would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
+const DIVERGED: &str = "move away the directory that the network has not followed, and start again. \
+    See \"The wrong directory\" in docs/operate/ledger.md";
 
 /// Run the stand-in base ledger, which settles certified batches and takes forced transactions
 #[derive(clap::Args)]
@@ -21,6 +23,9 @@ pub struct Args {
     /// The ledger's directory, as `larkspur setup ledger` or `larkspur init` made it
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Its second directory, for another disk. Either is restored from the other [default: <data>-mirror]
+    #[arg(long, value_name = "DIR")]
+    mirror: Option<PathBuf>,
     /// Where to serve gRPC and HTTP/JSON
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -50,7 +55,7 @@ pub async fn run(args: Args) -> Result {
     let service = Service::open(Config {
         committee: args.committee.load()?,
         key: larkspur_ledger::load_key(&args.key)?,
-        data: args.data,
+        dirs: Directories::new(args.data, args.mirror),
         round_length: args.round_seconds,
         signing_delay: SIGNING_DELAY.min(args.round_seconds / 2),
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
@@ -72,6 +77,8 @@ pub async fn run(args: Args) -> Result {
 fn advised(error: ServiceError, otherwise: &'static str) -> Failure {
     let advice = match error {
         ServiceError::Disk(DiskError::NotSetUp(_) | DiskError::OutOfDate(..)) => WRONG_DIRECTORY,
+        ServiceError::Disk(DiskError::Diverged(..)) => DIVERGED,
+        ServiceError::Disk(DiskError::OldFormat(_)) => "run the version that made this directory",
         _ => otherwise,
     };
     Failure::from(error).advise(advice)

@@ -142,7 +142,7 @@ fn the_ledger_signs_neither_from_an_empty_directory_nor_from_an_old_copy() {
          refused 1 'not the directory that set-up made' timeout 20 $ledger --data elsewhere
          refused 1 'never replaced' larkspur setup ledger --dir ledger --data new --url http://a
          test ! -e elsewhere; test ! -e new
-         cp -r ledger/data old
+         cp -r ledger/data old; cp -r ledger/data-mirror old-mirror
          $ledger --data ledger/data & running=$!
          until curl -s 127.0.1.5:7000; do sleep 0.2; done
          for me in alder birch cedar; do larkspur member --config $me/member.toml & done

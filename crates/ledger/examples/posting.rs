@@ -110,12 +110,13 @@ impl Source for Certified {
 async fn main() -> Result<()> {
     let (args, fixture, dir) = (Args::parse(), Fixture::new(MEMBERS.into()), tempfile::tempdir()?);
     let certified = Certified::new(&fixture, &args);
-    larkspur_ledger::create_directory(dir.path(), &fixture.ledger.public())?;
+    let dirs = larkspur_ledger::Directories::under(dir.path());
+    larkspur_ledger::create_directories(&dirs, &fixture.ledger.public())?;
     let open = || {
         Service::open(Config {
             committee: fixture.committee.clone(),
             key: fixture.ledger.clone(),
-            data: dir.path().to_owned(),
+            dirs: dirs.clone(),
             round_length: Duration::from_millis(args.round_ms),
             signing_delay: Duration::ZERO,
             min_free_disk_bytes: 0,

@@ -1,6 +1,6 @@
 //! What Larkspur needs from a base ledger, and the stand-in service.
 //!
-//! `docs/spec/ledger.md` numbers the rules (G1 to G22) that the code cites. [`LedgerState`] applies
+//! `docs/spec/ledger.md` numbers the rules (G1 to G24) that the code cites. [`LedgerState`] applies
 //! them, and [`Service`] adds storage and networking. Members use only
 //! [`BaseLedger`], [`poster`] and [`refetch`].
 
@@ -16,7 +16,7 @@ mod state;
 
 pub use archive::{Archive, MemoryArchive};
 pub use base_ledger::{BaseLedger, MAX_POST_BATCHES, Posted, Status};
-pub use disk::{DiskError, create_directory};
+pub use disk::{Directories, DiskError, create_directories};
 pub use key::{generate_key, load_key, load_seed};
 pub use larkspur_store::key_file::KeysError;
 pub use rejection::Rejection;

@@ -16,6 +16,8 @@ pub struct Options {
     pub run_ids: usize,
     /// The least time between the starts of two passes of the scrubber.
     pub scrub_period: Duration,
+    /// The most that the scrubber reads in a second.
+    pub scrub_bytes_per_s: u32,
     /// What the owner needs of the newest certified batch in order to carry on from it.
     pub resumes_from: ResumesFrom,
 }
@@ -36,6 +38,8 @@ impl Default for Options {
             file_bytes: 32 << 20,
             run_ids: 1 << 18,
             scrub_period: Duration::from_secs(600),
+            // Half of what a member writes at peak load.
+            scrub_bytes_per_s: 8 << 20,
             resumes_from: ResumesFrom::Batch,
         }
     }

@@ -19,10 +19,9 @@ use crate::{
     error::{At, Error},
     ids::Ids,
     log::Log,
+    options::Options,
 };
 
-/// Half of what a member writes at peak load.
-const BYTES_PER_S: u32 = 8 << 20;
 /// A smaller batch counts as this large, since it takes three reads all the same.
 const LEAST_BATCH_BYTES: u64 = 32 << 10;
 
@@ -30,10 +29,11 @@ const LEAST_BATCH_BYTES: u64 = 32 << 10;
 pub struct ScrubThread(Option<(SyncSender<()>, JoinHandle<()>)>);
 
 impl ScrubThread {
-    /// The first pass begins at once, and each later one at least `period` after the one before.
-    pub fn spawn(log: Arc<Log>, ids: Ids, period: Duration) -> Result<Self, Error> {
+    /// The first pass begins at once, and each later one at least a period after the one before.
+    pub fn spawn(log: Arc<Log>, ids: Ids, options: Options) -> Result<Self, Error> {
         let ((stop, stopped), path) = (sync_channel(0), log.directory.named(""));
-        let mut scrubber = Scrubber { log, ids, stopped, unread: BTreeSet::new() };
+        let Options { scrub_period: period, scrub_bytes_per_s: bytes_per_s, .. } = options;
+        let mut scrubber = Scrubber { log, ids, bytes_per_s, stopped, unread: BTreeSet::new() };
         let thread = thread::Builder::new().name("scrub".into()).spawn(move || {
             let _ = scrubber.run(period);
         });
@@ -53,6 +53,7 @@ impl Drop for ScrubThread {
 struct Scrubber {
     log: Arc<Log>,
     ids: Ids,
+    bytes_per_s: u32,
     stopped: Receiver<()>,
     /// The batches that it has marked for repair only because the disk failed to read them.
     unread: BTreeSet<Height>,
@@ -118,7 +119,7 @@ impl Scrubber {
     /// damage comes in clusters.
     fn pace(&self, read_bytes: Result<u64, Error>) -> ControlFlow<()> {
         self.pause(match read_bytes {
-            Ok(bytes) => Duration::from_secs(bytes) / BYTES_PER_S,
+            Ok(bytes) => Duration::from_secs(bytes) / self.bytes_per_s,
             Err(Error::Damaged(_)) => Duration::ZERO,
             Err(error) => {
                 tracing::warn!(%error, "cannot scrub");

@@ -180,11 +180,12 @@ impl Bench {
 
     /// Returns the addresses of its API and of its admin port.
     async fn start_ledger(&self, data: &Path) -> Result<(SocketAddr, SocketAddr)> {
-        larkspur_ledger::create_directory(data, &self.fixture.ledger.public())?;
+        let dirs = larkspur_ledger::Directories::under(data);
+        larkspur_ledger::create_directories(&dirs, &self.fixture.ledger.public())?;
         let service = Service::open(larkspur_ledger::Config {
             committee: self.fixture.committee.clone(),
             key: self.fixture.ledger.clone(),
-            data: data.to_owned(),
+            dirs,
             round_length: Duration::from_secs(3_600),
             signing_delay: Duration::ZERO,
             min_free_disk_bytes: 0,

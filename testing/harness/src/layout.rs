@@ -173,7 +173,8 @@ impl Layout {
         let ledger = self.ledger();
         fs::create_dir_all(&ledger).doing_to("create", &ledger)?;
         let key = larkspur_ledger::generate_key(&self.ledger_key()).map_err(failed)?;
-        larkspur_ledger::create_directory(&self.ledger_data(), &key).map_err(failed)?;
+        let dirs = larkspur_ledger::Directories::new(self.ledger_data(), None);
+        larkspur_ledger::create_directories(&dirs, &key).map_err(failed)?;
         let issuer = larkspur_ledger::generate_key(&self.dir.join(ISSUER_FILE)).map_err(failed)?;
         let keys: Vec<_> = plan.members.iter().map(|_| Keys::generate()).collect();
         let entry = |(number, (keys, (endpoints, _))): (usize, (&Keys, &(Endpoints, _)))| {
@@ -251,7 +252,7 @@ impl Layout {
         self.folder(Node::Ledger)
     }
 
-    /// The ledger's directory.
+    /// The ledger's first directory. Its mirror is the default one, beside it.
     pub fn ledger_data(&self) -> PathBuf {
         self.ledger().join("data")
     }

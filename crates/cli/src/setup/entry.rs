@@ -32,7 +32,7 @@ pub struct MemberArgs {
     url: String,
 }
 
-/// Step 1, for the ledger: make its key, its directory, and the entry to publish
+/// Step 1, for the ledger: make its key, its two directories, and the entry to publish
 #[derive(clap::Args)]
 pub struct LedgerArgs {
     /// Where to write ledger.key and entry.json
@@ -41,6 +41,9 @@ pub struct LedgerArgs {
     /// The directory that `larkspur ledger --data` will use. The key never gets another [default: data, in --dir]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// The directory that `larkspur ledger --mirror` will use, on another disk [default: <data>-mirror]
+    #[arg(long, value_name = "DIR")]
+    mirror: Option<PathBuf>,
     /// Where members and clients will reach it
     #[arg(long, value_parser = url)]
     url: String,
@@ -60,9 +63,12 @@ pub fn ledger(args: LedgerArgs, output: Output) -> Result {
     let key = larkspur_ledger::generate_key(&path).advise(KEEP_KEYS)?;
     // Only a new key gets a directory (G21), so one that could not get it is of no use.
     let data = args.data.unwrap_or_else(|| args.dir.join("data"));
-    larkspur_ledger::create_directory(&data, &key)
-        .inspect_err(|_| _ = fs::remove_file(&path))
-        .advise("give --data an empty directory that you can write to")?;
+    larkspur_ledger::create_directories(
+        &larkspur_ledger::Directories::new(data, args.mirror),
+        &key,
+    )
+    .inspect_err(|_| _ = fs::remove_file(&path))
+    .advise("give --data and --mirror two empty directories that you can write to")?;
     publish(&LedgerEntry { key, url: args.url }, &path, output)
 }
 

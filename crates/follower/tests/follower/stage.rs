@@ -94,12 +94,12 @@ impl Stage {
         let api;
         (api, file.ledger.url) = listen().await;
         let committee = Arc::new(Committee::new(file).unwrap());
-        let data = dir.path().join("ledger");
-        larkspur_ledger::create_directory(&data, &fixture.ledger.public()).unwrap();
+        let dirs = larkspur_ledger::Directories::new(dir.path().join("ledger"), None);
+        larkspur_ledger::create_directories(&dirs, &fixture.ledger.public()).unwrap();
         let service = Service::open(larkspur_ledger::Config {
             committee: committee.clone(),
             key: fixture.ledger.clone(),
-            data,
+            dirs,
             round_length: Duration::from_millis(200),
             signing_delay: Duration::ZERO,
             min_free_disk_bytes: 0,

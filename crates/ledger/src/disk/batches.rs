@@ -1,6 +1,6 @@
 //! Posted batches. The ledger's own file of headers says what the posted log is, and holds all that
-//! the ledger needs in order to go on without a batch (G17). The batches themselves are kept in the
-//! same store that members use, never pruned, and are fetched again if that store loses them.
+//! the ledger needs in order to go on without a batch (G17). The batches themselves are kept in two
+//! stores of the kind that members use, never pruned, and are fetched again if both lose them.
 
 use std::{
     sync::{Arc, Mutex},
@@ -8,17 +8,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use larkspur_chain::{IdIndex, IndexFailure, Record, Source, UncertifiedBatch, Write};
+use larkspur_chain::IndexFailure;
 use larkspur_proof::{
     Batch, CertifiedHeader, Digest, Header, Height, Position, RoundHeader, TxId, codec::Codec,
     codec_of_fields, merkle,
 };
-use larkspur_store::{Ids, Reader, Repairer, Store, Writer};
+use larkspur_store::{Store, Writer};
 
 use super::{
     CommitPoint, DiskError,
     header_tree::HeaderTree,
     mirror::{FRAME_BYTES, Mirror},
+    stores::{self, StoreCopy, Stores},
 };
 use crate::Archive;
 
@@ -27,7 +28,7 @@ pub(super) const HEADER_BYTES: u64 = FRAME_BYTES + Header::BYTES as u64 + 8;
 /// Rebuilding the tree reads every header, so failed look-ups may not set it off more often.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
 
-/// What is kept twice of each batch.
+/// What the ledger needs of a batch even if both stores lose it.
 pub(super) struct HeaderRecord {
     pub(super) header: Header,
     /// The latest expiry of its transactions, or 0 if it has none.
@@ -53,9 +54,7 @@ impl HeaderRecord {
 #[derive(Clone)]
 pub(crate) struct Batches {
     headers: Arc<Mirror>,
-    reader: Reader,
-    ids: Ids,
-    pub(crate) repairer: Repairer,
+    pub(crate) stores: Stores,
     pub(super) tree: Arc<HeaderTree>,
     /// When a look-up last had the tree rebuilt.
     tree_rebuilt: Arc<Mutex<Option<Instant>>>,
@@ -69,19 +68,19 @@ impl Batches {
 
     /// Whether a batch after `height` is known to await repair. Does not block.
     pub(crate) fn lacks_any_after(&self, height: Height) -> bool {
-        self.repairer.wanted(Height(u64::MAX), 1).is_some_and(|(newest, _)| newest > height)
+        self.stores.wanted(1).is_some_and(|(newest, _)| newest > height)
     }
 
     pub(crate) fn batch(&self, height: Height) -> Result<Batch, DiskError> {
-        present(self.reader.batch(height)?, height)
+        self.stores.either(|it| present(it.reader.batch(height)?, height))
     }
 
     pub(crate) fn batch_bytes(&self, height: Height) -> Result<Bytes, DiskError> {
-        present(self.reader.batch_bytes(height)?, height)
+        self.stores.either(|it| present(it.reader.batch_bytes(height)?, height))
     }
 
     pub(crate) fn certified_header(&self, at: Height) -> Result<Arc<CertifiedHeader>, DiskError> {
-        present(self.reader.certified_header(at)?, at)
+        self.stores.either(|it| present(it.reader.certified_header(at)?, at))
     }
 
     pub(crate) fn header(&self, height: Height) -> Result<Header, DiskError> {
@@ -99,10 +98,12 @@ impl Batches {
         id: &TxId,
         last: &Header,
     ) -> Result<Option<(Batch, u32)>, DiskError> {
-        let Some(index) = self.ids.get(id)?.filter(|&index| index < last.end_index()) else {
+        let index = self.stores.either(|it| it.ids.get(id))?;
+        let Some(index) = index.filter(|&index| index < last.end_index()) else {
             return Ok(None);
         };
-        let batch = self.batch(present(self.reader.height_of_index(index)?, last.height)?)?;
+        let height_in = |it: &StoreCopy| present(it.reader.height_of_index(index)?, last.height);
+        let batch = self.batch(self.stores.either(height_in)?)?;
         let entry = index - batch.header().first_index;
         // The index compares only a part of the id, and a client may have invented this one.
         let found =
@@ -116,7 +117,8 @@ impl Batches {
         position: Position,
         last: &Header,
     ) -> Result<Option<(Batch, u32)>, DiskError> {
-        let height = self.reader.height_of_position(position)?.filter(|&at| at <= last.height);
+        let height = self.stores.either(|it| it.reader.height_of_position(position))?;
+        let height = height.filter(|&at| at <= last.height);
         let batch = height.map(|height| self.batch(height)).transpose()?;
         Ok(batch.map(|batch| {
             let entry = position.offset - batch.header().first.offset;
@@ -169,8 +171,10 @@ impl Batches {
         self.tree.sync()
     }
 
+    /// The room left on the fuller disk.
     pub(crate) fn free_bytes(&self) -> Result<u64, DiskError> {
-        Ok(self.reader.free_bytes()?)
+        let [first, second] = &self.stores.0;
+        Ok(first.reader.free_bytes()?.min(second.reader.free_bytes()?))
     }
 }
 
@@ -180,65 +184,45 @@ fn present<T>(found: Option<T>, height: Height) -> Result<T, DiskError> {
 
 /// The ledger state's archive. What is appended waits in memory for the next sync.
 pub(crate) struct BatchWriter {
-    writer: Writer,
+    writers: [Writer; 2],
     batches: Batches,
     unsynced: Vec<Batch>,
-    /// An append failed halfway, so the index of ids no longer matches the batches.
-    failure: Option<IndexFailure>,
 }
 
 impl BatchWriter {
-    /// `headers` must have been resumed, and be the outline of `store`.
-    pub(super) fn new(store: Store, headers: Arc<Mirror>, tree: HeaderTree) -> Self {
-        let Store { writer, reader, ids, .. } = store;
+    /// `headers` must have been resumed, and be the outline of both `stores`.
+    pub(super) fn new(stores: [Store; 2], headers: Arc<Mirror>, tree: HeaderTree) -> Self {
         let batches = Batches {
             headers,
-            reader,
-            ids,
-            repairer: writer.repairer(),
+            stores: Stores(stores.each_ref().map(StoreCopy::of)),
             tree: Arc::new(tree),
             tree_rebuilt: Arc::default(),
         };
-        Self { writer, batches, unsynced: Vec::new(), failure: None }
+        Self { writers: stores.map(|store| store.writer), batches, unsynced: Vec::new() }
     }
 
     pub(crate) fn reader(&self) -> &Batches {
         &self.batches
     }
 
-    /// Syncs the new headers, and then the batches, so that the store is never ahead of the headers.
+    /// Syncs the new headers, and then the batches, so that no store is ahead of the headers.
     pub(super) fn sync(&mut self, committed: &CommitPoint) -> Result<(), DiskError> {
-        self.failure.clone().map_or(Ok(()), Err)?;
         let new: Vec<_> = self.unsynced.iter().map(HeaderRecord::of).collect();
         self.batches.headers.append(&new)?;
         for record @ HeaderRecord { header, .. } in &new {
             assert_eq!(FRAME_BYTES + record.to_bytes().len() as u64, HEADER_BYTES);
             self.batches.tree.put(header).or_else(|_| self.batches.rebuild_tree(Height(1)))?;
         }
-        let mut records = Vec::new();
-        for Batch { certified, checkpoint, entries } in self.unsynced.drain(..) {
-            let batch = UncertifiedBatch { header: certified.header.clone(), checkpoint, entries };
-            records.extend([Record::Batch(batch, Source::Inline), Record::Certificate(certified)]);
-        }
-        if records.is_empty() { Ok(()) } else { self.commit(records, committed) }
+        let batches = std::mem::take(&mut self.unsynced);
+        if batches.is_empty() { Ok(()) } else { self.commit(batches, committed) }
     }
 
     pub(super) fn commit(
         &mut self,
-        records: Vec<Record>,
+        batches: Vec<Batch>,
         point: &CommitPoint,
     ) -> Result<(), DiskError> {
-        Ok(self.writer.commit(&Write { records, safety_state: point.to_bytes().into() })?)
-    }
-
-    fn claim_ids(&mut self, batch: &Batch) -> Result<(), IndexFailure> {
-        for (entry, transaction) in batch.entries.live() {
-            let index = batch.header().first_index + u64::from(entry);
-            if !self.batches.ids.claim(transaction.id(), index)? {
-                return Err(IndexFailure(format!("it mistakes {} for another", transaction.id())));
-            }
-        }
-        Ok(())
+        stores::commit(&mut self.writers, &stores::write_of(batches, point))
     }
 }
 
@@ -250,7 +234,7 @@ fn unreadable(error: impl std::fmt::Display) -> IndexFailure {
 
 impl Archive for BatchWriter {
     fn index_of(&self, id: &TxId) -> Result<Option<u64>, IndexFailure> {
-        self.batches.ids.get(id).map_err(unreadable)
+        self.batches.stores.either(|it| it.ids.get(id)).map_err(unreadable)
     }
 
     fn digest_at(&self, height: Height) -> Result<Digest, IndexFailure> {
@@ -261,7 +245,7 @@ impl Archive for BatchWriter {
     }
 
     fn append(&mut self, batch: &Batch) -> Result<(), IndexFailure> {
-        self.claim_ids(batch).inspect_err(|failure| self.failure = Some(failure.clone()))?;
+        self.batches.stores.0.iter().for_each(|it| it.ids.add(batch.header(), &batch.entries));
         self.unsynced.push(batch.clone());
         Ok(())
     }

@@ -8,15 +8,15 @@ use std::{
 
 use larkspur_proof::{PublicKey, codec_of_fields};
 
-use super::{At, DiskError, mirror};
+use super::{At, Directories, DiskError, mirror};
 
 const MAGIC: &[u8; 4] = b"LKLG";
 /// Every version keeps the label's layout, so that another version can be told from damage.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// The magic, the version, the kind, the ledger's id, and a checksum of those.
 pub(super) const LABEL_BYTES: usize = 4 + 1 + 1 + 16 + 4;
 
-/// Names one directory: the first half of it is the start of the ledger's key, and the rest is random.
+/// Names one pair of directories: the first half of it is the start of the ledger's key, and the rest is random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LedgerId {
     pub(super) bytes: [u8; 16],
@@ -33,7 +33,7 @@ impl LedgerId {
         Self { bytes }
     }
 
-    pub(super) fn is_of(self, key: &PublicKey) -> bool {
+    fn is_of(self, key: &PublicKey) -> bool {
         self.bytes.starts_with(&key.0[..Self::KEY_BYTES])
     }
 }
@@ -72,20 +72,21 @@ impl Label {
     }
 }
 
-/// The ledger that the files in `dir` belong to, or `None` if none has an intact label. It fails
-/// if they disagree, and names a file of the minority.
-pub(super) fn identify(dir: &Path) -> Result<Option<LedgerId>, DiskError> {
+/// The ledger that the files belong to, or `None` if none has an intact label with `key`. It fails
+/// if they disagree, and names a file of the minority, or else of the mirror.
+pub(super) fn identify(dirs: &Directories, key: &PublicKey) -> Result<Option<LedgerId>, DiskError> {
     let mut claims = Vec::new();
     for kind in Kind::ALL {
-        for path in mirror::paths(dir, kind) {
+        for path in mirror::paths(dirs, kind) {
             claims.extend(claimed_ledger(&path, kind)?.map(|ledger| (ledger, path)));
         }
     }
     let votes = |ledger: &LedgerId| claims.iter().filter(|(it, _)| it == ledger).count();
-    let ledger = claims.iter().map(|&(ledger, _)| ledger).max_by_key(votes);
-    match claims.into_iter().find(|&(it, _)| Some(it) != ledger) {
+    let own = claims.iter().rev().map(|&(ledger, _)| ledger).filter(|ledger| ledger.is_of(key));
+    let Some(ledger) = own.max_by_key(votes) else { return Ok(None) };
+    match claims.into_iter().find(|&(it, _)| it != ledger) {
         Some((_, path)) => Err(DiskError::Misplaced(path)),
-        None => Ok(ledger),
+        None => Ok(Some(ledger)),
     }
 }
 

@@ -1,4 +1,4 @@
-//! An append-only file of checksummed records, kept in two copies (G19).
+//! An append-only file of checksummed records, with a copy in each directory (G19).
 //!
 //! A record is synced to both copies before anything rests on it. A read takes it from either, and
 //! writes it again where it is corrupt or missing.
@@ -7,7 +7,7 @@ use std::{
     fs::{self, File},
     io::{self, Seek, SeekFrom},
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
     thread,
 };
@@ -19,7 +19,7 @@ use larkspur_proof::{
 };
 
 use super::{
-    At, DiskError,
+    At, Directories, DiskError,
     label::{Kind, LABEL_BYTES, Label},
 };
 
@@ -27,20 +27,23 @@ use super::{
 pub(super) const FRAME_BYTES: u64 = 8;
 /// The largest record is a round's forced transactions, and their count.
 const MAX_PAYLOAD_BYTES: usize = Inbox::MAX_BYTES + 4;
+/// How much of a file is restored at a time.
+const COPIED_BYTES: usize = 1 << 20;
 
 /// Both copies. Offsets count from the end of the label.
 #[derive(Debug)]
 pub(super) struct Mirror {
     copies: [CopyFile; 2],
     label: [u8; LABEL_BYTES],
-    /// The records before this offset were synced. It is 0 until [`Self::resume_at`].
+    /// The records before this offset were synced. It is 0 until [`Self::resume_at`], and no
+    /// read repairs anything until then.
     end: AtomicU64,
 }
 
 impl Mirror {
     /// Opens the files, or creates them empty.
-    pub(super) fn open(dir: &Path, label: Label) -> Result<Self, DiskError> {
-        let [first, second] = paths(dir, label.kind).map(CopyFile::open);
+    pub(super) fn open(dirs: &Directories, label: Label) -> Result<Self, DiskError> {
+        let [first, second] = paths(dirs, label.kind).map(CopyFile::open);
         Ok(Self { copies: [first?, second?], label: label.encode(), end: AtomicU64::new(0) })
     }
 
@@ -50,7 +53,7 @@ impl Mirror {
 
     /// The payload of a record that was synced.
     pub(super) fn read(&self, offset: u64) -> Result<Bytes, DiskError> {
-        self.read_if_intact(offset)?.ok_or_else(|| self.damaged(offset, "neither is intact"))
+        self.read_if_intact(offset)?.ok_or_else(|| self.damaged(offset))
     }
 
     /// Where the run of intact records from `offset` ends, which must not be before `at_least`.
@@ -58,27 +61,35 @@ impl Mirror {
         while let Some(payload) = self.read_if_intact(offset)? {
             offset += FRAME_BYTES + payload.len() as u64;
         }
-        if offset < at_least { Err(self.damaged(offset, "neither is intact")) } else { Ok(offset) }
+        if offset < at_least { Err(self.damaged(offset)) } else { Ok(offset) }
     }
 
-    /// Makes both copies end at `end`, durably. What this removes is first set aside.
+    /// Makes both copies end at `end`, durably. What this removes is first set aside. A short copy
+    /// is filled up from the other, and each record from `shared` on is repaired where it is corrupt.
     ///
     /// The records from `committed` on are written again. After a failed sync, Linux may go on
     /// serving them from memory, and no later sync would take them to the disk.
-    pub(super) fn resume_at(&self, mut committed: u64, end: u64) -> Result<(), DiskError> {
-        for copy in &self.copies {
+    pub(super) fn resume_at(
+        &self,
+        shared: u64,
+        mut committed: u64,
+        end: u64,
+    ) -> Result<(), DiskError> {
+        let ([first, second], len) = (&self.copies, LABEL_BYTES as u64 + end);
+        for (copy, other) in [(first, second), (second, first)] {
             copy.restore_label(&self.label)?;
-            copy.set_aside_from(LABEL_BYTES as u64 + end)?;
-            copy.file.set_len(LABEL_BYTES as u64 + end).at(&copy.path)?;
+            copy.set_aside_from(len)?;
+            copy.extend_from(other, len)?;
+            copy.file.set_len(len).at(&copy.path)?;
         }
+        self.end.store(end, SeqCst);
+        self.find_end(shared, 0)?;
         while committed < end {
             let record = self.record(committed, &self.read(committed)?);
             self.copies.iter().try_for_each(|it| it.write(committed, &record).at(&it.path))?;
             committed += record.len() as u64;
         }
-        self.copies.iter().try_for_each(|copy| copy.file.sync_all().at(&copy.path))?;
-        self.end.store(end, SeqCst);
-        Ok(())
+        self.copies.iter().try_for_each(|copy| copy.file.sync_all().at(&copy.path))
     }
 
     /// Appends records, and syncs both copies at the same time. Only one thread may call it.
@@ -113,8 +124,11 @@ impl Mirror {
             };
         match outcome {
             Ok(Some(same)) if same == payload => {}
-            Ok(Some(_)) => return Err(self.damaged(offset, "both are intact, but they differ")),
-            Ok(None) => other.repair(offset, &self.record(offset, &payload)),
+            Ok(Some(_)) => {
+                return Err(DiskError::Diverged(first.path.clone(), second.path.clone()));
+            }
+            Ok(None) if offset < self.end() => other.repair(offset, &self.record(offset, &payload)),
+            Ok(None) => {}
             Err(error) => tracing::warn!(%error, "reading the other copy instead"),
         }
         Ok(Some(payload))
@@ -147,15 +161,17 @@ impl Mirror {
         hasher.finalize()
     }
 
-    fn damaged(&self, offset: u64, what: &str) -> DiskError {
+    fn damaged(&self, offset: u64) -> DiskError {
         let [first, second] = self.copies.each_ref().map(|copy| copy.path.display());
         let byte = offset.saturating_add(LABEL_BYTES as u64);
-        DiskError::Damaged(format!("of the records at byte {byte} of {first} and {second}, {what}"))
+        DiskError::Damaged(format!(
+            "the record at byte {byte} is intact in neither {first} nor {second}"
+        ))
     }
 }
 
-pub(super) fn paths(dir: &Path, kind: Kind) -> [PathBuf; 2] {
-    [0, 1].map(|copy| dir.join(format!("{}.{copy}", kind.name())))
+pub(super) fn paths(dirs: &Directories, kind: Kind) -> [PathBuf; 2] {
+    dirs.both().map(|dir| dir.join(kind.name()))
 }
 
 #[derive(Debug)]
@@ -183,6 +199,25 @@ impl CopyFile {
         self.file.write_all_at(records, LABEL_BYTES as u64 + offset)
     }
 
+    fn len(&self) -> Result<u64, DiskError> {
+        Ok(self.file.metadata().at(&self.path)?.len())
+    }
+
+    /// Appends the bytes that only `other` has, up to `len`. They are not parsed, so that one
+    /// damaged record does not keep the rest from being copied.
+    fn extend_from(&self, other: &Self, len: u64) -> Result<(), DiskError> {
+        let (start, end) = (self.len()?, len.min(other.len()?));
+        if start < end {
+            tracing::warn!(path = %self.path.display(), start, end, "restoring from the other copy");
+        }
+        for at in (start..end).step_by(COPIED_BYTES) {
+            let mut bytes = vec![0; COPIED_BYTES.min((end - at) as usize)];
+            other.file.read_exact_at(&mut bytes, at).at(&other.path)?;
+            self.file.write_all_at(&bytes, at).at(&self.path)?;
+        }
+        Ok(())
+    }
+
     /// It is not synced: if a power loss undoes it, the next read repeats it.
     fn repair(&self, offset: u64, record: &[u8]) {
         let (outcome, repairs) =
@@ -205,7 +240,7 @@ impl CopyFile {
 
     /// Saves the bytes from `start` on, if there are any, under a name that was never used.
     fn set_aside_from(&self, start: u64) -> Result<(), DiskError> {
-        if self.file.metadata().at(&self.path)?.len() <= start {
+        if self.len()? <= start {
             return Ok(());
         }
         let dir = self.path.with_file_name("set-aside");
@@ -224,16 +259,20 @@ impl CopyFile {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use super::{super::label::LedgerId, *};
 
     fn mirror(dir: &Path, ledger: u8, kind: Kind) -> Mirror {
-        Mirror::open(dir, Label { ledger: LedgerId { bytes: [ledger; 16] }, kind }).unwrap()
+        let dirs = Directories::under(dir);
+        dirs.create().unwrap();
+        Mirror::open(&dirs, Label { ledger: LedgerId { bytes: [ledger; 16] }, kind }).unwrap()
     }
 
     /// A mirror with the records 1 and 2, of 9 bytes each.
     fn written(dir: &Path) -> Mirror {
         let mirror = mirror(dir, 0, Kind::Forced);
-        mirror.resume_at(0, 0).unwrap();
+        mirror.resume_at(0, 0, 0).unwrap();
         mirror.append(&[1u8, 2]).unwrap();
         mirror
     }
@@ -263,7 +302,7 @@ mod tests {
             assert_eq!(mirror.read(0).unwrap(), [1][..]);
             assert!(matches!(mirror.read(9), Err(DiskError::Io(..))));
             assert!(matches!(mirror.find_end(0, 0), Err(DiskError::Io(..))));
-            assert!(matches!(mirror.resume_at(18, 18), Err(DiskError::Io(..))));
+            assert!(matches!(mirror.resume_at(18, 18, 18), Err(DiskError::Io(..))));
             assert_eq!(fs::read(&mirror.copies[failing].path).unwrap(), intact);
         }
     }
@@ -276,7 +315,7 @@ mod tests {
         for copy in &mut mirror.copies {
             copy.file = File::options().read(true).append(true).open(&copy.path).unwrap();
         }
-        mirror.resume_at(9, 18).unwrap();
+        mirror.resume_at(9, 9, 18).unwrap();
         for copy in &mirror.copies {
             assert_eq!(fs::read(&copy.path).unwrap()[LABEL_BYTES + 18..], mirror.record(9, &[2]));
         }
@@ -286,7 +325,7 @@ mod tests {
     fn a_record_is_intact_only_in_its_own_ledger_and_file() {
         let dir = tempfile::tempdir().unwrap();
         let written = written(dir.path());
-        fs::copy(&written.copies[0].path, dir.path().join("rounds.0")).unwrap();
+        fs::copy(&written.copies[0].path, dir.path().join("data/rounds")).unwrap();
         for (ledger, kind, end) in
             [(0, Kind::Forced, 18), (1, Kind::Forced, 0), (0, Kind::Rounds, 0)]
         {
@@ -299,6 +338,6 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let mirror = written(dir.path());
         mirror.copies[0].write(9, &mirror.record(9, &[3])).unwrap();
-        assert!(matches!(mirror.find_end(0, 0), Err(DiskError::Damaged(_))));
+        assert!(matches!(mirror.find_end(0, 0), Err(DiskError::Diverged(..))));
     }
 }

@@ -1,25 +1,28 @@
-//! The ledger's directory: everything in it is appended, and nothing is ever dropped.
+//! The ledger's two directories: everything in them is appended, and nothing is ever dropped.
 //!
 //! | name | holds | if it is damaged |
 //! |---|---|---|
-//! | `headers.0`, `.1` | the header and the last expiry of every posted batch | the other copy has it |
-//! | `forced.0`, `.1` | forced transactions | the other copy has it |
-//! | `rounds.0`, `.1` | final rounds | the other copy has it |
-//! | `batches/` | posted batches, the index of their ids, and the commit point | posters have the batches |
-//! | `header-tree` | the Merkle tree of posted headers | it is rebuilt from the headers |
+//! | `headers` | the header and the last expiry of every posted batch | the other directory has it |
+//! | `forced` | forced transactions | the other directory has it |
+//! | `rounds` | final rounds | the other directory has it |
+//! | `batches/` | posted batches, the index of their ids, and the commit point | the other directory has it, and posters have recent batches |
+//! | `header-tree` | the Merkle tree of posted headers, in the first directory only | it is rebuilt from the headers |
 //!
 //! `docs/spec/ledger.md` has the argument that nothing acknowledged is lost. To audit it, read
-//! [`Disk::sync`], `mirror.rs` and `open.rs`.
+//! [`Disk::sync`], `mirror.rs`, `open.rs` and `restore.rs`.
 
 mod batches;
 mod commit_point;
+mod directories;
 mod header_tree;
 mod label;
 mod mirror;
 mod open;
 mod recovery;
+mod restore;
 mod rounds;
 mod scrub;
+mod stores;
 mod validity;
 
 use std::{
@@ -29,15 +32,14 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_chain::IndexFailure;
 use larkspur_proof::{FinalRound, Round, Transaction};
 
-pub use self::validity::create_directory;
 pub(crate) use self::{
     batches::{BatchWriter, Batches},
     rounds::Rounds,
 };
 use self::{commit_point::CommitPoint, scrub::Scrubber};
+pub use self::{directories::Directories, validity::create_directories};
 
 const STORE: &str = "batches";
 
@@ -53,18 +55,24 @@ pub enum DiskError {
     /// The store of batches has failed.
     #[error(transparent)]
     Store(#[from] larkspur_store::Error),
-    /// The index of ids has failed.
-    #[error(transparent)]
-    Index(#[from] IndexFailure),
     /// Synced data is corrupt or missing. To continue could contradict something that was signed.
     #[error("the ledger's data is damaged: {0}")]
     Damaged(String),
     /// The file or directory is intact, but does not belong under this name.
     #[error("{0} belongs elsewhere, to another ledger or to another version: move it away")]
     Misplaced(PathBuf),
-    /// The directory is missing, is empty, or was made for another key (G21).
-    #[error("{0} is not the directory that set-up made for this ledger's key")]
+    /// Each directory is missing, is empty, or was made for another key (G21).
+    #[error("{0} is not the directory that set-up made for this ledger's key, nor is its mirror")]
     NotSetUp(PathBuf),
+    /// The directory was made by a version that kept both copies in it.
+    #[error("{0} has format version 3, with both copies in one directory, but this build reads 4")]
+    OldFormat(PathBuf),
+    /// One directory was named for both copies.
+    #[error("the mirror {0} is the data directory itself: it must be another")]
+    SameDirectory(PathBuf),
+    /// Each directory has run without the other, and they contradict each other (G23).
+    #[error("{0} and {1} have diverged: each has recorded something that the other contradicts")]
+    Diverged(PathBuf, PathBuf),
     /// The ledger was shown its own signature on something that the directory does not have (G22).
     #[error("{0} is out of date: the ledger has signed {1}, which this directory does not have")]
     OutOfDate(PathBuf, String),
@@ -76,11 +84,11 @@ impl From<larkspur_proof::Error> for DiskError {
     }
 }
 
-/// The writing side of the directory.
+/// The writing side of the directories.
 pub(crate) struct Disk {
-    /// It comes first, so that it stops before the store releases the directory's lock.
+    /// It comes first, so that it stops before the stores release their locks.
     _scrubber: Scrubber,
-    dir: PathBuf,
+    dirs: Directories,
     pub(crate) batches: BatchWriter,
     rounds: Arc<Rounds>,
     /// Where the open round's transactions start in `forced`.
@@ -102,7 +110,7 @@ impl Disk {
 
     /// Records that the ledger has signed what was `shown`, and that this directory lacks it.
     pub(crate) fn mark_out_of_date(&self, shown: String) -> DiskError {
-        validity::mark_out_of_date(&self.dir, shown)
+        validity::mark_out_of_date(&self.dirs, shown)
     }
 
     /// Adds a transaction to the open round. It is written with the next sync.

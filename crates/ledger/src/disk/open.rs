@@ -1,34 +1,40 @@
-//! Opening the directory (G13). It first decides where each file ends, and only then cuts any.
+//! Opening the directories (G13, G23). It first checks that they hold one history and decides where
+//! each file ends, and only then changes any.
 
-use std::{path::Path, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use larkspur_proof::{Committee, Height, Round, codec::Codec};
-use larkspur_store::{Damage, Opening, Options, Outline, ResumesFrom};
 
 use super::{
-    At, BatchWriter, CommitPoint, Disk, DiskError, Rounds, STORE, Scrubber,
+    At, BatchWriter, CommitPoint, Directories, Disk, DiskError, Rounds, STORE, Scrubber,
     batches::{HEADER_BYTES, HeaderRecord},
     header_tree::HeaderTree,
     label::{Kind, Label, LedgerId},
     mirror::Mirror,
     recovery,
+    restore::{self, FoundStore},
     rounds::ROUND_BYTES,
     validity,
 };
-use crate::{LedgerState, poster::Source as _};
+use crate::LedgerState;
 
 impl Disk {
-    /// Opens the directory, and rebuilds the ledger state as it stood at the last sync.
+    /// Opens the directories, restores each from the other, and rebuilds the ledger state as it
+    /// stood at the last sync.
     pub(crate) fn open(
-        dir: &Path,
+        dirs: &Directories,
         committee: &Arc<Committee>,
     ) -> Result<(Self, LedgerState), DiskError> {
-        let ledger = validity::check(dir, &committee.file().ledger.key)?;
-        let store = open_store(dir, committee)?;
-        let saved = saved_commit_point(dir, &store, ledger)?;
-        let open = |kind| Mirror::open(dir, Label { ledger, kind }).map(Arc::new);
+        let ledger = validity::check(dirs, &committee.file().ledger.key)?;
+        let stores = find_stores(dirs, committee)?;
+        let points = [commit_point(&stores[0], ledger)?, commit_point(&stores[1], ledger)?];
+        let open = |kind| Mirror::open(dirs, Label { ledger, kind }).map(Arc::new);
         let headers = open(Kind::Headers)?;
         let rounds = Arc::new(Rounds { rounds: open(Kind::Rounds)?, forced: open(Kind::Forced)? });
+
+        let shared = CommitPoint::reached_by_both(ledger, points);
+        let saved = points.into_iter().flatten().reduce(CommitPoint::max);
+        let [shared_rounds, shared_forced, shared_headers] = compare(&rounds, &headers, shared)?;
 
         // Every intact round and forced transaction is kept, whatever the commit point says.
         let committed_rounds = saved.map_or(0, |point| point.round.0.saturating_mul(ROUND_BYTES));
@@ -36,90 +42,114 @@ impl Disk {
         let round = Round(rounds.rounds.find_end(last_committed, committed_rounds)? / ROUND_BYTES);
         let last = (round > Round(0)).then(|| rounds.record(round)).transpose()?;
         last.iter().try_for_each(|last| last.round.verify(committee))?;
+        for point in points.iter().flatten().filter(|point| point.round < round) {
+            check_receipts_kept(dirs, &rounds, point)?;
+        }
         let (open_start, settled) =
             last.map(|it| (it.forced_end, it.round.header.settled_height)).unwrap_or_default();
         let committed_forced = saved.map_or(0, |point| point.forced_end);
         let forced_end = rounds.forced.find_end(open_start, committed_forced)?;
-        let posted = posted_height(dir, &headers, &store, settled, saved)?;
+        let posted = posted_height(&headers, &stores, settled, saved)?;
 
-        let store = store.finish(Some(outline(dir, headers.clone(), posted)))?;
+        // The newer commit point goes to both directories before any own file is restored. So one
+        // whose restore is interrupted ends before its commit point, and cannot start alone.
+        let point = saved.unwrap_or(shared);
+        let stores = restore::open_stores(stores, &headers, committee, posted, &point)?;
 
         // A round is written only once all that it covers, and the round before, have been synced.
         let synced_rounds = committed_rounds.max(round.0.saturating_sub(1) * ROUND_BYTES);
-        let synced_headers = saved.map_or(settled, |point| point.posted);
-        rounds.rounds.resume_at(synced_rounds, round.0 * ROUND_BYTES)?;
-        rounds.forced.resume_at(committed_forced.max(open_start), forced_end)?;
-        headers.resume_at(synced_headers.0 * HEADER_BYTES, posted.0 * HEADER_BYTES)?;
-        let tree = HeaderTree::open(&dir.join("header-tree"))?;
-        super::sync_with_parent(dir)?;
-        let mut batches = BatchWriter::new(store, headers.clone(), tree);
+        let synced_headers = saved.map_or(settled, |point| point.posted).0 * HEADER_BYTES;
+        headers.resume_at(shared_headers, synced_headers, posted.0 * HEADER_BYTES)?;
+        rounds.forced.resume_at(shared_forced, committed_forced.max(open_start), forced_end)?;
+        rounds.rounds.resume_at(shared_rounds, synced_rounds, round.0 * ROUND_BYTES)?;
+        let tree = HeaderTree::open(&dirs.data.join("header-tree"))?;
+        dirs.both().into_iter().try_for_each(super::sync_with_parent)?;
+
         let committed = CommitPoint { ledger, posted, round, forced_end };
+        let mut batches = BatchWriter::new(stores, headers.clone(), tree);
         batches.commit(Vec::new(), &committed)?;
 
-        let _scrubber =
-            Scrubber::spawn([rounds.rounds.clone(), rounds.forced.clone(), headers]).at(dir)?;
-        let (dir, unsynced_forced) = (dir.to_owned(), Vec::new());
-        let disk = Self { _scrubber, dir, batches, rounds, open_start, unsynced_forced, committed };
+        let files = [rounds.rounds.clone(), rounds.forced.clone(), headers];
+        let _scrubber = Scrubber::spawn(files, batches.reader().clone()).at(&dirs.data)?;
+        let (dirs, unsynced_forced) = (dirs.clone(), Vec::new());
+        let disk =
+            Self { _scrubber, dirs, batches, rounds, open_start, unsynced_forced, committed };
         let state = recovery::state(&disk, committee)?;
         Ok((disk, state))
     }
 }
 
-/// The store's lock guards the other files.
-fn open_store(dir: &Path, committee: &Arc<Committee>) -> Result<Opening, DiskError> {
-    let path = dir.join(STORE);
+/// Each store's lock guards the other files of its directory.
+fn find_stores(dirs: &Directories, committee: &Committee) -> Result<[FoundStore; 2], DiskError> {
+    let [first, second] = dirs.both().map(|dir| dir.join(STORE));
+    let exists = |path: &PathBuf| path.try_exists().at(path);
     // A volume that is not mounted is likelier than a lost one, and members have pruned old batches.
-    if !path.try_exists().at(&path)? {
-        let advice = "put it back, or create it empty to have members post what they still hold";
-        return Err(DiskError::Damaged(format!("{} is missing: {advice}", path.display())));
+    if !exists(&first)? && !exists(&second)? {
+        let advice = "put one back, or create it empty to have members post what they still hold";
+        let (first, second) = (first.display(), second.display());
+        return Err(DiskError::Damaged(format!("{first} and {second} are missing: {advice}")));
     }
-    // A damaged newest batch is repaired in place, as long as its header is intact.
-    let options = Options { resumes_from: ResumesFrom::Header, ..Options::default() };
-    Ok(Opening::begin(path, committee, options)?)
+    dirs.create()?;
+    Ok([FoundStore::read(&first, committee)?, FoundStore::read(&second, committee)?])
 }
 
 /// `None` if the store is new, or has lost its safety state.
-fn saved_commit_point(
-    dir: &Path,
-    store: &Opening,
-    ledger: LedgerId,
-) -> Result<Option<CommitPoint>, DiskError> {
-    let Some(bytes) = store.safety_state().cloned() else { return Ok(None) };
+fn commit_point(store: &FoundStore, ledger: LedgerId) -> Result<Option<CommitPoint>, DiskError> {
+    let Some(bytes) = store.opening.safety_state().cloned() else { return Ok(None) };
     let point = CommitPoint::from_bytes(bytes).ok();
     let point = point.filter(|point| point.ledger == ledger);
-    point.map(Some).ok_or_else(|| DiskError::Misplaced(dir.join(STORE)))
+    point.map(Some).ok_or_else(|| DiskError::Misplaced(store.path.clone()))
 }
 
-/// With this, the store can do without any of the batches up to `posted` (G17).
-fn outline(dir: &Path, headers: Arc<Mirror>, posted: Height) -> Outline {
-    let path = dir.to_owned();
-    let last_expiry_ms = move |height| match HeaderRecord::at(&headers, height) {
-        Ok(record) => Ok(record.last_expiry_ms),
-        Err(error) => Err(Damage { path: path.clone(), what: error.to_string() }.into()),
-    };
-    Outline { newest: posted, last_expiry_ms: Box::new(last_expiry_ms) }
+/// Compares the directories from the last round and the last header that both have committed, each
+/// of which vouches for all before it. Returns the offsets from which it compared the rounds, the
+/// forced transactions and the headers.
+fn compare(rounds: &Rounds, headers: &Mirror, shared: CommitPoint) -> Result<[u64; 3], DiskError> {
+    let start_of_last = |count: u64, bytes| count.saturating_sub(1).saturating_mul(bytes);
+    let from_round = start_of_last(shared.round.0, ROUND_BYTES);
+    rounds.rounds.find_end(from_round, 0)?;
+    let last = (shared.round > Round(0)).then(|| rounds.record(shared.round)).transpose()?;
+    let from_forced = last.map_or(0, |last| last.forced_end);
+    rounds.forced.find_end(from_forced, 0)?;
+    let from_header = start_of_last(shared.posted.0, HEADER_BYTES);
+    headers.find_end(from_header, 0)?;
+    Ok([from_round, from_forced, from_header])
+}
+
+/// The directory that saved `point` gave receipts for the round after it. If the other directory
+/// has closed that round without them, the two have diverged, although no two records differ.
+fn check_receipts_kept(
+    dirs: &Directories,
+    rounds: &Rounds,
+    point: &CommitPoint,
+) -> Result<(), DiskError> {
+    if rounds.record(point.round.next())?.forced_end < point.forced_end {
+        return Err(DiskError::Diverged(dirs.data.clone(), dirs.mirror.clone()));
+    }
+    Ok(())
 }
 
 /// The last header to keep. Headers are written before their batches, so those beyond both the
-/// commit point and the store are of a post that was interrupted.
+/// commit point and the stores are of a post that was interrupted.
 fn posted_height(
-    dir: &Path,
     headers: &Mirror,
-    store: &Opening,
+    stores: &[FoundStore; 2],
     settled: Height,
     saved: Option<CommitPoint>,
 ) -> Result<Height, DiskError> {
-    let reader = store.reader();
-    let stored = reader.newest();
+    let stored = stores[0].newest().max(stores[1].newest());
     let needed = settled.max(stored).max(saved.map(|point| point.posted).unwrap_or_default());
     let end_of = |height: Height| height.0.saturating_mul(HEADER_BYTES);
     let intact = headers.find_end(end_of(settled), end_of(needed))?;
-    // Each header names the one before, so the newest vouches for the whole store.
-    if let Some(heights) = reader.heights()
-        && (*heights.start() > Height(1)
-            || reader.header(stored)? != Some(HeaderRecord::at(headers, stored)?.header))
-    {
-        return Err(DiskError::Misplaced(dir.join(STORE)));
+    for store in stores {
+        let (reader, newest) = (store.opening.reader(), store.newest());
+        // Each header names the one before, so the newest vouches for the whole store.
+        if let Some(heights) = reader.heights()
+            && (*heights.start() > Height(1)
+                || reader.header(newest)? != Some(HeaderRecord::at(headers, newest)?.header))
+        {
+            return Err(DiskError::Misplaced(store.path.clone()));
+        }
     }
     Ok(if saved.is_some() { needed } else { Height(intact / HEADER_BYTES) })
 }

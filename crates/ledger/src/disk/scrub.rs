@@ -1,5 +1,6 @@
-//! Reads every record of the ledger's own files in the background. That repairs a damaged copy
-//! while the other is still intact (G19).
+//! Finds and repairs damage in the background, while the other copy is still intact. One thread
+//! reads every record of the ledger's own files (G19). Another reads each new batch back from both
+//! stores, and repairs each store from the other (G24). The stores scrub their older batches.
 
 use std::{
     io,
@@ -12,33 +13,62 @@ use std::{
     time::Duration,
 };
 
-use super::mirror::{FRAME_BYTES, Mirror};
+use larkspur_proof::Height;
 
-/// It rests after each chunk, and so reads at most 8 MiB a second, as the store's scrubber does.
+use super::{
+    Batches, DiskError,
+    mirror::{FRAME_BYTES, Mirror},
+    stores::Stores,
+};
+use crate::poster::Source as _;
+
+/// It rests after each chunk of an own file, and so reads at most 8 MiB a second from each copy.
 const CHUNK_BYTES: u64 = 1 << 20;
 const CHUNK_PAUSE: Duration = Duration::from_millis(125);
 const PASS_PAUSE: Duration = Duration::from_secs(600);
+/// How often it looks for batches that are new or await repair.
+const BATCH_PAUSE: Duration = Duration::from_millis(100);
+const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
-/// Dropping it stops the thread.
-pub(super) struct Scrubber(Option<(SyncSender<()>, JoinHandle<ControlFlow<()>>)>);
+/// Dropping it stops the threads.
+pub(super) struct Scrubber(Vec<(SyncSender<()>, JoinHandle<ControlFlow<()>>)>);
 
 impl Scrubber {
     /// The first pass begins at once.
-    pub(super) fn spawn(mirrors: [Arc<Mirror>; 3]) -> io::Result<Self> {
+    pub(super) fn spawn(mirrors: [Arc<Mirror>; 3], batches: Batches) -> io::Result<Self> {
+        let (mut scrubber, posted) = (Self(Vec::new()), batches.posted());
+        scrubber.repeat("ledger-scrub", move |stopped| {
+            mirrors.iter().try_for_each(|mirror| scrub(mirror, stopped))?;
+            pause(PASS_PAUSE, stopped)
+        })?;
+        let mut read_back_to = [posted; 2];
+        scrubber.repeat("ledger-repair", move |stopped| {
+            read_back(&batches.stores, &mut read_back_to);
+            repair_each_other(&batches, stopped)?;
+            pause(BATCH_PAUSE, stopped)
+        })?;
+        Ok(scrubber)
+    }
+
+    fn repeat(
+        &mut self,
+        name: &str,
+        mut pass: impl FnMut(&Receiver<()>) -> ControlFlow<()> + Send + 'static,
+    ) -> io::Result<()> {
         let (stop, stopped) = sync_channel(0);
-        let thread = thread::Builder::new().name("ledger-scrub".into()).spawn(move || {
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
             loop {
-                mirrors.iter().try_for_each(|mirror| scrub(mirror, &stopped))?;
-                pause(PASS_PAUSE, &stopped)?;
+                pass(&stopped)?;
             }
         })?;
-        Ok(Self(Some((stop, thread))))
+        self.0.push((stop, thread));
+        Ok(())
     }
 }
 
 impl Drop for Scrubber {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.0.take() {
+        for (stop, thread) in self.0.drain(..) {
             drop(stop);
             _ = thread.join();
         }
@@ -60,6 +90,41 @@ fn scrub(mirror: &Mirror, stopped: &Receiver<()>) -> ControlFlow<()> {
             chunk_start = offset;
             pause(CHUNK_PAUSE, stopped)?;
         }
+    }
+    ControlFlow::Continue(())
+}
+
+/// It is not paced, so it keeps up with any load. A read that finds damage marks its batch.
+fn read_back(stores: &Stores, read_back_to: &mut [Height; 2]) {
+    for (copy, done) in stores.0.iter().zip(read_back_to) {
+        let newest = copy.reader.newest();
+        for height in (done.0 + 1..=newest.0).map(Height) {
+            if let Err(error) = copy.reader.batch_bytes(height) {
+                tracing::warn!(%error, %height, "cannot read a new batch back");
+            }
+        }
+        *done = newest;
+    }
+}
+
+/// What neither store has is left to the posters (G17).
+fn repair_each_other(batches: &Batches, stopped: &Receiver<()>) -> ControlFlow<()> {
+    for (height, source) in batches.stores.repairable() {
+        let repair = || match source.batch(height)? {
+            Some(batch) if *batch.header() == batches.header(height)? => {
+                batches.stores.repair(&batch)
+            }
+            _ => Err(DiskError::Damaged(format!("a store has another batch {height}"))),
+        };
+        let rest = match repair() {
+            // The source has now marked it too.
+            Ok(()) | Err(DiskError::Store(larkspur_store::Error::Damaged(_))) => Duration::ZERO,
+            Err(error) => {
+                tracing::error!(%error, %height, "cannot repair a batch from the other directory");
+                FAILURE_PAUSE
+            }
+        };
+        pause(rest, stopped)?;
     }
     ControlFlow::Continue(())
 }

@@ -90,7 +90,7 @@ async fn metrics(State(ledger): State<Arc<Ledger>>) -> Result<impl IntoResponse,
     ] {
         registry.register(name, help, counter.clone());
     }
-    let damaged = ledger.batches.repairer.missing_batches();
+    let damaged = ledger.batches.stores.missing_batches();
     let closed_ms = tip.final_round.as_ref().map_or(0, |round| round.header.closed_ms);
     for (name, help, value) in [
         ("round", "The last final round", tip.round().0),
@@ -100,7 +100,7 @@ async fn metrics(State(ledger): State<Arc<Ledger>>) -> Result<impl IntoResponse,
         ("settled_height", "The last batch settled", tip.settled_height().0),
         ("settled_ahead_transactions", "Forced, final, and ahead of the head", tip.settled_ahead),
         ("stalled", "1 while a test has stalled the ledger", tip.stalled.into()),
-        ("free_disk_bytes", "Free space on the data disk", ledger.batches.free_bytes()?),
+        ("free_disk_bytes", "Free space on the fuller disk", ledger.batches.free_bytes()?),
         ("damaged_batches", "Batches that await repair", damaged),
     ] {
         registry.register(name, help, ConstGauge::new(value));

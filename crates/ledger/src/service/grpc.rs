@@ -33,7 +33,7 @@ struct Grpc(Arc<Ledger>);
 
 impl Grpc {
     fn ledger_status(&self) -> v1::LedgerStatus {
-        let wanted = self.0.batches.repairer.wanted(Height(u64::MAX), u8::MAX);
+        let wanted = self.0.batches.stores.wanted(u8::MAX);
         let (damaged_from, damaged_count) = wanted.unwrap_or_default();
         let tip = self.0.tip.borrow();
         v1::LedgerStatus {

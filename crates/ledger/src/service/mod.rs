@@ -12,7 +12,7 @@ mod posting;
 mod rollback;
 mod writer;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::middleware::from_fn_with_state;
 use futures::FutureExt;
@@ -35,7 +35,7 @@ use self::{
     capacity::Capacity,
     writer::{Command, Tip, Writer},
 };
-use crate::disk::{Batches, Disk, DiskError, Rounds};
+use crate::disk::{Batches, Directories, Disk, DiskError, Rounds};
 
 /// How a ledger is set up.
 pub struct Config {
@@ -43,8 +43,8 @@ pub struct Config {
     pub committee: Arc<Committee>,
     /// The secret of the committee file's ledger key.
     pub key: SecretKey,
-    /// Its directory, which [`crate::create_directory`] made.
-    pub data: PathBuf,
+    /// Its directories, which [`crate::create_directories`] made.
+    pub dirs: Directories,
     /// How long a round lasts.
     pub round_length: Duration,
     /// For this long after a start it signs nothing new and answers no look-up, so that callers
@@ -83,9 +83,9 @@ pub struct Service {
 }
 
 impl Service {
-    /// Opens the directory. It blocks.
+    /// Opens the directories, and restores either from the other. It blocks.
     pub fn open(config: Config) -> Result<Self, ServiceError> {
-        let Config { committee, key, data, round_length, signing_delay, min_free_disk_bytes, tls } =
+        let Config { committee, key, dirs, round_length, signing_delay, min_free_disk_bytes, tls } =
             config;
         if key.public() != committee.file().ledger.key {
             return Err(ServiceError::WrongKey);
@@ -93,7 +93,7 @@ impl Service {
         if !(1..=86_400_000).contains(&round_length.as_millis()) {
             return Err(ServiceError::RoundLength);
         }
-        let (disk, state) = Disk::open(&data, &committee)?;
+        let (disk, state) = Disk::open(&dirs, &committee)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
         let queued = watch::Sender::new(batches.posted());
         let writer = Writer::new(state, disk, key.clone())?;

@@ -11,7 +11,7 @@ use larkspur_proof::{
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{Ledger, writer::Command};
-use crate::{MAX_POST_BATCHES, Rejection, disk::DiskError};
+use crate::{MAX_POST_BATCHES, Rejection};
 
 /// How long a post that has overtaken earlier ones waits for them, unless a round is shorter.
 const GAP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -50,15 +50,14 @@ impl Ledger {
             let stored =
                 (Height(1)..=posted).contains(&height).then(|| self.batches.header(height));
             let is_posted = stored.transpose()?.is_some_and(|it| it == certified.header);
-            if is_posted && !self.batches.repairer.wants(height) {
+            if is_posted && !self.batches.stores.wants(height) {
                 continue;
             }
             certified.verify(&self.committee)?;
             let batch = Batch::from_bytes(encoding)?;
             if is_posted {
                 // Repair (G17): a damaged or lost batch is replaced by a copy from anyone.
-                let repaired = self.batches.repairer.repair_as(&batch, certified.header.digest());
-                repaired.map_err(DiskError::from)?;
+                self.batches.stores.repair(&batch)?;
             } else {
                 batches.push(batch);
             }

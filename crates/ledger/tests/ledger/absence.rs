@@ -106,7 +106,7 @@ async fn another_ledgers_index_of_ids_does_not_make_a_settled_transaction_absent
     }
     ledger.close().await;
     let run = |ledger: &TestLedger| {
-        let files = std::fs::read_dir(ledger.file("batches")).unwrap();
+        let files = std::fs::read_dir(ledger.file("data/batches")).unwrap();
         files.map(|it| it.unwrap().path()).find(|it| it.extension().is_some_and(|it| it == "ids"))
     };
     eventually("both have a run", async || run(&ledger).and(run(&other)).is_some()).await;

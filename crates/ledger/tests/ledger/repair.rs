@@ -1,4 +1,4 @@
-//! Damage that the ledger outlives: in batches that others still hold, and in derived data.
+//! Damage that the ledger outlives: in both copies of batches that others still hold, and in derived data.
 
 use std::{fs, io};
 
@@ -9,11 +9,11 @@ use larkspur_proof::{codec::Codec, *};
 use larkspur_store::fixtures::FailingReads;
 
 use crate::{
-    restart::edit,
+    restart::{edit, edit_both},
     support::{Proven::*, *},
 };
 
-const LOG_FILE: &str = "batches/000000000001.log";
+pub const LOG_FILE: &str = "batches/000000000001.log";
 
 /// A member's copy of the log.
 struct Held(Vec<Batch>);
@@ -46,7 +46,7 @@ fn transaction(batch: &Batch) -> &Transaction {
 }
 
 fn flip_in(ledger: &TestLedger, part: &[u8]) {
-    edit(ledger, LOG_FILE, |bytes| {
+    edit_both(ledger, LOG_FILE, |bytes| {
         let at = bytes.windows(part.len()).position(|window| window == part).unwrap();
         bytes[at + part.len() - 1] ^= 1;
     });
@@ -108,8 +108,10 @@ async fn a_bad_bit_in_a_list_of_ids_needs_no_poster() {
 
 #[tokio::test]
 async fn a_damaged_batch_is_not_replaced_by_a_rival_with_a_valid_certificate() {
-    let (ledger, batches) = settled().await;
+    let (mut ledger, batches) = settled().await;
+    ledger.stop();
     flip_in(&ledger, transaction(&batches[0]).bytes());
+    ledger.start().unwrap();
     assert_eq!(ledger.inclusion(transaction(&batches[0])).await, Err(Code::Internal));
     let rival = ledger.fixture.log().append(1, ledger.transactions::<1>().into());
     assert_eq!(ledger.post(&[&rival]).await, Err(Code::Fork));
@@ -119,7 +121,7 @@ async fn a_damaged_batch_is_not_replaced_by_a_rival_with_a_valid_certificate() {
 
 /// Zeroes the blocks from the one that holds `part` to the end of the store's log.
 fn lose_from(ledger: &TestLedger, part: &[u8]) {
-    edit(ledger, LOG_FILE, |bytes| {
+    edit_both(ledger, LOG_FILE, |bytes| {
         let at = bytes.windows(part.len()).position(|window| window == part).unwrap();
         bytes[at / 4096 * 4096..].fill(0);
     });
@@ -162,7 +164,7 @@ async fn an_old_batch_that_nobody_can_repair_stops_neither_posts_nor_forcing() {
             ledger.restart();
         }
         ledger.stop();
-        edit(&ledger, LOG_FILE, |bytes| {
+        edit_both(&ledger, LOG_FILE, |bytes| {
             let at = bytes.windows(old.bytes().len()).position(|it| it == old.bytes()).unwrap();
             bytes[at / 4096 * 4096..][..4096].fill(0);
         });
@@ -182,7 +184,7 @@ async fn an_old_batch_that_nobody_can_repair_stops_neither_posts_nor_forcing() {
 /// Zeroes the block of the store's log that holds this batch's transaction.
 fn zero_block_of(ledger: &TestLedger, batch: &Batch) {
     let part = transaction(batch).bytes();
-    edit(ledger, LOG_FILE, |bytes| {
+    edit_both(ledger, LOG_FILE, |bytes| {
         let at = bytes.windows(part.len()).position(|window| window == part).unwrap();
         bytes[at / 4096 * 4096..][..4096].fill(0);
     });
@@ -246,10 +248,10 @@ impl PartlyPruned {
 #[tokio::test]
 async fn it_goes_on_without_its_newest_log_file_or_its_store_although_members_have_pruned() {
     let losses: [fn(&TestLedger); 2] = [
-        |ledger| fs::remove_file(ledger.file(LOG_FILE)).unwrap(),
+        |ledger| ledger.copies(LOG_FILE).iter().for_each(|it| fs::remove_file(it).unwrap()),
         |ledger| {
-            fs::remove_dir_all(ledger.file("batches")).unwrap();
-            fs::create_dir(ledger.file("batches")).unwrap();
+            ledger.copies("batches").iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+            fs::create_dir(ledger.file("data/batches")).unwrap();
         },
     ];
     for lose in losses {
@@ -300,7 +302,7 @@ async fn a_posted_batch_does_not_settle_while_it_is_lost_or_damaged() {
 #[tokio::test]
 async fn reads_that_fail_for_a_while_cost_no_batch() {
     let (mut ledger, batches) = settled().await;
-    let failing = FailingReads::of(ledger.file(LOG_FILE), 0..u64::MAX);
+    let failing = ledger.copies(LOG_FILE).map(|it| FailingReads::of(it, 0..u64::MAX));
     assert_eq!(ledger.inclusion(transaction(&batches[0])).await, Err(Code::Internal));
     ledger.stop();
     assert!(ledger.start().is_err());
@@ -316,15 +318,15 @@ async fn a_damaged_tree_of_headers_is_rebuilt() {
         [|bytes| bytes[0] ^= 1, |bytes| bytes[2 * 32] ^= 1, Vec::clear];
     for (damage, restarts) in damages.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut ledger, batches) = settled().await;
-        let intact = fs::read(ledger.file("header-tree")).unwrap();
-        edit(&ledger, "header-tree", damage);
+        let intact = fs::read(ledger.file("data/header-tree")).unwrap();
+        edit(&ledger, "data/header-tree", damage);
         if restarts {
             ledger.restart();
         }
         for (offset, batch) in (0..).zip(&batches[..3]) {
             assert_eq!(ledger.inclusion(transaction(batch)).await, Ok(Settled(at(0, offset))));
         }
-        assert_eq!(fs::read(ledger.file("header-tree")).unwrap(), intact);
+        assert_eq!(fs::read(ledger.file("data/header-tree")).unwrap(), intact);
         assert_all_settle(&ledger, &batches).await;
     }
 }

@@ -20,8 +20,8 @@ pub fn edit(ledger: &TestLedger, file: &str, change: impl FnOnce(&mut Vec<u8>)) 
     fs::write(ledger.file(file), bytes).unwrap();
 }
 
-fn edit_both(ledger: &TestLedger, file: &str, change: impl Fn(&mut Vec<u8>)) {
-    [0, 1].into_iter().for_each(|copy| edit(ledger, &format!("{file}.{copy}"), &change));
+pub fn edit_both(ledger: &TestLedger, file: &str, change: impl Fn(&mut Vec<u8>)) {
+    DIRS.iter().for_each(|dir| edit(ledger, &format!("{dir}/{file}"), &change));
 }
 
 /// What may be left of a write that was never synced.
@@ -37,7 +37,7 @@ fn tears(record: &[u8]) -> Vec<Vec<u8>> {
 /// The directory as it was `before` the last write to `file`, with each tear of that write in one
 /// copy, and the same tear, nothing, zeros or garbage in the other.
 fn torn_writes(ledger: &TestLedger, before: &Snapshot, file: &str) -> Vec<Snapshot> {
-    let names = [0, 1].map(|copy| format!("{file}.{copy}"));
+    let names = DIRS.map(|dir| format!("{dir}/{file}"));
     let whole = fs::read(ledger.file(&names[0])).unwrap();
     let (synced, record) = whole.split_at(before.0[&names[0]].len);
     let mut directories = Vec::new();
@@ -67,7 +67,7 @@ async fn a_restart_forgets_nothing() {
 
     ledger.stop();
     // The tree's nodes for the unsettled header were never synced.
-    edit(&ledger, "header-tree", |bytes| bytes.truncate(3 * 32 + 5));
+    edit(&ledger, "data/header-tree", |bytes| bytes.truncate(3 * 32 + 5));
     ledger.start().unwrap();
 
     assert_eq!(ledger.status().await, status);
@@ -113,7 +113,9 @@ async fn a_torn_forced_record_is_dropped_and_its_slot_goes_to_the_next() {
     for files in torn_writes(&ledger, &before, "forced") {
         files.put_back(&mut ledger);
         ledger.start().unwrap();
-        assert!(fs::read_dir(ledger.file("set-aside")).unwrap().next().is_some());
+        assert!(
+            ledger.copies("set-aside").iter().flat_map(fs::read_dir).flatten().next().is_some()
+        );
         assert_eq!(ledger.inclusion(&torn).await, Err(Code::NotFound));
         assert_eq!(ledger.force(&next).await, Ok(Receipt(at(1, 1))));
     }
@@ -144,7 +146,7 @@ async fn damage_to_what_was_answered_for_stops_the_start() {
         |ledger| edit_both(ledger, "forced", Vec::clear),
         |ledger| edit_both(ledger, "rounds", |bytes| bytes[LABEL_BYTES + 20] ^= 1),
         |ledger| edit_both(ledger, "headers", |bytes| bytes[LABEL_BYTES + 20] ^= 1),
-        |ledger| fs::remove_dir_all(ledger.file("batches")).unwrap(),
+        |ledger| ledger.copies("batches").iter().for_each(|it| fs::remove_dir_all(it).unwrap()),
     ];
     for damage in damages {
         let mut ledger = TestLedger::new();
@@ -197,7 +199,9 @@ async fn rounds_that_are_lost_from_both_copies_stop_the_start() {
 
 #[test]
 fn a_file_or_a_store_of_another_ledger_stops_the_start_and_is_named() {
-    for name in ["headers.0", "forced.1", "rounds.0", "batches"] {
+    for name in
+        ["data/headers", "data-mirror/forced", "data/rounds", "data/batches", "data-mirror/batches"]
+    {
         let [mut ledger, mut other] = [(); 2].map(|()| TestLedger::new());
         ledger.stop();
         other.stop();

@@ -7,7 +7,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::StreamExt;
 use larkspur_api::{Code, v1};
 use larkspur_ledger::{
-    DiskError, SEEN_RECEIPT_HEADER, SEEN_ROUND_HEADER, ServiceError, create_directory,
+    DiskError, SEEN_RECEIPT_HEADER, SEEN_ROUND_HEADER, ServiceError, create_directories,
 };
 use larkspur_proof::{codec::Codec, *};
 
@@ -40,13 +40,15 @@ async fn assert_stops_for_good(ledger: &mut TestLedger) {
 #[test]
 fn it_starts_on_no_directory_but_one_that_set_up_made_for_its_key() {
     let mut ledger = TestLedger::new();
-    let (dir, other_key) = (ledger.file(""), ledger.fixture.sender.public());
+    let (dirs, other_key) = (ledger.dirs.clone(), ledger.fixture.sender.public());
     ledger.stop();
-    assert!(create_directory(&dir, &other_key).is_err());
-    let changes: [&dyn Fn(); 3] =
-        [&|| fs::remove_dir_all(&dir).unwrap(), &|| fs::create_dir(&dir).unwrap(), &|| {
-            create_directory(&dir, &other_key).unwrap()
-        }];
+    assert!(create_directories(&dirs, &other_key).is_err());
+    let both = ledger.copies("");
+    let changes: [&dyn Fn(); 3] = [
+        &|| both.iter().for_each(|dir| fs::remove_dir_all(dir).unwrap()),
+        &|| both.iter().for_each(|dir| fs::create_dir(dir).unwrap()),
+        &|| create_directories(&dirs, &other_key).unwrap(),
+    ];
     for change in changes {
         change();
         assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::NotSetUp(_)))));
@@ -69,7 +71,7 @@ async fn a_reader_of_rounds_stops_an_old_copy_before_it_signs_anything() {
     assert_stops_for_good(&mut ledger).await;
     member.abort();
     let now = Snapshot::of(&ledger);
-    assert!(["rounds.0", "forced.0"].iter().all(|&name| now.0[name] == old.0[name]));
+    assert!(["data/rounds", "data/forced"].iter().all(|&name| now.0[name] == old.0[name]));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -1,4 +1,4 @@
-//! A ledger's whole directory, held in memory, so that a test can change it and put it back.
+//! Both of a ledger's directories, held in memory, so that a test can change them and put them back.
 
 use std::{
     collections::BTreeMap,
@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use crate::support::TestLedger;
+use crate::support::{DIRS, TestLedger};
 
 /// A file. The store reserves much room, so the zeros at its end are only counted.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -35,17 +35,17 @@ impl From<Vec<u8>> for Contents {
     }
 }
 
-/// Files by their path in the directory. What has been set aside is left out.
+/// Files by their path, as in `data/rounds`. What has been set aside is left out.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Snapshot(pub BTreeMap<String, Contents>);
 
 impl Snapshot {
     pub fn of(ledger: &TestLedger) -> Self {
         let mut files = BTreeMap::new();
-        for dir in ["", "batches"] {
-            for entry in fs::read_dir(ledger.file(dir)).unwrap().map(Result::unwrap) {
+        for dir in DIRS.iter().flat_map(|dir| [format!("{dir}/"), format!("{dir}/batches")]) {
+            for entry in fs::read_dir(ledger.file(&dir)).unwrap().map(Result::unwrap) {
                 if entry.path().is_file() {
-                    let name = Path::new(dir).join(entry.file_name()).display().to_string();
+                    let name = Path::new(&dir).join(entry.file_name()).display().to_string();
                     files.insert(name, Contents::read(&entry.path()));
                 }
             }
@@ -53,12 +53,17 @@ impl Snapshot {
         Self(files)
     }
 
-    /// Stops the ledger, and replaces its directory.
+    /// Stops the ledger, and replaces both of its directories.
     pub fn put_back(&self, ledger: &mut TestLedger) {
+        DIRS.iter().for_each(|dir| self.put_back_only(ledger, dir));
+    }
+
+    /// Stops the ledger, and replaces one of [`DIRS`].
+    pub fn put_back_only(&self, ledger: &mut TestLedger, dir: &str) {
         ledger.stop();
-        fs::remove_dir_all(ledger.file("")).unwrap();
-        fs::create_dir_all(ledger.file("batches")).unwrap();
-        for (name, contents) in &self.0 {
+        _ = fs::remove_dir_all(ledger.file(dir));
+        fs::create_dir_all(ledger.file(dir).join("batches")).unwrap();
+        for (name, contents) in self.0.iter().filter(|(name, _)| Path::new(name).starts_with(dir)) {
             let mut file = File::create(ledger.file(name)).unwrap();
             file.write_all(&contents.bytes).unwrap();
             file.set_len(contents.len as u64).unwrap();

@@ -13,7 +13,7 @@ use larkspur_api::{
     Channel, Code, Refusal, ledger_client,
     v1::{self, force_response::Outcome, ledger_client::LedgerClient, lookup_request::By},
 };
-use larkspur_ledger::{BaseLedger, Config, Service, ServiceError};
+use larkspur_ledger::{BaseLedger, Config, Directories, Service, ServiceError};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -23,6 +23,9 @@ use tokio::{
 
 /// So long that a round closes only when a test says so.
 pub const BY_HAND: Duration = Duration::from_secs(3_600);
+
+/// The ledger's two directories, as [`TestLedger::file`] takes them.
+pub const DIRS: [&str; 2] = ["data", "data-mirror"];
 
 /// A verified answer of the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +43,7 @@ pub struct TestLedger {
     pub round_length: Duration,
     pub signing_delay: Duration,
     pub min_free_disk_bytes: u64,
+    pub dirs: Directories,
     dir: tempfile::TempDir,
     /// Kept across restarts, so that nobody else can take the ports.
     listeners: [TcpListener; 2],
@@ -58,12 +62,14 @@ impl TestLedger {
     pub fn with(fixture: Fixture, round_length: Duration) -> Self {
         let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let dir = tempfile::tempdir().unwrap();
-        larkspur_ledger::create_directory(dir.path(), &fixture.ledger.public()).unwrap();
+        let dirs = Directories::under(dir.path());
+        larkspur_ledger::create_directories(&dirs, &fixture.ledger.public()).unwrap();
         let mut ledger = Self {
             fixture,
             round_length,
             signing_delay: Duration::ZERO,
             min_free_disk_bytes: 0,
+            dirs,
             dir,
             listeners,
             running: None,
@@ -76,7 +82,7 @@ impl TestLedger {
         let service = Service::open(Config {
             committee: self.fixture.committee.clone(),
             key: self.fixture.ledger.clone(),
-            data: self.dir.path().to_owned(),
+            dirs: self.dirs.clone(),
             round_length: self.round_length,
             signing_delay: self.signing_delay,
             min_free_disk_bytes: self.min_free_disk_bytes,
@@ -118,8 +124,14 @@ impl TestLedger {
         self.start().unwrap();
     }
 
+    /// `name` begins with one of [`DIRS`], as in `data/rounds`.
     pub fn file(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
+    }
+
+    /// The file of this name in each directory.
+    pub fn copies(&self, name: &str) -> [PathBuf; 2] {
+        DIRS.map(|dir| self.file(dir).join(name))
     }
 
     pub fn address(&self) -> SocketAddr {

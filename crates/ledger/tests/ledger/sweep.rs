@@ -17,7 +17,8 @@ use crate::{
 
 const SECTOR_BYTES: usize = 512;
 /// A power loss can leave these at any earlier state.
-const UNSYNCED: [&str; 2] = ["header-tree", "batches/log.end"];
+const UNSYNCED: [&str; 3] =
+    ["data/header-tree", "data/batches/log.end", "data-mirror/batches/log.end"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -112,7 +113,7 @@ fn power_loss(past: &[Moment], next: &Moment, rng: &mut StdRng) -> Snapshot {
     let (mut files, interrupted) = (past.last().unwrap().files.clone(), rng.random_range(0..=2));
     for (name, old) in &mut files.0 {
         let stage = match name {
-            _ if !name.starts_with("batches/") => 0,
+            _ if !name.contains("/batches/") => 0,
             _ if name.ends_with(".log") => 1,
             _ => 2,
         };
@@ -155,7 +156,7 @@ impl Fault {
     /// Nothing else may stop it.
     fn start(self, ledger: &mut TestLedger, name: &str, files: &Snapshot) {
         let (path, away) = (ledger.file(name), ledger.file("away"));
-        if self == Self::Unreadable && name.starts_with("batches/") {
+        if self == Self::Unreadable && name.contains("/batches/") {
             let _failing = FailingReads::of(&path, 0..u64::MAX);
             _ = ledger.start();
             ledger.stop();
@@ -170,7 +171,7 @@ impl Fault {
         if let Err(error) = ledger.start() {
             assert!(matches!(self, Self::Foreign | Self::Misnamed), "{error}");
             let mut kept = Snapshot::of(ledger).0.into_iter();
-            assert!(kept.all(|(name, it)| name.starts_with("batches/") || files.0[&name] == it));
+            assert!(kept.all(|(name, it)| name.contains("/batches/") || files.0[&name] == it));
             fs::remove_file(path).unwrap();
             ledger.start().unwrap();
         }
@@ -186,14 +187,9 @@ impl Moment {
         })
     }
 
-    /// Every answer is the acknowledged one. Only a damaged store excuses a failure.
-    async fn check(&self, ledger: &TestLedger, may_fail: bool) {
-        let expect = |answer: Result<Proven, Code>, expected| {
-            assert!(
-                answer == Ok(expected) || (may_fail && answer == Err(Code::Internal)),
-                "{answer:?}"
-            );
-        };
+    /// Every answer is the acknowledged one.
+    async fn check(&self, ledger: &TestLedger) {
+        let expect = |answer: Result<Proven, Code>, expected| assert_eq!(answer, Ok(expected));
         let status = ledger.base().status().await.unwrap();
         let last = status.final_round.unwrap().header;
         assert!(status.posted_height >= self.log.last.height);
@@ -260,13 +256,12 @@ async fn sweep(fault: Fault) {
         files.put_back(&mut ledger);
 
         fault.start(&mut ledger, name, &files);
-        let is_store_damaged = name.starts_with("batches/") && fault != Fault::Unreadable;
-        now.check(&ledger, is_store_damaged).await;
+        now.check(&ledger).await;
         next.repost(&ledger).await;
-        now.check(&ledger, false).await;
+        now.check(&ledger).await;
         now.check_progress(&ledger, &next.log).await;
         eventually("both copies are whole again", async || {
-            let read = |name, copy| fs::read(ledger.file(&format!("{name}.{copy}"))).unwrap();
+            let read = |name, copy: usize| fs::read(&ledger.copies(name)[copy]).unwrap();
             ["headers", "forced", "rounds"].iter().all(|name| read(name, 0) == read(name, 1))
         })
         .await;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use larkspur_chain::{IdIndex, IndexFailure};
-use larkspur_proof::{Entries, Height, TxId};
+use larkspur_proof::{Entries, Header, Height, TxId};
 use rangemap::RangeSet;
 
 use super::{
@@ -23,7 +23,7 @@ use crate::{
     directory::Kind,
     error::{Error, NO_PANIC, UnlessDamaged},
     log::Log,
-    record::ShortId,
+    record::{self, ShortId},
 };
 
 /// The ids that have a position, each with its running index.
@@ -86,6 +86,13 @@ impl Ids {
             None => self.in_excluded(id, key),
             found => Ok(found),
         }
+    }
+
+    /// Claims the ids of the next batch, for an owner that has made sure that they are new. It
+    /// reads nothing, so it works while this index is incomplete.
+    pub fn add(&self, header: &Header, entries: &Entries) {
+        self.0.end_index.fetch_max(header.end_index(), Relaxed);
+        self.0.memtable.extend(record::live_ids(header, entries));
     }
 
     /// Whether an id is in a run or an excluded batch. The caller keeps its shard locked, so that it

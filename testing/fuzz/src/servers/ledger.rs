@@ -9,7 +9,7 @@ use std::{
 };
 
 use larkspur_api::v1;
-use larkspur_ledger::{Config, Service, ServiceError};
+use larkspur_ledger::{Config, Directories, Service, ServiceError};
 use larkspur_proof::codec::Codec;
 use tempfile::TempDir;
 use tokio::{runtime, sync::oneshot};
@@ -54,7 +54,7 @@ pub struct Ledger {
 impl Ledger {
     pub fn create(dir: &Path) -> Self {
         let key = SAMPLE.fixture.ledger.public();
-        larkspur_ledger::create_directory(dir, &key).expect("it is empty");
+        larkspur_ledger::create_directories(&Directories::under(dir), &key).expect("it is empty");
         Self::start(dir).expect("it is new")
     }
 
@@ -62,7 +62,7 @@ impl Ledger {
         let service = Service::open(Config {
             committee: committee().clone(),
             key: SAMPLE.fixture.ledger.clone(),
-            data: dir.to_owned(),
+            dirs: Directories::under(dir),
             round_length: Duration::from_secs(86_400),
             signing_delay: Duration::ZERO,
             min_free_disk_bytes: 0,

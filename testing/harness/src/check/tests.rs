@@ -311,11 +311,12 @@ fn a_history_whose_times_would_fill_the_memory_is_refused() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_log_is_read_in_order_from_a_ledger_with_few_feeds_to_spare() {
     let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
-    larkspur_ledger::create_directory(dir.path(), &fixture.ledger.public()).unwrap();
+    let dirs = larkspur_ledger::Directories::under(dir.path());
+    larkspur_ledger::create_directories(&dirs, &fixture.ledger.public()).unwrap();
     let service = larkspur_ledger::Service::open(larkspur_ledger::Config {
         committee: fixture.committee.clone(),
         key: fixture.ledger.clone(),
-        data: dir.path().to_owned(),
+        dirs,
         round_length: Duration::from_millis(200),
         signing_delay: Duration::ZERO,
         min_free_disk_bytes: 0,

@@ -1,0 +1,128 @@
+//! Opening both stores, and appending to the shorter one what only the other has (G24).
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use larkspur_proof::{Batch, Committee, Height};
+use larkspur_store::{Damage, Error, Opening, Options, Outline, Reader, ResumesFrom, Store};
+
+use super::{CommitPoint, DiskError, batches::HeaderRecord, mirror::Mirror, stores};
+use crate::poster::Source as _;
+
+/// Nearly four times what the log grows by at peak load, so that every pass ends.
+const SCRUB_BYTES_PER_S: u32 = 64 << 20;
+/// A restore syncs after this many bytes of transactions, or this many batches.
+const COMMIT_BYTES: usize = 8 << 20;
+const COMMIT_BATCHES: usize = 1_024;
+
+/// A store that has been read and locked, and is not open yet.
+pub(super) struct FoundStore {
+    pub(super) path: PathBuf,
+    pub(super) opening: Opening,
+}
+
+impl FoundStore {
+    /// It creates the store if it is missing.
+    pub(super) fn read(path: &Path, committee: &Committee) -> Result<Self, DiskError> {
+        let options = Options {
+            // A damaged newest batch is repaired in place, as long as its header is intact.
+            resumes_from: ResumesFrom::Header,
+            scrub_bytes_per_s: SCRUB_BYTES_PER_S,
+            ..Options::default()
+        };
+        Ok(Self { path: path.into(), opening: Opening::begin(path, committee, options)? })
+    }
+
+    pub(super) fn newest(&self) -> Height {
+        self.opening.reader().newest()
+    }
+
+    /// Opens it to append after `newest`. Any batch up to there that it lacks awaits repair (G17).
+    fn open(
+        self,
+        headers: &Arc<Mirror>,
+        newest: Height,
+        point: &CommitPoint,
+    ) -> Result<Store, DiskError> {
+        let (Self { path, opening }, headers) = (self, headers.clone());
+        let last_expiry_ms = move |height| match HeaderRecord::at(&headers, height) {
+            Ok(record) => Ok(record.last_expiry_ms),
+            Err(error) => Err(Damage { path: path.clone(), what: error.to_string() }.into()),
+        };
+        let outline = Outline { newest, last_expiry_ms: Box::new(last_expiry_ms) };
+        let mut store = opening.finish(Some(outline))?;
+        store.writer.commit(&stores::write_of([], point))?;
+        Ok(store)
+    }
+}
+
+/// Opens both stores so that each ends at `posted`, and saves `point` in each. A store's
+/// height says how far its restore has come, so one that is interrupted continues at the next start.
+pub(super) fn open_stores(
+    [first, second]: [FoundStore; 2],
+    headers: &Arc<Mirror>,
+    committee: &Committee,
+    posted: Height,
+    point: &CommitPoint,
+) -> Result<[Store; 2], DiskError> {
+    if first.newest() < second.newest() {
+        let [second, first] = open_stores([second, first], headers, committee, posted, point)?;
+        return Ok([first, second]);
+    }
+    let source_end = first.newest();
+    let (source, mut shorter) = (first.open(headers, posted, point)?, second);
+    let mut height = shorter.newest();
+    if height < source_end {
+        let (path, from, to) = (shorter.path.display(), height.next(), source_end);
+        tracing::warn!(%path, %from, %to, "restoring batches from the other directory");
+    }
+    // A store passes over a batch only as it is opened, so each gap in the source takes a turn.
+    loop {
+        while height < posted && intact(&source.reader, height.next())?.is_none() {
+            height = if height < source_end { height.next() } else { posted };
+        }
+        let path = shorter.path.clone();
+        let mut store = shorter.open(headers, height, point)?;
+        height = append_from(&source.reader, &mut store, height, point)?;
+        if height == posted {
+            return Ok([source, store]);
+        }
+        drop(store);
+        shorter = FoundStore::read(&path, committee)?;
+    }
+}
+
+/// Appends the batches after `height` until `source` lacks one, and returns the height reached.
+fn append_from(
+    source: &Reader,
+    store: &mut Store,
+    mut height: Height,
+    point: &CommitPoint,
+) -> Result<Height, DiskError> {
+    loop {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while bytes < COMMIT_BYTES
+            && batches.len() < COMMIT_BATCHES
+            && let Some(batch) = intact(source, height.next())?
+        {
+            bytes += batch.entries.transactions().iter().map(|it| it.bytes().len()).sum::<usize>();
+            store.ids.add(batch.header(), &batch.entries);
+            batches.push(batch);
+            height = height.next();
+        }
+        if batches.is_empty() {
+            return Ok(height);
+        }
+        store.writer.commit(&stores::write_of(batches, point))?;
+    }
+}
+
+/// `None` if the batch is damaged, lost or beyond the end. A read error is none of those (G20).
+fn intact(source: &Reader, height: Height) -> Result<Option<Batch>, DiskError> {
+    match source.batch(height) {
+        Err(Error::Damaged(_)) => Ok(None),
+        read => Ok(read?),
+    }
+}

@@ -1,0 +1,86 @@
+//! Two stores of the same batches, one in each directory. Each repairs the other (G24).
+
+use std::thread;
+
+use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
+use larkspur_proof::{Batch, Height, codec::Codec};
+use larkspur_store::{Ids, Reader, Repairer, Store, Writer};
+
+use super::{CommitPoint, DiskError};
+
+/// The reading side of one store.
+#[derive(Clone)]
+pub(super) struct StoreCopy {
+    pub(super) reader: Reader,
+    pub(super) ids: Ids,
+    pub(super) repairer: Repairer,
+}
+
+impl StoreCopy {
+    pub(super) fn of(store: &Store) -> Self {
+        let (reader, ids) = (store.reader.clone(), store.ids.clone());
+        Self { reader, ids, repairer: store.writer.repairer() }
+    }
+}
+
+/// The reading side of both.
+#[derive(Clone)]
+pub(crate) struct Stores(pub(super) [StoreCopy; 2]);
+
+impl Stores {
+    /// The answer of the first store that has one. A store never answers from damaged data, and a
+    /// read that finds damage marks the batch for the scrubber to repair.
+    pub(super) fn either<T, E>(&self, read: impl Fn(&StoreCopy) -> Result<T, E>) -> Result<T, E> {
+        read(&self.0[0]).or_else(|_| read(&self.0[1]))
+    }
+
+    /// The highest run of batches that await repair in either store. Does not block.
+    pub(crate) fn wanted(&self, max_batches: u8) -> Option<(Height, u8)> {
+        let wanted = |copy: &StoreCopy| copy.repairer.wanted(Height(u64::MAX), max_batches);
+        self.0.iter().filter_map(wanted).max_by_key(|&(first, count)| first.plus(count.into()))
+    }
+
+    /// Whether this batch awaits repair in either store. Does not block.
+    pub(crate) fn wants(&self, height: Height) -> bool {
+        self.0.iter().any(|copy| copy.repairer.wants(height))
+    }
+
+    /// How many batches await repair, in the store that lacks more. Does not block.
+    pub(crate) fn missing_batches(&self) -> u64 {
+        self.0[0].repairer.missing_batches().max(self.0[1].repairer.missing_batches())
+    }
+
+    /// Gives `batch` to each store that wants it. Its header must be the one in `headers`.
+    pub(crate) fn repair(&self, batch: &Batch) -> Result<(), DiskError> {
+        let digest = batch.header().digest();
+        let [first, second] = self.0.each_ref().map(|copy| copy.repairer.repair_as(batch, digest));
+        Ok(first.and(second).map(drop)?)
+    }
+
+    /// The batches that one store lacks and the other may have, the highest first, each with the
+    /// store to read it from.
+    pub(super) fn repairable(&self) -> impl Iterator<Item = (Height, &Reader)> {
+        [[0, 1], [1, 0]].into_iter().flat_map(|[lacking, other]| {
+            let (lacking, other) = (&self.0[lacking], &self.0[other]);
+            lacking.repairer.wanted_unlike(&other.repairer).map(|height| (height, &other.reader))
+        })
+    }
+}
+
+/// What makes a store append `batches` and save `point`. Their ids must be in its index.
+pub(super) fn write_of(batches: impl IntoIterator<Item = Batch>, point: &CommitPoint) -> Write {
+    let records = batches.into_iter().flat_map(|Batch { certified, checkpoint, entries }| {
+        let batch = UncertifiedBatch { header: certified.header.clone(), checkpoint, entries };
+        [Record::Batch(batch, Source::Inline), Record::Certificate(certified)]
+    });
+    Write { records: records.collect(), safety_state: point.to_bytes().into() }
+}
+
+/// Syncs both stores at the same time.
+pub(super) fn commit(writers: &mut [Writer; 2], write: &Write) -> Result<(), DiskError> {
+    let [first, second] = writers;
+    Ok(thread::scope(|scope| {
+        let second = scope.spawn(|| second.commit(write));
+        first.commit(write).and(second.join().expect("writing does not panic"))
+    })?)
+}

@@ -1,0 +1,305 @@
+//! Either directory restores the other (G23), and either store of batches repairs the other (G24).
+//! No test here has a poster or a witness to help.
+
+use std::fs;
+
+use larkspur_api::Code;
+use larkspur_ledger::{DiskError, ServiceError};
+use larkspur_proof::{fixtures::Log, *};
+use larkspur_store::fixtures::FailingReads;
+
+use crate::{
+    repair::LOG_FILE,
+    restart::edit,
+    snapshot::Snapshot,
+    support::{Proven::*, *},
+};
+
+/// A ledger, and all that it has acknowledged.
+struct Stage {
+    ledger: TestLedger,
+    log: Log,
+    posted: Vec<Transaction>,
+    receipts: Vec<(Transaction, Proven)>,
+    rounds: Vec<Inbox>,
+}
+
+impl Stage {
+    async fn new() -> Self {
+        let ledger = TestLedger::new();
+        let (log, (posted, receipts, rounds)) = (ledger.fixture.log(), Default::default());
+        let mut stage = Self { ledger, log, posted, receipts, rounds };
+        stage.play_round().await;
+        stage
+    }
+
+    async fn post(&mut self) {
+        let [transaction] = self.ledger.transactions();
+        let batch = self.log.append(self.log.last.log_time_ms + 1, vec![transaction.clone()]);
+        assert_eq!(self.ledger.post(&[&batch]).await, Ok(0));
+        self.posted.push(transaction);
+    }
+
+    async fn force(&mut self) {
+        let [transaction] = self.ledger.transactions();
+        let receipt = self.ledger.force(&transaction).await.unwrap();
+        assert!(self.receipts.iter().all(|(_, given)| *given != receipt), "{receipt:?} twice");
+        self.receipts.push((transaction, receipt));
+    }
+
+    /// Settles two batches and a forced transaction, and leaves a receipt in the open round.
+    async fn play_round(&mut self) {
+        self.post().await;
+        self.post().await;
+        self.force().await;
+        self.rounds.push(self.ledger.close().await);
+        self.force().await;
+    }
+
+    async fn assert_nothing_is_lost(&self) {
+        let last = self.ledger.base().status().await.unwrap().final_round;
+        assert_eq!(last.as_ref(), self.rounds.last().map(|inbox| &inbox.round));
+        for inbox in &self.rounds {
+            assert_eq!(&self.ledger.inbox(inbox.round.header.round).await, inbox);
+        }
+        for (transaction, receipt) in &self.receipts {
+            assert_eq!(self.ledger.force(transaction).await, Ok(*receipt));
+        }
+        for (offset, transaction) in (0..).zip(&self.posted) {
+            assert_eq!(self.ledger.force(transaction).await, Ok(Settled(at(0, offset))));
+        }
+    }
+
+    fn remove(&mut self, dir: &str) {
+        self.ledger.stop();
+        fs::remove_dir_all(self.ledger.file(dir)).unwrap();
+    }
+
+    /// Flips a bit of the posted transaction with this index, in one directory's first log file.
+    fn flip(&self, dir: &str, index: usize) {
+        let part = self.posted[index].bytes();
+        edit(&self.ledger, &format!("{dir}/{LOG_FILE}"), |bytes| {
+            let at = bytes.windows(part.len()).position(|window| window == part).unwrap();
+            bytes[at + part.len() - 1] ^= 1;
+        });
+    }
+
+    async fn await_replacement(&self, dir: &str, height: u64) {
+        let path = self.ledger.file(&format!("{dir}/batches/{height:012}.batch"));
+        eventually("the batch is repaired", async || path.exists()).await;
+    }
+}
+
+/// Each directory, with the other.
+const PAIRS: [[&str; 2]; 2] = [DIRS, [DIRS[1], DIRS[0]]];
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_directory_that_is_old_empty_or_missing_is_restored_before_any_answer() {
+    let losses: [fn(&mut Stage, &str, &Snapshot); 4] = [
+        |stage, dir, old| old.put_back_only(&mut stage.ledger, dir),
+        |stage, dir, _| stage.remove(dir),
+        |stage, dir, _| {
+            stage.remove(dir);
+            fs::create_dir(stage.ledger.file(dir)).unwrap();
+        },
+        |stage, dir, _| stage.remove(&format!("{dir}/batches")),
+    ];
+    for ([lost, other], lose) in PAIRS.into_iter().flat_map(|dirs| losses.map(|it| (dirs, it))) {
+        let mut stage = Stage::new().await;
+        let old = Snapshot::of(&stage.ledger);
+        stage.play_round().await;
+        lose(&mut stage, lost, &old);
+        stage.ledger.start().unwrap();
+        // The restore is complete as soon as it has started.
+        stage.remove(other);
+        stage.ledger.start().unwrap();
+        stage.assert_nothing_is_lost().await;
+        stage.play_round().await;
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_copy_that_lacks_only_a_receipt_does_not_give_its_slot_again() {
+    for dir in DIRS {
+        let mut stage = Stage::new().await;
+        let old = Snapshot::of(&stage.ledger);
+        stage.force().await;
+        old.put_back_only(&mut stage.ledger, dir);
+        stage.ledger.start().unwrap();
+        stage.force().await;
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_directories_may_be_swapped_but_must_be_two() {
+    let mut stage = Stage::new().await;
+    for _ in 0..2 {
+        let dirs = &mut stage.ledger.dirs;
+        std::mem::swap(&mut dirs.data, &mut dirs.mirror);
+        stage.ledger.restart();
+        stage.play_round().await;
+        stage.assert_nothing_is_lost().await;
+    }
+    stage.remove("data-mirror");
+    std::os::unix::fs::symlink("data", stage.ledger.file("data-mirror")).unwrap();
+    assert!(matches!(stage.ledger.start(), Err(ServiceError::Disk(DiskError::SameDirectory(_)))));
+}
+
+#[test]
+fn neither_directory_serves_a_second_ledger() {
+    let mut ledger = TestLedger::new();
+    let in_use = ledger.dirs.clone();
+    for (data, mirror) in [(in_use.data, ledger.file("new")), (ledger.file("new"), in_use.mirror)] {
+        (ledger.dirs.data, ledger.dirs.mirror) = (data, mirror);
+        assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::Open(_)))));
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    /// Forces the transaction with this index. Each has another size.
+    Force(usize),
+    Close,
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn directories_that_have_diverged_are_refused_and_left_as_they_are() {
+    use Step::*;
+    let histories: [[&[Step]; 2]; 5] = [
+        [&[Force(0)], &[Force(1)]],
+        [&[Force(0), Force(2)], &[Force(1), Close, Force(2), Close, Close]],
+        [&[Close], &[Close, Close, Close]],
+        // In these, each file of one directory is a prefix of the other's.
+        [&[Force(0)], &[Close]],
+        [&[Force(0)], &[Close, Force(0)]],
+    ];
+    for (turn, histories) in histories.into_iter().enumerate() {
+        let Stage { mut ledger, .. } = Stage::new().await;
+        let forced = [1, 50, 9].map(|len| ledger.draft(&vec![7; len]).sign(&ledger.fixture.sender));
+        let (common, mut ends) = (Snapshot::of(&ledger), Vec::new());
+        for history in histories {
+            common.put_back(&mut ledger);
+            ledger.start().unwrap();
+            for step in history {
+                match step {
+                    Force(index) => drop(ledger.force(&forced[*index]).await.unwrap()),
+                    Close => drop(ledger.close().await),
+                }
+            }
+            ledger.stop();
+            ends.push(Snapshot::of(&ledger));
+        }
+        ends[0].put_back_only(&mut ledger, DIRS[turn % 2]);
+        let before = Snapshot::of(&ledger);
+        let refused = ledger.start();
+        assert!(
+            matches!(refused, Err(ServiceError::Disk(DiskError::Diverged(..)))),
+            "{histories:?}"
+        );
+        assert!(Snapshot::of(&ledger) == before, "{histories:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_interrupted_restore_continues_and_its_directory_does_not_start_alone() {
+    let mut stage = Stage::new().await;
+    let old = Snapshot::of(&stage.ledger);
+    stage.play_round().await;
+    // Each start fails one read later than the one before, until one has no read left to fail.
+    for reads in (0..).step_by(3) {
+        old.put_back_only(&mut stage.ledger, "data-mirror");
+        let failing =
+            FailingReads::of(stage.ledger.file(&format!("data/{LOG_FILE}")), reads..u64::MAX);
+        let started = stage.ledger.start();
+        drop(failing);
+        if started.is_ok() {
+            break;
+        }
+        let mirror = |files: &Snapshot| files.0["data-mirror/batches/safety.0"].clone();
+        if mirror(&Snapshot::of(&stage.ledger)) != mirror(&old) {
+            let data = std::mem::replace(
+                &mut stage.ledger.dirs.data,
+                stage.ledger.dirs.mirror.with_extension("new"),
+            );
+            assert!(matches!(stage.ledger.start(), Err(ServiceError::Disk(DiskError::Damaged(_)))));
+            stage.ledger.dirs.data = data;
+            stage.ledger.start().unwrap();
+            stage.remove("data");
+            stage.ledger.start().unwrap();
+            return stage.assert_nothing_is_lost().await;
+        }
+    }
+    panic!("no restore was interrupted");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_bad_bit_in_one_copy_of_a_settled_batch_costs_no_answer_and_is_repaired() {
+    for [damaged, other] in PAIRS {
+        let mut stage = Stage::new().await;
+        stage.ledger.stop();
+        stage.flip(damaged, 0);
+        stage.ledger.start().unwrap();
+        stage.assert_nothing_is_lost().await;
+        stage.await_replacement(damaged, 1).await;
+        stage.remove(other);
+        stage.ledger.start().unwrap();
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn each_store_repairs_the_other_although_nobody_reads() {
+    let mut stage = Stage::new().await;
+    stage.ledger.stop();
+    stage.flip("data", 0);
+    stage.flip("data-mirror", 1);
+    stage.ledger.start().unwrap();
+    stage.await_replacement("data", 1).await;
+    stage.await_replacement("data-mirror", 2).await;
+    stage.assert_nothing_is_lost().await;
+}
+
+/// The stores' own scrubbers would come to it only in their next pass, ten minutes later.
+#[tokio::test]
+async fn a_new_batch_is_read_back_from_each_store_at_once() {
+    for dir in DIRS {
+        let mut stage = Stage::new().await;
+        // A start begins a new log file, so no pass over the earlier batches reads this one.
+        stage.ledger.restart();
+        let log_file = stage.ledger.file(dir).join("batches/000000000002.log");
+        let failing = FailingReads::of(log_file, 0..u64::MAX);
+        stage.post().await;
+        eventually("it is read back", async || failing.has_struck()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_restore_passes_over_a_batch_that_is_damaged_in_the_only_copy() {
+    for [lost, other] in PAIRS {
+        let mut stage = Stage::new().await;
+        stage.play_round().await;
+        stage.play_round().await;
+        stage.remove(lost);
+        [0, 2, 3].into_iter().for_each(|index| stage.flip(other, index));
+        stage.ledger.start().unwrap();
+        stage.remove(other);
+        stage.ledger.start().unwrap();
+        assert_eq!(stage.ledger.metric("damaged_batches").await, 3);
+        for (offset, transaction) in (0..).zip(&stage.posted) {
+            let settled = Some(Settled(at(0, offset))).filter(|_| ![0, 2, 3].contains(&offset));
+            assert_eq!(stage.ledger.inclusion(transaction).await, settled.ok_or(Code::Internal));
+        }
+    }
+}
+
+#[test]
+fn a_directory_with_both_copies_in_it_is_refused_and_left_as_it_is() {
+    let mut ledger = TestLedger::new();
+    ledger.stop();
+    fs::remove_dir_all(ledger.file("data-mirror")).unwrap();
+    fs::rename(ledger.file("data/rounds"), ledger.file("data/rounds.0")).unwrap();
+    assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::OldFormat(_)))));
+    assert!(!ledger.file("data/rounds").exists() && !ledger.file("data-mirror").exists());
+}
