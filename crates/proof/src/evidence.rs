@@ -176,7 +176,7 @@ pub struct Opening {
     pub header: Header,
     /// From that header to the history root of the rival claim's own. Empty if they are the same.
     pub path: Path,
-    /// The header before it, unless it is the first of its epoch.
+    /// The header before it, unless it has height 1.
     pub parent: Option<Header>,
     /// Its batch's checkpoint, which begins with the TC that its block contains.
     pub checkpoint: Bytes,
@@ -198,8 +198,9 @@ impl Opening {
         parent.iter().try_for_each(|parent| parent.check(committee))?;
         let is_in_chain = (header == rival && path.0.is_empty())
             || header.is_in_history(path, rival.height.0 - 1, &rival.history_root);
+        // A member vouches for the fields that it checks, and `opened_by` is not one of them.
         let is_first_past_view = header.view > view
-            && parent.as_ref().map_or(header.parent == header.opened_by, |parent| {
+            && parent.as_ref().map_or(header.height == Height(1), |parent| {
                 header.parent == parent.digest() && parent.view <= view
             });
         let has_checkpoint = Batch::checkpoint_digest(checkpoint) == header.checkpoint;
@@ -239,7 +240,8 @@ file_of_fields!(Evidence, b"LKEV", 2, "evidence", { first, second, opening });
 pub struct Verdict {
     /// The contradiction. It proves that more than f members are faulty.
     pub conflict: Conflict,
-    /// At least f+1 members, each of which is Byzantine, leaked its key or lost its safety state.
+    /// At least f+1 members, each of which is Byzantine, leaked its key, or lost its safety state
+    /// or its whole log.
     /// Empty if the evidence [lacks an opening](Evidence::lacks_opening).
     pub culprits: MemberSet,
 }

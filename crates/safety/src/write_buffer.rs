@@ -149,6 +149,10 @@ impl WriteBuffer {
         self.records.len().max(self.held.iter().filter(|held| self.lacks_a_sync(held)).count())
     }
 
+    pub(crate) fn waiting_batches(&self) -> u64 {
+        self.records.iter().filter(|record| matches!(record, Record::Batch(..))).count() as u64
+    }
+
     /// Whether there is something to write, and no sync of the log under way.
     pub fn is_log_ready(&self) -> bool {
         !self.is_syncing_log && (self.is_urgent() || !self.records.is_empty())

@@ -173,6 +173,12 @@ fn framings(fork: &Fork) -> Vec<Trial> {
     let genesis = Some(Header::genesis(&fork.story.fixture.committee));
     let unpublished =
         Opening { path: merkle::Path::default(), ..fork.opened(&other).opening.unwrap() };
+    let mut log = fork.log.clone();
+    log.open(View(2), Some(fork.tc(1, (1, 2))), NOW_MS + 2, Vec::new());
+    let decoy =
+        log.append_with(NOW_MS + 3, Entries::new(vec![], vec![]), |it| it.opened_by = it.parent);
+    let as_first_of_an_epoch =
+        Evidence { second: decoy.certified.clone().into(), ..with(Opening::of(&decoy, None)) };
     [
         ("another chain's opening", fork.opened(&other).opening.unwrap(), "mismatch"),
         ("another chain's opening, with no path", unpublished, "mismatch"),
@@ -188,7 +194,9 @@ fn framings(fork: &Fork) -> Vec<Trial> {
         ("a parent of height 0", Opening { parent: genesis, ..true_one }, "malformed"),
     ]
     .map(|(name, opening, error)| (name, with(opening), Err(error)))
-    .into()
+    .into_iter()
+    .chain([("a later batch that claims to open an epoch", as_first_of_an_epoch, Err("mismatch"))])
+    .collect()
 }
 
 /// The published vectors have these too, and check the names of the errors.

@@ -90,7 +90,7 @@ class Opening:
             header.check_among(self.path, rival.height - 1, rival.history_root)
         require(
             header.view > view
-            and header.parent == (parent.digest if parent else header.opened_by)
+            and (header.parent == parent.digest if parent else header.height == 1)
             and (parent is None or parent.view <= view)
             and header.checkpoint == tagged_hash(b"checkpoint", self.checkpoint),
             "mismatch",

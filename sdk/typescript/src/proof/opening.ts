@@ -54,8 +54,7 @@ export function checkOpening(
   }
   const opens =
     header.view > view &&
-    header.parent === (parent?.digest ?? header.openedBy) &&
-    (!parent || parent.view <= view) &&
+    (parent ? header.parent === parent.digest && parent.view <= view : header.height === 1n) &&
     header.checkpoint === hash("checkpoint", checkpoint);
   ensure(opens, "mismatch", "the opening is not where the rival chain left that view");
 }
