@@ -187,6 +187,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [191](191-one-bad-bit-in-a-settled-batch.md): one bad bit at the ledger destroyed a settled batch.
 - [200](200-a-batch-passed-as-an-opening.md): a later batch passed as the opening, and evidence named an honest member.
 - [201](201-a-power-cut-led-to-a-midway-start.md): a power cut in a member's first write let a quorum frame it.
+- [202](202-a-padded-opening.md): a quorum padded its opening until the evidence was too large to verify.
+- [203](203-no-test-forged-a-tc.md): no test noticed if a TC's signatures went unchecked.
 
 ## The old words
 

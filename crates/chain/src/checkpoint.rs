@@ -44,3 +44,26 @@ impl Checkpoint {
         HeaderChain::resume(header, history)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{Batch, Digest, MemberId, Rank, View, fixtures::Fixture};
+
+    use super::*;
+    use crate::rules::BLOCK_RECOVERY_NONCES;
+
+    #[test]
+    fn the_largest_checkpoint_fits_in_a_batch() {
+        let fixture = Fixture::new(128);
+        let nonce = RecoveryNonce { member: MemberId(0), nonce: 0 };
+        let checkpoint = Checkpoint {
+            tc: Some(Arc::new(fixture.tc(View(1), Rank::default(), 0..128))),
+            state: Arc::new(ChainState::genesis(&fixture.committee)),
+            recovery_nonces: vec![nonce; BLOCK_RECOVERY_NONCES],
+            history: History::default(),
+            earlier_expiry_ms: 0,
+        };
+        let peaks_bytes = u64::BITS as usize * size_of::<Digest>();
+        assert!(checkpoint.to_bytes().len() + peaks_bytes <= Batch::MAX_CHECKPOINT_BYTES);
+    }
+}

@@ -90,6 +90,9 @@ impl Batch {
     /// No batch's encoding is longer.
     pub const MAX_BYTES: usize = 16 << 20;
 
+    /// No checkpoint is longer. Evidence may have to hold one, and must stay small.
+    pub const MAX_CHECKPOINT_BYTES: usize = 32 << 10;
+
     /// What a header's `checkpoint` must be for these bytes.
     pub fn checkpoint_digest(checkpoint: &[u8]) -> Digest {
         CHECKPOINT_DOMAIN.hash(checkpoint)
@@ -133,6 +136,9 @@ impl Codec for Batch {
         let certified = Arc::<CertifiedHeader>::read(input)?;
         let header = &certified.header;
         let checkpoint = Bytes::read(input)?;
+        if checkpoint.len() > Self::MAX_CHECKPOINT_BYTES {
+            return Err(Error::Malformed("the checkpoint is too large"));
+        }
         let voids = Vec::<u32>::read(input)?;
         if !voids.is_sorted_by(|a, b| a < b) || voids.last().is_some_and(|&v| v >= header.forced) {
             return Err(Error::Malformed("void slots must be forced ones, in rising order"));

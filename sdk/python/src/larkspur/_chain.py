@@ -26,6 +26,7 @@ from ._errors import Invalid, require
 from ._transaction import Transaction
 
 MAX_BATCH_BYTES = 16 << 20
+_MAX_CHECKPOINT_BYTES = 32 << 10
 _HEADER_BYTES = 325
 # A certified header without a voucher.
 _PLAIN_CERTIFIED_BYTES = 390
@@ -295,6 +296,7 @@ class Batch:
         require(reader.left() <= MAX_BATCH_BYTES, "malformed", "the batch is over 16 MiB")
         certified = CertifiedHeader.read(reader)
         header, checkpoint = certified.header, reader.take(reader.u32())
+        require(len(checkpoint) <= _MAX_CHECKPOINT_BYTES, "malformed", "the checkpoint is too long")
         voids = [reader.u32() for _ in range(reader.u32())]
         in_order = all(a < b for a, b in pairwise([*voids, header.forced]))
         require(in_order, "malformed", "void slots must rise, and be forced ones")

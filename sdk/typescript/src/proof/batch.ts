@@ -10,6 +10,7 @@ import type { Position } from "./position.js";
 import { readTransaction, signaturesHash, type Transaction } from "./transaction.js";
 
 const MAX_BATCH_BYTES = 16 << 20;
+const MAX_CHECKPOINT_BYTES = 32 << 10;
 
 export interface Entry {
   readonly position: Position;
@@ -29,6 +30,7 @@ export function readBatchFront(reader: Reader) {
   ensure(reader.left <= MAX_BATCH_BYTES, "malformed", "the batch is too long");
   const certified = readCertifiedHeader(reader);
   const checkpoint = reader.bytes();
+  ensure(checkpoint.length <= MAX_CHECKPOINT_BYTES, "malformed", "the checkpoint is too long");
   return { certified, checkpoint, voids: readVoids(reader, certified.header.forced) };
 }
 

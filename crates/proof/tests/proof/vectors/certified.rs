@@ -263,6 +263,8 @@ pub fn batches(story: &Story) -> Vec<Case> {
     let unsigned = *forgeries::signed_by(story, &[0, 1, 2]).certified.certificate();
     let certified =
         Arc::new(CertifiedHeader { certificate: unsigned, ..(*good.certified).clone() });
+    let mut padded = story.fixture.log();
+    padded.checkpoint = vec![0; Batch::MAX_CHECKPOINT_BYTES + 1].into();
     vec![
         case("five entries", good, GOOD),
         case("empty", &batches[1], GOOD),
@@ -280,6 +282,7 @@ pub fn batches(story: &Story) -> Vec<Case> {
             &Batch { checkpoint: "other".into(), ..good.clone() },
             "mismatch",
         ),
+        case("a checkpoint of over 32 KiB", &padded.append(NOW_MS, Vec::new()), "malformed"),
         case("a void slot hidden", &voided(&batches[3], &[]), "mismatch"),
         case("a void slot named twice", &voided(&batches[3], &[1, 1]), "malformed"),
         case("a void slot that is not forced", &voided(good, &[0]), "malformed"),
