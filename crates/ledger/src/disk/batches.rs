@@ -89,7 +89,7 @@ impl Batches {
 
     /// The running index that gives `id` its position.
     pub(crate) fn index_of(&self, id: &TxId) -> Result<Option<u64>, DiskError> {
-        Ok(self.ids.get(id)?)
+        Ok(self.stores.either(|it| it.ids.get(id))?)
     }
 
     /// The batch and the entry that give `id` its position, among the batches up to `last`.
@@ -98,8 +98,7 @@ impl Batches {
         id: &TxId,
         last: &Header,
     ) -> Result<Option<(Batch, u32)>, DiskError> {
-        let index = self.stores.either(|it| it.ids.get(id))?;
-        let Some(index) = index.filter(|&index| index < last.end_index()) else {
+        let Some(index) = self.index_of(id)?.filter(|&index| index < last.end_index()) else {
             return Ok(None);
         };
         let height_in = |it: &StoreCopy| present(it.reader.height_of_index(index)?, last.height);
@@ -234,7 +233,7 @@ fn unreadable(error: impl std::fmt::Display) -> IndexFailure {
 
 impl Archive for BatchWriter {
     fn index_of(&self, id: &TxId) -> Result<Option<u64>, IndexFailure> {
-        self.batches.stores.either(|it| it.ids.get(id)).map_err(unreadable)
+        self.batches.index_of(id).map_err(unreadable)
     }
 
     fn digest_at(&self, height: Height) -> Result<Digest, IndexFailure> {
