@@ -190,6 +190,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [202](202-a-padded-opening.md): a quorum padded its opening until the evidence was too large to verify.
 - [203](203-no-test-forged-a-tc.md): no test noticed if a TC's signatures went unchecked.
 
+- [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
+
 ## The old words
 
 [The glossary](../docs/glossary.md) defines the present terms.

@@ -1,9 +1,19 @@
 //! The state on disk, in fjall, a log-structured merge tree. A commit is one atomic, synced write.
+//!
+//! A commit is atomic only on a sound disk. Fjall flushes each keyspace on its own, and silently cuts
+//! a journal short at a bad block, so each keyspace may lose a different run of commits. To notice,
+//! every commit replaces a numbered marker in every keyspace. One that lost its last commits has an
+//! old marker, and one that lost earlier commits has two, as the first of them was to remove one.
 
 use std::{
     collections::BTreeMap,
+    error::Error,
+    fs, io, iter,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -18,6 +28,9 @@ use larkspur_application::{
     BoxError, Cursor,
     client::proof::{Digest, Height, Position, PublicKey, TxId, codec::Codec},
 };
+use rustix::io::Errno;
+use tokio::sync::SetOnce;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{command::Outcome, summary::Summary};
 
@@ -28,6 +41,10 @@ const MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 /// A receipt may be dropped this long after its transaction expires. Receipts are not state.
 pub const RECEIPT_RETENTION: Duration = Duration::from_secs(3_600);
+/// A marker's key is this and the commit's number. It sorts after every receipt that may be dropped.
+const MARKER_PREFIX: &[u8] = b"\xffcommit";
+/// No other key has this length.
+const MARKER_BYTES: usize = MARKER_PREFIX.len() + size_of::<u64>();
 
 /// What became of one transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,10 +71,16 @@ pub struct Database {
     state_hashes: Keyspace,
     /// The cursor and the summary.
     meta: Keyspace,
+    /// The number of the last commit.
+    commits: Arc<AtomicU64>,
+    /// The first damage that a read has met.
+    damage: Arc<SetOnce<String>>,
 }
 
 impl Database {
+    /// Fails if part of a commit is missing. [`is_damage`] tells that from the machine's failures.
     pub fn open(dir: &Path) -> Result<Self, BoxError> {
+        check_manifests(dir)?;
         let inner = fjall::Database::builder(dir)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
@@ -82,12 +105,78 @@ impl Database {
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
         let keyspace = |name| inner.keyspace(name, options);
-        Ok(Self {
+        let database = Self {
             balances: inner.keyspace("balances", pinned)?,
             receipts: inner.keyspace("receipts", partitioned)?,
             state_hashes: keyspace("state_hashes")?,
             meta: keyspace("meta")?,
             inner,
+            commits: Arc::default(),
+            damage: Arc::default(),
+        };
+        database.commits.store(database.last_commit()?, Ordering::Relaxed);
+        // Some damage shows only at the first write.
+        database.write(database.inner.batch())?;
+        Ok(database)
+    }
+
+    fn keyspaces(&self) -> [&Keyspace; 4] {
+        [&self.balances, &self.receipts, &self.state_hashes, &self.meta]
+    }
+
+    /// The number of the last commit, if every keyspace has that commit and all before it.
+    fn last_commit(&self) -> Result<u64, BoxError> {
+        let mut markers = Vec::new();
+        for keyspace in self.keyspaces() {
+            let mut numbers = Vec::new();
+            for item in keyspace.prefix(MARKER_PREFIX) {
+                let key = item.key()?;
+                if key.len() == MARKER_BYTES {
+                    numbers.push(u64::from_be_bytes(key[MARKER_PREFIX.len()..].try_into()?));
+                }
+            }
+            if numbers.is_empty() && keyspace.is_empty()? {
+                numbers.push(0);
+            }
+            markers.push(numbers);
+        }
+        match markers[0][..] {
+            [last] if markers.iter().all(|it| it == &[last]) => Ok(last),
+            _ => Err(format!("commits were lost: the keyspaces' markers are {markers:?}").into()),
+        }
+    }
+
+    /// Commits `batch` with the next markers. Only one thread may write.
+    fn write(&self, mut batch: fjall::OwnedWriteBatch) -> fjall::Result<()> {
+        let last = self.commits.fetch_add(1, Ordering::Relaxed);
+        let marker = |number: u64| [MARKER_PREFIX, &number.to_be_bytes()].concat();
+        for keyspace in self.keyspaces() {
+            batch.remove(keyspace, marker(last));
+            batch.insert(keyspace, marker(last + 1), []);
+        }
+        batch.durability(Some(PersistMode::SyncData)).commit()
+    }
+
+    /// Waits until a read has met damage, and describes it.
+    pub async fn damage(&self) -> &str {
+        self.damage.wait().await
+    }
+
+    /// Looks for damage after a failure. A compaction that meets a bad block only makes the next
+    /// commit fail, as a full disk does, so this reads every block that a compaction could.
+    pub fn find_damage(&self) -> Option<&str> {
+        if !self.damage.initialized() {
+            let mut items = self.keyspaces().into_iter().flat_map(Keyspace::iter);
+            _ = self.noting_damage(items.try_for_each(|item| item.key().map(drop)));
+        }
+        self.damage.get().map(String::as_str)
+    }
+
+    fn noting_damage<T>(&self, read: fjall::Result<T>) -> fjall::Result<T> {
+        read.inspect_err(|error| {
+            if is_damage(error) {
+                _ = self.damage.set(error.to_string());
+            }
         })
     }
 
@@ -97,7 +186,7 @@ impl Database {
         summary: &Summary,
         cursor: &Cursor,
     ) -> Result<(), BoxError> {
-        let mut batch = self.inner.batch().durability(Some(PersistMode::SyncData));
+        let mut batch = self.inner.batch();
         for (account, cents) in changes.balances {
             match cents {
                 0 => batch.remove(&self.balances, account.0),
@@ -114,7 +203,7 @@ impl Database {
         }
         batch.insert(&self.meta, "summary", summary.to_bytes());
         batch.insert(&self.meta, "cursor", cursor.to_bytes());
-        Ok(batch.commit()?)
+        Ok(self.write(batch)?)
     }
 
     /// The state as of the last commit. It stays the same while later commits go on.
@@ -129,31 +218,42 @@ pub struct Snapshot<'a> {
 }
 
 impl Snapshot<'_> {
+    fn get(
+        &self,
+        keyspace: &Keyspace,
+        key: impl AsRef<[u8]>,
+    ) -> fjall::Result<Option<fjall::Slice>> {
+        self.database.noting_damage(self.inner.get(keyspace, key))
+    }
+
     pub fn cursor(&self) -> Result<Option<Cursor>, BoxError> {
-        let bytes = self.inner.get(&self.database.meta, "cursor")?;
+        let bytes = self.get(&self.database.meta, "cursor")?;
         Ok(bytes.map(|bytes| Cursor::from_bytes(&bytes)).transpose()?)
     }
 
     pub fn summary(&self) -> Result<Option<Summary>, BoxError> {
-        let bytes = self.inner.get(&self.database.meta, "summary")?;
+        let bytes = self.get(&self.database.meta, "summary")?;
         bytes.map(|bytes| Summary::from_bytes(&bytes)).transpose()
     }
 
     pub fn balance(&self, account: &PublicKey) -> Result<u64, BoxError> {
-        let bytes = self.inner.get(&self.database.balances, account.0)?;
+        let bytes = self.get(&self.database.balances, account.0)?;
         bytes.map_or(Ok(0), |bytes| Ok(u64::from_be_bytes(bytes[..].try_into()?)))
     }
 
     /// Every balance that is not zero.
     pub fn balances(&self) -> impl Iterator<Item = Result<(PublicKey, u64), BoxError>> {
-        self.inner.iter(&self.database.balances).map(|item| {
-            let (account, cents) = item.into_inner()?;
-            Ok((PublicKey(account[..].try_into()?), u64::from_be_bytes(cents[..].try_into()?)))
-        })
+        let items = self.inner.iter(&self.database.balances).map(|item| item.into_inner());
+        items.filter(|item| !matches!(item, Ok((key, _)) if key.len() == MARKER_BYTES)).map(
+            |item| {
+                let (account, cents) = item?;
+                Ok((PublicKey(account[..].try_into()?), u64::from_be_bytes(cents[..].try_into()?)))
+            },
+        )
     }
 
     pub fn receipt(&self, id: &TxId) -> Result<Option<Receipt>, BoxError> {
-        let Some(bytes) = self.inner.get(&self.database.receipts, id.0)? else { return Ok(None) };
+        let Some(bytes) = self.get(&self.database.receipts, id.0)? else { return Ok(None) };
         let input = &mut bytes.to_vec().into();
         let outcome = Outcome::from_number(u8::read(input)?).ok_or("unknown outcome")?;
         Ok(Some(Receipt { outcome, position: Position::read(input)? }))
@@ -161,9 +261,43 @@ impl Snapshot<'_> {
 
     /// The state hash after the batch at `height`.
     pub fn state_hash(&self, height: Height) -> Result<Option<Digest>, BoxError> {
-        let bytes = self.inner.get(&self.database.state_hashes, height.0.to_be_bytes())?;
+        let bytes = self.get(&self.database.state_hashes, height.0.to_be_bytes())?;
         bytes.map(|bytes| Ok(Digest(bytes[..].try_into()?))).transpose()
     }
+}
+
+/// Whether an error of the database is the fault of what is on the disk. If it is the machine's, as
+/// when the disk is full or a permission is missing, an empty database would do no better.
+pub fn is_damage(error: &(dyn Error + 'static)) -> bool {
+    // What a missing, left-over, misdirected or unreadable file causes. File systems report a
+    // failed checksum with one of the last three.
+    const DAMAGE: [Errno; 6] =
+        [Errno::NOENT, Errno::EXIST, Errno::INVAL, Errno::IO, Errno::BADMSG, Errno::UCLEAN];
+    if let Some(fjall::Error::Locked | fjall::Error::Poisoned) = error.downcast_ref() {
+        return false;
+    }
+    iter::successors(Some(error), |&error| error.source())
+        .find_map(|error| Errno::from_io_error(error.downcast_ref::<io::Error>()?))
+        .is_none_or(|errno| DAMAGE.contains(&errno))
+}
+
+/// A keyspace's manifest lists its tables. Fjall keeps the manifest's number and checksum in the file
+/// `current`, and never verifies it, so one bad bit could silently drop a table.
+fn check_manifests(dir: &Path) -> Result<(), BoxError> {
+    let keyspaces = dir.join("keyspaces");
+    if !keyspaces.try_exists()? {
+        return Ok(());
+    }
+    for keyspace in fs::read_dir(keyspaces)? {
+        let keyspace = keyspace?.path();
+        let current = fs::read(keyspace.join("current"))?;
+        let (number, checksum) = current.split_first_chunk().ok_or("`current` is too short")?;
+        let manifest = keyspace.join(format!("v{}", u64::from_le_bytes(*number)));
+        if !checksum.starts_with(&xxh3_128(&fs::read(&manifest)?).to_le_bytes()) {
+            return Err(format!("{} does not match its checksum", manifest.display()).into());
+        }
+    }
+    Ok(())
 }
 
 /// The receipt of a transaction that expired before this may have been dropped.
@@ -191,5 +325,14 @@ struct KeepFrom([u8; 8]);
 impl CompactionFilter for KeepFrom {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
         Ok(if item.key()[..] < self.0[..] { Verdict::Destroy } else { Verdict::Keep })
+    }
+}
+
+#[cfg(test)]
+impl Database {
+    /// Writes one keyspace's memtable to a table, as fjall does whenever one is full.
+    pub fn flush(&self, name: &str) {
+        let keyspace = self.inner.keyspace(name, KeyspaceCreateOptions::default).unwrap();
+        keyspace.rotate_memtable_and_wait().unwrap();
     }
 }

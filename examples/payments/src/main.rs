@@ -1,19 +1,23 @@
 //! A payments application on Larkspur's log. Its README is the manual.
 //!
 //! `command` parses payloads, `payments` is the state machine, `summary` gives the state hash,
-//! `database` keeps it all on disk, and `http` answers questions about it.
+//! `database` keeps it all on disk, `directory` replaces a damaged database, and `http`
+//! answers questions about the state.
 
 mod command;
 mod database;
+mod directory;
 mod http;
 mod payments;
 mod summary;
 
 use std::{
-    fs,
+    env, fs,
     future::pending,
     net::SocketAddr,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
+    process,
     sync::Arc,
 };
 
@@ -21,7 +25,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 use larkspur_api::server;
 use larkspur_application::{
-    Finality, Runner,
+    Error, Finality, Runner,
     client::{
         Client, Options,
         proof::{Committee, PublicKey},
@@ -30,7 +34,7 @@ use larkspur_application::{
 use serde_json::json;
 use tokio::net::TcpListener;
 
-use crate::{database::Database, payments::Payments};
+use crate::{database::Database, directory::Directory, payments::Payments};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -83,11 +87,6 @@ fn main() -> Result<()> {
     }
 }
 
-fn open(data: &Path) -> Result<Database> {
-    let opened = Database::open(data).map_err(anyhow::Error::from_boxed);
-    opened.with_context(|| format!("cannot open {}: is another copy using it?", data.display()))
-}
-
 /// It needs no orderly shutdown, so any signal may stop it.
 #[tokio::main(worker_threads = 2)]
 async fn run(args: Run) -> Result<()> {
@@ -101,21 +100,33 @@ async fn run(args: Run) -> Result<()> {
     let runner = Runner::new(client.clone(), finality);
 
     rayon::ThreadPoolBuilder::new().num_threads(EXECUTION_THREADS).build_global()?;
-    let database = open(&args.data)?;
+    let directory = Directory::lock(&args.data)?;
+    let database = directory.open()?;
     let payments = Payments::open(database.clone(), args.issuer).map_err(|it| anyhow!(it))?;
     let listener = TcpListener::bind(args.listen).await;
     let listener =
         listener.with_context(|| format!("cannot use {}: pass --listen", args.listen))?;
     println!("{}", json!({ "url": format!("http://{}", listener.local_addr()?) }));
-    let router = http::router(database, client, runner.heads());
+    let router = http::router(database.clone(), client, runner.heads());
     tokio::spawn(server::serve(listener, router, server::Options::default(), pending()));
-    let Err(error) = runner.run(payments).await;
-    Err(error.into())
+    let damage = tokio::select! {
+        damage = database.damage() => damage,
+        Err(error) = runner.run(payments) => match error {
+            Error::Application(_) => database.find_damage().ok_or(error)?,
+            _ => return Err(error.into()),
+        },
+    };
+    directory.report_damage(damage)?;
+    // Starting afresh ends every thread and request that still holds the damaged database.
+    let error = process::Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec();
+    Err(error).context("the database is damaged: start again, and the log will be executed again")
 }
 
 fn audit(data: &Path) -> Result<()> {
     ensure!(data.is_dir(), "{} does not exist: pass --data", data.display());
-    let summary = payments::audit(&open(data)?).map_err(|it| anyhow!(it))?;
+    let directory = Directory::lock(data)?;
+    let audited = Database::open(&directory.database_path()).and_then(|it| payments::audit(&it));
+    let summary = audited.map_err(|it| anyhow!(it))?.context("this directory holds no state")?;
     let (hash, accounts, supply) = (summary.state_hash(), summary.accounts, summary.supply);
     println!("{}", json!({ "state_hash": hash, "accounts": accounts, "supply_cents": supply }));
     Ok(())

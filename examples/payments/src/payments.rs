@@ -148,9 +148,10 @@ impl Application for Payments {
 }
 
 /// Reads every balance, and checks that together they give the stored summary, which it returns.
-pub fn audit(database: &Database) -> Result<Summary, BoxError> {
+/// There is none before the first commit.
+pub fn audit(database: &Database) -> Result<Option<Summary>, BoxError> {
     let snapshot = database.snapshot();
-    let stored = snapshot.summary()?.ok_or("this directory holds no state")?;
+    let Some(stored) = snapshot.summary()? else { return Ok(None) };
     let mut found = Summary { outcomes: stored.outcomes, ..Summary::genesis(stored.issuer) };
     for balance in snapshot.balances() {
         let (account, cents) = balance?;
@@ -159,9 +160,9 @@ pub fn audit(database: &Database) -> Result<Summary, BoxError> {
         found.accounts += 1;
     }
     if found.state_hash() != stored.state_hash() {
-        return Err("the balances do not match the state hash: execute the log again".into());
+        return Err("the balances do not match the state hash".into());
     }
-    Ok(stored)
+    Ok(Some(stored))
 }
 
 #[cfg(test)]

@@ -75,7 +75,7 @@ fn money_is_spent_once_within_a_batch_and_across_uncommitted_ones() {
     assert_eq!(outcomes, [InsufficientFunds, Succeeded, Succeeded]);
     rig.commit();
     assert_eq!((rig.balance(ADA), rig.balance(BO)), (0, 6));
-    let summary = audit(&rig.payments.database).unwrap();
+    let summary = audit(&rig.payments.database).unwrap().unwrap();
     assert_eq!((summary.accounts, summary.supply), (1, 6));
 }
 
@@ -131,3 +131,5 @@ fn the_audit_finds_balances_that_were_swapped() {
     rig.commit();
     assert!(audit(&rig.payments.database).is_err());
 }
+
+mod damage;
