@@ -191,6 +191,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [203](203-no-test-forged-a-tc.md): no test noticed if a TC's signatures went unchecked.
 
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
+- [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.
 
 ## The old words
 

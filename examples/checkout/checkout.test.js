@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 
-import { Client, Committee, Ledger, Sender } from "@larkspur/sdk";
+import { Client, Committee, Ledger, Refusal, Sender } from "@larkspur/sdk";
 
 import { startLocalNetwork } from "./local-network.js";
 import { Payments } from "./payments.js";
@@ -64,4 +64,53 @@ test("a wallet that crashes before the answer comes resumes the same payment", a
   const ids = (await walletOf(client).resume()).map(({ id }) => id);
   assert.deepEqual(ids, [sent.id]);
   assert.deepEqual(await walletOf(client).resume(), []);
+});
+
+test("a wallet pays once, whatever goes wrong before it is tried again", async (t) => {
+  const bank = new Sender();
+  const network = await startLocalNetwork(bank.publicKey);
+  const committee = Committee.parse(network.committeeFile);
+  const [client, ledger] = [new Client(committee), new Ledger(committee)];
+  t.after(() => (client.close(), network.stop()));
+  const payments = new Payments(network.paymentsUrl);
+  const refusal = (code) => ({ status: "refused", refusal: new Refusal(code, code) });
+  const crash = () => Promise.reject(new Error("crash"));
+  /** Each story deposits 5 in an account of its own, through wallets that share one directory. */
+  const story = (name, tell) =>
+    t.test(name, async () => {
+      const account = new Sender().publicKey;
+      const walletOf = (client) => new Wallet(bank, join(network.dir, account), client, ledger);
+      const faulty = (calls) => walletOf({ committee, ...calls });
+      await tell({ wallet: walletOf(client), faulty, payload: `deposit 5 ${account}` });
+      await walletOf(client).resume();
+      await payments.result((await walletOf(client).pay("the last in the log")).id);
+      assert.equal(await payments.balance(account), 5);
+    });
+
+  await story("a refusal, and then a new order", async ({ wallet, faulty, payload }) => {
+    const refused = faulty({ submit: async () => refusal("token_expired") });
+    const soon = { expiryMs: BigInt(Date.now() + 1_000) };
+    await assert.rejects(refused.pay(`${payload} first`, soon), { code: "token_expired" });
+    await wallet.pay(`${payload} second`);
+  });
+
+  await story("a refusal of what a member sends on", async ({ wallet, faulty, payload }) => {
+    const submit = async (it) => (await client.submit(it), refusal("token_expired"));
+    const lookup = (key) => client.lookup(key);
+    await faulty({ submit, lookup })
+      .pay(`${payload} first`)
+      .catch(() => wallet.pay(`${payload} second`));
+  });
+
+  await story("an error, and then two more tries at once", async ({ wallet, faulty, payload }) => {
+    await assert.rejects(faulty({ submit: crash }).pay(payload), /crash/);
+    await Promise.all([wallet.pay(payload), wallet.pay(payload)]);
+  });
+
+  await story("a crash, and members that have pruned it", async ({ faulty, payload }) => {
+    await assert.rejects(faulty({ submit: (it) => client.submit(it).then(crash) }).pay(payload));
+    const lookup = () => Promise.reject(refusal("pruned").refusal);
+    const [proof] = await faulty({ submit: async () => refusal("expired"), lookup }).resume();
+    assert.equal(proof.stage, "settled");
+  });
 });

@@ -1,16 +1,19 @@
-// A customer's wallet. It saves each transaction before it sends it, and signs a payment again only
-// once the ledger has proved the first dead. So neither a crash nor a refusal makes it pay twice.
+// A customer's wallet. It saves each transaction before it sends it, and keeps it until it has a
+// proof: that it has a position, or that it is dead. Only then does it sign that payload again, or
+// report a refusal. So neither a crash nor a refusal makes it pay twice.
 
-import { mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
+import * as fs from "node:fs";
 import { join } from "node:path";
 
-import { verifyTransaction } from "@larkspur/sdk";
+import { Refusal, verifyTransaction } from "@larkspur/sdk";
 
 export class Wallet {
   #sender;
   #dir;
   #client;
   #ledger;
+  /** The payments that are under way, by payload. */
+  #paying = new Map();
 
   /** `dir` is this wallet's own, and holds the transactions whose outcome it does not know yet. */
   constructor(sender, dir, client, ledger) {
@@ -18,82 +21,145 @@ export class Wallet {
     this.#dir = dir;
     this.#client = client;
     this.#ledger = ledger;
+    fs.mkdirSync(dir, { recursive: true });
   }
 
   get account() {
     return this.#sender.publicKey;
   }
 
-  /** Signs and submits a payload, and returns its pre-confirmation. */
+  /**
+   * Signs and submits a payload, and returns its pre-confirmation, or the ledger's proof if no member
+   * has one. While a payment is unfinished, paying the same payload continues it.
+   *
+   * It throws `NotPaid` once the payment can never be made. After any other error it may yet be.
+   */
   async pay(payload, options) {
-    return this.#submit(await this.#sign(payload, options));
+    return this.#once(payload, () => this.#send(this.#savedOrSigned(payload, options)));
   }
 
-  /** Signs a payload, forces it past the committee, and returns the ledger's answer. */
+  /** Like `pay`, but past the committee. It returns the ledger's answer. */
   async force(payload) {
-    return this.#force(await this.#sign(payload, { ledgerOnly: true }));
+    return this.#once(payload, () =>
+      this.#force(this.#savedOrSigned(payload, { ledgerOnly: true })),
+    );
   }
 
   /** After a crash, finishes what was under way. Call it before the customer can pay again. */
   async resume() {
-    await mkdir(this.#dir, { recursive: true });
     const proofs = [];
-    for (const name of (await readdir(this.#dir)).filter((name) => name.endsWith(".lktx"))) {
-      const saved = verifyTransaction(
-        this.#client.committee,
-        await readFile(join(this.#dir, name)),
-      );
-      proofs.push(await (saved.ledgerOnly ? this.#force(saved) : this.#submit(saved)));
+    for (const transaction of this.#saved()) {
+      try {
+        proofs.push(await this.#once(transaction.payload, () => this.#send(transaction)));
+      } catch (error) {
+        if (!(error instanceof NotPaid)) throw error;
+        console.log(`  ${transaction.id} was not paid: ${error.code}`);
+      }
     }
     return proofs;
   }
 
+  /** A second call for one payload shares the outcome of the first. */
+  #once(payload, pay) {
+    const key = Buffer.from(payload).toString("hex");
+    if (!this.#paying.has(key)) {
+      const paying = pay().finally(() => this.#paying.delete(key));
+      this.#paying.set(key, paying);
+    }
+    return this.#paying.get(key);
+  }
+
+  #saved() {
+    const names = fs.readdirSync(this.#dir).filter((name) => name.endsWith(".lktx"));
+    const files = names.map((name) => fs.readFileSync(join(this.#dir, name)));
+    return files.map((file) => verifyTransaction(this.#client.committee, file));
+  }
+
   /** The rename means that a crash leaves the whole file, or nothing that `resume` would read. */
-  async #sign(payload, options) {
+  #savedOrSigned(payload, options) {
+    const saved = this.#saved().find((it) => Buffer.from(payload).equals(it.payload));
+    if (saved) return saved;
     const transaction = this.#sender.sign(this.#client.committee, payload, options);
     const path = this.#pathOf(transaction);
-    await mkdir(this.#dir, { recursive: true });
-    await writeFile(`${path}.new`, transaction.bytes, { flush: true });
-    await rename(`${path}.new`, path);
-    const directory = await open(this.#dir);
-    await directory.sync().finally(() => directory.close());
+    fs.writeFileSync(`${path}.new`, transaction.bytes, { flush: true });
+    fs.renameSync(`${path}.new`, path);
+    this.#syncDirectory();
     return transaction;
   }
 
-  async #submit(transaction) {
+  async #send(transaction) {
+    if (transaction.ledgerOnly) return this.#force(transaction);
     const outcome = await this.#client.submit(transaction);
     if (outcome.status === "confirmed") return this.#finish(transaction, outcome.preconfirmation);
-    if (outcome.refusal.retry === "never") throw outcome.refusal;
+    // Whatever the refusal, a faulty member may have kept the transaction, and may still send it.
     console.log("  no pre-confirmation: the wallet asks the ledger for its fate");
     const { status, inclusion } = await this.#ledger.waitFate(transaction);
-    console.log(`  ${status}: it ${status === "dead" ? "signs again" : "fetches the proof"}`);
     if (status === "settled") {
-      return this.#finish(transaction, await this.#client.lookup(inclusion.position));
+      console.log("  settled: it fetches the proof");
+      return this.#finish(transaction, await this.#bestProof(inclusion));
     }
     // Removed first: after a crash, two files for one payment would each be made good.
-    await rm(this.#pathOf(transaction));
-    return this.pay(transaction.payload, { committeeOnly: transaction.committeeOnly });
+    this.#forget(transaction);
+    if (outcome.refusal.retry === "never") throw new NotPaid(outcome.refusal);
+    console.log("  dead: it signs again");
+    const { payload, committeeOnly } = transaction;
+    return this.#send(this.#savedOrSigned(payload, { committeeOnly }));
   }
 
-  async #force(transaction) {
+  /** A till wants a pre-confirmation. But members may be silent, or may have pruned the batch. */
+  async #bestProof(inclusion) {
     try {
-      return await this.#finish(transaction, await this.#ledger.force(transaction));
+      const found = await this.#client.lookup(inclusion.position);
+      return found?.id === inclusion.id ? found : inclusion;
     } catch (error) {
-      const isDead =
-        error.code === "expired" && (await this.#ledger.waitFate(transaction)).status === "dead";
-      if (isDead) await rm(this.#pathOf(transaction));
+      if (error instanceof Refusal) return inclusion;
       throw error;
     }
   }
 
+  async #force(transaction) {
+    try {
+      return this.#finish(transaction, await this.#ledger.force(transaction));
+    } catch (error) {
+      if (error.code !== "expired") throw error;
+      const { status, inclusion } = await this.#ledger.waitFate(transaction);
+      if (status === "settled") return this.#finish(transaction, inclusion);
+      this.#forget(transaction);
+      throw new NotPaid(error);
+    }
+  }
+
   /** The proof takes the transaction's place, so the wallet always knows what it has paid. */
-  async #finish(transaction, proof) {
-    await writeFile(join(this.#dir, `${transaction.id}.proof`), proof.bytes, { flush: true });
-    await rm(this.#pathOf(transaction));
+  #finish(transaction, proof) {
+    fs.writeFileSync(join(this.#dir, `${transaction.id}.proof`), proof.bytes, { flush: true });
+    this.#forget(transaction);
     return proof;
+  }
+
+  /** Synced, or a power cut could bring back a payment that the customer was told had failed. */
+  #forget(transaction) {
+    fs.rmSync(this.#pathOf(transaction), { force: true });
+    this.#syncDirectory();
+  }
+
+  #syncDirectory() {
+    const directory = fs.openSync(this.#dir);
+    try {
+      fs.fsyncSync(directory);
+    } finally {
+      fs.closeSync(directory);
+    }
   }
 
   #pathOf({ id }) {
     return join(this.#dir, `${id}.lktx`);
+  }
+}
+
+/** The payment was refused, and the ledger has proved it dead. The customer may pay in another way. */
+export class NotPaid extends Error {
+  constructor(refusal) {
+    super(refusal.message, { cause: refusal });
+    this.code = refusal.code;
   }
 }
