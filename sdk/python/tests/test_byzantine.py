@@ -447,6 +447,11 @@ async def test_a_look_up_gets_past_a_byzantine_member(connect, attack):
     assert await client.lookup(PROOF.position) == PROOF
 
 
+async def test_one_member_cannot_leave_the_transaction_out_of_a_look_up(connect):
+    client = await connect(finds(replace(PROOF, transaction=None)), DOWN, DOWN, finds(PROOF))
+    assert (await client.lookup(PROOF.id)).transaction == TRANSACTION
+
+
 async def test_one_not_found_is_no_answer(connect):
     client = await connect(looks_up("not_found"), DOWN, DOWN, DOWN)
     with pytest.raises(Refusal, match="unreachable"):

@@ -5,6 +5,7 @@ import { about, binary, type Key, open, pathOf, readJson } from "./http.js";
 import { type Answer, Members } from "./members.js";
 import { Newest } from "./newest.js";
 import type { Committee } from "./proof/committee.js";
+import { ensure } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
 import { asFinal, type CertificateKind } from "./proof/header.js";
 import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
@@ -174,6 +175,8 @@ export class Client {
       const body = await readJson(await open(url, path, signal, transaction, token, kind));
       const found = await this.#verifier.preconfirmation(binary(body, "preconfirmation"));
       if (kind === "final") asFinal(found.certified);
+      // Without it the proof is still valid, but shows nobody what was paid.
+      ensure(found.transaction !== undefined, "malformed", "the transaction is left out");
       return about(key, found);
     });
   }

@@ -38,6 +38,15 @@ test("one member cannot hide a transaction, but f+1 are believed", async (t) => 
   assert.equal(await absent.client.lookup(good.id), undefined);
 });
 
+test("one member cannot leave the transaction out of a pre-confirmation", async (t) => {
+  const bare = Uint8Array.of(...good.bytes.subarray(0, -good.transaction.bytes.length - 1), 0);
+  assert.equal(verifyPreconfirmation(committee, bare).id, good.id);
+  const { urls } = await serve(t, answers({ preconfirmation: base64(bare) }), confirms);
+  const client = () => new Client(committee, { memberUrls: urls, httpOnly: true });
+  assert.deepEqual((await client().submit(good.transaction)).preconfirmation, good);
+  assert.deepEqual(await client().lookup(good.id), good);
+});
+
 test("a position without a proof is never reported as a refusal", async (t) => {
   const { urls } = await serve(t, refuses("already_sequenced"), refuses("already_sequenced"));
   const client = new Client(committee, { memberUrls: urls, httpOnly: true });

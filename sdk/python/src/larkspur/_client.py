@@ -156,6 +156,8 @@ class Client:
                     found = self.verifier.preconfirmation(response.preconfirmation)
                     found.certified.as_final()
                     _require_about(found, key)
+                    # Without it the proof is still valid, but shows nobody what was paid.
+                    require(found.transaction is not None, "malformed", "it has no transaction")
                 return found
             except Refusal as refusal:
                 refusals.append(refusal)

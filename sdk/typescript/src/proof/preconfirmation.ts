@@ -29,7 +29,7 @@ export interface Inclusion {
 export interface Preconfirmation {
   readonly id: Hex;
   readonly position: Position;
-  /** The transaction, if the file has it. Those that honest members serve over HTTP do. */
+  /** The transaction, if the file has it. A `Client` accepts none without it from a member. */
   readonly transaction: Transaction | undefined;
   readonly certified: ConfirmedHeader;
   readonly inclusion: Inclusion;
