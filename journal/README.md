@@ -193,6 +193,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.
 - [212](212-a-preconfirmation-without-its-transaction.md) A member could leave the transaction out of a pre-confirmation.
+- [213](213-a-closed-pipe-hid-the-verdict.md) A closed pipe turned any verdict into success.
 
 ## The old words
 

@@ -63,7 +63,7 @@ pub async fn run(args: Args, output: Output) -> Result {
 
 fn print_round(round: &FinalRound, output: Output) -> Result {
     let (number, head) = (round.header.round, round.header.settled_head);
-    output.print(
+    output.print_or_stop(
         &json!({ "type": "round", "round": number, "settled_head": head }),
         format_args!("round {number} is final: everything before {head} is settled"),
     )
@@ -71,7 +71,7 @@ fn print_round(round: &FinalRound, output: Output) -> Result {
 
 fn print_header(header: &Header, output: Output) -> Result {
     let Header { height, first, count, forced, log_time_ms, .. } = header;
-    output.print(
+    output.print_or_stop(
         &json!({
             "type": "batch", "height": height, "first": first, "count": count, "forced": forced,
             "log_time_ms": log_time_ms,
@@ -85,7 +85,7 @@ fn print_entries(batch: &Batch, from: Position, limit: usize, output: Output) ->
     let (header, mut printed) = (batch.header(), 0);
     for (position, transaction) in batch.positions().filter(|&(at, _)| at >= from).take(limit) {
         let (id, payload) = (transaction.id(), transaction.payload());
-        output.print(
+        output.print_or_stop(
             &json!({
                 "type": "transaction", "position": position, "id": id, "height": header.height,
                 "forced": position < header.first.plus(header.forced),

@@ -269,6 +269,14 @@ fn only_a_verified_absence_proof_exits_with_dead() {
 }
 
 #[test]
+fn a_verdict_is_the_exit_code_even_if_nobody_reads_stdout() {
+    let shop = Shop::new();
+    let (_, unread) = std::io::pipe().unwrap();
+    let status = shop.command("status").stdout(unread).output().unwrap().status;
+    assert_eq!(status.code(), Some(1), "no server is running");
+}
+
+#[test]
 fn a_follower_does_not_advise_removing_a_file_that_was_mistaken_for_its_directory() {
     let shop = Shop::new();
     shop.write("notes", b"keep me".to_vec());

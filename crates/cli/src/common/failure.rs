@@ -55,10 +55,14 @@ impl Failure {
         Self { error: self.error.context(context), ..self }
     }
 
+    pub(super) fn is_reader_gone(&self) -> bool {
+        self.error.is::<super::output::ReaderGone>()
+    }
+
     /// Writes the failure to stderr.
     pub fn report(self, output: Output) -> ExitCode {
         // A reader such as `head` has seen all that it wants.
-        if self.error.is::<super::output::ReaderGone>() {
+        if self.is_reader_gone() {
             return ExitCode::SUCCESS;
         }
         let (error, code) = (format!("{:#}", self.error), self.exit as u8);

@@ -20,8 +20,17 @@ pub struct Output {
 pub struct ReaderGone;
 
 impl Output {
-    /// Prints one result: `value` as a line of JSON, or else `text`.
+    /// Prints one result: `value` as a line of JSON, or else `text`. If nobody reads stdout any
+    /// more, the command still goes on to its exit code, which may be a verdict.
     pub fn print(self, value: &impl Serialize, text: impl Display) -> Result {
+        match self.print_or_stop(value, text) {
+            Err(failure) if failure.is_reader_gone() => Ok(()),
+            printed => printed,
+        }
+    }
+
+    /// Prints one item of an endless list. If nobody reads it any more, the command ends with success.
+    pub fn print_or_stop(self, value: &impl Serialize, text: impl Display) -> Result {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
         match writeln!(io::stdout(), "{line}") {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(ReaderGone.into()),
