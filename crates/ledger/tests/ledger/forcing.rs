@@ -198,7 +198,7 @@ async fn a_stranger_who_forces_old_ids_holds_up_no_round_and_no_other_sender() {
     }
     ledger.close().await;
     let run = || {
-        let files = fs::read_dir(ledger.file("batches")).unwrap();
+        let files = fs::read_dir(ledger.file("data/batches")).unwrap();
         files.map(|it| it.unwrap().path()).find(|it| it.extension().is_some_and(|it| it == "ids"))
     };
     eventually("it has a run", async || run().is_some_and(|it| it.metadata().unwrap().len() > 0))
