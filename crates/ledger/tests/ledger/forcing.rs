@@ -210,19 +210,22 @@ async fn a_stranger_who_forces_old_ids_holds_up_no_round_and_no_other_sender() {
 
     // Their ids are absent, so the search cannot end in memory.
     let old = [expired, unexpired].map(|it| ledger.fixture.transaction(1, it.id().expiry_ms()));
-    let stranger = async { tokio::join!(ledger.force(&old[0]), ledger.force(&old[1])) };
+    for transaction in &old {
+        let force = || timeout(Duration::from_millis(500), ledger.force(transaction));
+        eventually("the stranger's read is stuck", async || force().await.is_err()).await;
+    }
+    // This address has no thread left for reading, so nothing here reads.
     let others = async {
-        sleep(Duration::from_millis(500)).await;
-        let payment = ledger.fixture.transaction(0, ahead_ms + 10_000);
-        let served =
-            async { (ledger.force(&payment).await, ledger.close().await.round.header.forced) };
-        let served = timeout(Duration::from_secs(20), served).await;
-        fs::rename(&warm, &run).unwrap();
-        (served, fs::File::options().read(true).write(true).open(&pipe).unwrap())
+        let forced = ledger.force(&ledger.fixture.transaction(0, ahead_ms + 10_000)).await;
+        ledger.admin("POST /stall").await;
+        ledger.admin("POST /resume").await;
+        (forced, ledger.metric("round").await)
     };
-    let (_, (served, _pipe)) = tokio::join!(stranger, others);
-    let (forced, count) = served.expect("the writer waited for a stranger's read");
-    assert!(matches!(forced, Ok(Receipt(_))) && count > 0);
+    let served = timeout(Duration::from_secs(20), others).await;
+    fs::rename(&warm, &run).unwrap();
+    let _released = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    let served = served.expect("the writer waited for a stranger's read");
+    assert!(matches!(served, (Ok(Receipt(_)), 2)), "{served:?}");
     assert_eq!(ledger.force(&old[0]).await, Err(Code::Expired));
     let settled = &batches[0].entries.transactions()[1];
     assert_eq!(ledger.force(settled).await, Ok(Settled(at(0, 1))));
