@@ -43,17 +43,27 @@ pub async fn rounds(
     Ok((inboxes, settled_height))
 }
 
+/// The first `count` settled batches, or those before one that the ledger says it cannot read.
 pub async fn batches(committee: &Committee, count: u64, mut take: impl FnMut(Bytes)) -> Result<()> {
     let mut client = wire::ledger(&wire::endpoint(&committee.ledger.url)?);
     let request = v1::FollowRequest { from: Some(From::Height(1)), headers_only: false, stride: 1 };
     let call = client.follow(request);
-    let mut responses =
-        timeout(MAX_SILENCE, call).await.context("asking for batches")??.into_inner();
+    let mut responses = match timeout(MAX_SILENCE, call).await.context("asking for batches")? {
+        Err(status) if is_unreadable(&status) => return Ok(()),
+        response => response?.into_inner(),
+    };
     for height in 1..=count {
         let batch = timeout(MAX_SILENCE, next_batch(&mut responses)).await;
-        take(batch.with_context(|| format!("waiting for height {height}"))??);
+        match batch.with_context(|| format!("waiting for height {height}"))? {
+            Err(error) if error.downcast_ref().is_some_and(is_unreadable) => break,
+            batch => take(batch?),
+        }
     }
     Ok(())
+}
+
+fn is_unreadable(status: &tonic::Status) -> bool {
+    wire::code(status) == "internal"
 }
 
 /// Skips rounds, which go on closing whether or not a batch comes.

@@ -122,7 +122,7 @@ impl Header {
 pub struct Certified<'a> {
     pub header: Header,
     pub is_early: bool,
-    voucher: Option<(Header, &'a [Digest])>,
+    pub voucher: Option<(Header, &'a [Digest])>,
     pub seal: Seal<'a>,
     pub bytes: &'a [u8],
 }

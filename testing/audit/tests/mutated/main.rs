@@ -15,6 +15,9 @@ use audit::{
 use bytes::Bytes;
 use rayon::prelude::*;
 
+/// The checks that `--ignore-speed` leaves out.
+const TIMED: [Check; 3] = [Check::P3Fast, Check::KeepsConfirming, Check::SettlesInTime];
+
 /// All that the checker reads.
 #[derive(Clone)]
 struct Run {
@@ -68,7 +71,7 @@ async fn each_mutation_is_caught_by_the_checks_that_it_aims_at() -> Result<()> {
     let missed = mutations::ALL.par_iter().flat_map_iter(|&(name, checks, mutate)| {
         let mut run = honest.clone();
         mutate(&mut run);
-        let judge_speed = checks.contains(&Check::P3Fast);
+        let judge_speed = checks.iter().any(|check| TIMED.contains(check));
         let after = run.check(&committee, &mut certificates.clone(), judge_speed).expect(name);
         let before = &before;
         let unmoved =
