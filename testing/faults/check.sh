@@ -1,0 +1,108 @@
+#!/bin/bash
+# Plays faults on real processes, and audits what clients saw. See docs/testing.md, "The fault player".
+#
+#     sudo LARKSPUR_BIN=target/release/larkspur testing/faults/check.sh [RUN...]
+#
+# It exits with 6 if a promise was broken. Logs and reports stay in $OUT, and $SEED repeats the choice of faults.
+# The audit, the switch and the shim are built in $TOOLS, unless they are there already.
+set -euo pipefail
+here=$(dirname "$(realpath "$0")")
+larkspur=$(realpath -s "${LARKSPUR_BIN:?set it to the larkspur binary}")
+out=$(realpath -m "${OUT:-$here/../../target/faults/$(date +%s)}")
+tools=$(realpath -m "${TOOLS:-$out/tools}")
+
+if [[ ! -x $tools/audit ]]; then
+  mkdir -p "$tools"
+  gcc -O2 -pthread "$here/switch.c" -o "$tools/switch"
+  gcc -O2 -shared -fPIC "$here/shim.c" -o "$tools/shim.so"
+  (cd "$here/../audit" && cargo build -q --locked --release --target-dir ../../target)
+  cp "$here/../../target/release/audit" "$tools"
+fi
+
+brisk="--fault-seconds 8 --gap-seconds 2"
+dense="--fault-seconds 6 --gap-seconds 0.3 --round-seconds 1 --lifetime-ms 4000 --retention-seconds 1 --recorders 1
+       --episodes chaos,power_all,hunt_leaders,chaos,power_all_and_wipe,rollback,chaos,wipe_and_flap,stutter"
+# Time for one episode only.
+single="--members 4 --seconds 55 --rate 500 --recorders 1 --gap-seconds 10 --episodes"
+# Enough bytes that members soon prune.
+pruning="--members 4 --rate 2000 --payload-bytes 1500 --recorders 1 --flood 1"
+unaided="$pruning --seconds 200 --away-seconds 20 --gap-seconds 10 --episodes calm,long_wipe_without_ledger"
+byzantine="--rate 2000 --recorders 1 --term-ms 2000 --gap-seconds 0"
+declare -A runs=(
+  # Disks that acknowledge syncs and do nothing. The check must find that confirmations were lost.
+  [control]="$single control_lying_disks"
+
+  # Many kinds of fault.
+  [quick]="--members 4 --seconds 180 --rate 8000 --term-ms 1000 --fault-seconds 4 --gap-seconds 1
+           --episodes power_all,wipe,cut,rollback,fill,skew,chaos,partial,hunt_leaders,ledger_fill,silence,burst"
+  [four]="--members 4 --seconds 800 --rate 12000 --term-ms 1000 --overload 100000 $brisk"
+  [seven]="--members 7 --seconds 800 --rate 12000 --overload 100000 $brisk"
+  [ten]="--members 10 --seconds 600 --rate 12000 --term-ms 1000 --overload 100000 $brisk"
+  [thirty-one]="--members 31 --seconds 600 --rate 5000 --recorders 1 --payload-bytes 200 --overload 40000 $brisk"
+  [dense]="--members 4 --seconds 420 --rate 2000 --payload-bytes 400 --term-ms 0 $dense"
+  [idle]="--members 5 --seconds 420 --rate 10 --term-ms 2000 $dense"
+  [full]="--members 4 --seconds 330 --rate 3000 --recorders 1 --term-ms 2000 --fault-seconds 6 --round-seconds 4
+          --payload-bytes 300 --init=--max-segment-length=14000 --init=--max-forced-per-round=60 --episodes
+          ledger_stall,kill,ledger_kill,wipe,chaos,wipe_without_ledger,power_all,silence,ledger_pause,hunt_leaders,cut"
+
+  # Old, empty and damaged disks. Without a suffix, both of the ledger's directories are old.
+  [old-ledger]="$single long_ledger_rollback_and_restart"
+  [old-ledger-first]="$single long_ledger_rollback_and_restart --ledger-disks first"
+  [old-ledger-second]="$single long_ledger_rollback_and_restart --ledger-disks second"
+  [old-ledger-control]="$single kill_all_and_ledger"
+  [old-receipts]="$single long_ledger_rollback"
+  [old-receipts-first]="$single long_ledger_rollback --ledger-disks first"
+  [old-receipts-second]="$single long_ledger_rollback --ledger-disks second"
+  [empty-ledger]="$single long_ledger_wipe"
+  [old-members]="$single long_rollback_beyond_f"
+  [rollbacks]="--members 4 --seconds 330 --rate 2000 --payload-bytes 1500 --term-ms 3000 --away-seconds 25 $dense
+               --episodes power_all_and_rollback,power_all_and_rollback,power_all_and_rollback,rollback_far,chaos"
+  [wipe-without-ledger]="$unaided --retention-seconds 2"
+  [wipe-without-ledger-control]="$unaided --retention-seconds 3600"
+  [bad-bit]="$pruning --seconds 90 --away-seconds 60 --gap-seconds 20 --episodes long_bad_bit"
+  [damage]="$pruning --seconds 180 --fault-seconds 3 --gap-seconds 1 --episodes damage,ledger_damage,cold_cache,damage"
+
+  # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
+  [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"
+  [attacks-on-seven]="--members 7 --seconds 400 $byzantine --fault-seconds 8 --attacks all
+                      --episodes attack,attack,attack,attack_a_returning_member"
+  [lost-acknowledgements]="--members 4 --seconds 90 $byzantine --fault-seconds 40 --attacks lost-acknowledgements
+                           --episodes attack"
+  [relay]="$single relay --members 10"
+
+  # The ledger's clock.
+  [clock-behind]="$single long_ledger_clock_behind"
+  [clock-ahead]="$single long_ledger_clock_ahead"
+  [clock-blip]="$single long_ledger_clock_blip"
+
+  # The network, and load.
+  [partial]="--members 7 --seconds 480 --rate 10000 $brisk --episodes partial,lossy,slow_members,cut_from_ledger,one_link"
+  [route]="$single long_route_change --topology loopback --rate 4000 --payload-bytes 8192 --flood 1 --away-seconds 25"
+  [slow-link]="$single long_slow_link --members 7 --seconds 80 --rate 1350 --payload-bytes 4000 --flood 1 --gap-seconds 30"
+  [burst]="--members 4 --seconds 160 --rate 100 --recorders 1 --mbit 24 --overload 11000 --away-seconds 30 --gap-seconds 10
+           --episodes long_overload,long_burst_and_overload,calm,calm,calm"
+  [latency]="--members 10 --seconds 380 --rate 2000 --recorders 1 --sdk-rate 8000 --flood 1 --fault-seconds 8
+             --episodes kill,mute,pause,cut,deaf,partial,lossy,one_link,mute,cut,partial,hunt_leaders"
+  [backlog]="--members 4 --seconds 480 --rate 40000 --recorders 3 --round-seconds 20 --lifetime-ms 60000 --away-seconds 280
+             --gap-seconds 15 --episodes long_backlog,calm,calm,calm,calm,calm,calm"
+  [backlog-29m]="--members 4 --seconds 900 --rate 40000 --recorders 3 --round-seconds 20 --lifetime-ms 60000 --away-seconds 730
+                 --gap-seconds 15 --episodes long_backlog,calm,calm,calm,calm,calm,calm"
+)
+
+(($#)) || set -- control four seven thirty-one dense idle
+status=0
+for name; do
+  echo "== $name"
+  result=0
+  "$here/run.py" --larkspur "$larkspur" --byzantine "$larkspur-byzantine" --tools "$tools" --out "$out/$name" \
+    ${SEED:+--seed "$SEED"} ${runs[$name]:?no such run} || result=$?
+  if [[ $name != control ]]; then
+    ((result == 0)) || status=$result
+  elif grep -q '^BROKEN p2_settles_there' <("$here/summary.py" "$out/$name"); then
+    echo "The control lost confirmations, as it must."
+  else
+    echo "The check is blind: the control lost nothing."
+    exit 1
+  fi
+done
+exit $status

@@ -1,0 +1,402 @@
+"""A committee, a follower and a ledger on one machine, and the faults that can be played on them.
+
+Faults are logged as they are played, as the schedule and the event log that testing/audit reads.
+It needs root, and changes nothing outside its own namespaces but for one loop device a disk.
+"""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from disk import Disk
+from network import CONTINENT, Network, enter_new_namespace
+from node import ADMIN_PORT, BASE_PORT, Node
+from system import DIES_WITH_US, http, now_ms, sh
+
+
+class Cluster:
+    def __init__(self, args, work, memory):
+        """Files that are needed only during the run go in `work` and `memory`."""
+        self.args, self.out, self.tools, self.work, self.memory = args, args.out, args.tools, work, memory
+        self.node_cpus = args.node_cpus or ",".join(map(str, os.sched_getaffinity(0)))
+        self.n = args.members
+        self.f = (self.n - 1) // 3
+        self.quorum = (self.n + self.f) // 2 + 1
+        self.start_ms, self.rows, self.is_over = now_ms(), 0, False
+        self.logging = threading.RLock()
+        os.makedirs(f"{self.out}/logs")
+        names = ("events", "faults.csv", "metrics", "cpu")
+        self.files = {name: open(f"{self.out}/{name}", "w", buffering=1) for name in names}
+
+        def disk(name, images=memory):
+            return Disk(f"{images}/{name}.img", f"{work}/{name}")
+
+        self.members = [Node(self, m, f"member-{m}", [disk(f"member-{m}")]) for m in range(self.n)]
+        self.follower = Node(self, self.n, "follower", [disk("follower")])
+        # The ledger never prunes, so its disks are not in memory.
+        self.ledger = Node(self, self.n + 1, "ledger", [disk("ledger", work), disk("ledger-mirror", work)])
+        self.nodes = [*self.members, self.follower, self.ledger]
+        self.attackers = self.members[self.n - self.f :] if args.attacks else []
+        # This thread stays in the clients' namespace, so the threads that it starts from here on are there too.
+        _, self.clients_tun = enter_new_namespace(self.n + 2)
+        self.pool, self.spawner = ThreadPoolExecutor(2 * self.n + 8), ThreadPoolExecutor(1)
+        self.network = Network(f"{memory}/switch")
+
+    def start(self):
+        self._start_switch()
+        self._lay_out()
+        self.log_event("ledger", "plan", start_unix_ms=self.start_ms, attackers=[it.id for it in self.attackers])
+        threading.Thread(target=self._watch_cpu, daemon=True).start()
+        for node in self.nodes:
+            node.log("boot")
+            node.start()
+            threading.Thread(target=node.watch, daemon=True).start()
+
+    def close(self):
+        self.is_over = True
+        for node in self.nodes:
+            node.faults.add("dead")
+            node.kill()
+            for disk in node.disks:
+                if disk.root.is_mount():
+                    disk.unmount()
+
+    def _start_switch(self):
+        for sender in self.nodes:
+            for receiver in self.nodes:
+                a, b = (0 if it is self.ledger else it.index % 4 for it in (sender, receiver))
+                self.network.add_round_trip(
+                    sender, receiver, CONTINENT[a][b] if self.args.topology == "continent" else 1
+                )
+        for member in self.members:
+            self.network.limit_uplink(member, self.args.mbit)
+        tuns = [node.tun for node in self.nodes] + [self.clients_tun]
+        threads = 1 + self.n // 10 + self.n // 7
+        switch = [f"{self.tools}/switch", self.network.path, threads, *tuns]
+        self.spawn(["nice", "-n-10", *DIES_WITH_US, *switch], pass_fds=tuns)
+
+    def _lay_out(self):
+        args, net = self.args, Path(self.work, "net")
+        settings = [
+            f"admin_listen='0.0.0.0:{ADMIN_PORT}'",
+            "min_free_disk_mib=256",
+            "warm_memory_mib=32",
+            f"retention_seconds={args.retention_seconds}",
+            f"tuning.term_ms={args.term_ms}",
+            *args.set,
+        ]
+        hosts = [f"--hosts={','.join(it.ip for it in self.members)}", f"--ledger-host={self.ledger.ip}"]
+        shape = [f"--members={self.n}", f"--base-port={BASE_PORT}", f"--topology={args.topology}"]
+        sh(args.larkspur, "init", f"--dir={net}", *hosts, *shape, *(f"--set={it}" for it in settings), *args.init)
+        self.committee = shutil.copy(net / "committee.json", self.out)
+        # A binary from before the ledger had a mirror can be run too, as a control.
+        has_mirror = (net / "ledger/data-mirror").exists()
+        if not has_mirror:
+            self.ledger.disks.pop()
+        self.each([disk for node in self.nodes for disk in node.disks], Disk.format)
+        for node in [*self.members, self.ledger]:
+            for disk, directory in zip(node.disks, ["data", "data-mirror"]):
+                sh("cp", "-a", net / node.name / directory, disk.data)
+                disk.sync()
+
+        for member in self.members:
+            member.url = f"http://{member.ip}:{BASE_PORT + 200 + member.index}"
+            member.config = net / member.name / "member.toml"
+            data = f'data = "{member.disks[0].data}"'
+            member.config.write_text(re.sub(r"(?m)^data = .*", data, member.config.read_text()))
+            member.command = [args.larkspur, "member", "--config", member.config]
+
+        def server(role, node):
+            ports = [f"--listen=0.0.0.0:{BASE_PORT}", f"--admin-listen=0.0.0.0:{ADMIN_PORT}"]
+            return [args.larkspur, role, *ports, f"--committee={self.committee}", f"--data={node.disks[0].data}"]
+
+        self.follower.url = f"http://{self.follower.ip}:{BASE_PORT}"
+        self.follower.command = [*server("follower", self.follower), f"--retention-seconds={args.retention_seconds}"]
+        self.ledger.command = [
+            "LARKSPUR_TEST_CONTROLS=true",
+            *server("ledger", self.ledger),
+            *(f"--mirror={disk.data}" for disk in self.ledger.disks[1:]),
+            f"--key={net}/ledger/ledger.key",
+            f"--round-seconds={args.round_seconds}",
+            "--min-free-disk-mib=256",
+        ]
+
+    def _watch_cpu(self):
+        """Notes how idle our cores were in each second, which tells a slow system from a busy machine."""
+        cores, before = {f"cpu{it}" for it in os.sched_getaffinity(0)}, None
+        while not self.is_over:
+            rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+            ticks = [list(map(int, row[1:9])) for row in rows if row[0] in cores]
+            idle, total = sum(it[3] + it[4] for it in ticks), sum(map(sum, ticks))
+            if before:
+                self.write("cpu", f"{now_ms()} {100 * (idle - before[0]) // max(total - before[1], 1)}")
+            before = idle, total
+            time.sleep(1)
+
+    def spawn(self, command, **options):
+        """Starts a process from one lasting thread, because it dies with the thread that started it."""
+        command = [str(it) for it in command]
+        return self.spawner.submit(subprocess.Popen, command, stdin=subprocess.DEVNULL, **options).result()
+
+    def each(self, items, action):
+        return list(self.pool.map(action, items))
+
+    # What can be seen of the nodes.
+
+    def status(self, node):
+        """A member's or the follower's status, or nothing."""
+        code, text = http(f"{node.url}/v1/status", timeout=0.3)
+        return json.loads(text) if code == 200 else {}
+
+    def leader(self):
+        """By the word of a member that is ready."""
+        statuses = (self.status(it) for it in self.members if it.ready)
+        return self.members[next((it["leader"] for it in statuses if it), 0)]
+
+    def wait_ready(self, nodes, seconds):
+        """Returns the honest ones that are still not ready."""
+        end = time.time() + seconds
+        while (late := [it for it in nodes if not it.ready and it not in self.attackers]) and time.time() < end:
+            time.sleep(0.05)
+        return late
+
+    # The schedule and the event log.
+
+    def write(self, file, line):
+        with self.logging:
+            self.files[file].write(line + "\n")
+
+    def log_event(self, node, event, at_ms=None, **fields):
+        self.write("events", json.dumps({"at_ms": at_ms or now_ms(), "node": node, "event": event, **fields}))
+
+    def _add_row(self, action, nodes, arg):
+        with self.logging:
+            targets = " ".join(str(it.id) for it in nodes)
+            self.write("faults.csv", f"{now_ms() - self.start_ms},{action},{targets},{arg}")
+            self.rows += 1
+            return self.rows - 1
+
+    def play(self, action, nodes, effect=lambda node: None, arg="", fault=None, down=False):
+        """Adds a row to the schedule, and plays it on all the nodes at once.
+
+        With `fault`, they count as down until it is cleared and they are ready. With `down`, until they are ready.
+        """
+        rows = {}
+        # A row names either members or the ledger.
+        for group in ([it for it in nodes if it is not self.ledger], [it for it in nodes if it is self.ledger]):
+            if group:
+                rows.update(dict.fromkeys(group, self._add_row(action, group, arg)))
+
+        def play_on(node):
+            began_ms = now_ms()
+            if fault or down:
+                node.go_down(action, fault)
+            effect(node)
+            self.log_event(node.id, "played", began_ms, row=rows[node], took_ms=now_ms() - began_ms)
+
+        self.each(nodes, play_on)
+
+    def begin_external(self, name):
+        """Begins a time in which latency is not promised."""
+        self._add_row("external", [], name)
+
+    def end_external(self):
+        self._add_row("external_end", [], "")
+
+    # Faults of processes.
+
+    def kill(self, nodes, power_loss=False):
+        if power_loss:  # All stop in one instant, before any disk is cut.
+            self.play("pause", nodes, lambda node: node.signal(signal.SIGSTOP), fault="dead")
+        self.play("kill", nodes, lambda node: node.kill(power_loss), "power_loss" if power_loss else "", "dead")
+
+    def cut_power(self, nodes):
+        self.kill(nodes, power_loss=True)
+
+    def terminate(self, nodes):
+        def terminate(node):
+            if process := node.process:
+                began_ms = now_ms()
+                node.signal(signal.SIGTERM)
+                try:
+                    status = process.wait(20)
+                except subprocess.TimeoutExpired:
+                    status = None
+                node.log("terminated", status=status, took_ms=now_ms() - began_ms)
+            node.kill()
+
+        self.play("terminate", nodes, terminate, fault="dead")
+
+    def restart(self, nodes):
+        self.play("restart", nodes, Node.start)
+
+    def pause(self, nodes):
+        self.play("pause", nodes, lambda node: node.signal(signal.SIGSTOP), fault="frozen")
+
+    def resume(self, nodes):
+        def resume(node):
+            node.signal(signal.SIGCONT)
+            node.faults.discard("frozen")
+
+        self.play("resume", nodes, resume)
+
+    def skew(self, nodes, ms):
+        def skew(node):
+            node.set_shim("skew_ms", ms)
+            if not ms:
+                node.faults.discard("skew")
+
+        self.play("skew_clock", nodes, skew, ms, "skew" if ms else None)
+
+    def stall_ledger(self):
+        self.play("ledger_stall", [self.ledger], lambda _: self._tell_ledger("stall"), fault="stalled")
+
+    def resume_ledger(self):
+        self.play("ledger_resume", [self.ledger], lambda _: self._tell_ledger("resume"))
+        self.ledger.faults.discard("stalled")
+
+    def _tell_ledger(self, order):
+        status, text = http(f"{self.ledger.admin}/{order}", post=True, timeout=10)
+        assert 200 <= status < 300, f"the ledger did not {order}: {status} {text}"
+
+    def attack(self, attacks):
+        """Starts the Byzantine members again, with these attacks."""
+        self.kill(self.attackers)
+        flags = [f"--attack={attacks}", f"--attackers={','.join(str(it.id) for it in self.attackers)}"]
+        for node in self.attackers:
+            node.command = [self.args.byzantine, *flags, "--config", node.config]
+        self.restart(self.attackers)
+
+    def start_relay(self, member, victims):
+        """Puts relay.py at the peer address of a member that is down. Returns its process."""
+        targets = [f"{it.ip}:{BASE_PORT + 100 + it.index}" for it in victims]
+        relay = Path(__file__).with_name("relay.py")
+        return member.spawn(sys.executable, relay, BASE_PORT + 100 + member.index, *targets)
+
+    # Faults of disks.
+
+    def _replace_disks(self, action, nodes, replace, beyond_f=False):
+        lacking = [it for it in self.members if it.lacks_safety_state or it in nodes]
+        assert beyond_f or len(lacking) <= self.f, "more than f members would lack their safety state"
+
+        def restart_on_other_disk(node):
+            with node.lock:
+                node.kill()
+                node.lacks_safety_state = True
+                replace(node.disks[0])
+                node.start()
+
+        self.play(action, nodes, restart_on_other_disk, fault="dead")
+
+    def wipe(self, nodes):
+        """Starts members or the follower again, on empty disks."""
+        self._replace_disks("wipe", nodes, Disk.wipe)
+
+    def roll_back(self, nodes, beyond_f=False):
+        """Starts members or the follower again, on their last snapshots."""
+        self._replace_disks("rollback_disk", nodes, Disk.roll_back, beyond_f)
+
+    def ledger_disks(self, which):
+        """`which` is first, second or all. A ledger without a mirror has one disk, which is each of those."""
+        disks = self.ledger.disks
+        return {"first": disks[:1], "second": disks[-1:], "all": disks}[which]
+
+    def replace_ledger_disks(self, action, which, replace):
+        """Kills the ledger, and starts it again once `replace` has been done to those disks."""
+
+        def restart_on_other_disks(node):
+            with node.lock:
+                node.kill()
+                for disk in self.ledger_disks(which):
+                    replace(disk)
+                node.start()
+
+        self.play(action, [self.ledger], restart_on_other_disks, which, "dead")
+
+    def snapshot(self, nodes):
+        def snapshot(node):
+            with node.lock:
+                node.signal(signal.SIGSTOP)
+                time.sleep(0.05)
+                for disk in node.disks:
+                    disk.take_snapshot()
+                if "frozen" not in node.faults:
+                    node.signal(signal.SIGCONT)
+                for disk in node.disks:
+                    disk.sync()
+
+        self.play("snapshot_disk", nodes, snapshot, down=True)
+
+    def fill(self, nodes, leave_mib=0):
+        def fill(node):
+            with node.lock:
+                for disk in node.disks:
+                    disk.fill(leave_mib << 20)
+
+        self.play("fill_disk", nodes, fill, leave_mib, "low" if leave_mib else "full")
+
+    def free(self, nodes):
+        def free(node):
+            with node.lock:
+                for disk in node.disks:
+                    disk.free()
+                node.faults -= {"full", "low"}
+
+        self.play("free_disk", nodes, free)
+
+    def slow_syncs(self, nodes, ms):
+        """With a negative time, syncs do nothing and report success."""
+        self.play("slow_syncs", nodes, lambda node: node.set_shim("sync_ms", ms), ms)
+
+    def slow_reads(self, nodes, us):
+        self.play("slow_reads", nodes, lambda node: node.set_shim("read_us", us), us)
+
+    # Faults of the network. `heal` ends all loss.
+
+    def mute(self, nodes):
+        self.play("mute", nodes, lambda node: self.network.lose([node], self.nodes), fault="network")
+
+    def deafen(self, nodes):
+        self.play("deaf", nodes, lambda node: self.network.lose(self.members, [node]), fault="network")
+
+    def cut(self, nodes, others=None, percent=100):
+        """Loses that much of the nodes' traffic with `others`, or with all."""
+        others = others or self.nodes
+        arg = f"{percent}% with {' '.join(str(it.id) for it in others)}"
+        self.play("cut", nodes, lambda node: self.network.lose_both_ways([node], others, percent), arg, "network")
+
+    def split(self, side):
+        others = [it for it in self.members if it not in side]
+        without_quorum = [node for group in (side, others) if len(group) < self.quorum for node in group]
+        self.play("split", without_quorum, arg=" ".join(str(it.id) for it in side), fault="network")
+        self.network.lose_both_ways(side, others)
+
+    def cut_link(self, one, other):
+        self.play("cut_link", [one, other])
+        self.network.lose_both_ways([one], [other])
+
+    def heal(self):
+        self.network.lose_nothing()
+        self.play("heal", self.members, lambda node: node.faults.discard("network"))
+        self.follower.faults.discard("network")
+
+    def lengthen_routes(self, nodes, ms):
+        """Adds to their round trips with every other member. No link breaks."""
+
+        def lengthen(node):
+            for other in (it for it in self.members if it not in nodes):
+                self.network.add_round_trip(node, other, ms)
+                self.network.add_round_trip(other, node, ms)
+
+        self.play("lengthen_routes", nodes, lengthen, ms)
+
+    def limit_downlinks(self, nodes, mbit):
+        self.play("limit_downlink", nodes, lambda node: self.network.limit_downlink(node, mbit), mbit)

@@ -1,0 +1,183 @@
+#!/usr/bin/env python3
+"""One audited run: records clients while nodes fail, and checks the records. Exits with 6 if a promise was broken."""
+
+import argparse
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+
+from cluster import Cluster
+from episodes import SHUFFLED, Episodes
+from summary import PROMISE_BROKEN, summarise
+from system import DIES_WITH_US, http, now_ms
+
+# No episode begins in the last seconds of the load, so that all nodes can return.
+CALM_END_SECONDS = 45
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    flag, path = parser.add_argument, os.path.abspath
+
+    def names(text):
+        return text.split(",")
+
+    flag("--out", required=True, type=path, help="where logs and reports go")
+    flag("--tools", required=True, type=path, help="holds audit, switch and shim.so")
+    flag("--larkspur", required=True, type=path)
+    flag("--byzantine", type=path, help="larkspur-byzantine, which --attacks needs")
+    flag("--seed", type=int, default=random.randrange(1 << 30), help="repeats the faults, though not the timing")
+    flag("--seconds", type=int, default=600, help="of load")
+
+    flag("--episodes", type=names, help=f"in order, again and again; by default these, shuffled: {', '.join(SHUFFLED)}")
+    flag("--fault-seconds", type=float, default=10)
+    flag("--away-seconds", type=float, default=45, help="of the faults that must outlast the retention")
+    flag("--gap-seconds", type=float, default=3, help="of calm, once all members are ready again")
+    flag("--attacks", type=names, help="makes the last f members Byzantine, for the episodes `attack...`; or `all`")
+    flag("--ledger-disks", choices=["first", "second", "all"], default="all", help="those that are old or empty")
+
+    flag("--rate", type=int, default=10_000, help="of all recorders together")
+    flag("--recorders", type=int, default=2)
+    flag("--payload-bytes", type=int, default=16)
+    flag("--lifetime-ms", type=int, default=10_000)
+    flag("--flood", type=int, default=25_000, help="what a recorder throws at one member about every two minutes")
+    flag("--sdk-rate", type=int, default=0, help="of a steady load through the Rust SDK, beside the recorders")
+    flag("--overload", type=int, default=150_000, help="the rate of an overload")
+
+    flag("--members", type=int, default=4)
+    flag("--term-ms", type=int, default=10_000)
+    flag("--retention-seconds", type=int, default=2)
+    flag("--round-seconds", type=float, default=3)
+    flag("--topology", choices=["continent", "loopback"], default="continent")
+    flag("--mbit", type=int, default=0, help="each member's bandwidth to other members")
+    flag("--node-cpus", help="the cores that nodes may use, as taskset takes them")
+    flag("--set", action="append", default=[], help="one more setting for every member")
+    flag("--init", action="append", default=[], help="one more flag for `larkspur init`")
+    return parser.parse_args()
+
+
+def say(cluster, text):
+    print(f"{(now_ms() - cluster.start_ms) / 1000:6.1f}  {text}", flush=True)
+
+
+def audit(cluster, command, flags, **options):
+    flags = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
+    program = [*DIES_WITH_US, f"{cluster.tools}/audit", "--committee", cluster.committee]
+    return cluster.spawn([*program, command, *flags], **options)
+
+
+def start_recorder(cluster, args, number, until):
+    flags = {
+        "record": f"{cluster.work}/record-{number}",
+        "recorder": number,
+        "recorders": args.recorders,
+        "rate": args.rate // args.recorders,
+        "until": until,
+        "lifetime_ms": args.lifetime_ms,
+        "payload_bytes": args.payload_bytes,
+        "drain_seconds": 8,
+        "flood": args.flood,
+        "follower": cluster.follower.url,
+    }
+    return audit(cluster, "record", flags)
+
+
+def play(cluster, args, episodes, until):
+    """Plays episodes until the time is up or a node is stuck, and returns what came of each."""
+    played, queue = [], []
+    while time.time() < until - CALM_END_SECONDS:
+        queue = queue or list(args.episodes or episodes.random.sample(SHUFFLED, len(SHUFFLED)))
+        name, began_ms = queue.pop(0), now_ms()
+        is_long = name in ("away", "rollback_far", "wipe_all_in_turn")
+        if is_long and time.time() > until - CALM_END_SECONDS - args.away_seconds:
+            name = "calm"
+        cluster.write("faults.csv", f"# {name}")
+        episodes.detail, episodes.failures = "", []
+        getattr(episodes, name)()
+        ended_ms = now_ms()
+        late = cluster.wait_ready([*cluster.members, cluster.ledger], 5 if episodes.ends_run else 90)
+        failures = episodes.failures + [f"{it.name} is stuck: {http(f'{it.admin}/readyz')[1].strip()}" for it in late]
+        played.append({"name": name, "detail": episodes.detail, "began_ms": began_ms, "failures": failures})
+        times = f"{(ended_ms - began_ms) / 1000:.1f} s, and ready {(now_ms() - ended_ms) / 1000:.1f} s later"
+        say(cluster, "; ".join(filter(None, [f"{name}: {times}", episodes.detail, *failures])))
+        if late or episodes.ends_run:
+            break
+        time.sleep(args.gap_seconds)
+    return played
+
+
+def check(cluster, args, histories):
+    """Checks the recorders' records and the SDK's histories against the ledger, and writes the reports."""
+    checks = []
+    for number in range(args.recorders):
+        flags = {
+            "record": f"{cluster.work}/record-{number}",
+            "faults": f"{args.out}/faults.csv",
+            "events": f"{args.out}/events",
+            "timeout_seconds": int(30 + 3 * args.round_seconds),
+        }
+        with open(f"{args.out}/report-{number}.json", "w") as report:
+            checks.append(audit(cluster, "check", flags, stdout=report))
+    time.sleep(min(2 * args.round_seconds + 2, 130))
+    statuses = []
+    for number, history in enumerate(histories):
+        flags = [f"--committee={cluster.committee}", f"--report={args.out}/load-{number}.json"]
+        statuses.append(cluster.spawn([args.larkspur, "check", *flags, history], stdout=subprocess.DEVNULL).wait())
+    statuses += [it.wait() for it in checks]
+    assert set(statuses) <= {0, PROMISE_BROKEN}, f"a check could not do its work: {statuses}"
+
+
+def run(cluster, args):
+    cluster.start()
+    assert not cluster.wait_ready(cluster.nodes, 60), "the committee did not start"
+    say(cluster, f"seed {args.seed}, working in {cluster.work}")
+    until = int(time.time()) + args.seconds
+    clients = [start_recorder(cluster, args, number, until) for number in range(args.recorders)]
+    time.sleep(6)
+    episodes = Episodes(cluster, args, random.Random(args.seed))
+    if args.sdk_rate:
+        steady = episodes.start_load(f"--rate={args.sdk_rate}", f"--seconds={int(until - time.time()) - 20}")
+    played = play(cluster, args, episodes, until)
+    if args.sdk_rate:
+        steady.wait()
+    assert all(client.wait() == 0 for client in clients), "a recorder failed"
+    honest = [it for it in cluster.nodes if it not in cluster.attackers]
+    facts = {
+        "args": vars(args),
+        "start_ms": cluster.start_ms,
+        "episodes": played,
+        "follower": http(f"{cluster.follower.url}/v1/status")[1],
+        "max_rss_mib": {it.name: it.max_rss_mib for it in honest},
+        "counters": {it.name: it.earlier_counters + it.counters for it in honest},
+    }
+    with open(f"{args.out}/run.json", "w") as file:
+        json.dump(facts, file)
+    say(cluster, "checking")
+    check(cluster, args, episodes.histories)
+
+
+def main():
+    args = parse_arguments()
+    if not os.environ.get("IN_NAMESPACE"):
+        again = ["unshare", "--mount", "--net", sys.executable, "-B", *sys.argv, f"--seed={args.seed}"]
+        os.execvpe("unshare", again, {**os.environ, "IN_NAMESPACE": "1"})
+    work, memory = tempfile.mkdtemp(prefix="faults-"), tempfile.mkdtemp(prefix="faults-", dir="/dev/shm")
+    cluster = None
+    try:
+        cluster = Cluster(args, work, memory)
+        run(cluster, args)
+    finally:
+        if cluster:
+            cluster.close()
+        shutil.rmtree(work)
+        shutil.rmtree(memory)
+    return PROMISE_BROKEN if summarise(args.out) else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
