@@ -182,7 +182,6 @@ async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_ever
     stage.hit(Action::Wipe, VICTIM).await;
     stage.cluster.wait_until_ready().await.unwrap();
     let start = stage.status_once(VICTIM, "has a log", |it| it.oldest_height > Height(0)).await;
-    // The search stops within a sixteenth of the way back.
     let allowed = Height(100)..=old.certified.header().height;
     assert!(allowed.contains(&start.oldest_height), "{start:?}");
     see_it_recover(stage, &old).await;
