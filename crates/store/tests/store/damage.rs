@@ -253,3 +253,21 @@ fn the_writer_leaves_a_file_that_is_deleted_under_it() {
     drop(store);
     assert_eq!(disk.open().recovered.bodies.len(), 1);
 }
+
+/// No later header names the newest batch, so the store must remember where a repair can begin.
+#[test]
+fn a_running_store_whose_log_files_are_all_lost_can_be_repaired() {
+    for has_written_since_start in [false, true] {
+        let disk = Disk::with(&CHAIN[..10]);
+        let mut store = disk.open();
+        let held = &CHAIN[..if has_written_since_start { 12 } else { 10 }];
+        append(&mut store, &held[10..]);
+        disk.files(".log").iter().for_each(|path| edit(path, |bytes| bytes.fill(0)));
+        for batch in held.iter().rev() {
+            let height = batch.header().height;
+            assert!(matches!(store.reader.batch(height), Err(Error::Damaged(_))), "{height}");
+            assert!(store.writer.repairer().repair(batch).unwrap(), "{height} was not taken");
+            assert_eq!(store.reader.batch(height).unwrap().as_ref(), Some(batch));
+        }
+    }
+}
