@@ -196,6 +196,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [213](213-a-closed-pipe-hid-the-verdict.md) A closed pipe turned any verdict into success.
 - [184](184-a-second-lost-disk-stopped-the-committee.md) A second lost disk stopped the committee while the first member caught up.
 - [185](185-a-wiped-member-waited-for-a-batch-that-it-did-not-need.md) A wiped member waited for a batch that it did not need.
+- [186](186-a-full-disk-could-not-be-pruned.md) A member whose disk had filled could not prune.
+- [187](187-a-repair-had-no-header-to-begin-from.md) A running member's repair had no header to begin from.
 
 ## The old words
 

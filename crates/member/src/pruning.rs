@@ -1,31 +1,37 @@
 //! Telling the store which batches it may prune (W5).
 
 use larkspur_chain::Checkpoint;
-use larkspur_proof::{Height, codec::Codec};
+use larkspur_proof::{Height, RoundHeader, codec::Codec};
 use larkspur_store::Reader;
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use crate::{Status, background::DISK_WATCH_INTERVAL};
 
-/// Prunes what each final round has settled, once the log on disk has absorbed that round.
+/// Prunes what is settled by the last round that the log on disk has absorbed. It does not wait for
+/// the log to absorb a newer one, so a member whose disk is full can make room before it catches up.
 pub async fn prune(reader: Reader, status: watch::Receiver<Status>, retention_ms: u64) {
     let mut done = None;
     loop {
-        let round = status.borrow().final_round.clone().map(|round| round.header);
-        let Some(round) = round.filter(|round| Some(round.round) != done) else {
-            sleep(DISK_WATCH_INTERVAL).await;
-            continue;
-        };
-        while reader.newest_position().is_none_or(|newest| newest.round < round.round) {
-            sleep(DISK_WATCH_INTERVAL).await;
+        let signed = status.borrow().final_round.clone().map(|round| round.header);
+        let absorbed = reader.newest_position().map(|newest| newest.round);
+        if let Some((signed, absorbed)) = signed.zip(absorbed) {
+            let (reader, round) = (reader.clone(), signed.round.min(absorbed));
+            if Some(round) != done {
+                let release = move || release_absorbed(&reader, &signed, retention_ms);
+                done = spawn_blocking(release).await.ok().flatten().map(|()| round);
+            }
         }
-        // A resend is owed its first answer for as long as its id is kept.
-        let (reader, retain_from_ms) =
-            (reader.clone(), round.closed_ms.saturating_sub(retention_ms));
-        let release = move || release(&reader, round.settled_height, retain_from_ms);
-        done = spawn_blocking(release).await.ok().flatten().map(|()| round.round);
         sleep(DISK_WATCH_INTERVAL).await;
     }
+}
+
+/// Goes by the newest checkpoint, but no further than a round that the ledger has `signed`, so that
+/// not even a Byzantine quorum can have an unsettled batch pruned.
+fn release_absorbed(reader: &Reader, signed: &RoundHeader, retention_ms: u64) -> Option<()> {
+    let absorbed = checkpoint(reader, *reader.heights()?.end())?.state;
+    // A resend is owed its first answer for as long as its id is kept.
+    let retain_from_ms = absorbed.closed_ms.min(signed.closed_ms).saturating_sub(retention_ms);
+    release(reader, absorbed.settled_height.min(signed.settled_height), retain_from_ms)
 }
 
 /// Does nothing, and returns `None`, if the batch at `settled` cannot be read.
@@ -34,9 +40,12 @@ pub async fn prune(reader: Reader, status: watch::Receiver<Status>, retention_ms
 /// or forced again (S5). But an unsettled batch that absorbed it may be lost on every member, and
 /// deriving it again needs those ids. So only the rounds that settled batches have absorbed count.
 fn release(reader: &Reader, settled: Height, retain_from_ms: u64) -> Option<()> {
-    let checkpoint = Checkpoint::from_bytes(reader.batch(settled).ok()??.checkpoint).ok()?;
-    reader.prune(settled, retain_from_ms, checkpoint.state.closed_ms);
+    reader.prune(settled, retain_from_ms, checkpoint(reader, settled)?.state.closed_ms);
     Some(())
+}
+
+fn checkpoint(reader: &Reader, height: Height) -> Option<Checkpoint> {
+    Checkpoint::from_bytes(reader.batch(height).ok()??.checkpoint).ok()
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use larkspur_client::{Code, Outcome, Route};
+use larkspur_client::{Code, MemberStatus, Outcome, Route};
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
 use larkspur_proof::{Height, MemberId, MemberSet, Preconfirmation, codec::Codec};
 use rustix::{
@@ -239,6 +239,28 @@ async fn members_that_have_just_pruned_and_all_lose_their_newest_certificate_car
     stage.hit_all(Action::Restart).await;
     stage.till.confirm(1).await;
     assert!(stage.log(MemberId(0)).contains(DAMAGE));
+    stage.finish().await;
+}
+
+/// A member whose disk is full can add no batch, and so absorbs no later round. Nor can this one.
+#[tokio::test]
+async fn a_member_that_cannot_catch_up_prunes_what_its_log_shows_to_be_settled() {
+    let mut stage = Stage::start(forgetful(10_000)).await;
+    stage.configure(VICTIM, |config| config.retention_seconds = 3_600);
+    stage.hit(Action::Kill, VICTIM).await;
+    stage.hit(Action::Restart, VICTIM).await;
+    let pruned = fill_files(&stage).await;
+    stage.status_once(MemberId(0), "prunes", |it| it.oldest_height > pruned).await;
+    let round = stage.round().await.round;
+    let has_absorbed = |it: &MemberStatus| it.certified.iter().any(|it| it.header.round() > round);
+    assert!(stage.status_once(VICTIM, "absorbs more", has_absorbed).await.oldest_height <= pruned);
+    stage.hit_all(Action::Kill).await;
+    let round = stage.round().await.round;
+    stage.round_once("the ledger moves on", |it| it.round > round).await;
+
+    stage.configure(VICTIM, |config| config.retention_seconds = 0);
+    stage.hit(Action::Restart, VICTIM).await;
+    stage.status_once(VICTIM, "prunes", |it| it.oldest_height > pruned).await;
     stage.finish().await;
 }
 
