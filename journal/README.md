@@ -198,6 +198,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [185](185-a-wiped-member-waited-for-a-batch-that-it-did-not-need.md) A wiped member waited for a batch that it did not need.
 - [186](186-a-full-disk-could-not-be-pruned.md) A member whose disk had filled could not prune.
 - [187](187-a-repair-had-no-header-to-begin-from.md) A running member's repair had no header to begin from.
+- [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
 
 ## The old words
 

@@ -1,6 +1,6 @@
 //! What Larkspur needs from a base ledger, and the stand-in service.
 //!
-//! `docs/spec/ledger.md` numbers the rules (G1 to G24) that the code cites. [`LedgerState`] applies
+//! `docs/spec/ledger.md` numbers the rules (G1 to G25) that the code cites. [`LedgerState`] applies
 //! them, and [`Service`] adds storage and networking. Members use only
 //! [`BaseLedger`], [`poster`] and [`refetch`].
 

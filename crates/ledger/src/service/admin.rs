@@ -47,7 +47,7 @@ pub(super) fn router(ledger: Arc<Ledger>, has_test_controls: bool) -> Router {
 }
 
 impl Ledger {
-    /// It is ready while its rounds close.
+    /// It is ready while its rounds close, at a time that it trusts.
     pub(super) fn readiness(&self) -> Result<(), Refusal> {
         if self.commands.is_closed() {
             return Err(Code::ShuttingDown.into());
@@ -55,6 +55,9 @@ impl Ledger {
         let tip = self.tip.borrow();
         if tip.stalled || tip.open_since.elapsed() > 2 * self.round_length + OVERDUE_MARGIN {
             return Err(Refusal::new(Code::Stalled, "the ledger's rounds do not close"));
+        }
+        if tip.doubts_clock {
+            return Err(Refusal::new(Code::Stalled, "the ledger's wall clock has jumped ahead"));
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod capacity;
+mod clock;
 mod feeds;
 mod grpc;
 mod http;
@@ -33,6 +34,7 @@ pub use self::rollback::{SEEN_RECEIPT_HEADER, SEEN_ROUND_HEADER};
 use self::{
     admin::Metrics,
     capacity::Capacity,
+    clock::Reading,
     writer::{Command, Tip, Writer},
 };
 use crate::disk::{Batches, Directories, Disk, DiskError, Rounds};
@@ -96,7 +98,7 @@ impl Service {
         let (disk, state) = Disk::open(&dirs, &committee)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
         let queued = watch::Sender::new(batches.posted());
-        let writer = Writer::new(state, disk, key.clone())?;
+        let writer = Writer::new(state, disk, key.clone(), round_length)?;
         let (sender, commands) = mpsc::channel(writer::QUEUE_LEN);
         let options = capacity::server_options(&committee, tls);
         let ledger = Ledger {
@@ -216,7 +218,7 @@ impl Ledger {
         let last_closed_ms =
             self.tip.borrow().final_round.as_ref().map(|last| last.header.closed_ms);
         let open_ms =
-            last_closed_ms.map_or(0, |closed_ms| writer::now_ms().saturating_sub(closed_ms));
+            last_closed_ms.map_or(0, |closed_ms| Reading::now().wall_ms.saturating_sub(closed_ms));
         let left = self.round_length.saturating_sub(Duration::from_millis(open_ms));
         let mut ticks = interval_at(Instant::now() + left, self.round_length);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -1,7 +1,7 @@
 //! The one thread that changes the ledger. It applies all queued commands, syncs once, and then
 //! answers them (group commit).
 
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use larkspur_api::fair_share::Party;
 use larkspur_proof::{
@@ -9,7 +9,10 @@ use larkspur_proof::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::inbox_shares::InboxShares;
+use super::{
+    clock::{Clock, Reading},
+    inbox_shares::InboxShares,
+};
 use crate::{
     Accepted, Archive, Forced, LedgerState, Rejection,
     disk::{Disk, DiskError},
@@ -60,6 +63,7 @@ pub(super) struct Tip {
     pub(super) stalled: bool,
     /// When the last round closed, or else when the ledger started.
     pub(super) open_since: Instant,
+    pub(super) doubts_clock: bool,
 }
 
 impl Tip {
@@ -80,6 +84,7 @@ impl Tip {
 pub(super) struct Writer {
     state: LedgerState,
     shares: InboxShares,
+    clock: Clock,
     disk: Disk,
     key: SecretKey,
     tip: watch::Sender<Tip>,
@@ -88,15 +93,23 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub(super) fn new(state: LedgerState, disk: Disk, key: SecretKey) -> Result<Self, DiskError> {
+    pub(super) fn new(
+        state: LedgerState,
+        disk: Disk,
+        key: SecretKey,
+        round_length: Duration,
+    ) -> Result<Self, DiskError> {
+        let clock = Clock::new(round_length, &state, Reading::now());
         let tip = watch::Sender::new(Tip {
             posted: state.posted().clone(),
             final_round: disk.last_round()?,
             settled_ahead: state.settled_ahead(),
             stalled: false,
             open_since: Instant::now(),
+            doubts_clock: clock.is_in_doubt(),
         });
-        Ok(Self { shares: InboxShares::new(&state), state, disk, key, tip, answers: Vec::new() })
+        let shares = InboxShares::new(&state);
+        Ok(Self { shares, clock, state, disk, key, tip, answers: Vec::new() })
     }
 
     pub(super) fn tip(&self) -> watch::Receiver<Tip> {
@@ -149,11 +162,13 @@ impl Writer {
         posting: Posting,
     ) -> Result<Forced, Rejection> {
         let has_share = self.shares.allow(party, &transaction);
-        let forced =
-            self.state.force_if(has_share, &transaction, now_ms(), |id| match posting {
-                Posting::Known(index) => Ok(index),
-                Posting::Open => self.disk.batches.index_of(id),
-            })?;
+        let index_of = |id: &TxId| match posting {
+            Posting::Known(index) => Ok(index),
+            Posting::Open => self.disk.batches.index_of(id),
+        };
+        let forced = self.clock.judge(&mut self.state, Reading::now(), |state, time_ms| {
+            state.force_if(has_share, &transaction, time_ms, index_of)
+        })?;
         if let Forced::New(_) = forced {
             self.shares.grant(party, &transaction);
             self.disk.force(transaction);
@@ -165,11 +180,12 @@ impl Writer {
         if self.tip.borrow().stalled {
             return Ok(());
         }
+        let time_ms = self.clock.time_ms(&self.state, Reading::now());
         // Repair (G17): members may prune what is settled, so only what the ledger holds is settled.
         let settled = self.tip.borrow().settled_height();
         let round = match self.disk.batches.reader().lacks_any_after(settled) {
-            true => self.state.close_without_settling(now_ms(), &self.key).round,
-            false => self.state.close(now_ms(), &self.key).round,
+            true => self.state.close_without_settling(time_ms, &self.key).round,
+            false => self.state.close(time_ms, &self.key).round,
         };
         self.disk.close(round.clone())?;
         self.shares = InboxShares::new(&self.state);
@@ -200,11 +216,10 @@ impl Writer {
         if self.tip.borrow().posted != *self.state.posted() {
             self.tip.send_modify(|tip| tip.posted = self.state.posted().clone());
         }
+        self.clock.time_ms(&self.state, Reading::now());
+        let doubts = self.clock.is_in_doubt();
+        self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.doubts_clock, doubts) != doubts);
         self.answers.drain(..).for_each(|send| send());
         Ok(())
     }
-}
-
-pub(super) fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

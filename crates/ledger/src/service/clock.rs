@@ -1,0 +1,138 @@
+//! The ledger's time (G25). A round's closing time can never be taken back, so a jump forward of
+//! the wall clock is doubted until the committee's log confirms it, or it has lasted.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use crate::LedgerState;
+
+/// A smaller jump is believed at once. If it is wrong, it costs forcing a sixth of a usual lifetime.
+const MAX_JUMP: Duration = Duration::from_secs(10);
+/// The same at a start, where a jump is most often the time that the ledger was down. It is less
+/// than the hour by which a clock that is set to local time errs.
+const MAX_JUMP_AT_START: Duration = Duration::from_secs(30 * 60);
+/// Believing a false jump stops forcing for as long as the jump is, so a jump must last for this
+/// fraction of its size, and for a round at least. That of a year must last for 44 hours.
+const LASTING_DIVISOR: u32 = 200;
+
+/// What the wall clock and the steady clock say at one moment.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub(super) wall_ms: u64,
+    steady: Instant,
+}
+
+impl Reading {
+    pub(super) fn now() -> Self {
+        let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Self { wall_ms, steady: Instant::now() }
+    }
+}
+
+pub(super) struct Clock {
+    round_length: Duration,
+    /// The latest time that was believed, and when. Time runs on from it by the steady clock.
+    believed: Reading,
+    /// That of the newest posted batch.
+    log_time_ms: u64,
+    doubt: Option<Doubt>,
+}
+
+struct Doubt {
+    /// Since when the jump has lasted with no batch to contradict it.
+    since: Instant,
+    is_from_start: bool,
+}
+
+impl Clock {
+    pub(super) fn new(round_length: Duration, state: &LedgerState, now: Reading) -> Self {
+        let log_time_ms = state.posted().log_time_ms;
+        let known_ms = state.last_round().map_or(now.wall_ms, |it| it.closed_ms.max(log_time_ms));
+        let believed = Reading { wall_ms: known_ms, ..now };
+        let mut clock = Self { round_length, believed, log_time_ms, doubt: None };
+        if clock.jump(now) > MAX_JUMP_AT_START + round_length {
+            clock.begin_doubt(now, true);
+        } else {
+            clock.believe(now);
+        }
+        clock
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    /// The time at which a round may close now. It is never later than the wall clock.
+    pub(super) fn time_ms(&mut self, state: &LedgerState, now: Reading) -> u64 {
+        if state.posted().log_time_ms > self.log_time_ms {
+            self.log_time_ms = state.posted().log_time_ms;
+            self.advance(Reading { wall_ms: self.log_time_ms.min(now.wall_ms), ..now });
+            self.doubt.iter_mut().for_each(|doubt| doubt.since = now.steady);
+        }
+        let jump = self.jump(now);
+        let must_last = self.round_length.max(jump / LASTING_DIVISOR);
+        let has_lasted = self.doubt.as_ref().is_some_and(|it| now.steady - it.since >= must_last);
+        if jump <= MAX_JUMP || has_lasted {
+            self.believe(now);
+        } else if self.doubt.is_none() {
+            self.begin_doubt(now, false);
+        }
+        now.wall_ms.min(self.steady_ms(now))
+    }
+
+    /// Calls `force` with the time by which to judge an expiry.
+    ///
+    /// Forcing must work at once after any outage, with no committee. So at a start the wall clock
+    /// judges, and a sender whose expiry fits it confirms it.
+    pub(super) fn judge<T>(
+        &mut self,
+        state: &mut LedgerState,
+        now: Reading,
+        force: impl FnOnce(&mut LedgerState, u64) -> T,
+    ) -> T {
+        let time_ms = self.time_ms(state, now);
+        if !self.doubt.as_ref().is_some_and(|doubt| doubt.is_from_start) {
+            return force(state, time_ms);
+        }
+        let usage = state.inbox_usage();
+        let forced = force(state, now.wall_ms);
+        if state.inbox_usage() != usage {
+            self.believe(now);
+        }
+        forced
+    }
+
+    fn steady_ms(&self, now: Reading) -> u64 {
+        self.believed.wall_ms.saturating_add((now.steady - self.believed.steady).as_millis() as u64)
+    }
+
+    /// How far the wall clock is ahead of the time that is believed.
+    fn jump(&self, now: Reading) -> Duration {
+        Duration::from_millis(now.wall_ms.saturating_sub(self.steady_ms(now)))
+    }
+
+    /// It never goes back, so that a wall clock's return from a jump back is believed at once.
+    fn advance(&mut self, to: Reading) {
+        if to.wall_ms > self.steady_ms(to) {
+            self.believed = to;
+        }
+    }
+
+    fn believe(&mut self, now: Reading) {
+        self.advance(now);
+        if self.doubt.take().is_some() {
+            tracing::info!("the ledger follows its wall clock again");
+        }
+    }
+
+    fn begin_doubt(&mut self, now: Reading, is_from_start: bool) {
+        let seconds = self.jump(now).as_secs();
+        tracing::error!(
+            seconds,
+            "the wall clock has jumped ahead, and is not believed yet: check it"
+        );
+        self.doubt = Some(Doubt { since: now.steady, is_from_start });
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,178 @@
+//! The ledger's state under a wall clock that errs, with rounds of a minute.
+
+use larkspur_proof::fixtures::{Fixture, Log};
+
+use super::*;
+use crate::{Forced, MemoryArchive, Rejection};
+
+const MINUTE: i64 = 60_000;
+const HOUR: i64 = 60 * MINUTE;
+const YEAR: i64 = 365 * 24 * HOUR;
+const ROUND: Duration = Duration::from_millis(MINUTE as u64);
+
+struct World {
+    fixture: Fixture,
+    log: Log,
+    state: LedgerState,
+    archive: MemoryArchive,
+    clock: Clock,
+    /// The true time.
+    now: Reading,
+    error_ms: i64,
+    has_committee: bool,
+}
+
+impl World {
+    fn new(error_ms: i64, has_committee: bool) -> Self {
+        let (fixture, now) = (Fixture::new(4), Reading::now());
+        let (log, state) = (fixture.log(), LedgerState::new(fixture.committee.clone()));
+        let (clock, archive) = (Clock::new(ROUND, &state, now), MemoryArchive::default());
+        let mut world = Self { fixture, log, state, archive, clock, now, error_ms, has_committee };
+        world.restart();
+        world.rounds(2);
+        world
+    }
+
+    fn reading(&self) -> Reading {
+        Reading { wall_ms: self.now.wall_ms.strict_add_signed(self.error_ms), ..self.now }
+    }
+
+    fn wait(&mut self, ms: i64) {
+        self.now.wall_ms += ms as u64;
+        self.now.steady += Duration::from_millis(ms as u64);
+    }
+
+    fn restart(&mut self) {
+        self.clock = Clock::new(ROUND, &self.state, self.reading());
+    }
+
+    /// Returns how far ahead of the true time the last of them closed.
+    fn rounds(&mut self, count: u32) -> i64 {
+        for _ in 0..count {
+            self.wait(MINUTE);
+            if self.has_committee {
+                let batch = self.log.append(self.now.wall_ms - 500, vec![]);
+                self.state.accept(&batch, &mut self.archive).unwrap();
+            }
+            let time_ms = self.clock.time_ms(&self.state, self.reading());
+            self.state.close(time_ms, &self.fixture.ledger);
+        }
+        self.state.last_round().unwrap().closed_ms as i64 - self.now.wall_ms as i64
+    }
+
+    /// Forces a transaction that expires this long after the true time.
+    fn force(&mut self, lifetime_ms: i64) -> Result<(), Rejection> {
+        let (expiry_ms, now) = (self.now.wall_ms.strict_add_signed(lifetime_ms), self.reading());
+        let transaction = self.fixture.transaction(0, expiry_ms);
+        let force = |state: &mut LedgerState, ms| state.force(&transaction, ms, &self.archive);
+        let forced = self.clock.judge(&mut self.state, now, force)?;
+        assert!(matches!(forced, Forced::New(_)));
+        Ok(())
+    }
+}
+
+#[test]
+fn a_clock_that_is_a_year_ahead_for_hours_harms_nothing() {
+    for has_committee in [false, true] {
+        let mut world = World::new(0, has_committee);
+        world.wait(30 * 24 * HOUR);
+        world.error_ms = YEAR;
+        assert_eq!(world.rounds(180), 0);
+        assert!(world.clock.is_in_doubt());
+        assert_eq!(world.force(YEAR + MINUTE), Err(Rejection::ExpiryTooFar(300_000)));
+        assert_eq!(world.force(MINUTE), Ok(()));
+        world.error_ms = 0;
+        assert_eq!(world.rounds(1), 0);
+        assert!(!world.clock.is_in_doubt());
+    }
+}
+
+#[test]
+fn no_jump_is_believed_while_the_committee_contradicts_it() {
+    let mut world = World::new(0, true);
+    world.error_ms = 2 * MINUTE;
+    assert_eq!(world.rounds(100), 0);
+    assert_eq!(world.force(MINUTE), Ok(()));
+}
+
+#[test]
+fn a_correction_is_followed_with_a_committee_or_without() {
+    for (has_committee, rounds) in [(true, 1), (false, 2)] {
+        let mut world = World::new(-10 * MINUTE, has_committee);
+        world.error_ms = 0;
+        assert_eq!(world.rounds(rounds), 0);
+        assert!(!world.clock.is_in_doubt());
+        assert_eq!(world.force(MINUTE), Ok(()));
+    }
+}
+
+#[test]
+fn the_end_of_a_jump_back_is_believed_at_once() {
+    let mut world = World::new(0, false);
+    world.error_ms = -YEAR;
+    world.rounds(10);
+    world.error_ms = 0;
+    assert_eq!(world.force(MINUTE), Ok(()));
+}
+
+#[test]
+fn a_committee_cannot_move_the_time_of_a_right_clock() {
+    let mut world = World::new(0, false);
+    for log_time_ms in [1, world.now.wall_ms + YEAR as u64] {
+        world.state.accept(&world.log.append(log_time_ms, vec![]), &mut world.archive).unwrap();
+        assert_eq!(world.rounds(1), 0);
+        world.restart();
+        assert_eq!(world.force(MINUTE), Ok(()));
+    }
+}
+
+#[test]
+fn a_clock_that_is_ahead_at_a_start_closes_no_round_in_the_future() {
+    for (error_ms, has_committee) in [(YEAR, false), (YEAR, true), (HOUR, true)] {
+        let mut world = World::new(0, has_committee);
+        world.wait(MINUTE);
+        world.error_ms = error_ms;
+        world.restart();
+        assert_eq!(world.force(MINUTE), Err(Rejection::Expired));
+        assert!(world.rounds(10) <= 0);
+        world.error_ms = 0;
+        assert_eq!(world.force(MINUTE), Ok(()));
+        assert_eq!(world.rounds(1), 0);
+    }
+}
+
+#[test]
+fn forcing_works_at_once_after_an_outage_of_any_length() {
+    for outage_ms in [MINUTE, HOUR, YEAR] {
+        let mut world = World::new(0, false);
+        world.wait(outage_ms);
+        world.restart();
+        assert_eq!(world.force(-1), Err(Rejection::Expired));
+        assert_eq!(world.force(5 * MINUTE), Ok(()));
+        assert_eq!(world.rounds(1), 0);
+    }
+}
+
+/// To the ledger this looks exactly like a clock that was an hour behind, and has been corrected.
+#[test]
+#[should_panic(expected = "forcing fails although the clock is right again")]
+fn known_issue_a_lasting_error_of_the_clock_is_believed_while_the_committee_is_silent() {
+    let mut world = World::new(0, false);
+    world.error_ms = HOUR;
+    world.rounds(2);
+    world.error_ms = 0;
+    assert_eq!(world.force(MINUTE), Ok(()), "forcing fails although the clock is right again");
+}
+
+/// To the ledger this looks exactly like an honest sender after an outage of a year.
+#[test]
+#[should_panic(expected = "forcing fails although the clock is right again")]
+fn known_issue_a_sender_can_confirm_a_clock_that_is_wrong_at_a_start() {
+    let mut world = World::new(0, false);
+    world.error_ms = YEAR;
+    world.restart();
+    _ = world.force(YEAR + MINUTE);
+    world.rounds(1);
+    world.error_ms = 0;
+    assert_eq!(world.force(MINUTE), Ok(()), "forcing fails although the clock is right again");
+}
