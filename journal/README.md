@@ -174,22 +174,20 @@ An entry describes the code as it was when the entry was written, so its paths, 
 ## Bugs
 
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
+
 - [A relay cut the links between honest members](240-a-relay-cuts-honest-links.md)
 - [Bytes that never became a message cost no tokens](241-bytes-that-cost-no-tokens.md)
-
 - [255](255-expired-of-a-posted-transaction.md) The ledger called a posted transaction expired
 - [256](256-a-strangers-read-on-the-writer.md) One address stopped settlement by forcing old transactions
 - [257](257-a-web-page-stalls-the-ledger.md) Any web page could stall the ledger
-
 - [225](225-a-dropped-acknowledgement-halted-the-committee.md) One Byzantine member halted the committee for good, by making members drop an acknowledgement of a badly signed bundle.
-
 - [190](190-the-ledger-on-an-old-disk.md): the ledger's two copies shared one directory, so an old disk lost confirmed transactions.
 - [191](191-one-bad-bit-in-a-settled-batch.md): one bad bit at the ledger destroyed a settled batch.
 - [200](200-a-batch-passed-as-an-opening.md): a later batch passed as the opening, and evidence named an honest member.
 - [201](201-a-power-cut-led-to-a-midway-start.md): a power cut in a member's first write let a quorum frame it.
 - [202](202-a-padded-opening.md): a quorum padded its opening until the evidence was too large to verify.
+- [226](226-a-reopened-lane-reordered-a-stream.md) A lane that reopened sent an excluded transaction again, which then followed later ones.
 - [203](203-no-test-forged-a-tc.md): no test noticed if a TC's signatures went unchecked.
-
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.
 - [212](212-a-preconfirmation-without-its-transaction.md) A member could leave the transaction out of a pre-confirmation.

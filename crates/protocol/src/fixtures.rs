@@ -42,7 +42,7 @@ pub struct Member {
     pub voter: Voter,
     pub proposer: Proposer,
     pub pacemaker: Pacemaker,
-    mempool: Mempool,
+    pub mempool: Mempool,
     fetcher: Fetcher,
 }
 

@@ -103,9 +103,6 @@ impl Lane {
 
     /// Lets go of the bundles that the log has passed, and returns them.
     pub fn advance(&mut self, sequenced: Cursor) -> Vec<Arc<Bundle>> {
-        if self.next.is_some_and(|next| next < sequenced) {
-            self.reopen();
-        }
         let mut passed = Vec::new();
         while let Some(bundle) = self.sent.pop_front_if(|bundle| bundle.name().cursor < sequenced) {
             self.load -= bundle.load();
@@ -114,11 +111,17 @@ impl Lane {
         passed
     }
 
-    /// A bundle from before a restart has overtaken this incarnation, which can now never be
-    /// sequenced. Its transactions go out again in a new one.
-    fn reopen(&mut self) {
-        for bundle in self.sent.drain(..).rev() {
-            bundle.transactions().iter().rev().for_each(|tx| self.waiting.push_front(tx.clone()));
+    /// Whether a bundle from before a restart has overtaken this incarnation, of which no more can
+    /// then be sequenced.
+    pub fn is_overtaken(&self, sequenced: Cursor) -> bool {
+        self.next.is_some_and(|next| next < sequenced)
+    }
+
+    /// Has the transactions of overtaken bundles go out again, first, in a new incarnation.
+    pub fn reopen<'a>(&mut self, overtaken: impl DoubleEndedIterator<Item = &'a Transaction>) {
+        for transaction in overtaken.rev() {
+            self.load += Load::of(transaction);
+            self.waiting.push_front(transaction.clone());
         }
         (self.next, self.waiting_load) = (None, self.load);
     }

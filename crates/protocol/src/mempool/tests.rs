@@ -1,0 +1,33 @@
+use larkspur_chain::{Checkpoint, Cursor};
+use larkspur_proof::{Entries, codec::Codec, fixtures::Fixture, merkle::History};
+
+use super::*;
+use crate::{
+    Action,
+    fixtures::{Member, SIZE},
+};
+
+/// The batch comes from a peer, so the member does not know which of its bundles the block named.
+#[test]
+fn a_lane_that_is_overtaken_sends_again_only_what_the_batch_neither_placed_nor_excluded() {
+    let (mut member, fixture) = (Member::leader_of(1), Fixture::new(SIZE));
+    member.set_time(1_000);
+    let Member { cx, safety, mempool, .. } = &mut member;
+    let [too_long_lived, placed, left] =
+        [(0, 1 << 40), (1, 9_000), (2, 9_000)].map(|(salt, ms)| fixture.transaction(salt, ms));
+    mempool.on_submit(cx, safety, vec![too_long_lived.clone(), placed.clone(), left.clone()]);
+    mempool.seal(cx, safety);
+
+    let mut state = ChainState::clone(safety.tree().root());
+    state.cursors[cx.me.index()] = Cursor { incarnation: 1 << 60, sequence: 1 };
+    // No TC, the state, no recovery nonces, no history, and no earlier expiry.
+    let checkpoint = [&[0], &*state.to_bytes(), &[0; 4], &History::default().to_bytes(), &[0; 8]];
+    let checkpoint = Checkpoint::from_bytes(checkpoint.concat()).unwrap();
+    let entries = Arc::new(Entries::new(vec![placed], Vec::new()));
+    mempool.on_appended(cx, safety, &Appended { checkpoint, entries });
+
+    assert_eq!(mempool.lane_load(), Load::of(&left));
+    let refusal = |action| if let Action::Refuse(_, ids) = action { ids } else { Vec::new() };
+    let refused = Vec::from_iter(cx.outbox.take().into_iter().flat_map(refusal));
+    assert_eq!(refused, [*too_long_lived.id()]);
+}
