@@ -187,6 +187,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [201](201-a-power-cut-led-to-a-midway-start.md): a power cut in a member's first write let a quorum frame it.
 - [202](202-a-padded-opening.md): a quorum padded its opening until the evidence was too large to verify.
 - [226](226-a-reopened-lane-reordered-a-stream.md) A lane that reopened sent an excluded transaction again, which then followed later ones.
+- [227](227-an-old-bundle-hid-a-due-one.md) A bundle from before a restart, with a higher incarnation, kept the new ones from becoming due.
 - [203](203-no-test-forged-a-tc.md): no test noticed if a TC's signatures went unchecked.
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.

@@ -31,3 +31,25 @@ fn a_lane_that_is_overtaken_sends_again_only_what_the_batch_neither_placed_nor_e
     let refused = Vec::from_iter(cx.outbox.take().into_iter().flat_map(refusal));
     assert_eq!(refused, [*too_long_lived.id()]);
 }
+
+/// A member restarted with its clock set back. Attackers show their acknowledgements of its old
+/// bundle to some members only, so too few report that one.
+#[test]
+fn a_bundle_becomes_due_although_a_later_incarnation_of_its_lane_never_does() {
+    let mut member = Member::leader_of(1);
+    let peers = Vec::from_iter(member.cx.committee.ids().filter(|&it| it != member.cx.me));
+    let [new, old] = [1, 2].map(|incarnation| BundleRef {
+        lane: peers[0],
+        cursor: Cursor { incarnation, sequence: 0 },
+        ..BundleRef::default()
+    });
+    for (nth, &peer) in peers[..5].iter().enumerate() {
+        let overdue = if nth < 4 { vec![new] } else { Vec::new() };
+        let said = Acknowledgements { held: vec![new, old], overdue, queue_ms: 0 };
+        member.mempool.on_acknowledgements(&member.cx, &member.safety, peer, said);
+    }
+    member.set_time(200);
+    let Member { cx, safety, mempool, .. } = &mut member;
+    mempool.acknowledge(cx, safety, 200);
+    assert_eq!(mempool.due_since_ms(cx.me, safety.committed_state()), Some(200));
+}

@@ -1,6 +1,6 @@
 //! The tables of acknowledgements and reports (L4, L5), and what counts as held (V7).
 
-use larkspur_sim::{Attack::*, Fault, LastWrite};
+use larkspur_sim::{Attack::*, Fault, LastWrite, Scenario};
 
 use crate::{assert_nobody_deposed, assert_recovers, attacked, busy, play, with_short_terms};
 
@@ -37,4 +37,10 @@ fn rival_bundles_and_acknowledgements_that_are_taken_back_cost_no_honest_leader_
         }
         assert_nobody_deposed(&play(&scenario));
     }
+}
+
+/// A member restarts with its clock set back, and its old bundle is available at some members only.
+#[test]
+fn a_bundle_from_before_a_restart_does_not_let_a_leader_censor_its_lane() {
+    play(&Scenario::draw(1_377_003_803));
 }
