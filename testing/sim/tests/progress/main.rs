@@ -2,6 +2,7 @@
 //! that they attack. The oracle holds each run to the bound of `docs/spec/liveness.md`.
 
 mod acknowledgements;
+mod backoff;
 mod skips;
 mod streams;
 
