@@ -4,6 +4,7 @@
 mod acknowledgements;
 mod backoff;
 mod skips;
+mod starving;
 mod streams;
 
 use larkspur_sim::{Attack, Options, Outcome, Promise, Scenario, run};
