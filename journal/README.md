@@ -191,6 +191,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [228](228-one-vote-for-a-long-skip.md) One vote for a skip of twenty views stopped 31 members for 24 s. Skips are now short, and a member that has just started is no witness.
 - [229](229-the-backoff-outlasted-the-outage.md) The backoff of an outage lasted for minutes after it. It now also halves whenever it has not been needed for 1.4 s.
 - [230](230-a-leader-starved-one-member.md) A leader could commit on time and delay every certificate, by keeping one member from a QC or a verdict.
+- [231](231-a-backlog-was-fetched-too-slowly.md) A backlog of committed bundles was fetched at the pace of the round trip, and a long chain one block at a time.
 - [203](203-no-test-forged-a-tc.md): no test noticed if a TC's signatures went unchecked.
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.

@@ -3,6 +3,7 @@
 
 mod acknowledgements;
 mod backoff;
+mod fetching;
 mod skips;
 mod starving;
 mod streams;
