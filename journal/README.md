@@ -193,6 +193,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [230](230-a-leader-starved-one-member.md) A leader could commit on time and delay every certificate, by keeping one member from a QC or a verdict.
 - [231](231-a-backlog-was-fetched-too-slowly.md) A backlog of committed bundles was fetched at the pace of the round trip, and a long chain one block at a time.
 - [232](232-runs-of-batches-share-a-link.md) On a slow link, runs of batches made each other late, and were all asked for again.
+- [233](233-a-round-was-due-before-it-could-be-absorbed.md) A round that closed in the future was due at once, so every leader was deposed.
 - [203](203-no-test-forged-a-tc.md): no test noticed if a TC's signatures went unchecked.
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.

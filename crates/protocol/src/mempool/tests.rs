@@ -1,5 +1,5 @@
 use larkspur_chain::{Checkpoint, Cursor};
-use larkspur_proof::{Entries, codec::Codec, fixtures::Fixture, merkle::History};
+use larkspur_proof::{Digest, Entries, codec::Codec, fixtures::Fixture, merkle::History};
 
 use super::*;
 use crate::{
@@ -52,4 +52,34 @@ fn a_bundle_becomes_due_although_a_later_incarnation_of_its_lane_never_does() {
     let Member { cx, safety, mempool, .. } = &mut member;
     mempool.acknowledge(cx, safety, 200);
     assert_eq!(mempool.due_since_ms(cx.me, safety.committed_state()), Some(200));
+}
+
+/// A member that leads view 1, and has been given the first round at time 0.
+fn with_round(closed_ms: u64, parent: Option<Digest>) -> Member {
+    let mut member = Member::leader_of(1);
+    let Member { cx, safety, mempool, .. } = &mut member;
+    let parent = parent.unwrap_or(safety.tree().root().inbox);
+    let inbox = Fixture::new(SIZE).log().round(Round(1), closed_ms, parent, Vec::new());
+    mempool.on_inbox(cx, safety, None, Arc::new(inbox));
+    member
+}
+
+fn due_since_ms(member: &mut Member, now_ms: u64) -> Option<u64> {
+    member.mempool.note_time(now_ms, now_ms);
+    member.mempool.due_since_ms(member.cx.me, member.safety.committed_state())
+}
+
+#[test]
+fn a_round_that_closed_in_the_future_is_due_only_from_then() {
+    let member = &mut with_round(120_000, None);
+    let due_ms = [0, 119_999, 120_000, 121_000].map(|now_ms| due_since_ms(member, now_ms));
+    assert_eq!(due_ms, [None, None, Some(120_000), Some(120_000)]);
+}
+
+#[test]
+fn a_round_that_does_not_follow_the_last_is_neither_due_nor_proposed() {
+    let member = &mut with_round(0, Some(Digest([1; 32])));
+    member.set_time(1_000);
+    assert_eq!(due_since_ms(member, 1_000), None);
+    assert_eq!(member.propose()[0].round, None);
 }
