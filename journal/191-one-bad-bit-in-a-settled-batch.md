@@ -10,6 +10,9 @@ grows by at peak load, and came to new batches only in its next pass.
 other. A store that is old or empty is appended to in order, so its ids go to runs as usual. Every new batch is read back from both
 disks at once, and the stores scrub at up to 64 MiB a second.
 
+**Measured** with four members, `larkspur load --rate 40000 --seconds 30`, and both directories on one busy disk. The ledger took all 1.2 million transactions at 15.3 MB
+a second, and read back 33 MB a second, which is both copies. In samples 4 s apart it was never behind. After a restart, each store's scrubber read 58 to 61 MB a second.
+
 Letting a member drop its log to get past a gap was tried earlier. It produced evidence against an honest member, and is not used.
 
 **Tests.** In `crates/ledger/tests/ledger/mirror.rs`: `a_bad_bit_in_one_copy_of_a_settled_batch_costs_no_answer_and_is_repaired`,
@@ -17,3 +20,6 @@ Letting a member drop its log to get past a gap was tried earlier. It produced e
 directories, and no longer excuses a failed answer when the file is a store's.
 
 **Cost.** Twice the disk space and writes, and twice the memory for unexpired ids. A batch that is damaged on both disks before either is repaired is still lost, if members have pruned it.
+
+**Left open.** A large loss from one directory no longer waits for members. One from both still does, and the ids of a batch that is repaired out of order
+still stay in memory. Both are among the README's known issues. No fix for them was tried.

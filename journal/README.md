@@ -183,6 +183,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [225](225-a-dropped-acknowledgement-halted-the-committee.md) One Byzantine member halted the committee for good, by making members drop an acknowledgement of a badly signed bundle.
 - [190](190-the-ledger-on-an-old-disk.md): the ledger's two copies shared one directory, so an old disk lost confirmed transactions.
 - [191](191-one-bad-bit-in-a-settled-batch.md): one bad bit at the ledger destroyed a settled batch.
+- [192](192-old-headers-slow-look-ups.md): strangers who read old headers slowed the ledger's look-ups.
 - [200](200-a-batch-passed-as-an-opening.md): a later batch passed as the opening, and evidence named an honest member.
 - [201](201-a-power-cut-led-to-a-midway-start.md): a power cut in a member's first write let a quorum frame it.
 - [202](202-a-padded-opening.md): a quorum padded its opening until the evidence was too large to verify.

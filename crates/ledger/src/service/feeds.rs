@@ -15,6 +15,8 @@ use super::{Ledger, writer::Tip};
 
 /// Batches are read in chunks of about this size, to reduce hand-offs between threads.
 const CHUNK_BYTES: usize = 1 << 20;
+/// Each batch takes a read of the disk however small it is, and other callers wait for the thread.
+const CHUNK_BATCHES: usize = 16;
 
 /// Where the settled feed starts.
 #[derive(Clone, Copy)]
@@ -141,9 +143,11 @@ impl<T> Cursor<T> {
             let round = tip.final_round.as_ref().map(Item::Round).map(self.encode);
             chunk.extend(round.map(|round| (round, payer.buffer(size_of::<FinalRound>()))));
         }
+        let full_len = chunk.len() + CHUNK_BATCHES;
         while let Start::Height(height) = self.next
             && height <= last
             && bytes < CHUNK_BYTES
+            && chunk.len() < full_len
         {
             let header = ledger.batches.certified_header(height)?;
             let batch =

@@ -1,9 +1,9 @@
 //! Damage that the ledger outlives: in both copies of batches that others still hold, and in derived data.
 
-use std::{fs, io};
+use std::{fs, io, path::PathBuf};
 
 use bytes::Bytes;
-use larkspur_api::Code;
+use larkspur_api::{Code, v1};
 use larkspur_ledger::poster::{self, Role, Source};
 use larkspur_proof::{codec::Codec, *};
 use larkspur_store::fixtures::FailingReads;
@@ -329,4 +329,66 @@ async fn a_damaged_tree_of_headers_is_rebuilt() {
         assert_eq!(fs::read(ledger.file("data/header-tree")).unwrap(), intact);
         assert_all_settle(&ledger, &batches).await;
     }
+}
+
+/// A feed holds one of the public's four threads for a whole turn, and sends nothing of a turn that
+/// fails. So what arrives before a damaged batch shows how many reads a turn may take.
+#[tokio::test]
+async fn a_feed_of_headers_gives_up_its_thread_after_a_few_reads() {
+    let mut ledger = TestLedger::new();
+    let mut log = ledger.fixture.log();
+    let batches = Vec::from_iter((1..=40).map(|time_ms| log.append(time_ms, vec![])));
+    ledger.post(&Vec::from_iter(&batches)).await.unwrap();
+    ledger.close().await;
+    ledger.stop();
+    flip_in(&ledger, &batches[32].certified.to_bytes());
+    ledger.start().unwrap();
+
+    let request = v1::FollowRequest::of(Some(v1::follow_request::From::Height(1)), true);
+    let mut feed = ledger.client().follow(request).await.unwrap().into_inner();
+    // The round comes first.
+    for item in 0..=32 {
+        assert!(matches!(feed.message().await, Ok(Some(_))), "item {item} was not sent");
+    }
+}
+
+/// A ledger that has lost both copies of its only batch, whose transaction expires at `expiry_ms`.
+async fn without_its_batch(expiry_ms: u64) -> (TestLedger, fixtures::Log, Batch) {
+    let mut ledger = TestLedger::new();
+    let mut log = ledger.fixture.log();
+    let batch = log.append(1, vec![ledger.fixture.transaction(0, expiry_ms)]);
+    ledger.post(&[&batch]).await.unwrap();
+    ledger.stop();
+    ledger.copies(LOG_FILE).iter().for_each(|it| fs::remove_file(it).unwrap());
+    ledger.start().unwrap();
+    (ledger, log, batch)
+}
+
+#[tokio::test]
+#[should_panic(expected = "forcing waits for a poster")]
+async fn known_issue_forcing_waits_for_batches_that_both_directories_have_lost() {
+    let (ledger, ..) = without_its_batch(now_ms() + 240_000).await;
+    let forced = ledger.force(&ledger.fixture.transaction(1, now_ms() + 120_000)).await;
+    assert_ne!(forced, Err(Code::Internal), "forcing waits for a poster");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a start still loads the batch's expired ids")]
+async fn known_issue_the_ids_of_a_lost_and_repaired_batch_stay_in_memory() {
+    let expiry_ms = now_ms() - 60_000;
+    let (mut ledger, mut log, lost) = without_its_batch(expiry_ms).await;
+    let mut batches = vec![lost, log.append(2, vec![ledger.fixture.transaction(1, expiry_ms)])];
+    // Expired ids go to a file after this many batches.
+    batches.extend((1..=4_096).map(|step| log.append(expiry_ms + 2_000 + step, vec![])));
+    for post in Vec::from_iter(&batches).chunks(256) {
+        ledger.post(post).await.unwrap();
+    }
+    let has_run = |dir: &PathBuf| {
+        let mut files = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+        files.any(|it| it.extension().is_some_and(|it| it == "ids"))
+    };
+    eventually("each has a run", async || ledger.copies("batches").iter().all(has_run)).await;
+    ledger.stop();
+    let _failing = FailingReads::of(ledger.file("data/batches/000000000001.batch"), 0..u64::MAX);
+    assert!(ledger.start().is_ok(), "a start still loads the batch's expired ids");
 }
