@@ -196,6 +196,11 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [232](232-runs-of-batches-share-a-link.md) On a slow link, runs of batches made each other late, and were all asked for again.
 - [233](233-a-round-was-due-before-it-could-be-absorbed.md) A round that closed in the future was due at once, so every leader was deposed.
 - [203](203-no-test-forged-a-tc.md): no test noticed if a TC's signatures went unchecked.
+- [204](204-the-watcher-and-a-fork.md): the watcher told the loser of a fork `consistent`, and missed a fork between its sources.
+- [205](205-one-bit-cost-the-watcher-its-log.md): one bit cost a watcher its log, and one bad file its start.
+- [206](206-a-follower-called-fresh-ids-pruned.md): a follower said `pruned` of fresh ids.
+- [207](207-one-certificate-filled-the-watcher.md): one certificate filled a lagging watcher's 4,096 places.
+
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.
 - [212](212-a-preconfirmation-without-its-transaction.md) A member could leave the transaction out of a pre-confirmation.

@@ -13,11 +13,12 @@ use crate::{error::Error, files};
 /// A safety violation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Alarm {
-    /// The kind of a [`larkspur_proof::Conflict`], or `false_history`, `ledger_settlement` or `ledger_inbox`.
+    /// The kind of a [`larkspur_proof::Conflict`], or `false_history`, `ledger_settlement`, `ledger_inbox`
+    /// or `unreadable`.
     pub kind: String,
     /// What happened, for people.
     pub summary: String,
-    /// The members that the evidence names. Empty for the other three kinds.
+    /// The members that the evidence names. Empty for the other four kinds.
     #[schema(value_type = Vec<u32>)]
     pub culprits: Vec<MemberId>,
     /// The proof, in the follower's `alarms` directory.
@@ -33,8 +34,18 @@ pub struct Alarms {
 }
 
 impl Alarms {
+    /// An alarm whose file is damaged is still an alarm.
     pub fn open(dir: PathBuf) -> Result<Self, Error> {
-        let raised = files::read_all(&dir, "json", |bytes| Ok(serde_json::from_slice(&bytes)?))?;
+        let mut raised = Vec::new();
+        for (name, bytes) in files::read_all(&dir, "json")? {
+            let alarm = bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+            raised.push(alarm.unwrap_or_else(|error| Alarm {
+                kind: "unreadable".to_owned(),
+                summary: format!("the alarm in {name} cannot be read: {error}"),
+                culprits: Vec::new(),
+                files: Vec::new(),
+            }));
+        }
         raised.iter().for_each(log);
         let (writing, seen) = Default::default();
         Ok(Self { dir, raised: watch::Sender::new(raised), writing, seen })

@@ -14,7 +14,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use larkspur_chain::{Discontinuity, IdIndex, Record, Source, UncertifiedBatch, Write};
+use futures::{Stream, stream};
+use larkspur_chain::{Checkpoint, Discontinuity, IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_client::{Contradiction, Start, Update};
 use larkspur_proof::{Batch, CertifiedHeader, Claim, Evidence, Height, TxId, codec::Codec};
 use larkspur_store::{Ids, Writer};
@@ -82,11 +83,9 @@ async fn read_feed(
                         return Ok(None);
                     }
                 }
-                let mut ids = ids.clone();
-                let publish =
-                    move |shared: &Shared| shared.publish(&batch, &mut ids).map(|()| batch);
+                publish_when_repaired(shared, ids, &batch).await?;
                 // The receiver lives as long as this task.
-                _ = unwritten.send(shared.off_thread(publish).await?).await;
+                _ = unwritten.send(batch).await;
             }
             Err(larkspur_client::Error::Contradiction(ref contradiction))
                 if let Contradiction::Fork { later, .. } = &**contradiction =>
@@ -96,6 +95,45 @@ async fn read_feed(
             Err(_) => return Ok(None),
         }
     }
+}
+
+/// The duplicate check may need a batch that is damaged (W6, W8). The chain then waits for its repair.
+async fn publish_when_repaired(
+    shared: &Arc<Shared>,
+    ids: &Ids,
+    batch: &Batch,
+) -> Result<(), Error> {
+    loop {
+        let (mut own_ids, batch, was_complete) = (ids.clone(), batch.clone(), ids.is_complete());
+        let outcome = shared.off_thread(move |shared| shared.publish(&batch, &mut own_ids)).await;
+        let is_held_up = match outcome {
+            Err(Error::Log(larkspur_store::Error::Damaged(_))) => true,
+            Err(Error::Ids(_)) => !(was_complete && ids.is_complete()),
+            _ => false,
+        };
+        let was_held_up = shared.is_held_up.swap(is_held_up, Relaxed);
+        if !is_held_up {
+            return outcome;
+        }
+        if !was_held_up {
+            tracing::warn!("the log cannot grow until a damaged batch is repaired");
+        }
+        sleep(shared.config.poll_interval).await;
+    }
+}
+
+/// The sources' batches from `from`, if damage holds up the chain. Any other repair can wait for
+/// the ledger.
+pub fn batches_for_repair(shared: &Shared, from: Height) -> impl Stream<Item = Batch> + use<> {
+    let is_needed = shared.is_held_up.load(Relaxed) && shared.config.upstream != Upstream::Ledger;
+    let feed = is_needed.then(|| shared.client.follow(Start::Height(from)));
+    stream::unfold(feed, async |mut feed| {
+        loop {
+            if let Update::Batch(batch) = feed.as_mut()?.next().await.ok()? {
+                return Some((batch, feed));
+            }
+        }
+    })
 }
 
 async fn next_height(shared: &Shared) -> Height {
@@ -147,7 +185,8 @@ impl Shared {
     }
 
     /// Evidence of a duplicate goes to disk before its batch does, because a restart does not look
-    /// at the batch again. The alarm also keeps readers from seeing it.
+    /// at the batch again. The alarm also keeps readers from seeing it. After a failure it may be
+    /// called again with the same batch.
     fn publish(&self, batch: &Batch, ids: &mut Ids) -> Result<(), Error> {
         self.note_oldest(batch);
         // One duplicate is proof enough, and each costs a read and two certificates' checks.
@@ -157,6 +196,7 @@ impl Shared {
                 (transaction.id(), batch.header().first_index.saturating_add(entry.into()));
             if !ids.claim(id, index)?
                 && !proven
+                && ids.get(id)? != Some(index)
                 && let Some(earlier) = self.earlier(id, ids, batch)?
                 && let Some(later) = batch.preconfirmation(entry)
             {
@@ -178,16 +218,39 @@ impl Shared {
             let entry = index.checked_sub(batch.header().first_index)?.try_into().ok()?;
             batch.preconfirmation(entry).map(Claim::from)
         };
-        Ok(entry_of(newest).or_else(|| entry_of(&self.log.batch_with_index(index).ok()?)))
+        let recent = || entry_of(&self.log.recent_with_index(index)?);
+        if let Some(claim) = entry_of(newest).or_else(recent) {
+            return Ok(Some(claim));
+        }
+        let Some(height) = self.reader.height_of_index(index)? else { return Ok(None) };
+        Ok(self.reader.batch(height)?.as_ref().and_then(entry_of))
     }
 
-    /// Only the first call counts. No earlier batch has an id that outlives this batch's log time by
-    /// more than the network's longest lifetime.
-    pub(crate) fn note_oldest(&self, oldest: &Batch) {
-        let (header, limits) = (oldest.header(), self.config.committee.parameters());
-        self.unseen_ids_before_ms.get_or_init(|| match header.first_index {
-            0 => 0,
-            _ => header.log_time_ms.saturating_add(u64::from(limits.max_lifetime_ms) + 1),
+    /// Calls [`Self::note_oldest`] with the oldest batch on disk that is not damaged.
+    pub(crate) fn note_stored_log(&self) -> Result<(), Error> {
+        let Some(kept) = self.reader.heights() else { return Ok(()) };
+        if *kept.start() == Height(1) {
+            self.unseen_ids_before_ms.get_or_init(|| 0);
+            return Ok(());
+        }
+        let mut batches = (kept.start().0..=kept.end().0).map(|it| self.reader.batch(Height(it)));
+        let intact = batches.find(|read| !matches!(read, Err(larkspur_store::Error::Damaged(_))));
+        intact.transpose()?.flatten().inspect(|oldest| self.note_oldest(oldest));
+        Ok(())
+    }
+
+    /// Only the first call counts. A checkpoint has the latest expiry in all earlier batches. If it
+    /// cannot be read, none of their ids outlives this batch by more than the longest lifetime.
+    fn note_oldest(&self, oldest: &Batch) {
+        let (header, committee) = (oldest.header(), &self.config.committee);
+        self.unseen_ids_before_ms.get_or_init(|| {
+            if header.first_index == 0 {
+                return 0;
+            }
+            let lifetime_ms = committee.parameters().max_lifetime_ms.into();
+            let bound_ms = header.log_time_ms.saturating_add(lifetime_ms);
+            let checkpoint = Checkpoint::of(committee, header, &oldest.checkpoint);
+            checkpoint.map_or(bound_ms, |it| it.earlier_expiry_ms).saturating_add(1)
         });
     }
 }

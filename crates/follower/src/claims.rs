@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use larkspur_api::{Code, Refusal};
 use larkspur_client::{ChainSource, name_culprits};
-use larkspur_proof::{Batch, CertifiedHeader, Claim, Evidence, Height, Verdict};
+use larkspur_proof::{Batch, CertifiedHeader, Claim, Evidence, FinalRound, Height, Verdict};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -16,9 +16,12 @@ use crate::{
 /// A fresh claim is usually a moment ahead of the chain. This is how long it waits for it.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
+const UNSETTLED_AFTER_FORK: &str =
+    "This follower has seen a conflict, and does not know that the ledger settled this batch.";
+
 /// How a claim compares with the chain.
 pub enum Finding {
-    /// The chain has the very same headers.
+    /// The chain has the very same headers. For a client after a fork: the ledger has settled it.
     Consistent,
     /// The chain has not got that far, and nothing contradicts it yet.
     Ahead,
@@ -51,19 +54,34 @@ impl Shared {
         Ok(finding)
     }
 
-    /// [`Self::compare`], once the chain has had a moment to get there.
+    /// [`Self::compare`], once the chain has had a moment to get there. If it does not, the claim is
+    /// compared with what the sources have shown, as the two sides of a fork may both be stalled.
     pub(crate) async fn compare_when_reached(
         self: &Arc<Self>,
         claim: Claim,
     ) -> Result<Finding, Error> {
         let height = signed_height(&claim);
         _ = timeout(CATCH_UP_TIMEOUT, self.tip_when(|tip| tip.height >= height)).await;
-        self.compare(claim).await
+        let finding = self.compare(claim.clone()).await?;
+        let Finding::Ahead = finding else { return Ok(finding) };
+        let rival =
+            self.shown.lock().values().find(|it| it.conflict_with(&claim).is_some()).cloned();
+        match rival {
+            Some(rival) => self.report_conflict_off_thread(rival, claim).await,
+            None => Ok(finding),
+        }
     }
 
     /// A client may bring its claim only once, so one that is ahead of the chain is kept.
     pub(crate) async fn check_submitted(self: &Arc<Self>, claim: Claim) -> Result<Finding, Error> {
-        let finding = self.compare_when_reached(claim.clone()).await?;
+        let mut finding = self.compare_when_reached(claim.clone()).await?;
+        if matches!(finding, Finding::Consistent | Finding::Ahead) && self.doubts(&claim) {
+            finding = match (self.compare_with_settled(&claim).await?, finding) {
+                (Some(settled), _) => settled,
+                (None, Finding::Ahead) => Finding::Ahead,
+                (None, _) => Finding::Refused(Refusal::new(Code::Fork, UNSETTLED_AFTER_FORK)),
+            };
+        }
         let Finding::Ahead = finding else { return Ok(finding) };
         let offered = claim.clone();
         match self.off_thread(move |shared| shared.held.offer(&offered)).await? {
@@ -71,6 +89,39 @@ impl Shared {
             Offered::Rival(rival) => self.report_conflict_off_thread(rival, claim).await,
             Offered::Full => Ok(Finding::Refused(Code::Overloaded.into())),
         }
+    }
+
+    /// Whether the chain may be the losing side of a fork, so that agreeing with it shows nothing.
+    fn doubts(&self, claim: &Claim) -> bool {
+        let rules_out = |round: &FinalRound| {
+            round.header.rules_out(claim.certified.header())
+                || round.header.rules_out(&self.tip.borrow())
+        };
+        !self.alarms.is_empty() || self.final_round.read().as_ref().is_some_and(rules_out)
+    }
+
+    /// How the ledger judges a claim. `None` if it cannot yet, or does not answer.
+    async fn compare_with_settled(
+        self: &Arc<Self>,
+        claim: &Claim,
+    ) -> Result<Option<Finding>, Error> {
+        let round = self.ledger.status().await.ok().and_then(|status| status.final_round);
+        let settled_height = round.map_or(Height(0), |round| round.header.settled_height);
+        let height = claim.certified.header().height.min(settled_height);
+        if height == Height(0) {
+            return Ok(None);
+        }
+        let Ok(settled) = self.archive.certified_at(height, &self.config.committee).await else {
+            return Ok(None);
+        };
+        if settled.header == *claim.certified.header() {
+            return Ok(Some(Finding::Consistent));
+        }
+        let settled = Claim::from(settled);
+        if settled.conflict_with(claim).is_none() {
+            return Ok(None);
+        }
+        self.report_conflict_off_thread(settled, claim.clone()).await.map(Some)
     }
 
     /// Judges each held claim once the chain has reached it.
@@ -96,7 +147,7 @@ impl Shared {
                     self.answering.lock().insert(source);
                     has_warned = false;
                     if let Some(newest) = status.certified {
-                        self.compare_when_reached(newest.into()).await?;
+                        self.check_shown(source, newest.into()).await?;
                     }
                 }
                 Err(error) => {
@@ -108,6 +159,20 @@ impl Shared {
             }
             sleep(self.config.poll_interval).await;
         }
+    }
+
+    /// Compares a source's newest header with the chain, or else with all else that is ahead of it.
+    async fn check_shown(self: &Arc<Self>, source: usize, newest: Claim) -> Result<(), Error> {
+        self.shown.lock().insert(source, newest.clone());
+        let Finding::Ahead = self.compare_when_reached(newest.clone()).await? else {
+            return Ok(());
+        };
+        let shown = newest.clone();
+        if let Some(rival) = self.off_thread(move |shared| Ok(shared.held.rival_of(&shown))).await?
+        {
+            self.report_conflict_off_thread(rival, newest).await?;
+        }
+        Ok(())
     }
 
     /// The chain's header at a height that it has reached. The outer error is the disk's.

@@ -8,6 +8,8 @@ use std::{
 
 use crate::error::Error;
 
+type Contents = io::Result<Vec<u8>>;
+
 /// Writes and syncs a file. Only one caller at a time may write in a directory.
 pub fn write(dir: &Path, name: &str, bytes: &[u8]) -> Result<(), Error> {
     let (temporary, path) = (dir.join("temporary"), dir.join(name));
@@ -21,12 +23,9 @@ pub fn write(dir: &Path, name: &str, bytes: &[u8]) -> Result<(), Error> {
     write().map_err(|error| Error::File(path.clone(), error))
 }
 
-/// Makes `dir` if it is missing, and decodes its files that have `extension`, in order of name.
-pub fn read_all<T>(
-    dir: &Path,
-    extension: &str,
-    decode: impl Fn(Vec<u8>) -> io::Result<T>,
-) -> Result<Vec<T>, Error> {
+/// Makes `dir` if it is missing, and reads its files that have `extension`, in order of name. Each
+/// comes with its name, and one that cannot be read costs no other.
+pub fn read_all(dir: &Path, extension: &str) -> Result<Vec<(String, Contents)>, Error> {
     let list = || -> io::Result<Vec<PathBuf>> {
         fs::create_dir_all(dir)?;
         fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect()
@@ -34,6 +33,6 @@ pub fn read_all<T>(
     let mut paths = list().map_err(|error| Error::File(dir.to_owned(), error))?;
     paths.retain(|path| path.extension().is_some_and(|found| found == extension));
     paths.sort();
-    let read = |path| fs::read(&path).and_then(&decode).map_err(|error| Error::File(path, error));
-    paths.into_iter().map(read).collect()
+    let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    Ok(paths.iter().map(|path| (name(path), fs::read(path))).collect())
 }

@@ -3,13 +3,13 @@
 
 use std::{collections::BTreeMap, fs, io, path::PathBuf};
 
-use larkspur_proof::{Claim, Height, codec::Codec};
+use larkspur_proof::{CertificateKind, Claim, Committee, Height, codec::Codec};
 use parking_lot::Mutex;
 
 use crate::{error::Error, files};
 
 /// Beyond this many, a client is told to come back later.
-const MAX_HELD: usize = 4096;
+pub const MAX_HELD: usize = 4096;
 
 /// The signed header's height, then that of the claim's own. Two claims with one key either have
 /// the same headers or conflict, so one stands for both.
@@ -19,8 +19,7 @@ fn key(claim: &Claim) -> Key {
     (signed_height(claim), claim.certified.header().height)
 }
 
-fn file_name(claim: &Claim) -> String {
-    let (signed, own) = key(claim);
+fn file_name((signed, own): Key) -> String {
     format!("{signed}-{own}.claim")
 }
 
@@ -31,7 +30,7 @@ pub fn signed_height(claim: &Claim) -> Height {
 
 /// What became of a claim that was offered.
 pub enum Offered {
-    /// It is on disk, or one with the same headers is.
+    /// It is on disk, or one with the same signed header is.
     Held,
     /// It conflicts with this one, which was held before.
     Rival(Claim),
@@ -40,21 +39,35 @@ pub enum Offered {
 
 pub struct Held {
     dir: PathBuf,
+    capacity: usize,
     claims: Mutex<BTreeMap<Key, Claim>>,
 }
 
 impl Held {
-    pub fn open(dir: PathBuf) -> Result<Self, Error> {
-        let decode = |bytes| Claim::from_bytes(bytes).map_err(io::Error::other);
-        let claims = files::read_all(&dir, "claim", decode)?.into_iter();
-        Ok(Self { dir, claims: Mutex::new(claims.map(|claim| (key(&claim), claim)).collect()) })
+    /// A damaged file is reported and left where it is. Its claim is lost, and no other.
+    pub fn open(dir: PathBuf, committee: &Committee, capacity: usize) -> Result<Self, Error> {
+        let decode = |name: &str, bytes: Vec<u8>| {
+            let claim = Claim::from_bytes(bytes).map_err(io::Error::other)?;
+            claim.verify(committee).map_err(io::Error::other)?;
+            let is_in_place = file_name(key(&claim)) == name;
+            is_in_place.then_some(claim).ok_or_else(|| io::Error::other("it has the wrong name"))
+        };
+        let mut claims = BTreeMap::new();
+        for (name, bytes) in files::read_all(&dir, "claim")? {
+            match bytes.and_then(|bytes| decode(&name, bytes)) {
+                Ok(claim) => _ = claims.insert(key(&claim), claim),
+                Err(error) => tracing::error!(name, %error, "a held pre-confirmation is damaged"),
+            }
+        }
+        Ok(Self { dir, capacity, claims: Mutex::new(claims) })
     }
 
     pub fn len(&self) -> usize {
         self.claims.lock().len()
     }
 
-    /// Takes a verified claim.
+    /// Takes a verified claim. Anyone can make one certificate vouch for every earlier header, so at
+    /// the bound it keeps only one claim for each signed header, which commits to all the others.
     pub fn offer(&self, claim: &Claim) -> Result<Offered, Error> {
         let mut claims = self.claims.lock();
         if let Some(rival) = claims.values().find(|held| held.conflict_with(claim).is_some()) {
@@ -63,13 +76,23 @@ impl Held {
         // A final certificate replaces an early one, as it names the culprits by itself.
         let held = claims.get(&key(claim)).map(|held| held.certified.kind());
         if held < Some(claim.certified.kind()) {
-            if held.is_none() && claims.len() >= MAX_HELD {
-                return Ok(Offered::Full);
+            if held.is_none() && claims.len() >= self.capacity {
+                if finals_signed_at(&claims, signed_height(claim)) > 0 {
+                    return Ok(Offered::Held);
+                }
+                let is_spare = |(signed, _): &&Key| finals_signed_at(&claims, *signed) > 1;
+                let Some(&spare) = claims.keys().find(is_spare) else { return Ok(Offered::Full) };
+                self.remove(&mut claims, spare)?;
             }
-            files::write(&self.dir, &file_name(claim), &claim.to_bytes())?;
+            files::write(&self.dir, &file_name(key(claim)), &claim.to_bytes())?;
             claims.insert(key(claim), claim.clone());
         }
         Ok(Offered::Held)
+    }
+
+    /// A held claim that conflicts with `claim`.
+    pub fn rival_of(&self, claim: &Claim) -> Option<Claim> {
+        self.claims.lock().values().find(|held| held.conflict_with(claim).is_some()).cloned()
     }
 
     /// The claim that the chain reaches first.
@@ -79,8 +102,59 @@ impl Held {
 
     /// Removes a claim that has been compared with the chain.
     pub fn release(&self, claim: &Claim) -> Result<(), Error> {
-        let (mut claims, path) = (self.claims.lock(), self.dir.join(file_name(claim)));
-        claims.remove(&key(claim));
-        fs::remove_file(&path).map_err(|error| Error::File(path, error))
+        self.remove(&mut self.claims.lock(), key(claim))
+    }
+
+    fn remove(&self, claims: &mut BTreeMap<Key, Claim>, key: Key) -> Result<(), Error> {
+        let path = self.dir.join(file_name(key));
+        let removed = claims.remove(&key).map_or(Ok(()), |_| fs::remove_file(&path));
+        removed.map_err(|error| Error::File(path, error))
+    }
+}
+
+/// How many of `claims` have a final certificate over the header at `signed`, up to two.
+fn finals_signed_at(claims: &BTreeMap<Key, Claim>, signed: Height) -> usize {
+    let claims = claims.range((signed, Height(0))..=(signed, signed));
+    claims.filter(|(_, claim)| claim.certified.kind() == CertificateKind::Final).take(2).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use larkspur_proof::{
+        CertifiedHeader, Voucher,
+        fixtures::Fixture,
+        merkle::{Tree, header_leaf},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_stranger_with_one_certificate_does_not_crowd_a_merchant_out() {
+        let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
+        let mut log = fixture.log();
+        let batches = Vec::from_iter((1..=13).map(|time_ms| log.append(time_ms, Vec::new())));
+        let later = &batches[8].certified;
+        let history =
+            Tree::new(batches[..8].iter().map(|it| header_leaf(&it.header().digest())).collect());
+        let vouched = |at: usize| {
+            Claim::from(Arc::new(CertifiedHeader {
+                header: batches[at].header().clone(),
+                voucher: Some(Voucher { header: later.header.clone(), path: history.path(at) }),
+                certificate: later.certificate,
+            }))
+        };
+        let open = || Held::open(dir.path().into(), &fixture.committee, 4).unwrap();
+        let held = open();
+        let is_held = |claim: Claim| matches!(held.offer(&claim).unwrap(), Offered::Held);
+        (0..8).for_each(|at| _ = is_held(vouched(at)));
+        for merchant in &batches[9..12] {
+            assert!(is_held(merchant.certified.clone().into()), "a merchant was turned away");
+        }
+        assert!((0..8).map(vouched).all(is_held));
+        assert!(!is_held(batches[12].certified.clone().into()));
+        let signed = Vec::from_iter(open().claims.lock().keys().map(|(signed, _)| signed.0));
+        assert_eq!(signed, [9, 10, 11, 12]);
     }
 }

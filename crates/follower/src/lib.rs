@@ -24,7 +24,6 @@ use std::{convert::Infallible, sync::Arc};
 
 use futures::future::{self, FutureExt};
 use larkspur_api::server;
-use larkspur_chain::IdIndex;
 use larkspur_ledger::{poster, refetch};
 use larkspur_proof::Header;
 use larkspur_store::{Ids, Store, Writer};
@@ -49,16 +48,14 @@ pub struct Follower {
 impl Follower {
     /// Opens the directory, and connects to nobody yet. Call it inside a tokio runtime.
     pub fn open(config: Config) -> Result<Self, Error> {
-        let Store { writer, reader, ids, recovered } = open_log(&config)?;
+        let (dir, options) = (config.data.join("log"), larkspur_store::Options::default());
+        let Store { writer, reader, ids, recovered } =
+            Store::open(dir, config.committee.clone(), options)?;
         let validator = Validator::after(&config.committee, recovered.certified.as_ref());
         let tip = recovered.certified.map(|batch| batch.header().clone());
         let tip = tip.unwrap_or_else(|| Header::genesis(&config.committee));
         let shared = Arc::new(Shared::new(config, reader, ids.clone(), tip)?);
-        if let Some(kept) = shared.reader.heights()
-            && let Some(oldest) = shared.reader.batch(*kept.start())?
-        {
-            shared.note_oldest(&oldest);
-        }
+        shared.note_stored_log()?;
         Ok(Self { shared, writer, ids, validator })
     }
 
@@ -77,8 +74,8 @@ impl Follower {
         let Self { shared, writer, ids, validator } = self;
         let (router, options) = (http::router(&shared), shared.config.server.clone());
         let serve = server::serve(listener, router, options, future::pending());
-        let repair =
-            refetch::run(shared.ledger.clone(), writer.repairer(), |_, _| futures::stream::empty());
+        let ask_sources = |from, _| chain::batches_for_repair(&shared, from);
+        let repair = refetch::run(shared.ledger.clone(), writer.repairer(), ask_sources);
         let mut tasks = vec![
             repair.map(Ok).boxed(),
             chain::follow(&shared, writer, ids, validator).boxed(),
@@ -94,19 +91,4 @@ impl Follower {
         }
         future::select_all(tasks).await.0
     }
-}
-
-/// Most damage is repaired while the follower runs. It cannot start without its oldest batch and
-/// all its ids, but it has signed nothing, so it may then discard the log and read the chain again.
-fn open_log(config: &Config) -> Result<Store, OpenError> {
-    let dir = config.data.join("log");
-    let open = || Store::open(&dir, config.committee.clone(), larkspur_store::Options::default());
-    let store = open()?;
-    let oldest = store.reader.heights().map(|kept| store.reader.batch(*kept.start()));
-    if store.ids.is_complete() && !matches!(oldest, Some(Err(larkspur_store::Error::Damaged(_)))) {
-        return Ok(store);
-    }
-    tracing::warn!("setting the damaged log aside, to read it again from the sources");
-    drop(store);
-    Store::set_aside(&dir).and_then(|()| open())
 }

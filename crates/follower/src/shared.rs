@@ -1,8 +1,11 @@
 //! The state that a follower's tasks share.
 
 use std::{
-    collections::BTreeSet,
-    sync::{Arc, OnceLock, atomic::AtomicU64},
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64},
+    },
     time::Instant,
 };
 
@@ -10,7 +13,7 @@ use larkspur_api::server::Feeds;
 use larkspur_client::Client;
 use larkspur_ledger::BaseLedger;
 use larkspur_logserver::log::Log;
-use larkspur_proof::{FinalRound, Header};
+use larkspur_proof::{Claim, FinalRound, Header};
 use larkspur_store::{Ids, Reader};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -19,7 +22,7 @@ use crate::{
     alarms::Alarms,
     config::{Config, Upstream},
     error::Error,
-    held::Held,
+    held::{Held, MAX_HELD},
     source::Source,
 };
 
@@ -38,11 +41,15 @@ pub struct Shared {
     pub tip: watch::Sender<Header>,
     /// When the last batch was published.
     pub published_at: Mutex<Option<Instant>>,
+    /// Whether the next batch waits for the repair of an earlier one.
+    pub is_held_up: AtomicBool,
     /// Ids that expire before this may be in batches from before the oldest one here.
     pub unseen_ids_before_ms: OnceLock<u64>,
     pub final_round: RwLock<Option<FinalRound>>,
     pub alarms: Alarms,
     pub held: Held,
+    /// The newest header that each source has shown, by its index into [`Self::source_urls`].
+    pub shown: Mutex<BTreeMap<usize, Claim>>,
     /// The sources whose last answer came and verified, as indexes into [`Self::source_urls`].
     pub answering: Mutex<BTreeSet<usize>>,
     /// The last round that the chain has absorbed and been checked against.
@@ -67,10 +74,12 @@ impl Shared {
             feeds: Feeds::new(config.max_feeds),
             tip: watch::Sender::new(tip),
             published_at: Mutex::default(),
+            is_held_up: AtomicBool::default(),
             unseen_ids_before_ms: OnceLock::new(),
             final_round: RwLock::default(),
             alarms: Alarms::open(data.join("alarms"))?,
-            held: Held::open(data.join("held"))?,
+            held: Held::open(data.join("held"), committee, MAX_HELD)?,
+            shown: Mutex::default(),
             answering: Mutex::default(),
             checked_round: AtomicU64::default(),
             checked_closed_ms: AtomicU64::default(),

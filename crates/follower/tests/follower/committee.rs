@@ -1,7 +1,8 @@
 //! Members that fork, repeat a transaction, or forge a certificate.
 
-use std::{fs, sync::Arc};
+use std::{fs, io::Read, os::unix::fs::FileExt, sync::Arc};
 
+use larkspur_follower::Role;
 use larkspur_proof::{Digest, Entries, Height};
 use serde_json::json;
 
@@ -121,4 +122,68 @@ async fn a_damaged_log_is_read_again() {
     stage.start();
     stage.serve(0..4, ours.add(2..4));
     stage.until_height(Height(2)).await;
+}
+
+#[tokio::test]
+async fn two_members_are_compared_though_neither_serves_its_batches() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.serve(0..4, ours.add(0..2));
+    stage.start();
+    stage.until_height(Height(1)).await;
+    stage.stop();
+    let mut theirs = ours.fork();
+    stage.show(0..2, ours.add(2..3).add(3..4));
+    stage.show(2..4, theirs.add(10..11).add(11..12));
+    stage.start();
+    assert_eq!(stage.until_evidence("two_headers").await, [1, 2]);
+}
+
+/// Flips one bit of `bytes`, where they first are in the stopped watcher's log.
+fn damage(stage: &Stage, bytes: &[u8]) {
+    let (path, mut log) = (stage.watcher_file("log/000000000001.log"), Vec::new());
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    (&file).take(1 << 20).read_to_end(&mut log).unwrap();
+    let at = log.windows(bytes.len()).position(|it| it == bytes).unwrap();
+    file.write_all_at(&[log[at] ^ 1], at as u64).unwrap();
+}
+
+#[tokio::test]
+async fn damage_to_its_oldest_batch_does_not_cost_the_only_copy_of_a_later_one() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.config.role = Role::Follower;
+    stage.settle(ours.add(0..2)).await;
+    stage.serve(0..4, ours.add(2..4).add(4..6));
+    stage.start();
+    stage.until_height(Height(3)).await;
+    stage.stop();
+    damage(&stage, &ours.batches[0].header().entries_root.0);
+    damage(&stage, ours.batches[0].entries.transactions()[0].bytes());
+
+    stage.show(0..4, &ours);
+    stage.config.role = Role::Watcher;
+    stage.start();
+    assert_eq!(stage.status().await["height"], 3, "it discarded its log");
+    stage.until_settled(&ours).await;
+}
+
+/// The ledger has no copy, and the duplicate check needs the batch.
+#[tokio::test]
+async fn a_damaged_batch_with_live_ids_is_fetched_from_the_members_and_its_ids_still_count() {
+    for are_ids_lost in [false, true] {
+        let (mut stage, mut ours) = Stage::new().await;
+        stage.config.role = Role::Follower;
+        stage.serve(0..4, ours.add(0..2).add(2..4).add(4..6));
+        stage.start();
+        stage.until_height(Height(3)).await;
+        stage.stop();
+        let transaction = &ours.batches[1].entries.transactions()[0];
+        damage(&stage, transaction.bytes());
+        if are_ids_lost {
+            damage(&stage, &transaction.id().hash().0[..16]);
+        }
+
+        stage.serve(0..4, ours.fork().add(2..3));
+        stage.start();
+        assert_eq!(stage.until_evidence("two_positions").await, [1, 2]);
+    }
 }

@@ -3,9 +3,10 @@
 use std::time::{Duration, SystemTime};
 
 use larkspur_api::{Code, Refusal, v1};
+use larkspur_chain::{ChainState, RecoveryNonce};
 use larkspur_client::{Client, Options, Start, Update};
 use larkspur_follower::{Begin, Config, Follower, Role, Upstream};
-use larkspur_proof::{Batch, Height, Preconfirmation, TransactionDraft, Via, codec::Codec};
+use larkspur_proof::{Batch, Height, Preconfirmation, Tc, TransactionDraft, Via, codec::Codec};
 use serde_json::Value;
 use tokio::{net::TcpListener, time::timeout};
 
@@ -240,4 +241,34 @@ async fn a_feed_with_a_stride_has_only_its_own_batches() {
         }
     }
     assert_eq!(heights, [2, 4]);
+}
+
+/// As after pruning, its log begins with a recent batch that is not the first.
+#[tokio::test]
+async fn a_fresh_id_is_not_called_pruned_if_every_earlier_id_has_expired() {
+    let (mut stage, mut ours) = follower_stage().await;
+    stage.config.begin = Begin::Settled;
+    let (start_ms, fixture) = (now_ms() - 10_000, ours.fixture.clone());
+    let expired = fixture.transaction(0, start_ms + 1);
+    ours.batches.push(ours.log.append(start_ms, vec![expired.clone()]));
+    let mut state = ChainState::genesis(&fixture.committee);
+    (state.ballot.block.height, state.log_time_ms) = (Height(2), start_ms + 2);
+    let (no_tc, no_nonces) = (None::<Tc>.to_bytes(), Vec::<RecoveryNonce>::new().to_bytes());
+    let (history, earlier_expiry_ms) = (ours.log.history.to_bytes(), start_ms + 1);
+    let checkpoint = [no_tc, state.to_bytes(), no_nonces, history, earlier_expiry_ms.to_bytes()];
+    ours.log.checkpoint = checkpoint.concat().into();
+    ours.batches.push(ours.log.append(start_ms + 2, Vec::new()));
+    stage.settle(&ours).await;
+    // A log time ahead of the clock keeps it in sync however slowly this test runs.
+    ours.batches.push(ours.log.append(now_ms() + 100_000, Vec::new()));
+    stage.serve(0..4, &ours);
+
+    let fresh = fixture.transaction(1, now_ms() + 30_000);
+    for _ in ["at first", "after a restart"] {
+        stage.start();
+        stage.until_height(Height(3)).await;
+        let code = async |id| get(&stage, &format!("/v1/transactions/{id}")).await["code"].take();
+        assert_eq!(code(fresh.id()).await, "not_found");
+        assert_eq!(code(expired.id()).await, "pruned");
+    }
 }
