@@ -204,6 +204,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.
 - [212](212-a-preconfirmation-without-its-transaction.md) A member could leave the transaction out of a pre-confirmation.
+- [234](234-a-byzantine-member-can-reorder-a-stream.md) Open: one Byzantine member can reorder any stream, by copying its transactions into its own lane.
 - [213](213-a-closed-pipe-hid-the-verdict.md) A closed pipe turned any verdict into success.
 - [184](184-a-second-lost-disk-stopped-the-committee.md) A second lost disk stopped the committee while the first member caught up.
 - [185](185-a-wiped-member-waited-for-a-batch-that-it-did-not-need.md) A wiped member waited for a batch that it did not need.

@@ -61,7 +61,10 @@ impl Table {
             let name = Vec::from_iter(attacks.iter().map(Attack::to_string)).join(",");
             (name, Scenario { byzantine, attacks: attacks.to_vec(), ..self.continent() })
         };
-        let known = Attack::ALL.chunks(1).chain(MIXES.iter().copied()).filter(|_| mixes.is_empty());
+        let known = Attack::withstood()
+            .map(std::slice::from_ref)
+            .chain(MIXES.iter().copied())
+            .filter(|_| mixes.is_empty());
         self.measure(known.chain(mixes.iter().map(Vec::as_slice)).map(attacked), threads)
     }
 

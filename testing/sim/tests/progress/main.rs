@@ -4,6 +4,8 @@
 mod acknowledgements;
 mod backoff;
 mod fetching;
+mod found;
+mod load;
 mod skips;
 mod starving;
 mod streams;
@@ -42,6 +44,14 @@ fn play(scenario: &Scenario) -> Outcome {
 fn assert_recovers(scenario: &Scenario) {
     let outcome = run(scenario, Options { only: vec![Promise::Progress], trace: false });
     assert_eq!(outcome.violation, None, "the committee did not come back");
+}
+
+/// Fails with `message` if the run breaks `promise`, and with another message if it breaks another.
+#[track_caller]
+fn assert_keeps(promise: Promise, scenario: &Scenario, message: &str) {
+    let violation = run(scenario, Options::default()).violation;
+    assert!(violation.as_ref().is_none_or(|it| it.promise != promise), "{message}: {violation:?}");
+    assert_eq!(violation, None);
 }
 
 #[track_caller]

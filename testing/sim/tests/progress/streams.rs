@@ -1,8 +1,8 @@
 //! The order of the transactions that one client sends to one member (L2).
 
-use larkspur_sim::Scenario;
+use larkspur_sim::{Attack::ReverseStreams, Promise, Scenario};
 
-use crate::play;
+use crate::{assert_keeps, attacked, play};
 
 /// A member restarts with its clock set back. One block names its new bundles and then an old one.
 #[test]
@@ -12,4 +12,14 @@ fn a_lane_that_reopens_keeps_its_streams_in_order() {
     for scenario in [Scenario::draw(2_608_001_811), Scenario::draw(3_619_007_823), shifted] {
         play(&scenario);
     }
+}
+
+/// The first copy of a transaction gets the position, whichever lane it is in (S4). The attacker does
+/// not even lead.
+#[test]
+#[should_panic(expected = "a stream was reordered")]
+fn known_issue_a_member_that_copies_transactions_into_its_lane_reorders_their_stream() {
+    let mut scenario = attacked(0, 4, 8, &[ReverseStreams]);
+    scenario.traffic.burst = 3;
+    assert_keeps(Promise::StreamOrder, &scenario, "a stream was reordered");
 }

@@ -1,0 +1,71 @@
+//! What campaigns and searches have found. A change to the protocol changes how a seed plays, so each
+//! is played with other random delays too.
+
+use clap::Parser;
+use larkspur_sim::{Candidate, Fault, Promise, Scenario};
+
+use crate::{assert_keeps, assert_recovers};
+
+/// The run of `larkspur-sim attack`, with these arguments.
+fn searched(arguments: &str) -> Scenario {
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        candidate: Candidate,
+    }
+    let common = "attack --members 4 --seconds 12 --term-ms 1000";
+    Command::parse_from(common.split(' ').chain(arguments.split_whitespace())).candidate.scenario()
+}
+
+/// The scenario, and then the same with twenty other seeds.
+fn reseeded(scenario: &Scenario) -> impl Iterator<Item = Scenario> {
+    (0..=20).map(|shift| Scenario { seed: scenario.seed.wrapping_add(shift), ..scenario.clone() })
+}
+
+/// A member lacks 200 heights, and keeps the leader's false block for each beside the true one (R8).
+#[test]
+#[should_panic(expected = "a member held too many blocks")]
+fn known_issue_a_fast_leader_that_equivocates_makes_a_member_hold_over_512_blocks() {
+    for scenario in reseeded(&Scenario::draw(7_005_625)) {
+        assert_keeps(Promise::Bounded, &scenario, "a member held too many blocks");
+    }
+}
+
+/// It gets one honest member to time out alone, and withholds its order votes, so 48 blocks have QCs
+/// and no commit (E2). The next leaders then lose their views.
+#[test]
+#[should_panic(expected = "clients waited beyond the bound")]
+fn known_issue_a_leader_that_piles_up_uncommitted_blocks_stalls_beyond_the_bound() {
+    let found = searched(
+        "--seed 506 --attackers 1 --attack fast-leader
+        --rules send-unable/vote/next-leader/leading/20,withhold/order-vote/all-but-one/always/900
+        --rules withhold/complaint/one/always/450,withhold/timeout/all-but-one/always/900",
+    );
+    for scenario in reseeded(&found) {
+        assert_keeps(Promise::Liveness, &scenario, "clients waited beyond the bound");
+    }
+}
+
+/// The attacker keeps its shares, so it alone can complete certificates. It shows them to the member
+/// that has restarted, which then waits for batches that no honest peer has certified (R5).
+#[test]
+#[should_panic(expected = "the member came back too late")]
+fn known_issue_certificates_that_only_an_attacker_has_keep_a_restarted_member_out() {
+    let found = searched(
+        "--seed 351 --attackers 2 --restart 3 --attack slow-leader
+        --rules withhold/fetched/all/always/20,withhold/timeout/all/always/200
+        --rules send-order-vote/complaint/all/sometimes/300
+        --rules withhold/share/all/always/450,withhold/checked/all/always/50",
+    );
+    for scenario in reseeded(&found) {
+        assert_keeps(Promise::Liveness, &scenario, "the member came back too late");
+    }
+}
+
+/// Three clocks of four are an hour ahead for two seconds. Log time follows, and never goes back (B1).
+#[test]
+#[should_panic(expected = "the committee did not come back")]
+fn known_issue_nothing_is_confirmed_after_a_quorums_clocks_were_ahead() {
+    let calm = Scenario::continent(0, 4, 8);
+    assert_recovers(&calm.with(3_000, 2_000, &[0, 1, 2], Fault::WrongClock(3_600_000)));
+}

@@ -1,0 +1,64 @@
+//! Byzantine lanes that load the committee, on limited links (L6, L7). Each of these runs
+//! passes if its first attack is left out.
+
+use larkspur_proof::MemberId;
+use larkspur_sim::{
+    Attack::{self, *},
+    Flood, Outcome, Scenario,
+};
+
+use crate::{assert_nobody_deposed, busy, play, with_short_terms};
+
+fn limited(mbit: u64, seconds: u64, attacks: &[Attack]) -> Scenario {
+    Scenario { bandwidth_mbit: Some(mbit), ..with_short_terms(busy(13, seconds, attacks)) }
+}
+
+/// The median and the longest latency of the light client at honest members, from `from_ms` on.
+fn latency_ms(scenario: &Scenario, outcome: &Outcome, from_ms: u64) -> (u64, u64) {
+    let judged = outcome.answers.iter().filter(|it| {
+        (from_ms..scenario.healed_ms).contains(&it.sent_ms)
+            && scenario.honest().contains(MemberId(it.host as u8))
+    });
+    let mut waits_ms =
+        Vec::from_iter(judged.map(|it| it.confirmed_ms.map_or(u64::MAX, |ms| ms - it.sent_ms)));
+    waits_ms.sort_unstable();
+    (waits_ms[waits_ms.len() / 2], waits_ms[waits_ms.len() - 1])
+}
+
+fn flooded(per_ms: usize, payload_bytes: usize, scenario: Scenario) -> Scenario {
+    let (members, for_ms) = (scenario.honest(), scenario.healed_ms - 3_000);
+    let flood = Flood { at_ms: 3_000, for_ms, members, per_ms, payload_bytes };
+    Scenario { floods: vec![flood], signature_us: 8, ..scenario }
+}
+
+#[test]
+#[should_panic(expected = "an honest leader was deposed")]
+fn known_issue_a_stockpile_deposes_honest_leaders() {
+    assert_nobody_deposed(&play(&limited(1_000, 6, &[Stockpile, Abstain, InstantHandover])));
+}
+
+/// The threat model's bound, with one faulty leader in a row.
+#[test]
+#[should_panic(expected = "a client waited beyond the published bound")]
+fn known_issue_a_stockpile_on_slow_links_stalls_beyond_the_published_bound() {
+    let scenario = limited(300, 8, &[Stockpile, Abstain, MuteLeader]);
+    let (_, longest_ms) = latency_ms(&scenario, &play(&scenario), 2_000);
+    assert!(longest_ms <= 900 + 550, "a client waited beyond the published bound: {longest_ms} ms");
+}
+
+/// The load is as many bytes as the peak load.
+#[test]
+#[should_panic(expected = "an honest leader was deposed")]
+fn known_issue_bundles_that_half_of_the_members_lack_depose_honest_leaders_under_load() {
+    let scenario = flooded(4, 4_000, limited(300, 7, &[Halves, Abstain, InstantHandover]));
+    assert_nobody_deposed(&play(&scenario));
+}
+
+/// About twice what the links can carry is offered.
+#[test]
+#[should_panic(expected = "the light client was slow")]
+fn known_issue_bundles_that_never_get_a_quorum_hold_the_window_open() {
+    let scenario = flooded(15, 4_000, limited(300, 7, &[StrandedBundles, InstantHandover]));
+    let (p50_ms, _) = latency_ms(&scenario, &play(&scenario), 5_000);
+    assert!(p50_ms < 300, "the light client was slow: {p50_ms} ms at the median");
+}
