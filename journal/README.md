@@ -200,6 +200,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [205](205-one-bit-cost-the-watcher-its-log.md): one bit cost a watcher its log, and one bad file its start.
 - [206](206-a-follower-called-fresh-ids-pruned.md): a follower said `pruned` of fresh ids.
 - [207](207-one-certificate-filled-the-watcher.md): one certificate filled a lagging watcher's 4,096 places.
+- [A member that woke from a suspension answered from its old log](242-a-suspended-machine.md)
 
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.

@@ -20,8 +20,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Engine, RunError, Status, background::Background, gateway::Gateway, input::Input, links::Links,
-    metrics::Metrics,
+    Engine, RunError, Status, Uptime, background::Background, gateway::Gateway, input::Input,
+    links::Links, metrics::Metrics,
 };
 
 /// How long a member that is told to stop may take to pass on leadership and finish its lane.
@@ -32,21 +32,22 @@ const FLUSH_TIME: Duration = Duration::from_millis(200);
 /// The two clocks, as the replica wants them.
 #[derive(Clone, Copy)]
 pub struct Clocks {
-    start: Instant,
+    start: Uptime,
 }
 
 impl Clocks {
     pub fn start() -> Self {
-        Self { start: Instant::now() }
+        Self { start: Uptime::now() }
     }
 
-    fn at(self, steady_ms: u64) -> Instant {
+    pub fn uptime_at(self, steady_ms: u64) -> Uptime {
         self.start + Duration::from_millis(steady_ms)
     }
 
     pub fn now(self) -> Now {
         let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { steady_ms: self.start.elapsed().as_millis() as u64, unix_ms: unix.as_millis() as u64 }
+        let steady_ms = Uptime::now().since(self.start).as_millis() as u64;
+        Now { steady_ms, unix_ms: unix.as_millis() as u64 }
     }
 }
 
@@ -122,8 +123,8 @@ impl<E: Engine> Driver<E> {
     /// Runs until `stop`, or until the member cannot safely go on.
     pub async fn run(mut self, stop: CancellationToken) -> Result<(), RunError> {
         let (mut inputs, mut submissions) = (Vec::new(), Vec::new());
-        let mut retire_by = None;
-        let mut wake = std::pin::pin!(sleep_until(self.clocks.start));
+        let (mut retire_by, mut wake_due) = (None, None);
+        let mut wake = std::pin::pin!(sleep_until(Instant::now()));
         let mut stopping = std::pin::pin!(stop.cancelled());
         loop {
             tokio::select! {
@@ -132,7 +133,7 @@ impl<E: Engine> Driver<E> {
                 () = &mut wake => {}
                 Some(error) = self.disk.failure.recv() => return Err(error.into()),
                 () = &mut stopping, if retire_by.is_none() => {
-                    retire_by = Some(Instant::now() + RETIREMENT);
+                    retire_by = Some(Uptime::now() + RETIREMENT);
                     inputs.push(Event::Retire.into());
                 }
             }
@@ -141,18 +142,19 @@ impl<E: Engine> Driver<E> {
             inputs.extend(submissions.drain(..).map(|submitted| Event::Submit(submitted).into()));
             let status = self.turn(inputs.drain(..), retire_by.is_some())?;
 
-            let mut wake_at = self.clocks.at(self.replica.wake_ms());
+            let mut due = self.clocks.uptime_at(self.replica.wake_ms());
             if let Some(deadline) = &mut retire_by {
                 if status.leader != self.me && status.lane == Load::default() {
-                    *deadline = (*deadline).min(Instant::now() + FLUSH_TIME);
+                    *deadline = (*deadline).min(Uptime::now() + FLUSH_TIME);
                 }
-                if *deadline <= Instant::now() {
+                if *deadline <= Uptime::now() {
                     return Ok(());
                 }
-                wake_at = wake_at.min(*deadline);
+                due = due.min(*deadline);
             }
-            if wake_at != wake.deadline() || wake.is_elapsed() {
-                wake.as_mut().reset(wake_at);
+            if wake_due.replace(due) != Some(due) || wake.is_elapsed() {
+                let left = due.since(Uptime::now());
+                wake.as_mut().reset(Instant::now() + left);
             }
         }
     }
@@ -176,7 +178,11 @@ impl<E: Engine> Driver<E> {
         self.gateway.stages().note_step(self.me, &actions, &status, Instant::now().into_std());
         actions.into_iter().for_each(|action| self.act(action));
         self.set_gates(&status);
-        self.report(&status, began + self.status_lifetime, is_retiring);
+        self.report(
+            &status,
+            self.clocks.uptime_at(now.steady_ms) + self.status_lifetime,
+            is_retiring,
+        );
         let Self { received, lane_limit, .. } = *self;
         self.gateway.grant(Credit::of_lane(received, status.lane, lane_limit, status.lane_share));
         self.metrics.step_seconds.observe(began.elapsed().as_secs_f64());
@@ -234,12 +240,7 @@ impl<E: Engine> Driver<E> {
         });
     }
 
-    fn report(
-        &mut self,
-        replica: &larkspur_protocol::Status,
-        stale_at: Instant,
-        is_retiring: bool,
-    ) {
+    fn report(&mut self, replica: &larkspur_protocol::Status, stale_at: Uptime, is_retiring: bool) {
         let refusing = (is_retiring.then_some(Code::ShuttingDown))
             .or(replica.refusing.map(code))
             .or(self.background.is_disk_full().then_some(Code::DiskFull));
@@ -261,8 +262,8 @@ impl<E: Engine> Driver<E> {
             (status.refusing, status.voting) = (refusing, replica.voting);
             (status.view, status.leader) = (replica.view.0, replica.leader);
             (status.connected, status.lane) = (replica.connected, replica.lane);
-            status.stale_at = Some(stale_at.into_std());
-            status.fresh_until = Some(self.clocks.at(replica.fresh_until_ms).into_std());
+            status.stale_at = Some(stale_at);
+            status.fresh_until = Some(self.clocks.uptime_at(replica.fresh_until_ms));
             let changed = before != (refusing, replica.voting);
             if changed {
                 let (height, view) = (replica.certified.0, replica.view.0);

@@ -15,6 +15,7 @@ mod run;
 mod serving;
 mod stages;
 mod status;
+mod uptime;
 
 pub use config::{Clients, Config, ConfigError, Limits, TlsFiles};
 pub use engine::Engine;
@@ -24,3 +25,4 @@ pub use links::tls_endpoints;
 pub use run::{RunError, init_data, run, run_with};
 pub use stages::STAGES;
 pub use status::Status;
+pub use uptime::Uptime;

@@ -1,10 +1,10 @@
 //! What the replica tells the gateway about itself.
 
-use std::time::Instant;
-
 use larkspur_api::Code;
 use larkspur_proof::{FinalRound, MemberId, MemberSet};
 use larkspur_protocol::Load;
+
+use crate::Uptime;
 
 /// A member's state, as far as clients and operators need it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,9 +25,19 @@ pub struct Status {
     /// What its own lane holds, unsequenced.
     pub lane: Load,
     /// If the replica has said nothing newer by then, it was paused, and all of this may be stale.
-    pub stale_at: Option<Instant>,
+    pub stale_at: Option<Uptime>,
     /// From then on its log may be too far behind the committee's for an absence to mean anything.
-    pub fresh_until: Option<Instant>,
+    pub fresh_until: Option<Uptime>,
+}
+
+impl Status {
+    pub(crate) fn is_stale(&self) -> bool {
+        self.stale_at.is_some_and(|stale_at| stale_at <= Uptime::now())
+    }
+
+    pub(crate) fn is_log_old(&self) -> bool {
+        self.fresh_until.is_some_and(|until| until <= Uptime::now())
+    }
 }
 
 /// Every start begins by catching up.

@@ -11,7 +11,7 @@ use larkspur_api::{
     v1::{self, member_client::MemberClient},
 };
 use larkspur_member::{
-    Config, Status,
+    Config, Status, Uptime,
     gateway::{Context, Gateway},
 };
 use larkspur_proof::{
@@ -117,7 +117,7 @@ impl Rig {
 
     /// From now on, the replica cannot tell that its log is in sync.
     pub fn fall_behind(&self) {
-        self.status.send_modify(|status| status.fresh_until = Some(std::time::Instant::now()));
+        self.status.send_modify(|status| status.fresh_until = Some(Uptime::now()));
     }
 
     /// Waits until the replica has been handed at least `count` transactions.
