@@ -201,6 +201,10 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [206](206-a-follower-called-fresh-ids-pruned.md): a follower said `pruned` of fresh ids.
 - [207](207-one-certificate-filled-the-watcher.md): one certificate filled a lagging watcher's 4,096 places.
 - [A member that woke from a suspension answered from its old log](242-a-suspended-machine.md)
+- [A slow read ended a resubmission, and the SDK banned honest members](243-a-slow-read-ended-a-resubmission.md)
+- [Nothing bounded the wait in admission](244-no-bound-on-the-wait-in-admission.md)
+- [A stranger made the checker read the disk](245-expired-ids-on-the-checker.md)
+- [Look-ups and unread sockets held memory that nobody was charged for](246-memory-that-nobody-was-charged-for.md)
 
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.

@@ -4,6 +4,14 @@ use std::io;
 
 use tokio::net::TcpStream;
 
+/// Has the kernel take output only while less than `bytes` are unsent. Otherwise it holds megabytes
+/// for a peer that does not read. What is in flight does not count, so a long route is no slower.
+pub fn limit_unsent(socket: &TcpStream, bytes: u32) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(bytes)?;
+    Ok(())
+}
+
 /// Makes a socket send each small burst at once.
 ///
 /// That takes more than turning off Nagle's algorithm. Where BBR is the system's default, it paces

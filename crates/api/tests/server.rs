@@ -419,3 +419,24 @@ async fn an_address_that_keeps_connecting_is_turned_away_without_the_clients_thr
     sockets[50].set_read_timeout(Some(Duration::from_secs(40))).unwrap();
     assert_eq!(std::io::read_to_string(&sockets[50]).unwrap(), "");
 }
+
+/// Nobody is charged for the kernel's memory, and the links between members need it too.
+#[tokio::test]
+async fn the_kernel_holds_little_for_a_client_that_does_not_read() {
+    let taken = Arc::new(AtomicUsize::new(0));
+    let counter = taken.clone();
+    let endless = async move || {
+        Body::from_stream(stream::repeat_with(move || {
+            counter.fetch_add(4 << 10, Relaxed);
+            Ok::<_, Infallible>(vec![0; 4 << 10])
+        }))
+    };
+    let (_server, address) = start(Router::new().fallback(endless), Options::default()).await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    let mut socket = socket.connect(address.parse().unwrap()).await.unwrap();
+    socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    until(|| taken.load(Relaxed) > 0).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(taken.load(Relaxed) < 1 << 20, "{taken:?} bytes have left the handler");
+}

@@ -6,9 +6,12 @@ use larkspur_api::{Code, Refusal};
 use larkspur_proof::{MemberId, MemberSet, Transaction};
 
 use super::submission::{Outcome, Route};
+use crate::network::now_ms;
 
 /// A longer message in a refusal is dropped, so that a member cannot fill memory with them.
 const MAX_MESSAGE_BYTES: usize = 256;
+/// Log time may be ahead of this machine's clock, but is taken to be so by less than this.
+const CLOCK_MARGIN_MS: u64 = 10_000;
 
 /// Numbers submissions in the order of their arrival, and so of their deadlines.
 pub type Ticket = u64;
@@ -72,8 +75,14 @@ impl<T> Pending<T> {
 
     /// The members whose answer a confirmation would contradict.
     pub fn final_refusers(&self) -> impl Iterator<Item = MemberId> {
-        let denials =
-            self.final_refusals.iter().filter(|(_, it)| it.code != Code::AlreadySequenced);
+        let denials = self.final_refusals.iter().filter(|(_, it)| match it.code {
+            // Honest members differ in what they have kept, in their clocks, and in whom they serve.
+            Code::AlreadySequenced | Code::LifetimeTooLong => false,
+            Code::TokenMissing | Code::TokenExpired | Code::TokenInvalid => false,
+            // An expired transaction may have been forgotten by one member, or forced after its answer.
+            Code::Expired => self.transaction.id().expiry_ms() > now_ms() + CLOCK_MARGIN_MS,
+            _ => true,
+        });
         denials.map(|&(member, _)| member)
     }
 
@@ -108,6 +117,24 @@ mod tests {
     use larkspur_proof::fixtures::Fixture;
 
     use super::*;
+
+    #[test]
+    fn a_confirmation_does_not_contradict_what_an_honest_member_may_say() {
+        let (past_ms, future_ms) = (now_ms(), now_ms() + 3_600_000);
+        for (code, expiry_ms, is_contradicted) in [
+            (Code::Expired, past_ms, false),
+            (Code::Expired, future_ms, true),
+            (Code::LifetimeTooLong, future_ms, false),
+            (Code::TokenExpired, future_ms, false),
+            (Code::AlreadySequenced, future_ms, false),
+            (Code::BadSignature, past_ms, true),
+        ] {
+            let transaction = Fixture::new(4).transaction(0, expiry_ms);
+            let mut pending = Pending::new(transaction, Route::Nearest, (), Instant::now());
+            pending.record_final_refusal(MemberId(0), &code.into());
+            assert_eq!(pending.final_refusers().count() == 1, is_contradicted, "{code:?}");
+        }
+    }
 
     #[test]
     fn a_refusal_has_the_members_message_only_if_they_agree_on_a_short_one() {

@@ -1,6 +1,10 @@
 //! The answers to one stream's submissions, from the right to one until it is sent.
 
-use std::{collections::VecDeque, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use larkspur_api::{
@@ -19,6 +23,9 @@ use super::{
     metrics::Metrics,
 };
 
+/// The longest that a submission waits for the lane, or for the disk. An SDK gives up after 30 s,
+/// which leaves time for a second member to hold it as long, and for consensus.
+const MAX_WAIT: Duration = Duration::from_secs(8);
 /// With these two, a response stays far below the 4 MiB that gRPC clients read by default.
 const MAX_GROUP: usize = 512;
 const FULL_RESPONSE_BYTES: usize = 128 << 10;
@@ -46,6 +53,10 @@ impl Ticket {
         (arrived, kind): (Instant, CertificateKind),
     ) -> Self {
         Self { queue: queue.clone(), route, number, bytes, arrived, kind }
+    }
+
+    pub(super) fn deadline(&self) -> Instant {
+        self.arrived + MAX_WAIT
     }
 
     /// Tells streams apart, for grouping their answers.

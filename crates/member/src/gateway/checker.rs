@@ -1,5 +1,5 @@
 //! The threads that take turns from admission: they check signatures, look ids up, and hand what
-//! is new to the replica.
+//! is new to the replica. Every client needs them, so they leave the disk to `resubmissions`.
 
 use std::{
     io, mem,
@@ -86,12 +86,16 @@ fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: Vec<&mut Slice>) {
     let place = reserve(shared, replica);
     let refusing = place.as_ref().err().copied();
     let (expired, mut fresh) = (shared.expired(), Vec::new());
+    let log_time_ms = shared.waiters.matched().log_time_ms;
     for slice in slices {
         let Some(connection) = slice.items.first().map(|first| first.ticket.connection().clone())
         else {
             continue;
         };
-        let submissions = mem::take(&mut slice.items);
+        let (old, submissions): (Vec<_>, _) = mem::take(&mut slice.items)
+            .into_iter()
+            .partition(|it| it.transaction.id().expiry_ms() < log_time_ms);
+        resubmissions::answer_expired(shared, &connection, old);
         let admitted =
             shared.waiters.admit(&shared.log, &shared.committee, submissions, refusing, expired);
         admitted.fresh.iter().for_each(|transaction| slice.handed_over += Load::of(transaction));
@@ -105,13 +109,12 @@ fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: Vec<&mut Slice>) {
     }
 }
 
-/// A place in the replica's queue, taken first so that no waiter is added in vain. What was
-/// admitted before a stall is not turned away by it: it joins what was already in the lane.
+/// A place in the replica's queue, taken first so that no waiter is added in vain.
 fn reserve<'a>(
     shared: &Shared,
     replica: &'a Replica,
 ) -> Result<mpsc::Permit<'a, Vec<Transaction>>, Code> {
-    shared.refusing().filter(|&code| code != Code::Stalled).map_or(Ok(()), Err)?;
+    shared.turning_away().map_or(Ok(()), Err)?;
     replica.try_reserve().map_err(|error| match error {
         TrySendError::Full(()) => Code::Overloaded,
         TrySendError::Closed(()) => Code::ShuttingDown,

@@ -12,7 +12,7 @@ use std::{
 use hashbrown::{HashMap, hash_map::Entry};
 use larkspur_api::{Code, Refusal};
 use larkspur_logserver::log::{Head, Log};
-use larkspur_proof::{Batch, CertificateKind, Committee, Height, Transaction, TxId};
+use larkspur_proof::{Batch, CertificateKind, Committee, Transaction, TxId};
 use larkspur_protocol::EarlyBatch;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -132,8 +132,8 @@ impl Waiters {
     }
 
     /// The last batch that has been matched.
-    pub(super) fn matched(&self) -> Height {
-        self.0.lock().head.height
+    pub(super) fn matched(&self) -> Head {
+        self.0.lock().head
     }
 
     /// Answers those whom `batch` confirms.

@@ -8,4 +8,5 @@ mod heartbeats;
 mod http;
 mod read;
 mod rig;
+mod slow_disk;
 mod submit;

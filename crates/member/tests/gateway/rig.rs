@@ -62,7 +62,7 @@ pub struct Rig {
     pub store: Store,
     salt: u64,
     unsynced: Vec<Record>,
-    _dir: tempfile::TempDir,
+    pub dir: tempfile::TempDir,
 }
 
 impl Rig {
@@ -96,7 +96,7 @@ impl Rig {
             log: fixture.log(),
             salt: 0,
             unsynced: Vec::new(),
-            _dir: dir,
+            dir,
             fixture,
             status,
             submissions,

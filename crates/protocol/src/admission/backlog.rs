@@ -3,7 +3,7 @@
 //! As in CoDel (Nichols and Jacobson, 2012), a backlog is judged by how it stands, not by how long
 //! it is. A burst makes a long queue that then drains, and all of it is kept. An overload makes one
 //! that is still growing after a second. From then on, the client may queue only what it is served
-//! in a period. Unlike CoDel, we refuse on arrival and never drop what waits, so refusals are prompt.
+//! in a period. Unlike CoDel, we refuse on arrival, so refusals are prompt.
 
 /// Backlogs are reviewed this often.
 pub const PERIOD_MS: u64 = 250;
@@ -64,16 +64,26 @@ impl Backlog {
         self.waiting -= cost;
     }
 
+    /// A backlog that could not be served in time is an overload, whether or not it is growing.
+    pub fn note_overdue(&mut self, cost: u64) {
+        self.waiting -= cost;
+        (self.period.has_refused, self.standing_periods) = (true, u8::MAX);
+        self.growth = self.most_growth();
+    }
+
+    /// Growth is remembered only a little beyond the tolerance, so that relief comes soon.
+    fn most_growth(&self) -> u64 {
+        self.tolerance() + self.usually_served + 1
+    }
+
     /// Ends a period.
     pub fn review(&mut self) {
         let Period { offered, served, was_empty, has_refused } = std::mem::take(&mut self.period);
         self.usually_served = self.usually_served.midpoint(served);
         let has_stood = has_refused || !(was_empty || self.waiting == 0);
         self.standing_periods = if has_stood { self.standing_periods.saturating_add(1) } else { 0 };
-        // Growth is remembered only a little beyond the tolerance, so that relief comes soon.
-        let most = self.tolerance() + self.usually_served + 1;
         self.growth = match self.standing_periods > GRACE_PERIODS {
-            true => (self.growth + offered).saturating_sub(served).min(most),
+            true => (self.growth + offered).saturating_sub(served).min(self.most_growth()),
             false => 0,
         };
     }

@@ -48,6 +48,10 @@ impl<T> Queue<T> {
         Some(item)
     }
 
+    pub fn pop_if(&mut self, holds: impl Fn(&T) -> bool) -> Option<T> {
+        if holds(&self.waiting.front()?.0) { self.pop() } else { None }
+    }
+
     /// Takes out the items that are `unwanted`.
     pub fn withdraw(&mut self, unwanted: impl Fn(&T) -> bool) -> Vec<T> {
         let mut withdrawn = Vec::new();

@@ -1,0 +1,95 @@
+//! What clients are told while a read from the disk does not return.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use larkspur_api::Code;
+use larkspur_proof::Transaction;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use tokio::time::sleep;
+
+use crate::rig::{Rig, until};
+
+/// A rig, and a transaction whose id only a file knows. Its batch is pruned.
+async fn with_an_old_id() -> (Rig, Transaction) {
+    let mut rig = Rig::new();
+    let old = rig.transactions(1).remove(0);
+    let height = rig.certify(std::slice::from_ref(&old)).header().height;
+    (0..8).for_each(|_| rig.fill_a_file());
+    rig.pass_ms(10_000).await;
+    let reader = rig.store.reader.clone();
+    reader.prune(*reader.heights().unwrap().end(), u64::MAX, u64::MAX);
+    until(async || *reader.heights().unwrap().start() > height).await;
+    (rig, old)
+}
+
+/// While it lasts, the oldest file of ids is a pipe, and whoever opens it waits.
+struct StuckFile(PathBuf);
+
+impl StuckFile {
+    fn of(rig: &Rig) -> Self {
+        let paths = fs::read_dir(rig.dir.path()).unwrap().map(|entry| entry.unwrap().path());
+        let path = paths.filter(|it| it.extension().is_some_and(|it| it == "ids")).min().unwrap();
+        let pipe = path.with_extension("pipe");
+        mknodat(CWD, &pipe, FileType::Fifo, Mode::RWXU, 0).unwrap();
+        fs::hard_link(&path, path.with_extension("kept")).unwrap();
+        fs::rename(pipe, &path).unwrap();
+        Self(path)
+    }
+}
+
+impl Drop for StuckFile {
+    fn drop(&mut self) {
+        let pipe = self.0.with_extension("pipe");
+        fs::hard_link(&self.0, &pipe).unwrap();
+        fs::rename(self.0.with_extension("kept"), &self.0).unwrap();
+        fs::File::options().read(true).write(true).open(pipe).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_expired_transaction_that_waits_for_the_disk_holds_up_nobody_else() {
+    let (mut rig, old) = with_an_old_id().await;
+    let (mut stranger, mut client) = (rig.stream().await, rig.stream().await);
+    let stuck = StuckFile::of(&rig);
+    stranger.send(&[old]).await;
+    until(async || rig.in_flight().await == 1).await;
+    sleep(Duration::from_millis(200)).await;
+
+    let new = rig.transactions(1);
+    client.send(&new).await;
+    assert_eq!(rig.take(1).await, new);
+    drop(stuck);
+    assert_eq!(stranger.outcomes().await, [Err(Code::AlreadySequenced)]);
+}
+
+/// Sends a transaction again, whose batch is only on disk, while its address's turn there is stuck.
+async fn resubmit_behind_a_read(release_after: Option<Duration>) -> Result<(), Code> {
+    let (mut rig, old) = with_an_old_id().await;
+    let sent = rig.transactions(1);
+    rig.certify(&sent);
+    rig.sync();
+    rig.pass_ms(10_000).await;
+    rig.pass_ms(1).await;
+
+    let (mut stream, mut client) = (rig.stream().await, rig.client());
+    let stuck = StuckFile::of(&rig);
+    let by = Some(crate::read::id(old.id()));
+    let refusal = client.lookup(larkspur_api::v1::LookupRequest { by }).await.unwrap_err();
+    assert_eq!(larkspur_api::Refusal::from(refusal).code, Code::Overloaded);
+    stream.send(&sent).await;
+    if let Some(delay) = release_after {
+        sleep(delay).await;
+        drop(stuck);
+    }
+    stream.outcomes().await[0].map(drop)
+}
+
+#[tokio::test]
+async fn a_resubmission_gets_its_proof_from_a_slow_disk() {
+    assert_eq!(resubmit_behind_a_read(Some(Duration::from_millis(1_500))).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_resubmission_that_the_disk_never_answers_may_be_sent_again() {
+    assert_eq!(resubmit_behind_a_read(None).await, Err(Code::Pending));
+}
