@@ -40,6 +40,10 @@ fuzz seconds +targets:
 # Look for known vulnerabilities in dependencies. It downloads the RustSec database
 advisories: (deny "advisories")
 
+# Compile the Rust SDK in a new crate, with the newest dependencies that it allows
+fresh-install:
+    crates/client/tests/install.sh
+
 # Formatting, clippy, rustdoc, the order of imports, links in documents, and the list of known issues
 [group("checks")]
 lint:

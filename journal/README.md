@@ -216,6 +216,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [186](186-a-full-disk-could-not-be-pruned.md) A member whose disk had filled could not prune.
 - [187](187-a-repair-had-no-header-to-begin-from.md) A running member's repair had no header to begin from.
 - [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
+- [214](214-a-fresh-install-crashed.md) A fresh install of the TypeScript SDK crashed at import.
 
 ## The old words
 

@@ -42,3 +42,13 @@ jobs:
       - uses: actions/checkout@v4
       - run: rustup toolchain install
       - run: ./test.sh advisories
+
+  # Only weekly, because a release of any crate can break it, whatever a commit has changed.
+  fresh-install:
+    if: github.event_name == 'schedule'
+    runs-on: ubuntu-24.04
+    timeout-minutes: 30
+    steps:
+      - uses: actions/checkout@v4
+      - run: rustup toolchain install
+      - run: crates/client/tests/install.sh

@@ -33,4 +33,5 @@ example=$root/examples/market-maker
 ruff format --config pyproject.toml --check src tests bench.py ../bench.py ../differential "$example"
 ruff check --config pyproject.toml src tests bench.py ../bench.py ../differential "$example"
 mypy src "$example"
+tests/install.sh
 pytest "$@"

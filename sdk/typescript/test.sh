@@ -22,3 +22,4 @@ fi
 for package in sdk/typescript examples/checkout explorer; do
     (cd "$root/$package" && npm ci --ignore-scripts --no-audit --no-fund && npm test)
 done
+"$root/sdk/typescript/test/install.sh"

@@ -19,6 +19,7 @@ interface Sodium {
 }
 
 const require = createRequire(import.meta.url);
+// package.json pins its version, as 5.3.0 crashes Node 20 when it is loaded.
 const sodium: Sodium = require("sodium-native");
 let mcl: typeof Mcl | undefined;
 
