@@ -217,6 +217,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [187](187-a-repair-had-no-header-to-begin-from.md) A running member's repair had no header to begin from.
 - [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
 - [214](214-a-fresh-install-crashed.md) A fresh install of the TypeScript SDK crashed at import.
+- [215](215-a-member-aborted-python-clients.md) One member aborted a Python client, or filled its memory.
 
 ## The old words
 
