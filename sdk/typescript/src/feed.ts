@@ -13,6 +13,7 @@ import { type FinalRound, verifyFinalRound } from "./proof/settlement.js";
 import { asRefusal, Refusal, refusalIn } from "./refusal.js";
 import { SettledElsewhere, Settlement } from "./settled.js";
 import { Scope, sleep, within } from "./time.js";
+import type { HttpResponse } from "./transport.js";
 import type { Verifier } from "./verifier.js";
 
 /** How much may be read ahead to share one check of a certificate. */
@@ -150,7 +151,7 @@ export class Feed {
   }
 
   /** The work that needs no batch is done here, so that the time it takes is the member's. */
-  async *#parse(response: Response): AsyncGenerator<Line, void> {
+  async *#parse(response: HttpResponse): AsyncGenerator<Line, void> {
     for await (const text of readLines(response)) {
       const body = parseJson(text);
       if (body.type === "error") throw refusalIn(body);

@@ -1,6 +1,7 @@
 // HTTP calls to servers that may be Byzantine: every body is bounded, and no field is taken on trust.
 
 import { fromBase64 } from "#primitives";
+import { request } from "#runtime";
 
 import type { Hex } from "./proof/codec.js";
 import { ensure, ProofError } from "./proof/error.js";
@@ -8,7 +9,7 @@ import type { CertificateKind } from "./proof/header.js";
 import { Position } from "./proof/position.js";
 import type { Transaction } from "./proof/transaction.js";
 import { Refusal, refusalIn } from "./refusal.js";
-import { authorization } from "./transport.js";
+import { authorization, type HttpResponse } from "./transport.js";
 
 /** Room for the largest batch in base64. */
 const MAX_LINE_CHARS = 23 << 20;
@@ -28,22 +29,17 @@ export async function open(
   transaction?: Transaction,
   token = "",
   certificate?: CertificateKind,
-): Promise<Response> {
+): Promise<HttpResponse> {
   const post = transaction && {
-    method: "POST",
     headers: { "content-type": "application/json", ...authorization(token) },
     body: JSON.stringify({ transaction: toBase64(transaction.bytes), certificate }),
   };
-  const response = await fetch(url.replace(/\/$/, "") + path, {
-    signal,
-    redirect: "error",
-    ...post,
-  });
+  const response = await request(url.replace(/\/$/, "") + path, signal, post);
   if (!response.ok) throw refusalIn(await readJson(response));
   return response;
 }
 
-export async function readJson(response: Response): Promise<Json> {
+export async function readJson(response: HttpResponse): Promise<Json> {
   let text = "";
   for await (const chunk of chunks(response)) {
     text += chunk;
@@ -53,7 +49,7 @@ export async function readJson(response: Response): Promise<Json> {
 }
 
 /** The body's whole lines. */
-export async function* readLines(response: Response): AsyncGenerator<string, void> {
+export async function* readLines(response: HttpResponse): AsyncGenerator<string, void> {
   let line = "";
   for await (const chunk of chunks(response)) {
     for (const [index, piece] of chunk.split("\n").entries()) {
@@ -67,14 +63,9 @@ export async function* readLines(response: Response): AsyncGenerator<string, voi
   }
 }
 
-async function* chunks(response: Response): AsyncGenerator<string, void> {
-  const reader = response.body?.getReader();
+async function* chunks(response: HttpResponse): AsyncGenerator<string, void> {
   const decoder = new TextDecoder();
-  while (reader) {
-    const { done, value } = await reader.read();
-    if (done) return;
-    yield decoder.decode(value, { stream: true });
-  }
+  for await (const bytes of response.body) yield decoder.decode(bytes, { stream: true });
 }
 
 export function parseJson(text: string): Json {

@@ -3,13 +3,28 @@
 
 import { type Runner, TASKS } from "./tasks.js";
 import type { Committee } from "./proof/committee.js";
-import type { OpenStream } from "./transport.js";
+import type { HttpRequest, OpenStream } from "./transport.js";
 
 /** A certificate check blocks the thread here, so a feed spaces its checks by this much. */
 export const DEFAULT_CHECK_EVERY_MS: number = 100;
 
 export function runnerFor(committee: Committee): Runner {
   return async (task, bytes) => TASKS[task](committee, bytes);
+}
+
+export const request: HttpRequest = async (url, signal, post) => {
+  const method = post ? "POST" : "GET";
+  const response = await fetch(url, { signal, redirect: "error", method, ...post });
+  return { ok: response.ok, body: bodyOf(response) };
+};
+
+async function* bodyOf(response: Response): AsyncGenerator<Uint8Array, void> {
+  const reader = response.body?.getReader();
+  while (reader) {
+    const { done, value } = await reader.read();
+    if (done) return;
+    yield value;
+  }
 }
 
 /** Browsers cannot speak gRPC. */

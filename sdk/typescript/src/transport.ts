@@ -33,6 +33,18 @@ export function authorization(token: string): { authorization?: string } {
   return token ? { authorization: `Bearer ${token}` } : {};
 }
 
+/** A GET, or else a POST. It follows no redirection, and `signal` also ends the reading of the body. */
+export type HttpRequest = (
+  url: string,
+  signal: AbortSignal,
+  post?: { headers: Record<string, string>; body: string },
+) => Promise<HttpResponse>;
+
+export interface HttpResponse {
+  readonly ok: boolean;
+  readonly body: AsyncIterable<Uint8Array>;
+}
+
 /** Submits transactions to one member. */
 export interface Submitter {
   /** `onSilence` is called once, if the member stops sending answers and heartbeats meanwhile. */

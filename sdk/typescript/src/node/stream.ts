@@ -42,7 +42,7 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.enable_retries": 0,
   // Members share their capacity among connections, so each client has its own.
   "grpc.use_local_subchannel_pool": 1,
-  // As with `fetch`, the environment's proxy settings do not apply.
+  // As with HTTP calls, the environment's proxy settings do not apply.
   "grpc.enable_http_proxy": 0,
 };
 
