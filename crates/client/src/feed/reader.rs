@@ -132,10 +132,13 @@ impl<T: Item> Reader<T> {
             if let Some(server) = server {
                 self.failed.insert(server);
                 self.server_failure = Some(error);
+            } else if self.extent == Extent::Certified && !wants_server {
+                // One server's `pruned` led here. The pass goes on, or that server could win the
+                // feed back with one batch each time.
             } else if self.cursor.log_time_ms() != pass_began_at {
                 pass_began_at = self.cursor.log_time_ms();
                 self.failed.clear();
-            } else if wants_server || self.extent == Extent::Settled {
+            } else {
                 if !std::mem::replace(&mut has_warned, true) {
                     let server = self.server_failure.as_ref().map(tracing::field::display);
                     tracing::warn!(server, ledger = %error, "no source has the next batch; still trying");
