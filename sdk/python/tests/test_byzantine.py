@@ -520,6 +520,13 @@ async def test_a_member_cannot_hold_the_feed_by_dripping_batches(connect):
     assert asked.is_set()
 
 
+async def test_a_batch_that_no_member_can_send_in_time_still_comes(connect):
+    """As when it is large, and the slow link is our own."""
+    client = await connect(*[feeds(LOG, every_s=0.7)] * 4, silence_s=0.4)
+    async with aclosing(client.follow(1)) as feed:
+        assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
+
+
 def shows(header):
     return answers("Status", member_pb2.MemberStatus(certified_header=header))
 

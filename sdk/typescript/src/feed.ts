@@ -21,6 +21,8 @@ const MAX_RUN_LINES = 256;
 const MAX_RUN_CHARS = 4 << 20;
 /** The pause after every member has been tried. */
 const PAUSE_MS = 500;
+/** The most that the time limits are stretched, when the slow link may be our own. */
+const MAX_STRETCH = 16;
 
 export interface FollowOptions {
   /** The first height to give: to resume, your last plus one. By default, the newest. */
@@ -72,6 +74,8 @@ export class Feed {
   #last: Batch | undefined;
   #firstHeight: bigint | undefined;
   #round = 0n;
+  /** How many members have run out of time since the last batch. */
+  #timeouts = 0;
   readonly #settlement = new Settlement();
 
   constructor(
@@ -114,6 +118,14 @@ export class Feed {
     return this.#firstHeight === 0n ? 1n : this.#firstHeight;
   }
 
+  /**
+   * One of any f+1 members is honest. If that many run out of time, the batch may be too large for
+   * our own link, so the limits double until it has come.
+   */
+  get #stretch(): number {
+    return Math.min(2 ** Math.floor(this.#timeouts / this.members.weakQuorum), MAX_STRETCH);
+  }
+
   /** Gives what one member has, and returns why that ended. */
   async *#fromMember(url: string): AsyncGenerator<FeedEvent, Refusal> {
     const {
@@ -128,7 +140,7 @@ export class Feed {
       const opening = open(url, `/v1/feed?headers_only=${headersOnly}${from}`, scope.signal);
       const lag = new Lag(silenceMs);
       const wait = <T>(work: (timeoutMs: number) => Promise<T>) =>
-        lag.wait(this.#nextHeight, this.newest.header?.height ?? 0n, work);
+        lag.wait(this.#nextHeight, this.newest.header?.height ?? 0n, this.#stretch, work);
       const response = await wait((timeoutMs) => within(timeoutMs, opening));
       const source = response && new Source(this.#parse(response), checkEveryMs);
       while (source) {
@@ -141,6 +153,7 @@ export class Feed {
         }
         lag.credit(this.#logMsSince(before));
       }
+      this.#timeouts++;
       return new Refusal("stalled", "The feed is silent, or falls behind.");
     } catch (error) {
       if (error instanceof ForkError || error instanceof SettledElsewhere) throw error;
@@ -217,6 +230,7 @@ export class Feed {
     if (!last) return;
     await this.verifier.certifiedHeader(last.certified.bytes);
     this.#last = last;
+    this.#timeouts = 0;
     for (const { certified, entries } of run) {
       this.#settlement.addHeader(certified.header);
       yield { type: "batch", header: certified.header, entries };
@@ -247,10 +261,11 @@ class Lag {
     this.#paceLeftMs = limitMs;
   }
 
-  /** Runs `work` with the time that is left, or gives `undefined` if none is. */
+  /** Runs `work` with `stretch` times the time that is left, or gives `undefined` if none is. */
   async wait<T>(
     next: bigint | undefined,
     certified: bigint,
+    stretch: number,
     work: (timeoutMs: number) => Promise<T>,
   ): Promise<T | undefined> {
     if (next !== undefined && next > (this.#target?.height ?? 0n)) {
@@ -260,8 +275,8 @@ class Lag {
     const leftMs = Math.min(this.#paceLeftMs, this.#target?.leftMs ?? Infinity);
     if (leftMs <= 0) return undefined;
     const start = performance.now();
-    const result = await work(leftMs);
-    const waitedMs = performance.now() - start;
+    const result = await work(leftMs * stretch);
+    const waitedMs = (performance.now() - start) / stretch;
     this.#paceLeftMs -= waitedMs;
     if (this.#target) this.#target.leftMs -= waitedMs;
     return result;

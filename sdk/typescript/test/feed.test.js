@@ -115,6 +115,15 @@ test("a member cannot hold the feed by sending each batch just before its silenc
   assert.deepEqual([heights, failovers[0]], [[1, 2, 3, 4], "stalled"]);
 });
 
+test("a batch that no member can send in time, as our own link is slow, still comes", async (t) => {
+  const slow = (response, url) => {
+    const timer = globalThis.setTimeout(honest, 700, response, url);
+    response.on("close", () => clearTimeout(timer));
+  };
+  const options = { silenceMs: 400, signal: AbortSignal.timeout(30_000) };
+  assert.deepEqual((await follow(t, [slow, slow, slow, slow], options)).heights, [1, 2, 3, 4]);
+});
+
 const headerOf = (batch) => verifyBatch(committee, batch).certified;
 /** `behaviour`, with this certified header in its status. */
 const showing = (bytes, behaviour) =>

@@ -22,6 +22,8 @@ Item = TypeVar("Item", Batch, CertifiedHeader)
 
 # Between one round of all members and the next.
 _PAUSE_S = 0.2
+# How often the time limits may double, when the slow link may be our own.
+_MAX_DOUBLINGS = 4
 
 
 class Feed(Generic[Item]):
@@ -41,6 +43,8 @@ class Feed(Generic[Item]):
         self._height = start.header.height + 1 if isinstance(start, CertifiedHeader) else start
         if self._height is not None and self._height < 1:
             raise ValueError("heights start at 1")
+        # How many members have run out of time since the last batch.
+        self._timeouts = 0
         self._settlement = Settlement()
         if self._last:
             self._settlement.add_header(self._last)
@@ -90,10 +94,7 @@ class Feed(Generic[Item]):
                     target = self._newest.height
                     target_left_s = limit_s / 4 if self._height <= target else math.inf
                 with as_refusal():
-                    asked_at = time.monotonic()
-                    async with asyncio.timeout(min(limit_s - behind_s, target_left_s)):
-                        data = await self._next_batch(call)
-                    waited_s = time.monotonic() - asked_at
+                    data, waited_s = await self._wait(call, min(limit_s - behind_s, target_left_s))
                     behind_s, target_left_s = behind_s + waited_s, target_left_s - waited_s
                     item = self._verify(data)
                 certified = item if isinstance(item, CertifiedHeader) else item.certified
@@ -102,6 +103,21 @@ class Feed(Generic[Item]):
                 yield item
         finally:
             call.cancel()
+
+    async def _wait(self, call: Any, left_s: float) -> tuple[bytes, float]:
+        """The next batch, and how much of `left_s` it used.
+
+        One of any f+1 members is honest. If that many run out of time, the batch may be too large
+        for our own link, so the limit doubles until it has come.
+        """
+        doublings = self._timeouts // (self._members.verifier.committee.max_faulty + 1)
+        stretch, asked_at = 1 << min(doublings, _MAX_DOUBLINGS), time.monotonic()
+        try:
+            async with asyncio.timeout(left_s * stretch):
+                return await self._next_batch(call), (time.monotonic() - asked_at) / stretch
+        except TimeoutError:
+            self._timeouts += 1
+            raise
 
     async def _next_batch(self, call: Any) -> bytes:
         while (message := await call.read()) is not grpc.aio.EOF:
@@ -128,4 +144,4 @@ class Feed(Generic[Item]):
         if self._height not in (None, height):
             raise Refusal("internal", f"the feed gave height {height}, not {self._height}")
         self._settlement.add_header(certified)
-        self._last, self._height = certified, height + 1
+        self._last, self._height, self._timeouts = certified, height + 1, 0
