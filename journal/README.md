@@ -221,6 +221,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [216](216-a-member-killed-typescript-clients.md) One member killed or hung a TypeScript client on Node 20.
 - [217](217-a-member-held-the-feed-by-saying-pruned.md) One member kept Rust readers behind by saying `pruned`.
 - [218](218-a-large-batch-stopped-slow-readers.md) One large batch stopped slow Python and TypeScript readers.
+- [219](219-applications-without-the-order-of-a-stream.md) The guides let an application rely on the order of a stream.
 
 ## The old words
 

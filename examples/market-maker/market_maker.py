@@ -13,6 +13,7 @@ from contextlib import aclosing
 from functools import partial
 from pathlib import Path
 
+from book import Book
 from outbox import Outbox
 
 from larkspur import (
@@ -43,6 +44,7 @@ class MarketMaker:
         self.outbox = outbox
         self.key = SenderKey.generate()
         self.price = 10_000
+        self.book = Book()
         self.outcomes: Counter[str] = Counter()
         self.latencies_ms: list[float] = []
         self.confirmed: dict[bytes, Position] = {}
@@ -74,7 +76,7 @@ class MarketMaker:
 
     def sign_quote(self, number: int) -> Transaction:
         self.price += random.choice((-1, 1))
-        # Failover may reorder quotes, so each carries a number for the exchange to go by.
+        # The log may have quotes in any order, so each carries a number for the book to go by.
         order = {"number": number, "bid": self.price - 2, "ask": self.price + 2}
         expiry_ms = int(time.time() * 1000) + QUOTE_LIFETIME_MS
         committee, payload = self.client.committee, json.dumps(order).encode()
@@ -97,10 +99,11 @@ class MarketMaker:
                     self.in_doubt.append(outcome.transaction)
 
     async def follow(self, height: int) -> None:
-        """Reads everyone's orders in their final order. An order book would be kept here."""
+        """Reads everyone's orders in their final order, and keeps the book."""
         async with aclosing(self.client.follow(height)) as feed:
             async for batch in feed:
                 for position, transaction in batch.entries:
+                    self.book.apply(transaction.sender, transaction.payload)
                     if transaction.sender == self.key.public:
                         self.seen[transaction.id] = position
                 self.followed_to = batch.header.end
@@ -131,6 +134,7 @@ class MarketMaker:
         print(f"median latency {statistics.median(self.latencies_ms):.0f} ms")
         kept = len(self.confirmed.items() & self.seen.items())
         print(f"{kept} of them seen in the feed at the confirmed position")
+        print(f"the book has {self.book.standing.get(self.key.public)}")
         proof = await self.client.wait_settled(self.last)
         print(f"the last settled at {proof.position}, in round {proof.round.round}")
         return kept == len(self.confirmed)

@@ -2,7 +2,10 @@
 
 import ast
 import asyncio
+import itertools
+import json
 import re
+import runpy
 import subprocess
 import sys
 from contextlib import aclosing
@@ -53,6 +56,18 @@ def test_the_market_maker(dev):
     output = python(dev, script, "--rate", "300", "--seconds", "2")
     assert "600 confirmed, 0 refused, 0 unknown" in output
     assert "600 of them seen in the feed at the confirmed position" in output
+    assert "the book has Quote(number=599," in output
+
+
+def test_the_newest_quote_stands_in_whatever_order_the_log_has_them():
+    make_book = runpy.run_path(ROOT / "examples/market-maker/book.py")["Book"]
+    quotes = [json.dumps({"number": n, "bid": n, "ask": n + 4}).encode() for n in range(3)]
+    junk = [b"\xff", b'{"number": "9", "bid": 1, "ask": 2}']
+    for payloads in itertools.permutations(quotes + junk):
+        book = make_book()
+        for payload in payloads:
+            book.apply(b"maker", payload)
+        assert book.standing[b"maker"].bid == 2
 
 
 async def test_the_market_maker_accounts_for_every_quote_after_it_is_killed(own_dev):

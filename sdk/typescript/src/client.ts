@@ -93,7 +93,7 @@ export class Client {
    * Submits a transaction. To submit the same one again is always safe.
    *
    * Transactions are sequenced in the order submitted while one gRPC stream takes them all. A
-   * refusal, a failover or a hedge may reorder them.
+   * refusal, a failover, a hedge or one faulty member may reorder them.
    */
   async submit(transaction: Transaction, options: CallOptions = {}): Promise<Outcome> {
     if (!this.#slots.tryAcquire()) await this.#slots.acquire(options.signal);

@@ -85,7 +85,7 @@ class Client:
         """Like `submit`, but returns a future as soon as there is room in flight.
 
         Transactions are sequenced in the order sent while one member takes them all. A refusal,
-        a failover or a hedge may reorder them.
+        a failover, a hedge or one faulty member may reorder them.
         """
         self._check_signatures((transaction,))
         if self._room < 1 or self._waiting or time.monotonic() >= self._yield_at:
