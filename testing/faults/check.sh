@@ -54,6 +54,8 @@ declare -A runs=(
   [old-receipts-first]="$single long_ledger_rollback --ledger-disks first"
   [old-receipts-second]="$single long_ledger_rollback --ledger-disks second"
   [empty-ledger]="$single long_ledger_wipe"
+  [mirror]="--members 4 --seconds 180 --rate 2000 --payload-bytes 400 --recorders 1 --fault-seconds 3 --gap-seconds 0.5
+            --round-seconds 1 --episodes ledger_restore_and_flap,ledger_restore_and_flap,ledger_fill,ledger_restore_and_flap"
   [old-members]="$single long_rollback_beyond_f"
   [rollbacks]="--members 4 --seconds 330 --rate 2000 --payload-bytes 1500 --term-ms 3000 --away-seconds 25 $dense
                --episodes power_all_and_rollback,power_all_and_rollback,power_all_and_rollback,rollback_far,chaos"

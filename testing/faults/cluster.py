@@ -21,6 +21,9 @@ from network import CONTINENT, Network, enter_new_namespace
 from node import ADMIN_PORT, BASE_PORT, Node
 from system import DIES_WITH_US, http, now_ms, sh
 
+TRANSACTION_OVERHEAD_BYTES = 170
+MAX_LOG_BYTES_IN_MEMORY = 2 << 30
+
 
 class Cluster:
     def __init__(self, args, work, memory):
@@ -41,8 +44,10 @@ class Cluster:
 
         self.members = [Node(self, m, f"member-{m}", [disk(f"member-{m}")]) for m in range(self.n)]
         self.follower = Node(self, self.n, "follower", [disk("follower")])
-        # The ledger never prunes, so its disks are not in memory.
-        self.ledger = Node(self, self.n + 1, "ledger", [disk("ledger", work), disk("ledger-mirror", work)])
+        # The ledger never prunes. Its disks are in memory too if they fit, where other programs cannot slow them.
+        log_bytes = args.rate * args.seconds * (args.payload_bytes + TRANSACTION_OVERHEAD_BYTES)
+        images = memory if log_bytes < MAX_LOG_BYTES_IN_MEMORY else work
+        self.ledger = Node(self, self.n + 1, "ledger", [disk("ledger", images), disk("ledger-mirror", images)])
         self.nodes = [*self.members, self.follower, self.ledger]
         self.attackers = self.members[self.n - self.f :] if args.attacks else []
         # This thread stays in the clients' namespace, so the threads that it starts from here on are there too.
@@ -95,7 +100,8 @@ class Cluster:
         ]
         hosts = [f"--hosts={','.join(it.ip for it in self.members)}", f"--ledger-host={self.ledger.ip}"]
         shape = [f"--members={self.n}", f"--base-port={BASE_PORT}", f"--topology={args.topology}"]
-        sh(args.larkspur, "init", f"--dir={net}", *hosts, *shape, *(f"--set={it}" for it in settings), *args.init)
+        init = ["env", "LARKSPUR_LOG=error", args.larkspur, "init"]  # It would warn that the mirror shares a disk.
+        sh(*init, f"--dir={net}", *hosts, *shape, *(f"--set={it}" for it in settings), *args.init)
         self.committee = shutil.copy(net / "committee.json", self.out)
         # A binary from before the ledger had a mirror can be run too, as a control.
         has_mirror = (net / "ledger/data-mirror").exists()
@@ -335,20 +341,22 @@ class Cluster:
 
         self.play("snapshot_disk", nodes, snapshot, down=True)
 
-    def fill(self, nodes, leave_mib=0):
+    def fill(self, nodes, leave_mib=0, which="all"):
+        """`which` chooses among the ledger's disks."""
+
         def fill(node):
             with node.lock:
-                for disk in node.disks:
+                for disk in self.ledger_disks(which) if node is self.ledger else node.disks:
                     disk.fill(leave_mib << 20)
 
-        self.play("fill_disk", nodes, fill, leave_mib, "low" if leave_mib else "full")
+        self.play("fill_disk", nodes, fill, leave_mib, "full")
 
     def free(self, nodes):
         def free(node):
             with node.lock:
                 for disk in node.disks:
                     disk.free()
-                node.faults -= {"full", "low"}
+                node.faults.discard("full")
 
         self.play("free_disk", nodes, free)
 

@@ -25,6 +25,7 @@ class Disk:
         # What the last rollback replaced.
         self.displaced = self.root / "displaced"
         self.filler = self.root / "filler"
+        self.is_kept_full = False
 
     def format(self):
         self.root.mkdir()
@@ -57,6 +58,7 @@ class Disk:
         self.mount()
 
     def fill(self, leave_bytes):
+        self.is_kept_full = not leave_bytes
         with open(self.filler, "ab") as filler, contextlib.suppress(OSError):
             while (free := shutil.disk_usage(self.root).free - leave_bytes) > 0:
                 # The last MiB goes in small steps, as the filler's own extents take room too.
@@ -64,7 +66,8 @@ class Disk:
                 os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
 
     def free(self):
-        self.filler.unlink()
+        self.is_kept_full = False
+        self.filler.unlink(missing_ok=True)
         self.sync()
 
     def wipe(self):

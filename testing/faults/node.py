@@ -105,8 +105,9 @@ class Node:
                     self.log("exit", status=status)
                 if self.restart_at and time.time() > self.restart_at:
                     self.start()
-                for disk in self.disks if "full" in self.faults else []:
-                    disk.fill(0)
+                for disk in self.disks:
+                    if disk.is_kept_full:
+                        disk.fill(0)
                 process, generation = self.process, self.generation
                 may_be_ready = process and not self.faults and not self.ready
             if may_be_ready and http(f"{self.admin}/readyz")[0] == 200:

@@ -111,6 +111,17 @@ def play(cluster, args, episodes, until):
     return played
 
 
+def idle_batches_a_second(cluster):
+    """Nothing, unless every member is ready and honest."""
+    if cluster.attackers or cluster.wait_ready(cluster.members, 0):
+        return None
+    first, seconds = cluster.members[0], 4
+    before = cluster.status(first).get("certified")
+    time.sleep(seconds)
+    after = cluster.status(first).get("certified")
+    return (after["height"] - before["height"]) / seconds if before and after else None
+
+
 def check(cluster, args, histories):
     """Checks the recorders' records and the SDK's histories against the ledger, and writes the reports."""
     checks = []
@@ -151,6 +162,7 @@ def run(cluster, args):
         "args": vars(args),
         "start_ms": cluster.start_ms,
         "episodes": played,
+        "idle_batches_a_second": idle_batches_a_second(cluster),
         "follower": http(f"{cluster.follower.url}/v1/status")[1],
         "max_rss_mib": {it.name: it.max_rss_mib for it in honest},
         "counters": {it.name: it.earlier_counters + it.counters for it in honest},

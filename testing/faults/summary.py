@@ -18,6 +18,7 @@ QUIET_COUNTERS = ["peer_violations_total", "peer_throttles_total", "disk_damage_
 NEVER = 2**32 - 1
 MAX_EXAMPLES = 3
 MAX_STOP_MS = 8000
+MAX_RSS_MIB = 4096
 # After this long without an answer, a recorder tries another member.
 FAILOVER_MS = 350
 
@@ -37,11 +38,20 @@ class Run:
         """With times in seconds from the start of the run."""
         print(re.sub(r"\b1\d{12}\b", lambda it: f"{(int(it[0]) - self.facts['start_ms']) / 1000:.3f}s", text))
 
+    def risen(self, counter):
+        return {node: counters[counter] for node, counters in self.facts["counters"].items() if counters.get(counter)}
+
     def broken_promises(self):
         for episode in self.episodes:
             yield from (f"in {episode['name']} at {episode['began_ms']}: {it}" for it in episode["failures"])
         if '"alarms":[]' not in self.facts["follower"]:
             yield f"follower: {self.facts['follower']}"
+        if (batches := self.facts["idle_batches_a_second"]) is not None and not 0.5 <= batches <= 3:
+            yield f"the idle committee certified {batches:.1f} batches a second"
+        yield from (f"{node} took {mib} MiB" for node, mib in self.facts["max_rss_mib"].items() if mib > MAX_RSS_MIB)
+        if not self.args["attacks"]:
+            for name in ("peer_violations_total", "peer_throttles_total"):
+                yield from (f"{node} blamed an honest peer: {name}" for node in self.risen(name))
         for load in self.loads:
             yield from (f"SDK load: {it}" for it in load["violations"] if not it.startswith("P3"))
         for event in map(json.loads, (self.directory / "events").read_text().splitlines()):
@@ -82,9 +92,7 @@ class Run:
             keys = "offered confirmed refused unknown settled peak_in_flight max_gap_ms refusal_max_ms".split()
             print("SDK load:", ", ".join(f"{key} {load[key]}" for key in keys))
         for name in QUIET_COUNTERS:
-            if risen := {
-                node: counters[name] for node, counters in self.facts["counters"].items() if counters.get(name)
-            }:
+            if risen := self.risen(name):
                 print(f"{name}: {risen}")
 
 
