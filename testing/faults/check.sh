@@ -27,6 +27,8 @@ single="--members 4 --seconds 55 --rate 500 --recorders 1 --gap-seconds 10 --epi
 # Enough bytes that members soon prune.
 pruning="--members 4 --rate 2000 --payload-bytes 1500 --recorders 1 --flood 1"
 unaided="$pruning --seconds 200 --away-seconds 20 --gap-seconds 10 --episodes calm,long_wipe_without_ledger"
+# As many bytes as 40,000 ordinary transactions a second cost the window, and little CPU.
+bulky="--topology loopback --rate 4000 --payload-bytes 8192 --flood 1 --away-seconds 25"
 byzantine="--rate 2000 --recorders 1 --term-ms 2000 --gap-seconds 0"
 declare -A runs=(
   # Disks that acknowledge syncs and do nothing. The check must find that confirmations were lost.
@@ -79,7 +81,8 @@ declare -A runs=(
 
   # The network, and load.
   [partial]="--members 7 --seconds 480 --rate 10000 $brisk --episodes partial,lossy,slow_members,cut_from_ledger,one_link"
-  [route]="$single long_route_change --topology loopback --rate 4000 --payload-bytes 8192 --flood 1 --away-seconds 25"
+  [route]="$single long_route_change $bulky"
+  [route-control]="$single long_route_unchanged $bulky"
   [slow-link]="$single long_slow_link --members 7 --seconds 80 --rate 1350 --payload-bytes 4000 --flood 1 --gap-seconds 30"
   [burst]="--members 4 --seconds 160 --rate 100 --recorders 1 --mbit 24 --overload 11000 --away-seconds 30 --gap-seconds 10
            --episodes long_overload,long_burst_and_overload,calm,calm,calm"
