@@ -184,6 +184,11 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [190](190-the-ledger-on-an-old-disk.md): the ledger's two copies shared one directory, so an old disk lost confirmed transactions.
 - [191](191-one-bad-bit-in-a-settled-batch.md): one bad bit at the ledger destroyed a settled batch.
 - [192](192-old-headers-slow-look-ups.md): strangers who read old headers slowed the ledger's look-ups.
+- [195](195-witnesses-forgot-the-ledgers-rounds.md): members forgot the ledger's rounds at a restart, so old copies of it signed them again.
+- [196](196-one-slot-with-two-receipts.md): a copy of the ledger that was a second old gave one slot two receipts.
+- [197](197-confirming-what-cannot-settle.md): members went on confirming beside a ledger that could not settle their log.
+- [198](198-a-stale-copy-stopped-the-true-ledger.md): what a stale copy had signed stopped the true directory for good.
+- [199](199-feeds-stopped-while-the-ledger-was-down.md): a restart while the ledger was down stopped every new reader.
 - [200](200-a-batch-passed-as-an-opening.md): a later batch passed as the opening, and evidence named an honest member.
 - [201](201-a-power-cut-led-to-a-midway-start.md): a power cut in a member's first write let a quorum frame it.
 - [202](202-a-padded-opening.md): a quorum padded its opening until the evidence was too large to verify.

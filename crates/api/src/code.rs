@@ -128,6 +128,9 @@ codes! {
     SegmentFull "segment_full" 503 Unavailable Later
         "The open segment has reached its greatest length."
         "Send the same bytes again after the ledger's next round.";
+    LedgerMismatch "ledger_mismatch" 503 Unavailable Elsewhere
+        "The ledger's rounds contradict the member's log, so nothing that it confirmed now could settle."
+        "Ask another member. If all say so, tell the ledger's operator, and force nothing meanwhile.";
     ShuttingDown "shutting_down" 503 Unavailable Elsewhere
         "The server is stopping."
         "Ask another member. What this one had already taken may still be sequenced.";

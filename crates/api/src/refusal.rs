@@ -34,7 +34,11 @@ impl Refusal {
         let retry_after_ms = match code {
             Code::Overloaded | Code::RateLimited => 100,
             Code::Stalled => 250,
-            Code::CatchingUp | Code::ShuttingDown | Code::SegmentFull | Code::InboxFull => 1_000,
+            Code::CatchingUp
+            | Code::LedgerMismatch
+            | Code::ShuttingDown
+            | Code::SegmentFull
+            | Code::InboxFull => 1_000,
             Code::DiskFull => 10_000,
             _ => 0,
         };

@@ -85,6 +85,7 @@ impl Network {
             dirs,
             round_length: Duration::from_millis(200),
             signing_delay: Duration::ZERO,
+            disowned_through: Default::default(),
             min_free_disk_bytes: 0,
             tls: None,
         });

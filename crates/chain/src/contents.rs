@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_proof::{Error, Inbox, codec::Codec};
+use larkspur_proof::{Error, FinalRound, Inbox, codec::Codec};
 
 use crate::{Block, BlockId, Body, Bundle};
 
@@ -90,6 +90,14 @@ impl Contents {
         Body { height: id.height, key: id.digest, parts }
     }
 
+    /// The signed round that a body absorbs, if [`Self::body`] has just made it.
+    pub fn round_of(body: &Body) -> Option<FinalRound> {
+        let head = &mut body.parts.first()?.clone();
+        Block::read(head).ok()?;
+        // An inbox begins with its round.
+        Codec::read(head).ok()?
+    }
+
     /// The reverse of [`Self::body`].
     pub fn from_body(body: &Body) -> Result<Self, Error> {
         const WRONG: Error = Error::Malformed("a body does not match its block");
@@ -101,5 +109,35 @@ impl Contents {
         }
         let matches = contents.is_complete() && contents.block.id().digest == body.key;
         if matches { Ok(contents) } else { Err(WRONG) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{Digest, Round, fixtures::Fixture};
+
+    use super::*;
+    use crate::ChainState;
+
+    #[test]
+    fn a_body_gives_up_the_signed_round_that_its_block_absorbs() {
+        let fixture = Fixture::new(4);
+        let inbox = fixture.log().round(Round(1), 1, Digest::ZERO, vec![fixture.transaction(0, 9)]);
+        let genesis = ChainState::genesis(&fixture.committee).ballot;
+        for round in [None, Some(inbox.round.clone())] {
+            let block = Block {
+                view: genesis.view_after(),
+                parent: genesis.block,
+                views_ended: genesis.views_ended,
+                log_time_ms: 1,
+                round: round.clone().map(|round| round.header),
+                bundles: Vec::new(),
+                recovery_nonces: Default::default(),
+                tc: None,
+            };
+            let (id, mut contents) = (block.id(), Contents::new(Arc::new(block)).unwrap());
+            contents.fill_inbox(&Arc::new(inbox.clone()));
+            assert_eq!(Contents::round_of(&contents.body(id)), round);
+        }
     }
 }

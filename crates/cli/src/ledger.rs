@@ -2,11 +2,13 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use larkspur_api::server::Tls;
 use larkspur_ledger::{Config, Directories, DiskError, Service, ServiceError};
+use larkspur_proof::Round;
 
 use crate::common::{CommitteeArg, Failure, Result, bind, reserve_descriptors, stop_signal};
 
-/// Members try to reach the ledger every 250 ms, so this leaves time for a distant one to connect.
-const SIGNING_DELAY: Duration = Duration::from_secs(2);
+/// The longest wait for witnesses after a start: time for members to start again after a power cut,
+/// and less than a client waits for an answer.
+const SIGNING_DELAY: Duration = Duration::from_secs(20);
 const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
     would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
 const DIVERGED: &str = "move away the directory that the network has not followed, and start again. \
@@ -41,6 +43,10 @@ pub struct Args {
     /// Refuse posts with less room than this, which is kept for forcing and for rounds
     #[arg(long, value_name = "MIB", default_value_t = 512)]
     min_free_disk_mib: u32,
+    /// Go on although an abandoned copy of the directory has signed in rounds up to this one. Read
+    /// "The wrong directory" in docs/operate/ledger.md first
+    #[arg(long, value_name = "ROUND", default_value_t = 0)]
+    disown_through: u64,
     /// Serve TLS with this chain of certificates, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -57,7 +63,9 @@ pub async fn run(args: Args) -> Result {
         key: larkspur_ledger::load_key(&args.key)?,
         dirs: Directories::new(args.data, args.mirror),
         round_length: args.round_seconds,
-        signing_delay: SIGNING_DELAY.min(args.round_seconds / 2),
+        // Less than a round, so that what is forced meanwhile is still final within two.
+        signing_delay: SIGNING_DELAY.min(args.round_seconds * 3 / 4),
+        disowned_through: Round(args.disown_through),
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,
     })

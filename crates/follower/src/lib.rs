@@ -24,7 +24,7 @@ use std::{convert::Infallible, sync::Arc};
 
 use futures::future::{self, FutureExt};
 use larkspur_api::server;
-use larkspur_ledger::{poster, refetch};
+use larkspur_ledger::{poster, refetch, witness::Witness};
 use larkspur_proof::Header;
 use larkspur_store::{Ids, Store, Writer};
 use tokio::{net::TcpListener, sync::watch};
@@ -76,7 +76,15 @@ impl Follower {
         let serve = server::serve(listener, router, options, future::pending());
         let ask_sources = |from, _| chain::batches_for_repair(&shared, from);
         let repair = refetch::run(shared.ledger.clone(), writer.repairer(), ask_sources);
+        let witness = Witness {
+            ledger: shared.ledger.clone(),
+            log: shared.reader.clone(),
+            peers: shared.source_urls().into_iter().map(String::from).collect(),
+            pause: shared.config.poll_interval,
+            finding: watch::Sender::default(),
+        };
         let mut tasks = vec![
+            witness.run().map(Ok).boxed(),
             repair.map(Ok).boxed(),
             chain::follow(&shared, writer, ids, validator).boxed(),
             shared.poll_ledger().boxed(),

@@ -70,7 +70,8 @@ impl Host for Shared {
     }
 
     fn final_round(&self) -> Option<FinalRound> {
-        self.final_round.read().clone()
+        let known = [self.final_round.read().clone(), self.ledger.memory().round()];
+        known.into_iter().flatten().max_by_key(|round| round.header.round)
     }
 
     /// A source could withhold batches while it claims to be in sync, so only log time counts.

@@ -67,7 +67,8 @@ impl Shared {
         }
         Ok(Self {
             client: Client::new(committee.clone(), options)?,
-            ledger: BaseLedger::new(&committee.file().ledger.url, committee.clone())?,
+            ledger: BaseLedger::new(&committee.file().ledger.url, committee.clone())?
+                .remembering(data),
             archive: Source::ledger(committee)?,
             log: Arc::new(Log::new(reader.clone(), ids).map_err(Error::Read)?),
             reader,

@@ -119,6 +119,7 @@ async fn main() -> Result<()> {
             dirs: dirs.clone(),
             round_length: Duration::from_millis(args.round_ms),
             signing_delay: Duration::ZERO,
+            disowned_through: Default::default(),
             min_free_disk_bytes: 0,
             tls: None,
         })

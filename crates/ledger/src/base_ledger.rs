@@ -3,8 +3,9 @@
 
 use std::{
     ops::Range,
+    path::Path,
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
@@ -18,19 +19,22 @@ use larkspur_api::{
     v1::{self, ledger_client::LedgerClient},
 };
 use larkspur_proof::{
-    Batch, Committee, FinalRound, Height, Inbox, MemberId, Round, SecretKey, codec::Codec,
+    Batch, CertifiedHeader, Committee, FinalRound, Height, Inbox, MemberId, Round, SecretKey,
+    codec::Codec,
 };
 use tokio::{task::spawn_blocking, time::sleep};
 use tonic::{Request, Streaming};
 
-use crate::SEEN_ROUND_HEADER;
+use crate::{
+    SEEN_ROUND_HEADER,
+    witness::{Memory, Seen, optional},
+};
 
 /// The most batches in one post. Each costs the ledger a certificate's check, however small it is.
 pub const MAX_POST_BATCHES: usize = 256;
 
 /// With Linux's default buffers, one connection carries at most 4 MiB in a round trip.
 const BULK_CONNECTIONS: usize = 4;
-const NO_PANIC: &str = "nothing panics while the lock is held";
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 
@@ -66,8 +70,8 @@ pub struct BaseLedger {
     /// Separate from `client`, so that no small call waits behind batches.
     bulk: Arc<[LedgerClient<Channel>]>,
     bulk_calls: Arc<AtomicUsize>,
-    /// The newest round that it has verified, which it shows in every call (G22).
-    newest_round: Arc<Mutex<Option<FinalRound>>>,
+    /// Its round is shown in every call (G22).
+    memory: Arc<Memory>,
 }
 
 impl BaseLedger {
@@ -75,8 +79,18 @@ impl BaseLedger {
     pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, ChannelError> {
         let bulk = (0..BULK_CONNECTIONS).map(|_| ledger_client(url)).collect::<Result<_, _>>()?;
         let client = ledger_client(url)?;
-        let (bulk_calls, newest_round) = Default::default();
-        Ok(Self { committee, member: None, client, bulk, bulk_calls, newest_round })
+        let (bulk_calls, memory) = Default::default();
+        Ok(Self { committee, member: None, client, bulk, bulk_calls, memory })
+    }
+
+    /// Keeps its memory in a file in `dir`, and shows what that holds from the first call on (G22a).
+    pub fn remembering(self, dir: &Path) -> Self {
+        Self { memory: Arc::new(Memory::open(dir, &self.committee)), ..self }
+    }
+
+    /// What it shows to the ledger.
+    pub fn memory(&self) -> &Arc<Memory> {
+        &self.memory
     }
 
     /// Authenticates every call as `member`, to be served from reserved capacity (rule G16).
@@ -90,21 +104,11 @@ impl BaseLedger {
             let token = member_token::sign(&self.committee, *member, identity);
             request.metadata_mut().insert("authorization", token.parse().expect("it is ASCII"));
         }
-        if let Some(round) = &*self.newest_round.lock().expect(NO_PANIC) {
+        if let Some(round) = self.memory.round() {
             let shown = BASE64_STANDARD.encode(round.to_bytes()).parse().expect("it is ASCII");
             request.metadata_mut().insert(SEEN_ROUND_HEADER, shown);
         }
         request
-    }
-
-    /// Checks a round's signature, and remembers the newest.
-    fn verify_round(&self, round: &FinalRound) -> Result<(), Refusal> {
-        round.verify(&self.committee)?;
-        let mut newest = self.newest_round.lock().expect(NO_PANIC);
-        if newest.as_ref().is_none_or(|newest| newest.header.round < round.header.round) {
-            *newest = Some(round.clone());
-        }
-        Ok(())
     }
 
     pub(crate) fn committee(&self) -> &Committee {
@@ -123,6 +127,30 @@ impl BaseLedger {
     pub async fn status(&self) -> Result<Status, Refusal> {
         let request = self.request(v1::LedgerStatusRequest {});
         self.verify_status(answer(self.client.clone().status(request)).await?)
+    }
+
+    /// Shows its memory (G22a). Returns the newest that the ledger has signed, and whether the ledger
+    /// disowns what was shown. `newest` is the last header of the caller's log.
+    pub(crate) async fn witness(
+        &self,
+        newest: Option<&CertifiedHeader>,
+        wait: bool,
+    ) -> Result<(Seen, bool), Refusal> {
+        let seen = self.memory.seen();
+        let ahead = newest.filter(|newest| newest.header.round() > seen.number());
+        let certified_header = ahead.map(Codec::to_bytes).unwrap_or_default().into();
+        let request = v1::WitnessRequest { seen: Some(seen.encode()), certified_header, wait };
+        let v1::WitnessResponse { newest, disowned } =
+            answer(self.client.clone().witness(self.request(request))).await?;
+        let newest = Seen::decode(newest.unwrap_or_default())?;
+        newest.verify(&self.committee)?;
+        Ok((newest, disowned))
+    }
+
+    /// One final round, in one attempt.
+    pub(crate) async fn round(&self, round: Round) -> Result<FinalRound, Refusal> {
+        let inbox = tokio::time::timeout(CALL_TIMEOUT, self.receive_round(round, &mut None)).await;
+        Ok(inbox.map_err(|_| Code::Unreachable)??.round)
     }
 
     /// Every final round from `from` on, in order. It never ends: it retries after any failure.
@@ -174,7 +202,7 @@ impl BaseLedger {
         };
         let bytes = call.message().await?.ok_or(Code::Unreachable)?.inbox;
         let inbox = off_thread(|| Ok(Inbox::from_bytes(bytes)?)).await?;
-        self.verify_round(&inbox.round)?;
+        inbox.round.verify(&self.committee)?;
         if inbox.round.header.round != round {
             return Err(Refusal::new(Code::BadData, "the ledger sent another round"));
         }
@@ -182,9 +210,8 @@ impl BaseLedger {
     }
 
     fn verify_status(&self, status: v1::LedgerStatus) -> Result<Status, Refusal> {
-        let final_round = Some(status.final_round).filter(|bytes| !bytes.is_empty());
-        let final_round = final_round.map(FinalRound::from_bytes).transpose()?;
-        final_round.iter().try_for_each(|round| self.verify_round(round))?;
+        let final_round = optional::<FinalRound>(status.final_round)?;
+        final_round.iter().try_for_each(|round| round.verify(&self.committee))?;
         let round_length = Duration::from_millis(status.round_ms);
         let from = Height(status.damaged_from);
         let damaged = from..from.plus(u64::from(status.damaged_count).min(MAX_POST_BATCHES as u64));

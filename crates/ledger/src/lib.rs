@@ -2,7 +2,7 @@
 //!
 //! `docs/spec/ledger.md` numbers the rules (G1 to G25) that the code cites. [`LedgerState`] applies
 //! them, and [`Service`] adds storage and networking. Members use only
-//! [`BaseLedger`], [`poster`] and [`refetch`].
+//! [`BaseLedger`], [`poster`], [`refetch`] and [`witness`].
 
 mod archive;
 mod base_ledger;
@@ -13,6 +13,7 @@ pub mod refetch;
 mod rejection;
 mod service;
 mod state;
+pub mod witness;
 
 pub use archive::{Archive, MemoryArchive};
 pub use base_ledger::{BaseLedger, MAX_POST_BATCHES, Posted, Status};

@@ -10,8 +10,11 @@ use std::{
 };
 
 use futures::StreamExt;
-use larkspur_ledger::{BaseLedger, poster, refetch};
-use larkspur_proof::{Committee, Height, MemberId, Round};
+use larkspur_ledger::{
+    BaseLedger, poster, refetch,
+    witness::{self, Finding, Memory, Witness},
+};
+use larkspur_proof::{Committee, Height, MemberId, Round, RoundHeader};
 use larkspur_protocol::Event;
 use larkspur_store::{Reader, Repairer};
 use tokio::{
@@ -43,6 +46,7 @@ pub struct Background {
     /// By member number.
     servers: Vec<mpsc::Sender<Request>>,
     absorbed: watch::Sender<Round>,
+    finding: watch::Receiver<Finding>,
     is_disk_full: Arc<AtomicBool>,
     repair: Arc<PeerRepair>,
 }
@@ -79,15 +83,27 @@ impl Background {
             absorbed,
         } = context;
         let (absorbed, is_disk_full) = (watch::Sender::new(absorbed), Arc::default());
+        let peers = committee.ids().filter(|&id| id != me).filter_map(|id| committee.member(id));
+        let witness = Witness {
+            ledger: ledger.clone(),
+            log: reader.clone(),
+            peers: peers.map(|peer| peer.url.clone()).collect(),
+            pause: witness::MEMBER_PAUSE,
+            finding: watch::Sender::default(),
+        };
+        let finding = witness.finding.subscribe();
+        runtime.spawn(witness.run());
+        runtime.spawn(publish_rounds(ledger.memory().clone(), status.clone()));
         let rounds = Rounds {
             ledger: ledger.clone(),
             absorbed: absorbed.subscribe(),
             inputs: inputs.clone(),
-            status: status.clone(),
+            followed: watch::Sender::default(),
         };
-        runtime.spawn(rounds.follow());
+        let followed = rounds.followed.subscribe();
+        runtime.spawn(rounds.run(finding.clone()));
         let retention_ms = config.retention_seconds.saturating_mul(1_000);
-        runtime.spawn(prune(reader.clone(), status.subscribe(), retention_ms));
+        runtime.spawn(prune(reader.clone(), followed, retention_ms));
         let queues = committee.ids().map(|peer| links.queue(peer).clone()).collect();
         let repair = Arc::new(PeerRepair::new(queues, status.subscribe()));
         let peers = repair.clone();
@@ -115,6 +131,7 @@ impl Background {
             inputs: inputs.clone(),
             servers: committee.ids().map(server).collect(),
             absorbed,
+            finding,
             is_disk_full,
             repair,
         }
@@ -146,6 +163,11 @@ impl Background {
         self.absorbed.send_if_modified(|absorbed| std::mem::replace(absorbed, round) != round);
     }
 
+    /// Mismatch (G22d): the ledger that last answered can never settle this member's log.
+    pub fn is_ledger_mismatched(&self) -> bool {
+        self.finding.borrow().is_mismatched
+    }
+
     pub fn is_disk_full(&self) -> bool {
         self.is_disk_full.load(Relaxed)
     }
@@ -155,18 +177,31 @@ struct Rounds {
     ledger: BaseLedger,
     absorbed: watch::Receiver<Round>,
     inputs: mpsc::Sender<Input>,
-    status: watch::Sender<Status>,
+    /// The last round that was read, which is never far ahead of the log.
+    followed: watch::Sender<Option<RoundHeader>>,
 }
 
 impl Rounds {
+    /// Follows the ledger while it answers and matches the log. It starts again after every break,
+    /// because another copy of the ledger's directory may have other rounds (G22c).
+    async fn run(mut self, mut finding: watch::Receiver<Finding>) -> Option<()> {
+        loop {
+            let Finding { is_reached, is_mismatched } = *finding.borrow_and_update();
+            tokio::select! {
+                changed = finding.changed() => changed.ok()?,
+                ended = self.follow(), if is_reached && !is_mismatched => return ended,
+            }
+        }
+    }
+
     /// Hands the replica each final round once it has room for it.
-    async fn follow(mut self) -> Option<()> {
+    async fn follow(&mut self) -> Option<()> {
         let window = larkspur_protocol::Status::INBOX_WINDOW;
         loop {
             let mut rounds = self.ledger.rounds(*self.absorbed.borrow());
             while let Some(inbox) = rounds.next().await {
                 let header = inbox.round.header.clone();
-                self.status.send_modify(|status| status.final_round = Some(inbox.round.clone()));
+                self.followed.send_replace(Some(header.clone()));
                 let has_room = |absorbed: &Round| header.round <= absorbed.plus(window);
                 let absorbed = *self.absorbed.wait_for(has_room).await.ok()?;
                 if absorbed > header.round.plus(window) {
@@ -176,6 +211,16 @@ impl Rounds {
                 self.inputs.send(Event::Inbox(inbox).into()).await.ok()?;
             }
         }
+    }
+}
+
+/// Readers take no batch without the round of its segment, so they are served the one on disk, also
+/// while the ledger is down.
+async fn publish_rounds(memory: Arc<Memory>, status: watch::Sender<Status>) {
+    loop {
+        let known = status.borrow().final_round.clone();
+        let newest = memory.round_other_than(known).await;
+        status.send_modify(|status| status.final_round = newest);
     }
 }
 

@@ -7,6 +7,8 @@ use std::{
 };
 
 use larkspur_api::Code;
+use larkspur_chain::{Contents, Record};
+use larkspur_ledger::witness::Memory;
 use larkspur_proof::{MemberId, MemberSet, Transaction};
 use larkspur_protocol::{
     Action, Check, Event, Halt, Load, Message, Now, PendingSync, Reason, SyncKind, Write,
@@ -63,6 +65,7 @@ impl Disk {
     /// The threads end when this is dropped.
     pub fn start(
         mut writer: Writer,
+        memory: Arc<Memory>,
         inputs: mpsc::Sender<Input>,
         metrics: Arc<Metrics>,
     ) -> std::io::Result<(Self, [JoinHandle<()>; 2])> {
@@ -86,7 +89,17 @@ impl Disk {
         let safety = writer.safety();
         let save = move |number, write: Write| safety.save(number, write.safety_state);
         let (safety_state, first) = spawn("disk-state", Box::new(save))?;
-        let append = move |number, write: Write| writer.commit_version(number, &write);
+        let append = move |number, write: Write| {
+            // A round may have come from a peer, and is kept before the vote for it leaves (G22a).
+            for record in &write.records {
+                if let Record::Body(body) = record
+                    && let Some(round) = Contents::round_of(body)
+                {
+                    memory.keep_round(round);
+                }
+            }
+            writer.commit_version(number, &write)
+        };
         let (log, second) = spawn("disk-log", Box::new(append))?;
         Ok((Self { log, safety_state, failure }, [first, second]))
     }
@@ -242,6 +255,7 @@ impl<E: Engine> Driver<E> {
 
     fn report(&mut self, replica: &larkspur_protocol::Status, stale_at: Uptime, is_retiring: bool) {
         let refusing = (is_retiring.then_some(Code::ShuttingDown))
+            .or(self.background.is_ledger_mismatched().then_some(Code::LedgerMismatch))
             .or(replica.refusing.map(code))
             .or(self.background.is_disk_full().then_some(Code::DiskFull));
         let has_failed = self.metrics.failed_views.get() < replica.failed_views;

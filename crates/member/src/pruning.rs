@@ -5,14 +5,18 @@ use larkspur_proof::{Height, RoundHeader, codec::Codec};
 use larkspur_store::Reader;
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
-use crate::{Status, background::DISK_WATCH_INTERVAL};
+use crate::background::DISK_WATCH_INTERVAL;
 
 /// Prunes what is settled by the last round that the log on disk has absorbed. It does not wait for
 /// the log to absorb a newer one, so a member whose disk is full can make room before it catches up.
-pub async fn prune(reader: Reader, status: watch::Receiver<Status>, retention_ms: u64) {
+pub async fn prune(
+    reader: Reader,
+    rounds: watch::Receiver<Option<RoundHeader>>,
+    retention_ms: u64,
+) {
     let mut done = None;
     loop {
-        let signed = status.borrow().final_round.clone().map(|round| round.header);
+        let signed = rounds.borrow().clone();
         let absorbed = reader.newest_position().map(|newest| newest.round);
         if let Some((signed, absorbed)) = signed.zip(absorbed) {
             let (reader, round) = (reader.clone(), signed.round.min(absorbed));

@@ -151,7 +151,7 @@ impl Member<'_> {
     fn ledger(&self, runtime: &Runtime) -> Result<BaseLedger, RunError> {
         let _inside = runtime.enter();
         let url = self.config.ledger_url.as_ref().unwrap_or(&self.committee.file().ledger.url);
-        let ledger = BaseLedger::new(url, self.committee.clone())?;
+        let ledger = BaseLedger::new(url, self.committee.clone())?.remembering(&self.config.data);
         Ok(ledger.authenticated(self.me, self.keys.identity()))
     }
 
@@ -179,6 +179,7 @@ impl Member<'_> {
         let listener = main.block_on(TcpListener::bind(config.peer_listen));
         let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
         let ledger = self.ledger(&side)?;
+        let memory = ledger.memory().clone();
         let gateway = Gateway::start(gateway::Context {
             committee: committee.clone(),
             me,
@@ -209,7 +210,8 @@ impl Member<'_> {
             absorbed: replica.status().absorbed,
         };
         let background = Background::start(side.handle(), context);
-        let (disk, disk_threads) = Disk::start(writer, input_sender.clone(), metrics.clone())?;
+        let (disk, disk_threads) =
+            Disk::start(writer, memory, input_sender.clone(), metrics.clone())?;
 
         let metrics = metrics.clone();
         let driver = Driver {

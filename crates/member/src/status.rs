@@ -9,8 +9,8 @@ use crate::Uptime;
 /// A member's state, as far as clients and operators need it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// Why it takes no transactions: `catching_up`, `stalled`, `disk_full`, `segment_full` or
-    /// `shutting_down`.
+    /// Why it takes no transactions: `catching_up`, `stalled`, `disk_full`, `segment_full`,
+    /// `ledger_mismatch` or `shutting_down`.
     pub refusing: Option<Code>,
     /// False while it catches up, or recovers from a lost disk.
     pub voting: bool,

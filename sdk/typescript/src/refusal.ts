@@ -25,6 +25,7 @@ const RETRY = {
   catching_up: "elsewhere",
   stalled: "elsewhere",
   disk_full: "elsewhere",
+  ledger_mismatch: "elsewhere",
   segment_full: "later",
   shutting_down: "elsewhere",
   unreachable: "elsewhere",

@@ -188,6 +188,7 @@ impl Bench {
             dirs,
             round_length: Duration::from_secs(3_600),
             signing_delay: Duration::ZERO,
+            disowned_through: Default::default(),
             min_free_disk_bytes: 0,
             tls: None,
         })?;

@@ -9,6 +9,7 @@ mod committees;
 mod damage;
 mod disks;
 mod flood;
+mod old_ledger;
 mod ports;
 mod schedules;
 mod settlement;

@@ -117,6 +117,13 @@ impl v1::ledger_server::Ledger for Ledger {
     }
 
     /// What it signs depends on the expiry: see the constants.
+    async fn witness(
+        &self,
+        _: Request<v1::WitnessRequest>,
+    ) -> Result<Response<v1::WitnessResponse>> {
+        Err(tonic::Status::unimplemented("no SDK calls it"))
+    }
+
     async fn prove_absence(
         &self,
         request: Request<v1::AbsenceRequest>,

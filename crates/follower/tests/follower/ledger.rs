@@ -5,11 +5,12 @@ use std::{fs::File, io::Read, os::unix::fs::FileExt};
 use futures::StreamExt;
 use larkspur_follower::Role;
 use larkspur_proof::{
-    Batch, CertifiedHeader, Entries, FinalRound, Height, Inbox, Position, Round, codec::Codec,
+    Batch, CertifiedHeader, Committee, Entries, FinalRound, Height, Inbox, Position, Round,
+    codec::Codec,
 };
 use serde_json::json;
 
-use crate::stage::{Chain, Stage};
+use crate::stage::{Chain, Stage, eventually};
 
 async fn round(stage: &Stage, number: u64) -> Inbox {
     stage.ledger.rounds(Round(number)).next().await.unwrap()
@@ -32,6 +33,22 @@ async fn it_posts_what_no_member_does_and_finds_nothing_wrong() {
     stage.until_settled(&ours).await;
     stage.until_status("checked_round", json!(1)).await;
     assert_eq!((stage.alarms().await, stage.metric("conflicts_total").await), (vec![], 0));
+}
+
+#[tokio::test]
+async fn it_still_serves_a_round_after_a_restart_while_the_ledger_is_down() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.serve(0..4, absorb(ours.add(0..2), &round(&stage, 1).await));
+    stage.start();
+    stage.until_status("checked_round", json!(1)).await;
+    let saved = stage.watcher_file("ledger-seen");
+    eventually("it saves a round", async || saved.metadata().ok().filter(|it| it.len() > 0)).await;
+
+    let mut file = stage.committee.file().clone();
+    file.ledger.url = "http://127.0.0.1:1".into();
+    stage.config.committee = Committee::new(file).unwrap().into();
+    stage.start();
+    assert!(stage.status().await["settled"]["round"].as_u64() >= Some(1));
 }
 
 #[tokio::test]

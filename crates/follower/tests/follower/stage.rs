@@ -102,6 +102,7 @@ impl Stage {
             dirs,
             round_length: Duration::from_millis(200),
             signing_delay: Duration::ZERO,
+            disowned_through: Default::default(),
             min_free_disk_bytes: 0,
             tls: None,
         });

@@ -21,6 +21,7 @@ use super::{
     feeds::{Item, Start},
     inclusion::{ForceAnswer, Inclusion},
 };
+use crate::witness::{Seen, optional};
 
 pub(super) fn router(ledger: Arc<Ledger>) -> Router {
     let server = ledger_server::LedgerServer::new(Grpc(ledger.clone()));
@@ -141,6 +142,18 @@ impl ledger_server::Ledger for Grpc {
             .prove_absence(&Connection::of(&request)?, &request.get_ref().transaction)
             .await?;
         Ok(Response::new(v1::AbsenceResponse { proof: encode(&proof) }))
+    }
+
+    async fn witness(
+        &self,
+        request: Request<v1::WitnessRequest>,
+    ) -> Result<Response<v1::WitnessResponse>> {
+        let connection = &Connection::of(&request)?;
+        let v1::WitnessRequest { seen, certified_header, wait } = request.into_inner();
+        let seen = Seen::decode(seen.unwrap_or_default()).map_err(Refusal::from)?;
+        let header = optional(certified_header).map_err(Refusal::from)?;
+        let (newest, disowned) = self.0.witness(connection, seen, header, wait).await?;
+        Ok(Response::new(v1::WitnessResponse { newest: Some(newest.encode()), disowned }))
     }
 
     async fn status(

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{
     AbsenceProof, Batch, ForcedProof, ForcedReceipt, Inbox, Position, Preconfirmation, Round,
@@ -62,6 +63,7 @@ impl Ledger {
             }
             Err(rejection) => return Err(rejection.into()),
         };
+        self.witnesses.until_witnessed(slot, id).await;
         Ok(ForceAnswer::Receipt(self.receipt(id, slot)))
     }
 
@@ -84,11 +86,16 @@ impl Ledger {
         connection: &Connection,
         id: TxId,
     ) -> Result<Inclusion, Refusal> {
-        self.wait_for_start_delay().await?;
-        // The slot first: if the writer has forgotten it, the tip that is read next has its round.
-        let slot = self.ask(|to| Command::Slot(id, to)).await?;
-        let inclusion = self.blocking(connection, move |ledger| ledger.of_id(id, slot)).await?;
-        Ok(inclusion.ok_or(Code::NotFound)?)
+        let find = || async {
+            // The slot first: if the writer has forgotten it, the tip that is read next has its round.
+            let slot = self.ask(|to| Command::Slot(id, to)).await?;
+            self.blocking(connection, move |ledger| ledger.of_id(id, slot)).await
+        };
+        let inclusion = self.found_after_start(find).await?;
+        if let Inclusion::Accepted(receipt) = &inclusion {
+            self.witnesses.until_witnessed(receipt.position, id).await;
+        }
+        Ok(inclusion)
     }
 
     pub(super) async fn look_up_position(
@@ -96,9 +103,22 @@ impl Ledger {
         connection: &Connection,
         position: Position,
     ) -> Result<Inclusion, Refusal> {
-        self.wait_for_start_delay().await?;
-        let inclusion = self.blocking(connection, move |ledger| ledger.at(position)).await?;
-        Ok(inclusion.ok_or(Code::NotFound)?)
+        self.found_after_start(|| self.blocking(connection, move |ledger| ledger.at(position)))
+            .await
+    }
+
+    /// What an old copy has is true, but it must deny nothing before witnesses can stop it (G22b).
+    async fn found_after_start<F: Future<Output = Result<Option<Inclusion>, Refusal>>>(
+        &self,
+        find: impl Fn() -> F,
+    ) -> Result<Inclusion, Refusal> {
+        if self.wait_for_start_delay().now_or_never().transpose()?.is_none() {
+            if let Some(inclusion) = find().await? {
+                return Ok(inclusion);
+            }
+            self.wait_for_start_delay().await?;
+        }
+        Ok(find().await?.ok_or(Code::NotFound)?)
     }
 
     /// The rule for absence (G18): it signs only a proof that verifies. Once a round has closed

@@ -11,6 +11,7 @@ mod inclusion;
 mod json;
 mod posting;
 mod rollback;
+mod witnesses;
 mod writer;
 
 use std::{sync::Arc, time::Duration};
@@ -21,12 +22,12 @@ use larkspur_api::{
     Code, Refusal,
     server::{self, Connection, Tls},
 };
-use larkspur_proof::{Committee, Height, SecretKey};
+use larkspur_proof::{Committee, Height, Round, SecretKey};
 use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot, watch},
     task::{JoinError, spawn_blocking},
-    time::{Instant, MissedTickBehavior, interval_at, sleep_until},
+    time::{Instant, MissedTickBehavior, interval_at},
 };
 use tower_http::cors::CorsLayer;
 
@@ -35,6 +36,7 @@ use self::{
     admin::Metrics,
     capacity::Capacity,
     clock::Reading,
+    witnesses::Witnesses,
     writer::{Command, Tip, Writer},
 };
 use crate::disk::{Batches, Directories, Disk, DiskError, Rounds};
@@ -49,9 +51,10 @@ pub struct Config {
     pub dirs: Directories,
     /// How long a round lasts.
     pub round_length: Duration,
-    /// For this long after a start it signs nothing new and answers no look-up, so that callers
-    /// can show it that its directory is out of date (G22).
+    /// The longest that it waits for witnesses after a start, before it signs anything new (G22b).
     pub signing_delay: Duration,
+    /// It is not stopped by what another copy of its directory signed in rounds up to this (G22c).
+    pub disowned_through: Round,
     /// With less free disk than this, posts are refused, so that forcing and rounds can go on.
     pub min_free_disk_bytes: u64,
     /// Serve the API over TLS.
@@ -87,8 +90,16 @@ pub struct Service {
 impl Service {
     /// Opens the directories, and restores either from the other. It blocks.
     pub fn open(config: Config) -> Result<Self, ServiceError> {
-        let Config { committee, key, dirs, round_length, signing_delay, min_free_disk_bytes, tls } =
-            config;
+        let Config {
+            committee,
+            key,
+            dirs,
+            round_length,
+            signing_delay,
+            disowned_through,
+            min_free_disk_bytes,
+            tls,
+        } = config;
         if key.public() != committee.file().ledger.key {
             return Err(ServiceError::WrongKey);
         }
@@ -103,10 +114,11 @@ impl Service {
         let options = capacity::server_options(&committee, tls);
         let ledger = Ledger {
             capacity: Capacity::new(&committee),
+            witnesses: Witnesses::new(&committee, round_length, signing_delay),
             committee,
             key,
             round_length,
-            signs_from: Instant::now() + signing_delay,
+            disowned_through,
             min_free_disk_bytes,
             batches,
             rounds,
@@ -168,7 +180,8 @@ struct Ledger {
     committee: Arc<Committee>,
     key: SecretKey,
     round_length: Duration,
-    signs_from: Instant,
+    witnesses: Witnesses,
+    disowned_through: Round,
     min_free_disk_bytes: u64,
     batches: Batches,
     rounds: Arc<Rounds>,
@@ -195,12 +208,13 @@ impl Ledger {
         Ok(answer.await.map_err(|_| Code::ShuttingDown)?)
     }
 
-    /// G22: callers get this long to show that the directory is an old copy. It fails if one has.
+    /// Gives witnesses time to show that the directory is an old copy (G22b). It fails if one has.
     async fn wait_for_start_delay(&self) -> Result<(), Refusal> {
-        if Instant::now() < self.signs_from {
-            sleep_until(self.signs_from).await;
+        tokio::select! {
+            biased;
+            () = self.commands.closed() => Err(Code::ShuttingDown.into()),
+            () = self.witnesses.until_started() => Ok(()),
         }
-        if self.commands.is_closed() { Err(Code::ShuttingDown.into()) } else { Ok(()) }
     }
 
     /// Runs `work` off the network threads, at `connection`'s expense.

@@ -12,7 +12,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_api::{Code, Refusal, server::Connection};
-use larkspur_proof::{FinalRound, ForcedReceipt, Round, codec::Codec};
+use larkspur_proof::{FinalRound, ForcedReceipt, Round, RoundHeader, codec::Codec};
 
 use super::{Ledger, writer::Command};
 
@@ -20,6 +20,15 @@ use super::{Ledger, writer::Command};
 pub const SEEN_ROUND_HEADER: &str = "larkspur-seen-round";
 /// The header in which a caller shows a [`ForcedReceipt`], in base64.
 pub const SEEN_RECEIPT_HEADER: &str = "larkspur-seen-receipt";
+
+/// What the ledger makes of its own signature, unless that stops it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Shown {
+    /// The directory has it.
+    Known,
+    /// It is from a copy of the directory that has been abandoned (G22c).
+    Disowned,
+}
 
 /// Compares what a request shows with the directory, before the request is served.
 pub(super) async fn check_shown(
@@ -57,36 +66,40 @@ impl Ledger {
     }
 
     /// A round reaches the tip before anyone sees it, so a true one is never beyond the tip.
-    async fn check_round(
+    pub(super) async fn check_round(
         self: &Arc<Self>,
         connection: &Connection,
         shown: FinalRound,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Shown, Refusal> {
         if self.tip.borrow().final_round.as_ref() == Some(&shown) {
-            return Ok(());
+            return Ok(Shown::Known);
         }
         let number = shown.header.round;
-        let is_known = move |ledger: &Self| {
+        let judge = move |ledger: &Self| {
             shown.verify(&ledger.committee)?;
-            Ok(ledger.is_final(number) && ledger.rounds.get(number)?.header == shown.header)
+            if ledger.is_final(number) && ledger.rounds.get(number)?.header == shown.header {
+                return Ok(Some(Shown::Known));
+            }
+            let is_abandoned = ledger.is_decided(number) || ledger.log_excludes(&shown.header)?;
+            Ok(is_abandoned.then_some(Shown::Disowned))
         };
-        match self.blocking(connection, is_known).await? {
-            true => Ok(()),
-            false => Err(self.halt(format!("round {number}")).await),
+        match self.blocking(connection, judge).await? {
+            Some(shown) => Ok(shown),
+            None => Err(self.halt(format!("round {number}")).await),
         }
     }
 
-    async fn check_receipt(
+    pub(super) async fn check_receipt(
         self: &Arc<Self>,
         connection: &Connection,
         shown: ForcedReceipt,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Shown, Refusal> {
         let id = shown.id;
         let verify = move |ledger: &Self| Ok(shown.verify(&ledger.committee)?);
         let slot = self.blocking(connection, verify).await?;
         // The slot first: if the writer has forgotten it, the tip that is read next has its round.
         if self.ask(|to| Command::Slot(id, to)).await? == Some(slot) {
-            return Ok(());
+            return Ok(Shown::Known);
         }
         let is_known = move |ledger: &Self| {
             if !ledger.is_final(slot.round) {
@@ -96,9 +109,29 @@ impl Ledger {
             Ok(entries.transactions().get(slot.offset as usize).is_some_and(|it| *it.id() == id))
         };
         match self.blocking(connection, is_known).await? {
-            true => Ok(()),
+            true => Ok(Shown::Known),
+            false if self.is_decided(slot.round) => Ok(Shown::Disowned),
             false => Err(self.halt(format!("a receipt for slot {slot}")).await),
         }
+    }
+
+    /// Abandoned copies (G22c): the committee has absorbed this directory's round of that number, or
+    /// the operator has chosen this directory.
+    fn is_decided(&self, round: Round) -> bool {
+        round <= self.tip.borrow().posted.round().max(self.disowned_through)
+    }
+
+    /// Abandoned copies (G22c): `later` cannot descend from the last round that the posted log has
+    /// absorbed, so the committee can never absorb it.
+    fn log_excludes(&self, later: &RoundHeader) -> Result<bool, Refusal> {
+        let number = self.tip.borrow().posted.round();
+        if !self.is_final(number) {
+            return Ok(false);
+        }
+        let absorbed = self.rounds.get(number)?.header;
+        Ok(later.closed_ms <= absorbed.closed_ms
+            || later.settled_height < absorbed.settled_height
+            || (later.round == number.next() && later.parent != absorbed.digest()))
     }
 
     fn is_final(&self, round: Round) -> bool {

@@ -59,8 +59,10 @@ fn it_starts_on_no_directory_but_one_that_set_up_made_for_its_key() {
 async fn a_reader_of_rounds_stops_an_old_copy_before_it_signs_anything() {
     let mut ledger = TestLedger::new();
     let (old, [forced]) = (Snapshot::of(&ledger), ledger.transactions());
-    let mut rounds = ledger.base().rounds(Round(1));
-    assert_eq!(ledger.close().await, rounds.next().await.unwrap());
+    let (base, first) = (ledger.base(), ledger.close().await);
+    let mut rounds = base.rounds(Round(1));
+    assert_eq!(first, rounds.next().await.unwrap());
+    base.memory().keep_round(first.round);
 
     old.put_back(&mut ledger);
     (ledger.round_length, ledger.signing_delay) = (Duration::from_millis(1), BY_HAND);

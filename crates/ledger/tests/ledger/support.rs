@@ -42,6 +42,7 @@ pub struct TestLedger {
     pub fixture: Fixture,
     pub round_length: Duration,
     pub signing_delay: Duration,
+    pub disowned_through: Round,
     pub min_free_disk_bytes: u64,
     pub dirs: Directories,
     dir: tempfile::TempDir,
@@ -68,6 +69,7 @@ impl TestLedger {
             fixture,
             round_length,
             signing_delay: Duration::ZERO,
+            disowned_through: Round(0),
             min_free_disk_bytes: 0,
             dirs,
             dir,
@@ -85,6 +87,7 @@ impl TestLedger {
             dirs: self.dirs.clone(),
             round_length: self.round_length,
             signing_delay: self.signing_delay,
+            disowned_through: self.disowned_through,
             min_free_disk_bytes: self.min_free_disk_bytes,
             tls: None,
         })?;

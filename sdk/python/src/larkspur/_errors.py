@@ -44,7 +44,7 @@ _CODES = {
         token_expired token_invalid unknown_path wrong_method""",
     Retry.CHECK_FATE: "expired lifetime_too_long ledger_only committee_only already_sequenced",
     Retry.ELSEWHERE: """overloaded catching_up stalled disk_full shutting_down unreachable pruned
-        read_only internal""",
+        read_only ledger_mismatch internal""",
     Retry.LATER: "segment_full pending not_found inbox_full gap rate_limited",
 }
 RETRY_BY_CODE = {code: retry for retry, codes in _CODES.items() for code in codes.split()}

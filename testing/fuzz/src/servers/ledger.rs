@@ -65,6 +65,7 @@ impl Ledger {
             dirs: Directories::under(dir),
             round_length: Duration::from_secs(86_400),
             signing_delay: Duration::ZERO,
+            disowned_through: Default::default(),
             min_free_disk_bytes: 0,
             tls: None,
         })?;

@@ -319,6 +319,7 @@ async fn the_log_is_read_in_order_from_a_ledger_with_few_feeds_to_spare() {
         dirs,
         round_length: Duration::from_millis(200),
         signing_delay: Duration::ZERO,
+        disowned_through: Default::default(),
         min_free_disk_bytes: 0,
         tls: None,
     });

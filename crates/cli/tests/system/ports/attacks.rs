@@ -17,7 +17,9 @@ use larkspur_api::{
     token::{Claims, Issuer},
     v1::{self, follow_request},
 };
-use larkspur_proof::{NetworkId, SecretKey, Transaction, TransactionDraft, codec::Codec};
+use larkspur_proof::{
+    ForcedReceipt, NetworkId, SecretKey, Transaction, TransactionDraft, codec::Codec,
+};
 use serde_json::json;
 use tokio::runtime::{self, Runtime};
 
@@ -203,7 +205,18 @@ fn of_the_ledger(network: &Network) -> Vec<Attack> {
     let absent = absent.sign(&SecretKey::from_seed(&[1; 32]));
     let absence = v1::AbsenceRequest { transaction: absent.bytes().clone() };
     let settled = network.large.transaction.as_ref().unwrap();
+    let witness = |request| Request::grpc(&method("Witness"), &request);
+    let waiting = v1::WitnessRequest { wait: true, ..Default::default() };
+    let (id, slot) = (*settled.id(), header.first);
+    let receipt = ForcedReceipt::sign(header.network, id, slot, &SecretKey::from_seed(&[1; 32]));
+    let seen = Some(v1::Signed { receipt: receipt.to_bytes().into(), ..Default::default() });
     vec![
+        Attack::new(Kind::Served, "plain", witness(waiting.clone())),
+        Attack::new(
+            Kind::Garbage,
+            "a false receipt",
+            witness(v1::WitnessRequest { seen, ..waiting }),
+        ),
         Attack::new(Kind::Garbage, "empty batches", empties),
         Attack::new(
             Kind::Garbage,

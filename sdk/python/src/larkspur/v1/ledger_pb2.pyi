@@ -104,3 +104,29 @@ class LedgerStatus(_message.Message):
     damaged_from: int
     damaged_count: int
     def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ..., damaged_from: _Optional[int] = ..., damaged_count: _Optional[int] = ...) -> None: ...
+
+class Signed(_message.Message):
+    __slots__ = ("final_round", "receipt")
+    FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    final_round: bytes
+    receipt: bytes
+    def __init__(self, final_round: _Optional[bytes] = ..., receipt: _Optional[bytes] = ...) -> None: ...
+
+class WitnessRequest(_message.Message):
+    __slots__ = ("seen", "certified_header", "wait")
+    SEEN_FIELD_NUMBER: _ClassVar[int]
+    CERTIFIED_HEADER_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    seen: Signed
+    certified_header: bytes
+    wait: bool
+    def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ...) -> None: ...
+
+class WitnessResponse(_message.Message):
+    __slots__ = ("newest", "disowned")
+    NEWEST_FIELD_NUMBER: _ClassVar[int]
+    DISOWNED_FIELD_NUMBER: _ClassVar[int]
+    newest: Signed
+    disowned: bool
+    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ...) -> None: ...

@@ -1,0 +1,191 @@
+//! The ledger is down, or comes back with old copies of all that it stores (G22 to G22d).
+
+use std::{fs, path::PathBuf, process::Stdio, time::Duration};
+
+use larkspur_api::{ledger_client, v1};
+use larkspur_client::{Code, MemberStatus, Outcome, Route, Start, Update};
+use larkspur_harness::{
+    cluster::Options,
+    faults::{Action, Target},
+};
+use larkspur_proof::{FinalRound, MemberId, Round, codec::Codec};
+use tokio::process::Command;
+
+use crate::stage::{BINARY, Stage, committee_of, until, within};
+
+fn place(stage: &Stage, name: &str) -> PathBuf {
+    stage.cluster.layout().dir().join(name)
+}
+
+/// Kills the ledger, and copies its whole folder.
+async fn save(stage: &mut Stage, name: &str) {
+    stage.cluster.kill_ledger().await;
+    let paths = [stage.cluster.layout().ledger(), place(stage, name)];
+    assert!(Command::new("cp").arg("-a").args(paths).status().await.unwrap().success());
+}
+
+/// Kills the ledger, and puts a saved folder in the place of its own.
+async fn restore(stage: &mut Stage, name: &str) {
+    stage.cluster.kill_ledger().await;
+    let folder = stage.cluster.layout().ledger();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(place(stage, name), folder).unwrap();
+}
+
+async fn start_ledger(stage: &mut Stage) {
+    stage.cluster.apply(Action::Restart, Target::Ledger).await.unwrap();
+    until("the ledger answers", async || stage.client.ledger_status().await.is_ok()).await;
+}
+
+/// Runs the ledger outside the cluster, with more flags.
+fn ledger_with(stage: &Stage, flags: &[&str]) -> Command {
+    let (layout, mut command) = (stage.cluster.layout(), Command::new(BINARY));
+    let listen = stage.cluster.committee().file().ledger.url.trim_start_matches("http://");
+    command.args(["ledger", "--round-seconds", "1", "--listen", listen]).args(flags);
+    command.arg("--committee").arg(layout.committee()).arg("--key").arg(layout.ledger_key());
+    command.arg("--data").arg(layout.ledger_data()).stdin(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+async fn assert_ledger_stops(stage: &Stage) {
+    let output = within("the old copy stops", ledger_with(stage, &[]).output()).await.unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("is out of date"));
+}
+
+/// Stalls the ledger once three more rounds are settled, and gives its last, which all have absorbed.
+async fn stall_three_rounds_on(stage: &mut Stage) -> Round {
+    let now = stage.round().await.round;
+    stage.round_once("more rounds settle", |it| it.settled_head.round >= now.plus(3)).await;
+    stage.hit_all(Action::LedgerStall).await;
+    let last = stage.round().await.round;
+    for member in stage.everyone().iter() {
+        let has_absorbed =
+            |it: &MemberStatus| it.certified.as_ref().is_some_and(|it| it.header.round() == last);
+        stage.status_once(member, "absorbs the last round", has_absorbed).await;
+    }
+    last
+}
+
+async fn round_from(stage: &Stage, round: Round) -> FinalRound {
+    stage.round_once("the ledger closes rounds", |it| it.round >= round).await;
+    stage.client.ledger_status().await.unwrap().final_round.unwrap()
+}
+
+#[tokio::test]
+async fn members_that_restart_with_an_old_ledger_stop_it_and_go_on_with_the_true_one() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    save(&mut stage, "old").await;
+    start_ledger(&mut stage).await;
+    stage.till.confirm(10).await;
+    stall_three_rounds_on(&mut stage).await;
+    stage.hit_all(Action::Kill).await;
+    save(&mut stage, "true").await;
+
+    restore(&mut stage, "old").await;
+    stage.hit_all(Action::Restart).await;
+    assert_ledger_stops(&stage).await;
+    stage.till.confirm(10).await;
+    restore(&mut stage, "true").await;
+    stage.finish().await;
+}
+
+#[tokio::test]
+async fn members_stop_an_old_ledger_that_lacks_only_a_receipt() {
+    let round = Duration::from_secs(3_600);
+    let mut stage = Stage::start(Options { round, ..committee_of(4) }).await;
+    save(&mut stage, "old").await;
+    start_ledger(&mut stage).await;
+    stage.client.force(&stage.till.sign(1, 100)[0]).await.unwrap();
+    restore(&mut stage, "old").await;
+    stage.hit_all(Action::Kill).await;
+    stage.hit_all(Action::Restart).await;
+    assert_ledger_stops(&stage).await;
+}
+
+#[tokio::test]
+async fn members_confirm_nothing_beside_an_old_ledger_that_they_cannot_stop() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    save(&mut stage, "old").await;
+    start_ledger(&mut stage).await;
+    let last = stall_three_rounds_on(&mut stage).await;
+    stage.hit_all(Action::Kill).await;
+    save(&mut stage, "true").await;
+    for member in stage.everyone().iter() {
+        _ = fs::remove_file(stage.config(member).data.join("ledger-seen"));
+    }
+
+    restore(&mut stage, "old").await;
+    start_ledger(&mut stage).await;
+    let stale = round_from(&stage, last.plus(2)).await;
+    stage.hit_all(Action::Restart).await;
+    for member in stage.everyone().iter() {
+        stage.until_refusing(member, Some(Code::LedgerMismatch)).await;
+    }
+    let outcome = stage.till.submit(&stage.till.sign(1, 100), Route::Pinned(MemberId(0))).await;
+    assert!(matches!(&outcome[0], Outcome::Refused(it) if it.code == Code::LedgerMismatch));
+
+    // Neither they nor a stranger can stop the true directory with what the old one signed.
+    restore(&mut stage, "true").await;
+    start_ledger(&mut stage).await;
+    let seen = v1::Signed { final_round: stale.to_bytes().into(), ..Default::default() };
+    let mut ledger = ledger_client(&stage.cluster.committee().file().ledger.url).unwrap();
+    let shown = ledger.witness(v1::WitnessRequest { seen: Some(seen), ..Default::default() }).await;
+    assert!(shown.unwrap().into_inner().disowned);
+    stage.finish().await;
+}
+
+/// Either copy could carry the log on, so the operator has to choose.
+#[tokio::test]
+async fn members_drop_the_rounds_of_a_copy_that_the_operator_disowns() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    stage.till.confirm(1).await;
+    let last = stall_three_rounds_on(&mut stage).await;
+    stage.hit_all(Action::Kill).await;
+    save(&mut stage, "old").await;
+    start_ledger(&mut stage).await;
+    round_from(&stage, last.next()).await;
+    save(&mut stage, "true").await;
+
+    // Two members take the copy's rounds, and are too few to absorb them.
+    restore(&mut stage, "old").await;
+    start_ledger(&mut stage).await;
+    let stale = round_from(&stage, last.plus(2)).await.header;
+    for member in [0, 1].map(MemberId) {
+        stage.hit(Action::Restart, member).await;
+        let is_later = |round: &FinalRound| round.header.round > stale.round;
+        let has_later = |it: &MemberStatus| it.final_round.iter().any(is_later);
+        stage.status_once(member, "follows the copy", has_later).await;
+    }
+
+    restore(&mut stage, "true").await;
+    let _ledger = ledger_with(&stage, &["--disown-through", "1000"]).spawn().unwrap();
+    round_from(&stage, last.plus(3)).await;
+    stage.hit(Action::Restart, MemberId(2)).await;
+    stage.round_once("the log goes on", |it| it.settled_head.round > last.plus(3)).await;
+    stage.till.audit().await;
+}
+
+#[tokio::test]
+async fn members_that_restart_while_the_ledger_is_down_serve_new_readers() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    // This one misses the last rounds, and must get the newest from a peer.
+    let absent = MemberId(3);
+    stage.hit(Action::Kill, absent).await;
+    let now = stage.round().await.round;
+    stage.round_once("more rounds settle", |it| it.settled_head.round >= now.plus(3)).await;
+    stage.cluster.kill_ledger().await;
+    stage.hit_all(Action::Kill).await;
+    stage.hit_all(Action::Restart).await;
+
+    let certified = stage.till.confirm(1).await.remove(0).certified;
+    for member in stage.everyone().iter() {
+        let is_late = |round: &FinalRound| round.header.round >= certified.header().round();
+        stage.status_once(member, "has the round", |it| it.final_round.iter().any(is_late)).await;
+    }
+    let mut feed = stage.client.follow(Start::Height(certified.header().height));
+    within("a reader gets a batch", async {
+        while !matches!(feed.next().await.unwrap(), Update::Batch(_)) {}
+    })
+    .await;
+    stage.finish().await;
+}

@@ -1,0 +1,167 @@
+//! What a witness has seen of the ledger, and the file in which that outlasts a restart (G22a).
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
+
+use bytes::Bytes;
+use larkspur_api::v1;
+use larkspur_proof::{
+    Committee, Error, FinalRound, ForcedReceipt, Position, Round, codec::Codec, codec_of_fields,
+};
+use tokio::sync::watch;
+
+const FILE_NAME: &str = "ledger-seen";
+const VERSION: u8 = 1;
+/// The file has two slots, which are written in turn, so a torn write spares the one before.
+const SLOT_BYTES: usize = 4096;
+const NO_PANIC: &str = "nothing panics while the lock is held";
+
+/// The newest that the ledger has signed. Its files only grow, so a copy of them that lacks anything
+/// older lacks one of these too.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Seen {
+    pub(crate) round: Option<FinalRound>,
+    /// The receipt for the highest slot of a later round.
+    pub(crate) receipt: Option<ForcedReceipt>,
+}
+
+codec_of_fields!(Seen { round, receipt });
+
+impl Seen {
+    pub(crate) fn decode(signed: v1::Signed) -> Result<Self, Error> {
+        Ok(Self { round: optional(signed.final_round)?, receipt: optional(signed.receipt)? })
+    }
+
+    pub(crate) fn encode(&self) -> v1::Signed {
+        v1::Signed {
+            final_round: self.round.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
+            receipt: self.receipt.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
+        }
+    }
+
+    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), Error> {
+        self.round.iter().try_for_each(|round| round.verify(committee))?;
+        self.receipt.iter().try_for_each(|receipt| receipt.verify(committee).map(drop))
+    }
+
+    /// The number of its round; 0 if it has none.
+    pub(crate) fn number(&self) -> Round {
+        self.round.as_ref().map_or(Round(0), |round| round.header.round)
+    }
+
+    /// The first slot that it says nothing about.
+    pub(crate) fn next_slot(&self) -> Position {
+        let open = Position { round: self.number().next(), offset: 0 };
+        self.receipt.as_ref().map_or(open, |receipt| open.max(receipt.position.plus(1)))
+    }
+
+    /// The newer round of the two, and the newer receipt.
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        if other.number() > self.number() {
+            self.round = other.round;
+        }
+        let (last, receipts) = (self.number(), self.receipt.into_iter().chain(other.receipt));
+        let open = receipts.filter(|receipt| receipt.position.round > last);
+        Self { receipt: open.max_by_key(|receipt| receipt.position), round: self.round }
+    }
+}
+
+/// Decodes a field that is empty if there is nothing to send.
+pub(crate) fn optional<T: Codec>(bytes: Bytes) -> Result<Option<T>, Error> {
+    (!bytes.is_empty()).then(|| T::from_bytes(bytes)).transpose()
+}
+
+/// The newest round and receipt that a member or follower has seen. Each is synced before it is
+/// returned or shown. By default there is no file, and nothing outlasts a restart.
+#[derive(Debug, Default)]
+pub struct Memory {
+    seen: watch::Sender<Seen>,
+    /// Held during a write, which readers of `seen` do not wait for.
+    file: Mutex<Option<SlotFile>>,
+}
+
+impl Memory {
+    /// Reads the file in `dir`. One that is missing or damaged leaves the witness with nothing to
+    /// show, until the ledger or a peer has told it again.
+    pub(crate) fn open(dir: &Path, committee: &Committee) -> Self {
+        let path = dir.join(FILE_NAME);
+        let bytes = larkspur_store::small_file::read(&path).unwrap_or_default();
+        let intact = bytes.chunks(SLOT_BYTES).filter_map(decode_slot);
+        let signed = intact.filter(|(_, seen)| seen.verify(committee).is_ok());
+        let (writes, seen) = signed.max_by_key(|&(writes, _)| writes).unwrap_or_default();
+        Self { seen: watch::Sender::new(seen), file: Some(SlotFile { path, writes }).into() }
+    }
+
+    /// The newest round.
+    pub fn round(&self) -> Option<FinalRound> {
+        self.seen().round
+    }
+
+    /// The newest round, as soon as that is another than `known`.
+    pub async fn round_other_than(&self, known: Option<FinalRound>) -> Option<FinalRound> {
+        // It fails only without a sender, and `self` has that.
+        _ = self.seen.subscribe().wait_for(|seen| seen.round != known).await;
+        self.round()
+    }
+
+    /// Keeps a verified round if it is the newest. It blocks until that is synced.
+    pub fn keep_round(&self, round: FinalRound) {
+        if round.header.round > self.seen().number() {
+            self.update(|seen| seen.merge(Seen { round: Some(round), receipt: None }));
+        }
+    }
+
+    pub(crate) fn seen(&self) -> Seen {
+        self.seen.borrow().clone()
+    }
+
+    /// It blocks until any change is synced. If that fails, this witness is as good as one that has
+    /// lost its disk, which is no reason to stop it.
+    pub(crate) fn update(&self, change: impl FnOnce(Seen) -> Seen) {
+        let mut file = self.file.lock().expect(NO_PANIC);
+        let seen = change(self.seen());
+        if let Some(file) = file.as_mut().filter(|_| seen != self.seen())
+            && let Err(error) = file.write(&seen)
+        {
+            tracing::error!(%error, file = %file.path.display(), "cannot save what the ledger signed");
+        }
+        self.seen.send_replace(seen);
+    }
+}
+
+/// A slot is a CRC-32 of its other bytes, the version, the count of writes, a [`Seen`], and zeros.
+#[derive(Debug)]
+struct SlotFile {
+    path: PathBuf,
+    writes: u64,
+}
+
+impl SlotFile {
+    fn write(&mut self, seen: &Seen) -> io::Result<()> {
+        let writes = self.writes + 1;
+        let mut rest = [vec![VERSION], writes.to_bytes(), seen.to_bytes()].concat();
+        rest.resize(SLOT_BYTES - size_of::<u32>(), 0);
+        let slot = [crc32fast::hash(&rest).to_bytes(), rest].concat();
+        let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+        let is_new = file.metadata()?.len() < 2 * SLOT_BYTES as u64;
+        file.write_all_at(&slot, self.writes % 2 * SLOT_BYTES as u64)?;
+        file.sync_data()?;
+        if is_new {
+            File::open(self.path.with_file_name("."))?.sync_all()?;
+        }
+        self.writes = writes;
+        Ok(())
+    }
+}
+
+fn decode_slot(slot: &[u8]) -> Option<(u64, Seen)> {
+    let input = &mut Bytes::copy_from_slice(slot);
+    let is_intact = u32::read(input).ok()? == crc32fast::hash(input);
+    let is_known = is_intact && u8::read(input).ok()? == VERSION;
+    is_known.then(|| u64::read(input).ok().zip(Seen::read(input).ok())).flatten()
+}

@@ -1,0 +1,186 @@
+//! Members and followers as witnesses of the ledger (G22a). Each keeps the newest round and receipt
+//! on its disk, and shows them to the ledger, which so learns that its directory is an old copy.
+
+mod memory;
+
+use std::{cmp::Ordering, convert::Infallible, sync::Arc, time::Duration};
+
+use larkspur_api::{Code, Refusal, member_client, v1};
+use larkspur_proof::{CertifiedHeader, Digest, FinalRound, Header, Height, Round};
+use larkspur_store::Reader;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+pub use self::memory::Memory;
+pub(crate) use self::memory::{Seen, optional};
+use crate::{BaseLedger, base_ledger::off_thread};
+
+/// Between a member's calls. It bounds the syncs that anyone can cause by forcing transactions.
+pub const MEMBER_PAUSE: Duration = Duration::from_millis(25);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a witness last found of the ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Finding {
+    /// Whether the last call was answered.
+    pub is_reached: bool,
+    /// The ledger that last answered can never settle this log (G22d).
+    pub is_mismatched: bool,
+}
+
+/// A member or follower, as a witness.
+pub struct Witness {
+    /// The ledger, with this witness's [`Memory`].
+    pub ledger: BaseLedger,
+    /// Its own log.
+    pub log: Reader,
+    /// The URLs of members or followers, which it asks for a round that the ledger does not supply.
+    pub peers: Vec<String>,
+    /// How long it waits after each answer.
+    pub pause: Duration,
+    /// Where it reports.
+    pub finding: watch::Sender<Finding>,
+}
+
+impl Witness {
+    /// Runs until it is dropped, and outlasts any failure of the ledger.
+    pub async fn run(self) -> Infallible {
+        tokio::select! {
+            never = self.call_ledger() => never,
+            never = self.ask_peers() => never,
+        }
+    }
+
+    async fn call_ledger(&self) -> Infallible {
+        let mut fetched = None;
+        loop {
+            let before = *self.finding.borrow();
+            let now = match self.exchange(before.is_reached, &mut fetched).await {
+                Ok(matches) => Finding { is_reached: true, is_mismatched: !matches },
+                Err(refusal) => {
+                    tracing::debug!(%refusal, "cannot reach the ledger");
+                    // Another directory may answer next.
+                    fetched = None;
+                    Finding { is_reached: false, ..before }
+                }
+            };
+            if now.is_mismatched && !before.is_mismatched {
+                tracing::error!("the ledger's rounds contradict this log, so it cannot settle");
+            }
+            self.finding.send_if_modified(|finding| std::mem::replace(finding, now) != now);
+            let is_well = now.is_reached && !now.is_mismatched;
+            sleep(if is_well { self.pause } else { RETRY_PAUSE }).await;
+        }
+    }
+
+    /// Shows what it has, and keeps the answer if the ledger matches the log. Says whether it does.
+    async fn exchange(
+        &self,
+        wait: bool,
+        fetched: &mut Option<(Round, Digest)>,
+    ) -> Result<bool, Refusal> {
+        // Read before the call, so that any round that it has absorbed is older than the answer.
+        let newest = self.newest_header().await;
+        let (answer, disowned) = self.ledger.witness(newest.as_deref(), wait).await?;
+        let matches = match &newest {
+            Some(newest) => self.matches(answer.round.as_ref(), &newest.header, fetched).await?,
+            None => true,
+        };
+        let change = move |seen: Seen| match (matches, disowned) {
+            (true, false) => seen.merge(answer),
+            (true, true) => answer,
+            // What this ledger has signed must not be shown to the true one (G22c).
+            (false, _) => {
+                let is_true = |round: &FinalRound| {
+                    newest.as_ref().is_some_and(|it| agrees_with(round, &it.header) == Some(true))
+                };
+                Seen { round: seen.round.filter(is_true), receipt: None }
+            }
+        };
+        self.update(change).await?;
+        Ok(matches)
+    }
+
+    /// Mismatch (G22d): whether a ledger whose newest round is `last` can settle `header`.
+    async fn matches(
+        &self,
+        last: Option<&FinalRound>,
+        header: &Header,
+        fetched: &mut Option<(Round, Digest)>,
+    ) -> Result<bool, Refusal> {
+        let absorbed = header.round();
+        let Some(last) = last else { return Ok(absorbed == Round(0)) };
+        if last.header.round < absorbed || last.header.rules_out(header) {
+            return Ok(false);
+        }
+        if let Some(matches) = agrees_with(last, header).or((absorbed == Round(0)).then_some(true))
+        {
+            return Ok(matches);
+        }
+        if fetched.is_none_or(|(round, _)| round != absorbed) {
+            *fetched = Some((absorbed, self.ledger.round(absorbed).await?.header.digest()));
+        }
+        Ok(*fetched == Some((absorbed, header.inbox)))
+    }
+
+    /// Batches that were fetched bring no signed round. Without one the log could not be shown to
+    /// the ledger, nor served to readers while the ledger is down.
+    async fn ask_peers(&self) -> Infallible {
+        let mut peers = self.peers.iter().cycle();
+        loop {
+            sleep(RETRY_PAUSE).await;
+            let absorbed = self.log.newest_position().unwrap_or_default().round;
+            if self.ledger.memory().seen().number() < absorbed
+                && let Some(peer) = peers.next()
+                && let Ok(Err(refusal)) = timeout(PEER_TIMEOUT, self.ask_peer(peer)).await
+            {
+                tracing::debug!(peer, %refusal, "cannot get a round from a peer");
+            }
+        }
+    }
+
+    async fn ask_peer(&self, url: &str) -> Result<(), Refusal> {
+        let mut peer = member_client(url).map_err(|_| Code::Unreachable)?;
+        let status = peer.status(v1::StatusRequest::default()).await?.into_inner();
+        let round = optional::<FinalRound>(status.final_round)?.ok_or(Code::NotFound)?;
+        round.verify(self.ledger.committee())?;
+        let newest = self.newest_header().await.ok_or(Code::NotFound)?;
+        if agrees_with(&round, &newest.header) != Some(true) {
+            return Err(Refusal::new(Code::NotFound, "its round is not the one of this log"));
+        }
+        self.update(|seen| seen.merge(Seen { round: Some(round), receipt: None })).await
+    }
+
+    async fn update(
+        &self,
+        change: impl FnOnce(Seen) -> Seen + Send + 'static,
+    ) -> Result<(), Refusal> {
+        let memory = self.ledger.memory().clone();
+        off_thread(move || {
+            memory.update(change);
+            Ok(())
+        })
+        .await
+    }
+
+    /// `None` if the log is empty, or its newest batch awaits repair.
+    async fn newest_header(&self) -> Option<Arc<CertifiedHeader>> {
+        let log = self.log.clone();
+        let newest = log.heights().map_or(Height(0), |heights| *heights.end());
+        off_thread(move || Ok(log.certified_header(newest).ok().flatten())).await.ok()?
+    }
+}
+
+/// Whether `round` is the one that opened the segment of `header`, or its child. `None` if its
+/// number is neither, so that it cannot tell.
+fn agrees_with(round: &FinalRound, header: &Header) -> Option<bool> {
+    let round = &round.header;
+    match round.round.cmp(&header.round()) {
+        Ordering::Equal => Some(round.digest() == header.inbox),
+        _ if round.round == header.round().next() => Some(round.parent == header.inbox),
+        _ => None,
+    }
+}

@@ -1,0 +1,195 @@
+//! Witnesses (G22a), how long the ledger waits for them (G22b), and abandoned copies (G22c).
+
+use std::{fs, path::Path, time::Duration};
+
+use larkspur_api::{Code, member_token, v1};
+use larkspur_ledger::{DiskError, ServiceError};
+use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    snapshot::Snapshot,
+    support::{Proven::*, *},
+};
+
+/// Longer than the shortest wait after a start, which is half of these tests' rounds.
+const A_WHILE: Duration = Duration::from_millis(500);
+
+fn seen(round: &FinalRound) -> v1::WitnessRequest {
+    let seen = v1::Signed { final_round: round.to_bytes().into(), ..Default::default() };
+    v1::WitnessRequest { seen: Some(seen), ..Default::default() }
+}
+
+async fn call(
+    ledger: &TestLedger,
+    member: u8,
+    request: v1::WitnessRequest,
+) -> Result<v1::WitnessResponse, Code> {
+    let key = SecretKey::from_seed(&Fixture::seed(member));
+    let token = member_token::sign(&ledger.fixture.committee, MemberId(member), &key);
+    let mut request = tonic::Request::new(request);
+    request.metadata_mut().insert("authorization", token.parse().unwrap());
+    Ok(ledger.client().witness(request).await.map_err(code)?.into_inner())
+}
+
+/// A ledger with one round, that has just started and would wait this long for witnesses.
+async fn restarted(signing_delay: Duration) -> (TestLedger, FinalRound) {
+    let mut ledger = TestLedger::new();
+    let round = ledger.close().await.round;
+    (ledger.round_length, ledger.signing_delay) = (A_WHILE / 2, signing_delay);
+    ledger.restart();
+    (ledger, round)
+}
+
+async fn signs_within(ledger: &TestLedger, time: Duration) -> bool {
+    let [forced] = ledger.transactions();
+    timeout(time, ledger.force(&forced)).await.map(Result::unwrap).is_ok()
+}
+
+async fn assert_stops(ledger: &mut TestLedger) {
+    assert!(matches!(ledger.failure().await, ServiceError::Disk(DiskError::OutOfDate(..))));
+}
+
+#[tokio::test]
+async fn a_start_waits_for_a_quorum_of_members_that_have_kept_a_round() {
+    let (ledger, round) = restarted(BY_HAND).await;
+    // Member 0 has lost its disk, and then repeats what it was told. Member 1 calls three times.
+    call(&ledger, 0, v1::WitnessRequest::default()).await.unwrap();
+    for member in [0, 1, 1, 1, 2] {
+        call(&ledger, member, seen(&round)).await.unwrap();
+        ledger.client().witness(seen(&round)).await.unwrap();
+    }
+    assert!(!signs_within(&ledger, A_WHILE).await);
+    call(&ledger, 3, seen(&round)).await.unwrap();
+    assert!(signs_within(&ledger, Duration::from_secs(45)).await);
+}
+
+#[tokio::test]
+async fn a_certified_header_of_an_unknown_round_prolongs_the_wait_and_stops_nothing() {
+    let (began, longest) = (Instant::now(), 4 * A_WHILE);
+    let (ledger, round) = restarted(longest).await;
+    let mut log = ledger.fixture.log();
+    log.absorb(1, &ledger.inbox(Round(1)).await, Vec::new());
+    let unknown = log.round(Round(2), 2, round.header.digest(), Vec::new());
+    let header = log.absorb(2, &unknown, Vec::new());
+    for member in 0..4 {
+        let certified_header = header.certified.to_bytes().into();
+        call(&ledger, member, v1::WitnessRequest { certified_header, ..seen(&round) })
+            .await
+            .unwrap();
+    }
+    assert!(signs_within(&ledger, Duration::from_secs(45)).await);
+    assert!(began.elapsed() >= longest);
+}
+
+#[tokio::test]
+async fn what_the_directory_has_is_looked_up_without_waiting_for_witnesses() {
+    let mut ledger = TestLedger::new();
+    let [forced] = ledger.transactions();
+    ledger.force(&forced).await.unwrap();
+    ledger.close().await;
+    ledger.signing_delay = BY_HAND;
+    ledger.restart();
+    let found = timeout(Duration::from_secs(45), ledger.inclusion(&forced)).await;
+    assert_eq!(found, Ok(Ok(SettledAhead(at(1, 0)))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_receipt_waits_for_a_member_that_is_present_and_then_stops_an_old_copy() {
+    let mut ledger = TestLedger::new();
+    let (old, [first, second]) = (Snapshot::of(&ledger), ledger.transactions());
+    // This member never says that it has the receipt, and holds it back for half a second only.
+    let began = Instant::now();
+    call(&ledger, 0, v1::WitnessRequest::default()).await.unwrap();
+    assert_eq!(ledger.force(&first).await, Ok(Receipt(at(1, 0))));
+    assert!(began.elapsed() >= A_WHILE);
+
+    ledger.force(&second).await.unwrap();
+    let seen = call(&ledger, 0, v1::WitnessRequest::default()).await.unwrap().newest;
+    let receipt = ForcedReceipt::from_bytes(seen.clone().unwrap().receipt).unwrap();
+    assert_eq!((receipt.id, receipt.position), (*second.id(), at(1, 1)));
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    assert!(call(&ledger, 0, v1::WitnessRequest { seen, ..Default::default() }).await.is_err());
+    assert_stops(&mut ledger).await;
+}
+
+/// Runs a copy of the directory as it is now, and gives the first receipt and three rounds of it.
+async fn signed_by_a_copy(ledger: &mut TestLedger) -> Vec<v1::WitnessRequest> {
+    let (now, [forced]) = (Snapshot::of(ledger), ledger.transactions());
+    ledger.force(&forced).await.unwrap();
+    let receipt = call(ledger, 0, v1::WitnessRequest::default()).await.unwrap().newest;
+    let mut signed = vec![v1::WitnessRequest { seen: receipt, ..Default::default() }];
+    for _ in 0..3 {
+        signed.push(seen(&ledger.close().await.round));
+    }
+    now.put_back(ledger);
+    ledger.start().unwrap();
+    signed
+}
+
+#[tokio::test]
+async fn what_a_copy_signed_stops_no_directory_whose_rounds_the_committee_has_absorbed() {
+    let mut ledger = TestLedger::new();
+    let (signed, mut log) = (signed_by_a_copy(&mut ledger).await, ledger.fixture.log());
+    ledger.post(&[&log.append(1, Vec::new())]).await.unwrap();
+    let inbox = ledger.close().await;
+    ledger.post(&[&log.absorb(2, &inbox, Vec::new())]).await.unwrap();
+    for request in signed {
+        let answer = call(&ledger, 0, request).await.unwrap();
+        assert!(answer.disowned);
+        assert_eq!(answer.newest, seen(&inbox.round).seen);
+    }
+
+    // What may follow the absorbed round still stops it.
+    let later = signed_by_a_copy(&mut ledger).await.pop().unwrap();
+    assert!(call(&ledger, 0, later).await.is_err());
+    assert_stops(&mut ledger).await;
+}
+
+#[tokio::test]
+async fn an_operator_can_disown_the_rounds_of_a_copy_and_no_later_ones() {
+    let mut ledger = TestLedger::new();
+    let mut signed = signed_by_a_copy(&mut ledger).await;
+    ledger.disowned_through = Round(2);
+    ledger.restart();
+    let third_round = signed.pop().unwrap();
+    for request in signed {
+        assert!(call(&ledger, 0, request).await.unwrap().disowned);
+    }
+    assert!(call(&ledger, 0, third_round).await.is_err());
+    assert_stops(&mut ledger).await;
+}
+
+#[tokio::test]
+async fn a_torn_write_costs_a_witness_only_the_round_that_it_was_saving() {
+    let (ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    let memory_in = |dir: &Path| ledger.base().remembering(dir).memory().clone();
+    let (file, mut before) = (dir.path().join("ledger-seen"), None);
+    for _ in 0..3 {
+        let (round, old) = (ledger.close().await.round, fs::read(&file).unwrap_or_default());
+        memory_in(dir.path()).keep_round(round.clone());
+        let new = fs::read(&file).unwrap();
+        let mut torn = new.clone();
+        torn[(0..).find(|&at| old.get(at) != new.get(at)).unwrap() + 20] ^= 1;
+        fs::write(&file, torn).unwrap();
+        assert_eq!(memory_in(dir.path()).round(), before);
+        fs::write(&file, new).unwrap();
+        before = Some(round);
+        assert_eq!(memory_in(dir.path()).round(), before);
+    }
+}
+
+/// No design can pass this while forcing needs no member: see "What no design can know" in the
+/// specification.
+#[tokio::test]
+#[should_panic(expected = "one slot has two receipts")]
+async fn known_issue_old_copies_of_both_directories_sign_again_if_no_witness_speaks() {
+    let mut ledger = TestLedger::new();
+    let (old, [first, second]) = (Snapshot::of(&ledger), ledger.transactions());
+    let given = ledger.force(&first).await.unwrap();
+    old.put_back(&mut ledger);
+    ledger.signing_delay = A_WHILE;
+    ledger.start().unwrap();
+    assert_ne!(ledger.force(&second).await, Ok(given), "one slot has two receipts");
+}
