@@ -106,6 +106,8 @@ pub struct FeedQuery {
     #[param(value_type = Option<String>, pattern = "^[0-9]+[:.][0-9]+$", example = "1042:17")]
     position: Option<Position>,
     /// Leave the batches' data out.
+    // Saves the bandwidth of the batches' data; the saving was not measured. Off because most
+    // readers want the transactions. Turn it on to follow only heights and log time (journal 043).
     #[serde(default)]
     pub headers_only: bool,
 }

@@ -32,6 +32,9 @@ pub const MAX_SUBMIT_BYTES: usize = 1 << 20;
 pub const MAX_MESSAGE_BYTES: usize = Batch::MAX_BYTES + (1 << 20);
 
 /// A `Submit` call with this key in its metadata gets heartbeats while it is owed an answer.
+// Lets a client tell a frozen member from a stalled committee, and so leave it sooner (journal 151
+// has the runs, which show only a direction). Off unless asked for, because a client must expect
+// responses without answers. Ask for it in any client that fails over, as the SDKs do.
 pub const HEARTBEATS_HEADER: &str = "larkspur-heartbeats";
 /// A heartbeat comes this long after the response before it, and never sooner.
 pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(40);

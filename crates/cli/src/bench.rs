@@ -34,6 +34,8 @@ pub struct Args {
     #[command(flatten)]
     run: RunArgs,
     /// Plays a schedule drawn from the seed
+    // Gains faults that nobody chose; there is no gain to measure. Off because they disturb the
+    // timing. Use it to look for bugs (journal 034).
     #[arg(long, conflicts_with_all = ["faults", "down"], help_heading = "Faults")]
     random_faults: bool,
     #[command(flatten)]

@@ -30,6 +30,9 @@ pub struct Args {
     #[command(flatten)]
     out: OutArgs,
     /// Connect to nobody
+    // Tells nobody of the check, and needs no network. Off because some conflicts need a header or
+    // an opening from a server. Use it with two files that conflict by themselves. Not measured
+    // (journal 081).
     #[arg(long, requires = "second")]
     offline: bool,
     #[command(flatten)]

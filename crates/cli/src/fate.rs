@@ -22,6 +22,8 @@ pub struct Args {
     #[arg(value_name = "FILE|ID")]
     transaction: String,
     /// Wait until it is settled or dead. That takes up to two rounds after its expiry
+    // Gains a final answer in one call. Off because it can take two rounds. Use it when the next
+    // step needs to know whether to sign again. There is no gain to measure (journal 080).
     #[arg(long)]
     wait: bool,
     #[command(flatten)]

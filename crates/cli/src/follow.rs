@@ -22,9 +22,14 @@ pub struct Args {
     #[arg(long, value_name = "HEIGHT", conflicts_with = "from")]
     from_height: Option<u64>,
     /// Print one line for each batch, instead of each transaction
+    // Gains far less output. Off because it hides the transactions. Use it to watch a busy log. Not
+    // measured, and no journal entry.
     #[arg(long)]
     batches: bool,
     /// Print only what is settled, from the ledger alone
+    // Gains a log that no number of faulty members can revoke. Off because it runs up to two rounds
+    // behind. Turn it on where finality matters more than delay. Its cost was not measured (journal
+    // 130).
     #[arg(long)]
     settled: bool,
     /// Read from this follower or member. Repeat it to name more [default: any member]

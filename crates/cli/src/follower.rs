@@ -30,9 +30,15 @@ pub struct Args {
     #[arg(long, value_name = "URL")]
     source: Vec<String>,
     /// Read from the ledger alone, and so hold only what is settled
+    // Gains a log that no number of faulty members can revoke. Off because it runs up to two rounds
+    // behind. Turn it on where finality matters more than delay. Its cost was not measured (journal
+    // 130).
     #[arg(long, conflicts_with = "source")]
     settled_only: bool,
     /// Begin an empty directory at the last settled batch, instead of at the first batch
+    // Saves the time and disk of fetching the whole log; the gain was not measured. Off because the
+    // follower then cannot answer for older transactions. Turn it on for a new follower of an old
+    // network whose readers need only what comes next (journal 206).
     #[arg(long)]
     skip_history: bool,
     /// How long to keep batches. Those that are not settled are kept regardless
@@ -45,9 +51,15 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value = "10000")]
     max_connections: NonZero<usize>,
     /// Exit with code 6 at the first alarm, instead of staying up to serve the evidence
+    // Lets a supervisor or script act on the exit code; there is no gain to measure. Off because a
+    // process that stays up goes on serving the evidence. Turn it on where nothing reads its
+    // metrics (journal 100 describes alarms).
     #[arg(long)]
     exit_on_alarm: bool,
     /// Serve TLS with this chain of certificates, in PEM
+    // Gains privacy for look-ups in transit; proofs verify without it. Off because it needs a
+    // certificate. Turn it on for any port that is reached over a public network. Its cost in speed
+    // was not measured (journal 092).
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
     /// The certificate's private key, in PEM

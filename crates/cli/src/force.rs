@@ -18,9 +18,14 @@ pub struct Args {
     #[command(flatten)]
     transaction: TransactionArgs,
     /// Sign it so that no member takes it. Its forced position is then exact at once
+    // Gains a forced position that is exact at once, and a proof of absence that needs no member;
+    // there is no gain to measure. Off because the transaction then gets no pre-confirmation. Turn
+    // it on for an exit that must work while the committee is silent (journal 080).
     #[arg(long, conflicts_with = "again")]
     ledger_only: bool,
     /// Wait until it is final, and save that proof too
+    // Gains the final proof in one call. Off because it can take two rounds. Use it when the next
+    // step needs more than a receipt. There is no gain to measure (journal 044).
     #[arg(long)]
     wait: bool,
     #[command(flatten)]

@@ -61,6 +61,8 @@ pub struct Args {
     #[command(flatten)]
     run: RunArgs,
     /// Lets faults change this machine's routes and clock, and fill its disk. It needs root
+    // Gains faults of routes, clocks and disks; there is no gain to measure. Off because they hit
+    // the whole machine. Turn it on only on a machine that runs nothing else (journal 110).
     #[arg(long, help_heading = "Faults")]
     dedicated: bool,
     #[command(flatten)]

@@ -35,6 +35,9 @@ pub struct Args {
     #[arg(long, value_name = "ADDR")]
     admin_listen: Option<SocketAddr>,
     /// For tests only: also serve /stall and /resume there, with which any caller stops settlement
+    // Lets a test stall settlement; there is no gain to measure. Off because the admin port has no
+    // authentication, so that any web page could stall the ledger. Turn it on only in tests
+    // (journal 257).
     #[arg(long, env = "LARKSPUR_TEST_CONTROLS")]
     test_controls: bool,
     /// How long a round lasts. Fractions are allowed
@@ -45,9 +48,16 @@ pub struct Args {
     min_free_disk_mib: u32,
     /// Go on although an abandoned copy of the directory has signed in rounds up to this one. Read
     /// "The wrong directory" in docs/operate/ledger.md first
+    // Lets the true directory go on after an abandoned copy has signed; there is no gain to
+    // measure. Off because the receipts of that copy are then never honoured, and on a stale
+    // directory it would lose final rounds. Use it only as docs/operate/ledger.md says (journal
+    // 198).
     #[arg(long, value_name = "ROUND", default_value_t = 0)]
     disown_through: u64,
     /// Serve TLS with this chain of certificates, in PEM
+    // Gains privacy for forced transactions in transit; proofs verify without it. Off because it
+    // needs a certificate. Turn it on for any port that is reached over a public network. Its cost
+    // in speed was not measured (journal 092).
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
     /// The certificate's private key, in PEM

@@ -42,6 +42,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "larkspur", version, after_long_help = Exit::HELP)]
 struct Cli {
     /// Print results and errors as JSON, one object a line
+    // Gains output that programs can parse. Off because people read it by default. Use it in
+    // scripts. Not measured, and no journal entry.
     #[arg(long, global = true, help_heading = "Output")]
     json: bool,
     /// How to write logs to stderr. LARKSPUR_LOG chooses which, as in LARKSPUR_LOG=debug

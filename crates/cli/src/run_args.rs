@@ -29,6 +29,8 @@ pub struct RunArgs {
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
     /// Leaves the working directory behind, with the disks
+    // Gains the disks and logs for a post-mortem. Off because they are large. Use it when a run
+    // fails. Not measured, and no journal entry.
     #[arg(long)]
     pub keep: bool,
     /// Has this many members down from before the load. `bench` makes the leader one of them

@@ -22,9 +22,14 @@ pub struct Args {
     #[command(flatten)]
     out: OutArgs,
     /// Send nothing, and write the signed transaction instead: for --again, or for the HTTP API
+    // Gains signed bytes to send later or by other means; there is no gain to measure. Off because
+    // nothing is then submitted. Use it to sign offline, or to try the HTTP API (journal 044).
     #[arg(long, conflicts_with_all = ["again", "member", "timeout"])]
     sign_only: bool,
     /// Sign it so that nobody can force it. Its expiry is then a deadline
+    // Makes the expiry a deadline: without it, a deposit that lived 1 s was executed 13.8 s late
+    // with rounds of 15 s. Off because the transaction then cannot be forced past a committee that
+    // censors it. Turn it on for quotes and whatever else is harmful when late (journal 149).
     #[arg(long, conflicts_with = "again")]
     committee_only: bool,
     /// The kind of certificate to wait for. With `early`, it takes whichever comes first

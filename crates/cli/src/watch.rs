@@ -28,6 +28,9 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 3_600)]
     retention_seconds: u64,
     /// Exit with code 6 at the first alarm, instead of watching on
+    // Lets a supervisor or script act on the exit code; there is no gain to measure. Off because a
+    // process that stays up goes on serving the evidence and taking claims. Turn it on where
+    // nothing reads its metrics (journal 100 describes alarms).
     #[arg(long)]
     exit_on_alarm: bool,
 }

@@ -43,6 +43,8 @@ pub struct Options {
     /// answered and unread. Beyond it, submitting waits.
     pub max_in_flight: u32,
     /// Send even what is plainly invalid, such as an oversized payload, in order to test members.
+    // Lets a test see members' own refusals. Off because the SDK can refuse such a transaction at
+    // once. Turn it on only in tests. Not measured, and no journal entry.
     pub send_invalid: bool,
     /// Shared among clients of the same committee, it spares all but one of them each check.
     pub certificates: Option<Certificates>,

@@ -46,6 +46,10 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<u8, String>,
     /// Serves clients over TLS.
+    // Gains privacy for transactions and tokens in transit; proofs verify without it. Off because
+    // it needs a certificate. Turn it on for any port that is reached over a public network. Its
+    // cost in speed was not measured (journal 092), and one address took a member with TLS to 2,168
+    // MiB (journal 166).
     pub tls: Option<TlsFiles>,
     /// Which clients may submit.
     #[serde(default)]
@@ -90,8 +94,13 @@ pub struct TlsFiles {
 #[serde(default, deny_unknown_fields)]
 pub struct Clients {
     /// The keys whose tokens this member accepts. With none, it ignores tokens.
+    // Gains a share and a rate for each named client, which a flood from many addresses cannot
+    // take. The gain was not measured. Off because somebody must issue the tokens. Turn it on where
+    // known clients must be served through an overload (journal 116).
     pub issuers: Vec<PublicKey>,
     /// The most transactions a second from all clients without a token together. 0 keeps them out.
+    // Keeps capacity for clients with tokens. The gain was not measured. Off because without
+    // issuers every client is anonymous. Set it together with `issuers` (journal 116).
     pub anonymous_rate: Option<u32>,
     /// The weight of all those clients together.
     pub anonymous_weight: NonZero<u16>,

@@ -21,6 +21,10 @@ pub struct Tuning {
     /// How long a leader keeps the lead, unless it is slow. With 0, it changes at every block.
     pub term_ms: u64,
     /// Whether this member is much farther from the others than most, and so hands over early.
+    // Gains fewer slow blocks, as a distant member then leads for a tenth of a term. The gain was
+    // not measured. Off because it only moves work to the others where all are about as central,
+    // and Byzantine members could fool an automatic choice. Turn it on if this member's mean round
+    // trip is over a third longer than the most central members' (journal 183).
     pub remote: bool,
     /// How long an idle leader waits before an empty block, which moves log time.
     pub idle_ms: u64,

@@ -73,6 +73,9 @@ struct Run {
     #[arg(long, value_name = "URL")]
     follower: Vec<String>,
     /// Execute only what the ledger has settled
+    // Gains a log that no number of faulty members can revoke. Off because it runs up to two rounds
+    // behind. Turn it on where finality matters more than delay. Its cost was not measured (journal
+    // 130).
     #[arg(long)]
     settled_only: bool,
 }

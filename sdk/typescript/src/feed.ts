@@ -27,6 +27,8 @@ const MAX_STRETCH = 16;
 export interface FollowOptions {
   /** The first height to give: to resume, your last plus one. By default, the newest. */
   fromHeight?: bigint;
+  // Saves the bandwidth of the batches' data; the saving was not measured. Off because most readers
+  // want the transactions. Turn it on to follow only heights and log time (journal 043).
   /** Leaves `entries` empty, and the batches' data unsent. */
   headersOnly?: boolean;
   /**

@@ -25,8 +25,14 @@ export interface SignOptions {
   expiryMs?: bigint;
   /** By default random, so that equal payloads make different transactions. */
   salt?: bigint;
+  // Gains a forced position that is exact at once, and a proof of absence that needs no member;
+  // there is no gain to measure. Off because the transaction then gets no pre-confirmation. Turn it
+  // on for an exit that must work while the committee is silent (journal 080).
   /** The committee never takes it, so its forced position is exact at once. */
   ledgerOnly?: boolean;
+  // Makes the expiry a deadline: without it, a deposit that lived 1 s was executed 13.8 s late with
+  // rounds of 15 s. Off because the transaction then cannot be forced past a committee that censors
+  // it. Turn it on for quotes and whatever else is harmful when late (journal 149).
   /** The ledger never forces it, so its expiry is a deadline in log time. */
   committeeOnly?: boolean;
 }

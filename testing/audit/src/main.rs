@@ -45,6 +45,8 @@ struct CheckArgs {
     #[arg(long, default_value_t = 150)]
     timeout_seconds: u64,
     /// Report latencies without judging them, for a machine that is shared
+    // Keeps a busy machine from failing an audit. Off because latency is a promise. Use it only on
+    // a shared machine. Not measured, and no journal entry.
     #[arg(long)]
     ignore_speed: bool,
 }

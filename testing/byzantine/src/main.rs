@@ -36,6 +36,8 @@ struct Args {
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..=100))]
     percent: u64,
     /// With flood-lane: flood at once, and report ready only when the flood has reached the log
+    // Makes sure that a short test meets the flood. Off because it delays readiness. Use it when
+    // testing flood-lane. Not measured, and no journal entry.
     #[arg(long)]
     head_start: bool,
     /// How many honest members, from the lowest number, an attack singles out [default: f]

@@ -57,6 +57,8 @@ enum Command {
         #[arg(long)]
         mbit: Option<u64>,
         /// Print all that happens too.
+        // Off because it prints a great deal. Use it to debug one seed. There is no gain to measure
+        // (journal 030).
         #[arg(long)]
         trace: bool,
     },

@@ -199,6 +199,8 @@ pub struct Search {
     #[arg(long, default_value_t = 1_000)]
     pub term_ms: u64,
     /// Restart an honest member in each, so that catching up can be attacked.
+    // Off because it searches other scenarios than CI's. Use it after changing how members catch
+    // up. The gain is coverage, and was not measured (journal 097).
     #[arg(long)]
     pub restart: bool,
     /// Decides which are tried.

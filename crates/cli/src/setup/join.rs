@@ -36,6 +36,9 @@ pub struct Args {
     #[arg(long, value_name = "HEX")]
     fingerprint: Digest,
     /// Make no founding disk. For a member that starts late, or has lost its machine
+    // Makes the member recover before it votes, so that it cannot contradict what its key has
+    // signed; there is no gain to measure. Off because a new network needs a quorum of founding
+    // disks to start. Turn it on whenever the network is already running (journal 042).
     #[arg(long)]
     empty_disk: bool,
     /// The directory of the member's log [default: data, in --dir]

@@ -22,6 +22,8 @@ pub struct Args {
     #[arg(value_name = "ID|POSITION|FILE")]
     subject: Option<Subject>,
     /// Wait until it is final on the ledger
+    // Gains the final proof in one call. Off because it can take two rounds. Use it when the next
+    // step needs settlement. Not measured, and no journal entry.
     #[arg(long, requires = "subject")]
     wait: bool,
     #[command(flatten)]

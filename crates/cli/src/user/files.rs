@@ -19,6 +19,8 @@ pub struct OutArgs {
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Replace the file if it exists
+    // Lets a command reuse a name; there is no gain to measure. Off because the old file may be the
+    // only proof of a payment. Use it for files that you no longer need (journal 147).
     #[arg(long)]
     overwrite: bool,
     /// A command that waits replaces its own first proof with a stronger one.

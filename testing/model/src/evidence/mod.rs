@@ -38,15 +38,21 @@ pub struct Blame {
     #[arg(long)]
     pub timeouts: usize,
     /// The disk is copied at some time, and the copy must notice what is signed later (R2).
+    // Off because it multiplies the states. Use it after changing R2. The gain is coverage, and was
+    // not measured (journal 173).
     #[arg(long)]
     pub old_disk: bool,
     /// The rules left out.
     #[arg(long, value_delimiter = ',')]
     pub without: Vec<Rule>,
     /// Also check, in every state, that the real signer does exactly what the model does.
+    // Off because it slows every step. Use it after changing the signer or the model. The gain is
+    // coverage, and was not measured (journal 122).
     #[arg(long)]
     pub check_signer: bool,
     /// Also check that the real check of evidence names whom the model does.
+    // Off because it slows every step. Use it after changing the check of evidence. The gain is
+    // coverage, and was not measured (journal 173).
     #[arg(long)]
     pub check_verifier: bool,
 }

@@ -27,6 +27,8 @@ pub struct Segments {
     #[arg(long)]
     pub ticks: u8,
     /// Whether the whole committee is Byzantine.
+    // Off because it checks only what the ledger enforces alone. Use it after changing the ledger's
+    // rules. The gain is coverage, and was not measured (journal 031).
     #[arg(long)]
     pub byzantine: bool,
     /// The rules left out.

@@ -46,12 +46,16 @@ pub struct Voting {
     #[arg(long)]
     pub wipes: u8,
     /// Members also send early shares.
+    // Off because it multiplies the states. Use it after changing a rule of early shares. The gain
+    // is coverage, and was not measured (journal 172).
     #[arg(long)]
     pub early: bool,
     /// The rules left out.
     #[arg(long, value_delimiter = ',')]
     pub without: Vec<Rule>,
     /// Also check, in every state, that the real signer does exactly what the model does.
+    // Off because it slows every step. Use it after changing the signer or the model. The gain is
+    // coverage, and was not measured (journal 122).
     #[arg(long)]
     pub check_signer: bool,
 }
