@@ -1,6 +1,6 @@
 //! Committees of several sizes, and members that stop and come back with their disks.
 
-use larkspur_client::{Code, Outcome, Route};
+use larkspur_client::{Code, Outcome, Route, Start, Update};
 use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
@@ -9,7 +9,7 @@ use larkspur_harness::{
 use larkspur_proof::{MemberId, MemberSet};
 use rustix::process::{Signal, kill_process};
 
-use crate::stage::{Stage, committee_of};
+use crate::stage::{Stage, committee_of, within};
 
 #[tokio::test]
 async fn five_members_confirm_with_one_dead_and_refuse_with_two() {
@@ -111,9 +111,21 @@ async fn an_idle_committee_sends_a_few_messages_for_each_empty_batch_and_no_more
     let after = counter(&stage, "larkspur_peer_messages_total").await;
     let last = past(first.height).await;
 
-    // Each second has at most one block for a round, and one that ends a view.
+    // A view opens with a block of its own whenever the handover takes over `block_ms` to commit (E5).
+    // That depends on the machine, so it is the simulator that shows a fast committee to make none.
+    let mut feed = stage.client.follow(Start::Height(first.height.next()));
+    let (mut parent, mut openings) = (first.clone(), 0);
+    while parent.height < last.height {
+        let Update::Batch(batch) = within("a batch", feed.next()).await.unwrap() else { continue };
+        let header = batch.header();
+        openings += u64::from(header.view > parent.view && header.round() == parent.round());
+        parent = header.clone();
+    }
+
+    // Besides, each second has at most one block for a round, and one that ends a view.
     let (batches, ms) = (last.height.0 - first.height.0, last.log_time_ms - first.log_time_ms);
-    assert!(batches <= 2 * (ms / 1000 + 2), "{batches} batches in {ms} ms");
+    assert!(batches - openings <= 2 * (ms / 1000 + 2), "{batches} batches in {ms} ms");
+    assert!(openings <= ms / 1000 + 2, "{openings} views in {ms} ms");
     for ((_, before), (_, after)) in before.into_iter().zip(after) {
         let sent = after - before;
         assert!(sent <= 3.0 * MESSAGES_A_PEER * batches as f64, "{sent} for {batches} batches");

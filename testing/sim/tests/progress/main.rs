@@ -5,6 +5,7 @@ mod acknowledgements;
 mod backoff;
 mod fetching;
 mod found;
+mod idling;
 mod load;
 mod skips;
 mod starving;
