@@ -1,8 +1,9 @@
 //! How long work queues at a quorum, which is what the window is steered by (L6).
 //!
 //! Each member times its own CPU and disk, and says so with its acknowledgements. A queue on the way
-//! to a peer shows as acknowledgements that take longer than they have before. The honest members are a
-//! quorum, so Byzantine ones cannot make the queue look longer than it is at some honest member.
+//! to a peer shows as acknowledgements that take longer than they have before, and longer than small
+//! messages do now. The honest members are a quorum, so Byzantine ones cannot make the queue look
+//! longer than it is at some honest member.
 //! As in CoDel, only the least of the recent readings counts: a queue that empties now and then is
 //! jitter, which less load would not cure.
 
@@ -46,6 +47,8 @@ struct Peer {
     on_the_way: Standing,
     /// The least that it has taken to acknowledge one of this member's bundles.
     least_trip_ms: Option<u64>,
+    /// The newest round trip of a message that waits behind no bundle.
+    route_ms: u64,
 }
 
 pub struct Queueing {
@@ -66,12 +69,17 @@ impl Queueing {
         self.peers[from.index()].reported.note(queue_ms, now_ms);
     }
 
+    pub fn on_round_trip(&mut self, peer: MemberId, trip_ms: u64) {
+        self.peers[peer.index()].route_ms = trip_ms;
+    }
+
     /// A peer has acknowledged a bundle that this member sent `trip_ms` ago.
     pub fn on_acknowledged(&mut self, from: MemberId, trip_ms: u64, now_ms: u64) {
         let peer = &mut self.peers[from.index()];
         let least_ms = peer.least_trip_ms.map_or(trip_ms, |least_ms| least_ms.min(trip_ms));
         peer.least_trip_ms = Some(least_ms);
-        peer.on_the_way.note(trip_ms - least_ms, now_ms);
+        // A route can grow longer, and less load would not bring the least trip back.
+        peer.on_the_way.note(trip_ms.saturating_sub(least_ms.max(peer.route_ms)), now_ms);
     }
 
     /// The queue that a quorum of the `working` members stay within. It is 0 if they are too few,
@@ -108,6 +116,20 @@ mod tests {
         let trips =
             [(0, 220), (100, 220), (200, 900), (250, 230), (300, 300), (400, 310), (999, 900)];
         assert_eq!(trips.map(|(now_ms, trip_ms)| hear(now_ms, trip_ms)), [0, 0, 0, 0, 10, 80, 0]);
+    }
+
+    #[test]
+    fn a_delay_that_small_messages_meet_too_is_no_queue_for_as_long_as_they_do() {
+        let mut queueing = Queueing::new(&Fixture::new(4).committee);
+        let mut hear = |now_ms: u64, (route_ms, trip_ms)| {
+            for (peer, later_ms) in [(1, 0), (2, 0), (1, 100), (2, 100)] {
+                queueing.on_round_trip(MemberId(peer), route_ms);
+                queueing.on_acknowledged(MemberId(peer), trip_ms, now_ms + later_ms);
+            }
+            queueing.on_links_ms(now_ms + 100)
+        };
+        let trips = [(0, (20, 20)), (200, (70, 70)), (400, (70, 110)), (600, (20, 110))];
+        assert_eq!(trips.map(|(now_ms, trips_ms)| hear(now_ms, trips_ms)), [0, 0, 40, 90]);
     }
 
     #[test]
