@@ -210,6 +210,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Nothing bounded the wait in admission](244-no-bound-on-the-wait-in-admission.md)
 - [A stranger made the checker read the disk](245-expired-ids-on-the-checker.md)
 - [Look-ups and unread sockets held memory that nobody was charged for](246-memory-that-nobody-was-charged-for.md)
+- [247](247-a-restarted-member-got-everything-twice.md) A restarted member got every transaction twice, and never rejoined under a load of 43% of its link.
+- [248](248-a-longer-route-passed-for-a-queue.md) A route that grew longer passed for a queue, and closed the window until it changed back.
+- [249](249-the-third-block-of-an-idle-second.md) The test of an idle committee forgot the block with which a slow one opens each view.
 
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.

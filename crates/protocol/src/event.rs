@@ -78,8 +78,21 @@ pub enum Action {
 pub enum Recipient {
     /// Every other member.
     All,
+    /// Every other member, except these.
+    AllBut(MemberSet),
     /// One other member.
     One(MemberId),
+}
+
+impl Recipient {
+    /// Whether this other member gets the message.
+    pub fn includes(self, peer: MemberId) -> bool {
+        match self {
+            Self::All => true,
+            Self::AllBut(left_out) => !left_out.contains(peer),
+            Self::One(one) => one == peer,
+        }
+    }
 }
 
 /// Why a member does not take a transaction.

@@ -21,6 +21,6 @@ pub fn is_far_behind(safety: &Safety) -> bool {
     is_behind_by(safety, FAR_BEHIND_BATCHES)
 }
 
-fn is_behind_by(safety: &Safety, batches: u64) -> bool {
+pub fn is_behind_by(safety: &Safety, batches: u64) -> bool {
     safety.highest_shown_height() > safety.log().last().height.plus(batches)
 }

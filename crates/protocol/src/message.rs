@@ -132,6 +132,8 @@ messages! {
     22 => Acknowledgements(acknowledgements: Acknowledgements),
     /// "I have committed the block of this rank."
     23 => Committed(rank: Rank),
+    /// "I am fetching batches, and have no use for new bundles", or "I have again" (R11).
+    25 => Behind(is_behind: bool),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
     /// That number, the sender's own wall clock, and the highest header that it may have signed.

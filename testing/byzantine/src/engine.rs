@@ -78,8 +78,9 @@ impl ByzantineEngine {
     fn filter(&mut self, action: Action) {
         match action {
             Action::Send(Recipient::One(to), message) => self.attacker.on_send(to, message),
-            Action::Send(Recipient::All, message) => {
-                self.peers.iter().for_each(|to| self.attacker.on_send(to, message.clone()));
+            Action::Send(many, message) => {
+                let peers = self.peers.iter().filter(|&peer| many.includes(peer));
+                peers.for_each(|to| self.attacker.on_send(to, message.clone()));
             }
             Action::Serve { to, from, count } => self.serve(to, from, count),
             Action::Publish(batch) => {

@@ -103,10 +103,8 @@ impl Links {
     /// Queues a message. It is lost if the link is down, or breaks first.
     pub fn send(&self, to: Recipient, message: &Message) {
         let frame = Frame::of(message);
-        match to {
-            Recipient::One(peer) => self.queue(peer).push(frame),
-            Recipient::All => self.queues.iter().for_each(|queue| queue.push(frame.clone())),
-        }
+        let queues = (0..).map(MemberId).zip(self.queues.iter());
+        queues.filter(|&(peer, _)| to.includes(peer)).for_each(|(_, it)| it.push(frame.clone()));
     }
 
     pub fn queue(&self, peer: MemberId) -> &Arc<Queue> {

@@ -83,3 +83,31 @@ fn a_round_that_does_not_follow_the_last_is_neither_due_nor_proposed() {
     assert_eq!(due_since_ms(member, 1_000), None);
     assert_eq!(member.propose()[0].round, None);
 }
+
+/// The peer says that it is behind, and then what `says` has, with a new bundle after each word.
+/// Returns the sequence numbers of the bundles that it is sent.
+fn sent_to_a_peer_that_is_behind(says: &[Option<bool>]) -> Vec<u64> {
+    let (mut member, fixture) = (Member::leader_of(1), Fixture::new(SIZE));
+    let peer = member.cx.committee.ids().find(|&it| it != member.cx.me).unwrap();
+    for (nth, &word) in (0..).zip([Some(true)].iter().chain(says)) {
+        member.set_time(1_000 + 600 * nth);
+        let Member { cx, safety, mempool, .. } = &mut member;
+        word.into_iter().for_each(|is_behind| mempool.on_behind(cx, peer, is_behind));
+        mempool.on_submit(cx, safety, vec![fixture.transaction(nth, 9_000)]);
+        mempool.seal(cx, safety);
+    }
+    let sent = |action| match action {
+        Action::Send(to, crate::Message::Bundle(it)) if to.includes(peer) => Some(it.name().cursor),
+        _ => None,
+    };
+    member.cx.outbox.take().into_iter().filter_map(sent).map(|it| it.sequence).collect()
+}
+
+#[test]
+fn a_peer_that_is_behind_gets_each_bundle_afterwards_in_order_and_only_once() {
+    let (on, off) = (Some(true), Some(false));
+    assert!(sent_to_a_peer_that_is_behind(&[on, None, on, None]).is_empty());
+    assert_eq!(sent_to_a_peer_that_is_behind(&[off, on, off, off, on, off]), [0, 1, 2, 3, 4, 5, 6]);
+    // Its word that it has caught up was lost.
+    assert_eq!(sent_to_a_peer_that_is_behind(&[None, None, None]), [0, 1, 2, 3]);
+}

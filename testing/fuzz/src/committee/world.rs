@@ -227,7 +227,7 @@ impl World {
     fn send(&mut self, from: MemberId, to: Recipient, message: Message) {
         for peer in committee().ids().filter(|&peer| peer != from) {
             let is_withheld = from == BYZANTINE && self.withheld_from.contains(peer);
-            if (to == Recipient::All || to == Recipient::One(peer)) && !is_withheld {
+            if to.includes(peer) && !is_withheld {
                 self.events.push_back((peer, Event::Message(from, message.clone())));
             }
         }

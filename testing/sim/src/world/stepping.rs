@@ -230,8 +230,8 @@ impl World<'_> {
             self.observe(host, &message);
         }
         let recipients = self.scenario.everyone().iter().filter(|&member| match to {
-            Recipient::All => member != me,
             Recipient::One(one) => member == one,
+            many => member != me && many.includes(member),
         });
         match &mut self.hosts[host].attacker {
             Some(attacker) => {

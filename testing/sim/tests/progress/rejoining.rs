@@ -1,0 +1,48 @@
+//! A member that restarts under a load that fills much of its link (R11). Nobody attacks.
+
+use larkspur_proof::MemberId;
+use larkspur_sim::{Fault, Flood, LastWrite, Options, Promise, Scenario, run};
+
+/// The member is down from 3 to 7 s. In the last 2 s it must do its part of checking every batch.
+#[track_caller]
+fn assert_rejoins(mbit: u64, load_percent: u64, seconds: u64) {
+    let mut calm = Scenario { bandwidth_mbit: Some(mbit), ..Scenario::continent(0, 7, seconds) };
+    calm.traffic.gap_ms = 50;
+    let (restarted, end_ms) = (MemberId(calm.leaders([4])[0]), seconds * 1_000);
+    let members = calm.honest().iter().filter(|&it| it != restarted).collect();
+    let payload_bytes = (mbit * 1_000 / 8 * load_percent / 100) as usize;
+    let flood = Flood { at_ms: 1_000, for_ms: end_ms - 1_000, members, per_ms: 1, payload_bytes };
+    // Here the ledger's batches take no bandwidth, so it must have none to give.
+    let scenario = Scenario { floods: vec![flood], ..calm }
+        .with(0, end_ms, &[], Fault::LedgerStall)
+        .with(3_000, 4_000, &[restarted.0], Fault::Crash(LastWrite::Kept));
+    let outcome = run(&scenario, Options { only: vec![Promise::Progress], trace: false });
+    assert_eq!(outcome.violation, None);
+
+    let headers = Vec::from_iter(outcome.published.values().map(|it| &it.header));
+    let last_ms = headers[0].log_time_ms + end_ms - 2_500..headers[0].log_time_ms + end_ms - 500;
+    let last = Vec::from_iter(headers.iter().filter(|it| last_ms.contains(&it.log_time_ms)));
+    let has_checked = |height| {
+        let mut checkers = members.iter().filter_map(|lane| outcome.checkers.get(&(lane, height)));
+        checkers.any(|it| it.contains(restarted))
+    };
+    assert!(last.len() > 30);
+    assert!(last.iter().all(|it| has_checked(it.height)), "the member has not rejoined");
+}
+
+#[test]
+fn a_member_rejoins_within_seconds_under_a_load_of_43_percent_of_its_link() {
+    assert_rejoins(100, 43, 18);
+}
+
+#[test]
+#[should_panic(expected = "the member has not rejoined")]
+fn known_issue_a_member_does_not_rejoin_under_a_load_of_two_thirds_of_its_link() {
+    assert_rejoins(100, 67, 32);
+}
+
+#[test]
+#[should_panic(expected = "the member has not rejoined")]
+fn known_issue_a_member_does_not_rejoin_under_load_behind_a_link_of_30_mbit() {
+    assert_rejoins(30, 43, 24);
+}
