@@ -129,7 +129,7 @@ codes! {
         "The open segment has reached its greatest length."
         "Send the same bytes again after the ledger's next round.";
     LedgerMismatch "ledger_mismatch" 503 Unavailable Elsewhere
-        "The ledger's rounds contradict the member's log, so nothing that it confirmed now could settle."
+        "The ledger contradicts the member's log, so nothing that it confirmed now could settle."
         "Ask another member. If all say so, tell the ledger's operator, and force nothing meanwhile.";
     ShuttingDown "shutting_down" 503 Unavailable Elsewhere
         "The server is stopping."

@@ -82,6 +82,7 @@ impl Follower {
             peers: shared.source_urls().into_iter().map(String::from).collect(),
             pause: shared.config.poll_interval,
             finding: watch::Sender::default(),
+            posted: watch::Sender::default(),
         };
         let mut tasks = vec![
             witness.run().map(Ok).boxed(),

@@ -60,6 +60,16 @@ pub struct Posted {
     pub repeats: u32,
 }
 
+/// The answer to a witness.
+pub(crate) struct Witnessed {
+    /// The newest that the ledger has signed, verified.
+    pub(crate) newest: Seen,
+    /// Whether the ledger disowns what was shown.
+    pub(crate) disowned: bool,
+    /// The last posted header. Its certificate is not verified.
+    pub(crate) posted: Option<CertifiedHeader>,
+}
+
 /// A handle on the base ledger. Every round that it returns has been verified.
 #[derive(Clone)]
 pub struct BaseLedger {
@@ -129,22 +139,21 @@ impl BaseLedger {
         self.verify_status(answer(self.client.clone().status(request)).await?)
     }
 
-    /// Shows its memory (G22a). Returns the newest that the ledger has signed, and whether the ledger
-    /// disowns what was shown. `newest` is the last header of the caller's log.
+    /// Shows its memory (G22a). `newest` is the last header of the caller's log.
     pub(crate) async fn witness(
         &self,
         newest: Option<&CertifiedHeader>,
         wait: bool,
-    ) -> Result<(Seen, bool), Refusal> {
+    ) -> Result<Witnessed, Refusal> {
         let seen = self.memory.seen();
         let ahead = newest.filter(|newest| newest.header.round() > seen.number());
         let certified_header = ahead.map(Codec::to_bytes).unwrap_or_default().into();
         let request = v1::WitnessRequest { seen: Some(seen.encode()), certified_header, wait };
-        let v1::WitnessResponse { newest, disowned } =
+        let v1::WitnessResponse { newest, disowned, posted_header } =
             answer(self.client.clone().witness(self.request(request))).await?;
         let newest = Seen::decode(newest.unwrap_or_default())?;
         newest.verify(&self.committee)?;
-        Ok((newest, disowned))
+        Ok(Witnessed { newest, disowned, posted: optional(posted_header)? })
     }
 
     /// One final round, in one attempt.
@@ -168,7 +177,8 @@ impl BaseLedger {
         }))
     }
 
-    /// Up to `count` settled batches from `from` on. Their data is checked against their headers.
+    /// Up to `count` settled batches from `from` on, or posted ones for a member.
+    /// Their data is checked against their headers.
     /// **Their certificates are not checked**: a member's replica does that, whoever brings a
     /// batch.
     pub fn unverified_batches(

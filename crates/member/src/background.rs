@@ -12,7 +12,7 @@ use std::{
 use futures::StreamExt;
 use larkspur_ledger::{
     BaseLedger, poster, refetch,
-    witness::{self, Finding, Memory, Witness},
+    witness::{Finding, Memory},
 };
 use larkspur_proof::{Committee, Height, MemberId, Round, RoundHeader};
 use larkspur_protocol::Event;
@@ -57,6 +57,7 @@ pub struct Context<'a> {
     pub me: MemberId,
     pub config: &'a Config,
     pub ledger: BaseLedger,
+    pub finding: watch::Receiver<Finding>,
     pub reader: &'a Reader,
     pub repairer: Repairer,
     pub links: &'a Links,
@@ -74,6 +75,7 @@ impl Background {
             me,
             config,
             ledger,
+            finding,
             reader,
             repairer,
             links,
@@ -83,16 +85,6 @@ impl Background {
             absorbed,
         } = context;
         let (absorbed, is_disk_full) = (watch::Sender::new(absorbed), Arc::default());
-        let peers = committee.ids().filter(|&id| id != me).filter_map(|id| committee.member(id));
-        let witness = Witness {
-            ledger: ledger.clone(),
-            log: reader.clone(),
-            peers: peers.map(|peer| peer.url.clone()).collect(),
-            pause: witness::MEMBER_PAUSE,
-            finding: watch::Sender::default(),
-        };
-        let finding = witness.finding.subscribe();
-        runtime.spawn(witness.run());
         runtime.spawn(publish_rounds(ledger.memory().clone(), status.clone()));
         let rounds = Rounds {
             ledger: ledger.clone(),

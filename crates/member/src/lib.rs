@@ -16,6 +16,7 @@ mod serving;
 mod stages;
 mod status;
 mod uptime;
+mod witnessing;
 
 pub use config::{Clients, Config, ConfigError, Limits, TlsFiles};
 pub use engine::Engine;

@@ -30,6 +30,7 @@ use crate::{
     gateway::{self, Gateway},
     links::{self, Links, WAITING_MESSAGES},
     metrics::Metrics,
+    witnessing,
 };
 
 /// Chunks of checked transactions on their way to the replica. Beyond this, the gateway waits.
@@ -164,9 +165,7 @@ impl Member<'_> {
     ) -> Result<(), RunError> {
         let Self { config, committee, keys, me } = self;
         let Store { writer, reader, ids, recovered } = store;
-        let (me, clocks) = (*me, Clocks::start());
-        let replica = start(self.setup(ids.clone(), recovered), clocks.now())?;
-
+        let me = *me;
         let mut registry = Registry::default();
         let metrics = &Arc::new(Metrics::new(&mut registry));
         let (input_sender, inputs) = mpsc::channel(WAITING_MESSAGES * (committee.size() + 1));
@@ -176,10 +175,20 @@ impl Member<'_> {
         let main = threads("replica", config.link_threads.get(), cores.min(4))?;
         let side = threads("background", 1, 2)?;
 
-        let listener = main.block_on(TcpListener::bind(config.peer_listen));
-        let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
         let ledger = self.ledger(&side)?;
         let memory = ledger.memory().clone();
+        let finding = witnessing::start(
+            side.handle(),
+            (committee, me),
+            ledger.clone(),
+            reader.clone(),
+            input_sender.clone(),
+        );
+        let clocks = Clocks::start();
+        let replica = start(self.setup(ids.clone(), recovered), clocks.now())?;
+
+        let listener = main.block_on(TcpListener::bind(config.peer_listen));
+        let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
         let gateway = Gateway::start(gateway::Context {
             committee: committee.clone(),
             me,
@@ -201,6 +210,7 @@ impl Member<'_> {
             me,
             config,
             ledger,
+            finding,
             reader: &reader,
             repairer: writer.repairer(),
             links: &links,

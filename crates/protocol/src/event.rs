@@ -1,7 +1,9 @@
 //! What goes into a [`crate::Replica`], and what comes out.
 
 use larkspur_chain::{Exclusion, Load, View};
-use larkspur_proof::{Batch, Height, Inbox, MemberId, MemberSet, Round, Transaction, TxId};
+use larkspur_proof::{
+    Batch, CertifiedHeader, Height, Inbox, MemberId, MemberSet, Round, Transaction, TxId,
+};
 use larkspur_safety::{Check, Checked, EarlyBatch, PendingSync, Synced};
 
 use crate::Message;
@@ -32,6 +34,9 @@ pub enum Event {
     Inbox(Inbox),
     /// An answer to [`Action::ReadLedger`].
     Settled(Batch),
+    /// The last header that has been posted to the ledger. Joining (R5): at a start, this should
+    /// come before any link is up.
+    Posted(Box<CertifiedHeader>),
     /// The member is about to stop, and should hand over the lead.
     Retire,
 }
@@ -55,7 +60,7 @@ pub enum Action {
         /// How many.
         count: u8,
     },
-    /// Read settled batches from the ledger.
+    /// Read posted batches from the ledger.
     ReadLedger {
         /// The first height.
         from: Height,

@@ -24,6 +24,11 @@ impl Ledger {
         self.state.posted().height
     }
 
+    /// The posted batches, from height 1.
+    pub fn batches(&self) -> &[Batch] {
+        self.archive.batches()
+    }
+
     /// The ledger must take whatever the committee has certified.
     pub fn post(&mut self, batch: &Batch) -> Verdict {
         match self.state.accept(batch, &mut self.archive) {

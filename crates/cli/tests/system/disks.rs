@@ -154,6 +154,34 @@ async fn a_member_that_is_rolled_back_signs_again() {
     see_it_recover(stage, &forgotten).await;
 }
 
+/// More than f disks are old, so no quorum of peers knows better. Only the ledger does.
+#[tokio::test]
+async fn members_on_old_disks_catch_up_with_the_ledger_before_they_vote() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let (old, absent, current) = ([0, 1].map(MemberId), MemberId(2), VICTIM);
+    stage.hit(Action::Kill, absent).await;
+    for member in old {
+        stage.hit(Action::SnapshotDisk, member).await;
+    }
+    let forgotten = confirm_through_victim(&stage).await.certified.header().height.plus(10);
+    stage.round_once("it is settled", |round| round.settled_height >= forgotten).await;
+    stage.hit_all(Action::Kill).await;
+    for member in old {
+        stage.hit(Action::RollbackDisk, member).await;
+    }
+    stage.hit(Action::Restart, absent).await;
+
+    let settled = stage.round().await;
+    for member in old {
+        let height = |it: &MemberStatus| it.certified.as_ref().map(|it| it.header.height);
+        let is_done = |it: &MemberStatus| it.voting || height(it) >= Some(settled.settled_height);
+        assert!(!stage.status_once(member, "catches up", is_done).await.voting);
+    }
+    stage.hit(Action::Restart, current).await;
+    stage.until_refusing(current, Some(Code::Stalled)).await;
+    assert_eq!(stage.cluster.take_exits(), [""; 0]);
+}
+
 /// The network allows an hour, and only one payment asks for more than six seconds.
 #[tokio::test]
 async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_every_live_id() {
@@ -206,6 +234,16 @@ async fn a_member_that_was_away_while_its_peers_pruned_catches_up_from_the_ledge
 /// Nobody can serve their newest batch, so each must derive it again from what it has not pruned.
 #[tokio::test]
 async fn members_that_have_just_pruned_and_all_lose_their_newest_certificate_carry_on() {
+    all_lose_their_newest_certificate(false).await;
+}
+
+/// They must catch up with the posted batch (R5), which only the ledger has, and has not settled.
+#[tokio::test]
+async fn members_that_all_lose_their_newest_certificate_get_it_from_the_ledger() {
+    all_lose_their_newest_certificate(true).await;
+}
+
+async fn all_lose_their_newest_certificate(is_ledger_up: bool) {
     let keeping = vec![Setting::new("retention_seconds", 3_600)];
     let mut stage = Stage::start(Options { settings: keeping, ..committee_of(4) }).await;
     // Each start begins a log file, and only whole files are pruned.
@@ -235,6 +273,9 @@ async fn members_that_have_just_pruned_and_all_lose_their_newest_certificate_car
         until("it deletes a file", async || !data.join("000000000001.log").exists()).await;
         stage.hit(Action::Kill, member).await;
         flip_last_bit_of(&data, &status.certified.unwrap().to_bytes());
+    }
+    if !is_ledger_up {
+        stage.cluster.kill_ledger().await;
     }
     stage.hit_all(Action::Restart).await;
     stage.till.confirm(1).await;

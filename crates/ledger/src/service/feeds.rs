@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use larkspur_api::{
     Code, Refusal,
+    fair_share::Party,
     server::{Buffered, Connection},
 };
 use larkspur_proof::{CertifiedHeader, FinalRound, Height, Inbox, Position, Round};
@@ -93,14 +94,19 @@ impl Ledger {
         self.capacity.of(party).log_feeds.open(party, chunks.try_flatten())
     }
 
-    /// The encodings of as many of `count` batches as are settled now.
+    /// The encodings of as many of `count` batches as are settled now. A member also gets those that
+    /// are only posted, as it must catch up with them before it votes (R5).
     pub(super) fn read_range(
         self: &Arc<Self>,
         connection: Connection,
         from: Height,
         count: u32,
     ) -> Result<impl Stream<Item = Result<Bytes, Refusal>> + use<>, Refusal> {
-        let end = from.plus(count.into()).min(self.tip.borrow().settled_height().next());
+        let last = match connection.party {
+            Party::Member(_) => self.tip.borrow().posted.height,
+            _ => self.tip.borrow().settled_height(),
+        };
+        let end = from.plus(count.into()).min(last.next());
         let (party, start) = (connection.party, (self.clone(), connection, from.max(Height(1))));
         let batches = stream::try_unfold(start, move |(ledger, connection, height)| async move {
             if height >= end {

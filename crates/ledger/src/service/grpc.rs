@@ -153,7 +153,10 @@ impl ledger_server::Ledger for Grpc {
         let seen = Seen::decode(seen.unwrap_or_default()).map_err(Refusal::from)?;
         let header = optional(certified_header).map_err(Refusal::from)?;
         let (newest, disowned) = self.0.witness(connection, seen, header, wait).await?;
-        Ok(Response::new(v1::WitnessResponse { newest: Some(newest.encode()), disowned }))
+        let posted = self.0.tip.borrow().certified.clone();
+        let posted_header = posted.as_deref().map(encode).unwrap_or_default();
+        let newest = Some(newest.encode());
+        Ok(Response::new(v1::WitnessResponse { newest, disowned, posted_header }))
     }
 
     async fn status(

@@ -1,11 +1,15 @@
 //! The one thread that changes the ledger. It applies all queued commands, syncs once, and then
 //! answers them (group commit).
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use larkspur_api::fair_share::Party;
 use larkspur_proof::{
-    Batch, FinalRound, Header, Height, Position, Round, SecretKey, Transaction, TxId,
+    Batch, CertifiedHeader, FinalRound, Header, Height, Position, Round, SecretKey, Transaction,
+    TxId,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -58,6 +62,8 @@ impl Command {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Tip {
     pub(super) posted: Header,
+    /// The newest posted header whose certificate is at hand, for members that join (R5).
+    pub(super) certified: Option<Arc<CertifiedHeader>>,
     pub(super) final_round: Option<FinalRound>,
     pub(super) settled_ahead: u64,
     pub(super) stalled: bool,
@@ -88,6 +94,8 @@ pub(super) struct Writer {
     disk: Disk,
     key: SecretKey,
     tip: watch::Sender<Tip>,
+    /// What [`Tip::certified`] will be after the next sync.
+    certified: Option<Arc<CertifiedHeader>>,
     /// Sync before answering (G12): answers wait here for the next sync.
     answers: Vec<Box<dyn FnOnce() + Send>>,
 }
@@ -100,8 +108,10 @@ impl Writer {
         round_length: Duration,
     ) -> Result<Self, DiskError> {
         let clock = Clock::new(round_length, &state, Reading::now());
+        let certified = disk.batches.reader().certified_header(state.posted().height).ok();
         let tip = watch::Sender::new(Tip {
             posted: state.posted().clone(),
+            certified: certified.clone(),
             final_round: disk.last_round()?,
             settled_ahead: state.settled_ahead(),
             stalled: false,
@@ -109,7 +119,7 @@ impl Writer {
             doubts_clock: clock.is_in_doubt(),
         });
         let shares = InboxShares::new(&state);
-        Ok(Self { shares, clock, state, disk, key, tip, answers: Vec::new() })
+        Ok(Self { shares, clock, state, disk, key, tip, certified, answers: Vec::new() })
     }
 
     pub(super) fn tip(&self) -> watch::Receiver<Tip> {
@@ -151,6 +161,9 @@ impl Writer {
     fn post(&mut self, batches: &[Batch]) -> Result<u32, Rejection> {
         batches.iter().try_fold(0, |repeats, batch| {
             let accepted = self.state.accept(batch, &mut self.disk.batches)?;
+            if batch.header().height == self.state.posted().height {
+                self.certified = Some(batch.certified.clone());
+            }
             Ok(repeats + u32::from(accepted == Accepted::Repeat))
         })
     }
@@ -213,9 +226,10 @@ impl Writer {
 
     fn sync(&mut self) -> Result<(), DiskError> {
         self.disk.sync()?;
-        if self.tip.borrow().posted != *self.state.posted() {
-            self.tip.send_modify(|tip| tip.posted = self.state.posted().clone());
-        }
+        self.tip.send_if_modified(|tip| {
+            tip.certified.clone_from(&self.certified);
+            std::mem::replace(&mut tip.posted, self.state.posted().clone()) != tip.posted
+        });
         self.clock.time_ms(&self.state, Reading::now());
         let doubts = self.clock.is_in_doubt();
         self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.doubts_clock, doubts) != doubts);

@@ -15,7 +15,10 @@ use tokio::{
 
 pub use self::memory::Memory;
 pub(crate) use self::memory::{Seen, optional};
-use crate::{BaseLedger, base_ledger::off_thread};
+use crate::{
+    BaseLedger,
+    base_ledger::{Witnessed, off_thread},
+};
 
 /// Between a member's calls. It bounds the syncs that anyone can cause by forcing transactions.
 pub const MEMBER_PAUSE: Duration = Duration::from_millis(25);
@@ -43,6 +46,8 @@ pub struct Witness {
     pub pause: Duration,
     /// Where it reports.
     pub finding: watch::Sender<Finding>,
+    /// Is sent the last posted header, unverified, with every answer of the ledger (R5).
+    pub posted: watch::Sender<Option<CertifiedHeader>>,
 }
 
 impl Witness {
@@ -68,7 +73,7 @@ impl Witness {
                 }
             };
             if now.is_mismatched && !before.is_mismatched {
-                tracing::error!("the ledger's rounds contradict this log, so it cannot settle");
+                tracing::error!("the ledger contradicts this log, so it cannot settle");
             }
             self.finding.send_if_modified(|finding| std::mem::replace(finding, now) != now);
             let is_well = now.is_reached && !now.is_mismatched;
@@ -84,7 +89,9 @@ impl Witness {
     ) -> Result<bool, Refusal> {
         // Read before the call, so that any round that it has absorbed is older than the answer.
         let newest = self.newest_header().await;
-        let (answer, disowned) = self.ledger.witness(newest.as_deref(), wait).await?;
+        let Witnessed { newest: answer, disowned, posted } =
+            self.ledger.witness(newest.as_deref(), wait).await?;
+        self.posted.send_replace(posted.clone());
         let matches = match &newest {
             Some(newest) => self.matches(answer.round.as_ref(), &newest.header, fetched).await?,
             None => true,
@@ -101,7 +108,19 @@ impl Witness {
             }
         };
         self.update(change).await?;
-        Ok(matches)
+        Ok(matches && !self.is_rival(posted).await?)
+    }
+
+    /// Mismatch (G22d): whether the log has another header at the height of this posted one.
+    async fn is_rival(&self, posted: Option<CertifiedHeader>) -> Result<bool, Refusal> {
+        let Some(posted) = posted else { return Ok(false) };
+        let (log, ledger) = (self.log.clone(), self.ledger.clone());
+        off_thread(move || {
+            let own = log.certified_header(posted.header.height).ok().flatten();
+            Ok(own.is_some_and(|own| own.header != posted.header)
+                && posted.verify(ledger.committee()).is_ok())
+        })
+        .await
     }
 
     /// Mismatch (G22d): whether a ledger whose newest round is `last` can settle `header`.

@@ -3,8 +3,10 @@
 use std::{fs, path::Path, time::Duration};
 
 use larkspur_api::{Code, member_token, v1};
-use larkspur_ledger::{DiskError, ServiceError};
+use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
+use larkspur_ledger::{DiskError, ServiceError, witness::Witness};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
+use larkspur_store::Store;
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -192,4 +194,35 @@ async fn known_issue_old_copies_of_both_directories_sign_again_if_no_witness_spe
     ledger.signing_delay = A_WHILE;
     ledger.start().unwrap();
     assert_ne!(ledger.force(&second).await, Ok(given), "one slot has two receipts");
+}
+
+#[tokio::test]
+async fn a_witness_learns_the_last_posted_header_and_mismatches_if_its_log_has_a_rival() {
+    let mut ledger = TestLedger::new();
+    let [posted, rival] = [1, 2].map(|time_ms| ledger.fixture.log().append(time_ms, Vec::new()));
+    ledger.post(&[&posted]).await.unwrap();
+    for own in [&posted, &rival] {
+        let dir = tempfile::tempdir().unwrap();
+        let committee = ledger.fixture.committee.clone();
+        let mut store = Store::open(dir.path(), committee, Default::default()).unwrap();
+        let batch = Record::Batch(UncertifiedBatch::of(own), Source::Inline);
+        let records = vec![batch, Record::Certificate(own.certified.clone())];
+        store.writer.commit(&Write { records, safety_state: Default::default() }).unwrap();
+        let witness = Witness {
+            ledger: ledger.base(),
+            log: store.reader.clone(),
+            peers: Vec::new(),
+            pause: A_WHILE,
+            finding: Default::default(),
+            posted: Default::default(),
+        };
+        let (mut finding, shown) = (witness.finding.subscribe(), witness.posted.subscribe());
+        let finding = tokio::select! {
+            never = witness.run() => match never {},
+            finding = finding.wait_for(|it| it.is_reached) => *finding.unwrap(),
+        };
+        assert_eq!(shown.borrow().as_ref(), Some(&*posted.certified));
+        assert_eq!(finding.is_mismatched, own.header() != posted.header());
+        ledger.restart();
+    }
 }

@@ -200,6 +200,7 @@ impl World<'_> {
                 if let Err(halt) = self.hosts[host].start(&self.keyring, self.now_ms, unix_ms) {
                     self.on_halt(host, &halt);
                 }
+                self.show_last_posted(host);
             }
             self.wake(host, 0);
         }

@@ -1,7 +1,7 @@
 //! What members have to do with clients and the ledger.
 
 use larkspur_ledger::Forced;
-use larkspur_proof::{Height, Transaction, TxId};
+use larkspur_proof::{Batch, Height, Transaction, TxId};
 use larkspur_protocol::{Event, Reason, Status, admission::Flow};
 
 use super::{Scheduled, World, entry, host::Host};
@@ -145,13 +145,29 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Joining (R5): a member that starts hears from the ledger before its links are up.
+    pub(super) fn show_last_posted(&mut self, host: usize) {
+        if let Some(batch) = self.ledger.batches().last().filter(|_| self.reaches_ledger(host)) {
+            let event = Event::Posted(Box::new((*batch.certified).clone()));
+            self.hosts[host].process.as_mut().expect("it reaches the ledger").mailbox.push(event);
+        }
+    }
+
     pub(super) fn read_ledger(&mut self, host: usize, from: Height, count: u8) {
         if !self.reaches_ledger(host) {
             return;
         }
-        let settled = self.ledger.settled().iter().skip(from.0.saturating_sub(1) as usize);
+        // Its batches take no bandwidth here, so it gives no unsettled one that a peer could serve.
+        let is_given = |batch: &&Batch| {
+            let height = batch.header().height;
+            let serves =
+                |it: &Host| it.is_honest && it.process.is_some() && it.disk.batch(height).is_some();
+            height <= self.ledger.settled_height() || !self.hosts.iter().any(serves)
+        };
+        let posted = self.ledger.batches().iter().skip(from.0.saturating_sub(1) as usize);
+        let given = Vec::from_iter(posted.take(count.into()).filter(is_given).cloned());
         let wait_ms = self.rng.within(1..=TICK_MS);
-        for batch in settled.take(count.into()).cloned().collect::<Vec<_>>() {
+        for batch in given {
             self.outcome.coverage.note(Path::LedgerBatch);
             self.send_event(wait_ms, host, Event::Settled(batch));
         }

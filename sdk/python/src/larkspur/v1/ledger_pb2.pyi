@@ -124,9 +124,11 @@ class WitnessRequest(_message.Message):
     def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ...) -> None: ...
 
 class WitnessResponse(_message.Message):
-    __slots__ = ("newest", "disowned")
+    __slots__ = ("newest", "disowned", "posted_header")
     NEWEST_FIELD_NUMBER: _ClassVar[int]
     DISOWNED_FIELD_NUMBER: _ClassVar[int]
+    POSTED_HEADER_FIELD_NUMBER: _ClassVar[int]
     newest: Signed
     disowned: bool
-    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ...) -> None: ...
+    posted_header: bytes
+    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ..., posted_header: _Optional[bytes] = ...) -> None: ...

@@ -1,0 +1,64 @@
+//! The member as a witness of the ledger (G22a), and the ledger as a witness of the member: what
+//! has been posted shows a member that its disk is old (R2, R5).
+
+use std::time::Duration;
+
+use larkspur_ledger::{
+    BaseLedger,
+    witness::{self, Finding, Witness},
+};
+use larkspur_proof::{CertifiedHeader, Committee, MemberId};
+use larkspur_protocol::Event;
+use larkspur_store::Reader;
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, watch},
+    time::timeout,
+};
+
+use crate::input::Input;
+
+/// How long a start waits for the ledger. The committee must be able to restart without it.
+const FIRST_ANSWER_TIME: Duration = Duration::from_secs(2);
+
+/// Starts the witness, which reports to the receiver that this returns. Joining (R5): it returns
+/// once the ledger's last posted header is in `inputs`, or the ledger has taken too long.
+pub fn start(
+    runtime: &Handle,
+    (committee, me): (&Committee, MemberId),
+    ledger: BaseLedger,
+    log: Reader,
+    inputs: mpsc::Sender<Input>,
+) -> watch::Receiver<Finding> {
+    let peers = committee.ids().filter(|&id| id != me).filter_map(|id| committee.member(id));
+    let witness = Witness {
+        ledger,
+        log,
+        peers: peers.map(|peer| peer.url.clone()).collect(),
+        pause: witness::MEMBER_PAUSE,
+        finding: watch::Sender::default(),
+        posted: watch::Sender::default(),
+    };
+    let finding = witness.finding.subscribe();
+    let mut posted = Posted { answers: witness.posted.subscribe(), inputs };
+    runtime.spawn(witness.run());
+    if runtime.block_on(async { timeout(FIRST_ANSWER_TIME, posted.pass_on()).await }).is_err() {
+        tracing::warn!("the ledger does not answer, so this member joins by its peers alone");
+    }
+    runtime.spawn(async move { while posted.pass_on().await.is_some() {} });
+    finding
+}
+
+struct Posted {
+    answers: watch::Receiver<Option<CertifiedHeader>>,
+    inputs: mpsc::Sender<Input>,
+}
+
+impl Posted {
+    /// Waits for the ledger's next answer, and gives its header to the replica.
+    async fn pass_on(&mut self) -> Option<()> {
+        self.answers.changed().await.ok()?;
+        let Some(header) = self.answers.borrow_and_update().clone() else { return Some(()) };
+        self.inputs.send(Event::Posted(Box::new(header)).into()).await.ok()
+    }
+}
