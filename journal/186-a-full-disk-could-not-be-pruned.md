@@ -13,3 +13,6 @@ quorum's word, so pruning also goes no further than a round that the ledger has 
 **Cost.** One more batch is read in each round.
 
 **What failed.** The first version went by the checkpoint alone, so a Byzantine quorum could have had unsettled batches pruned.
+
+**What is left.** An independent tester filled a disk during an outage of the ledger. That log has absorbed no round since before the outage, so it still prunes nothing. Its
+ids may go only if the floor (W5) rises above the end of the log before the replica starts, which we have not built. It is a known issue.

@@ -231,6 +231,10 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [217](217-a-member-held-the-feed-by-saying-pruned.md) One member kept Rust readers behind by saying `pruned`.
 - [218](218-a-large-batch-stopped-slow-readers.md) One large batch stopped slow Python and TypeScript readers.
 - [219](219-applications-without-the-order-of-a-stream.md) The guides let an application rely on the order of a stream.
+- [285](285-an-old-ledger-denied-during-its-wait.md) An old ledger denied things while it waited for witnesses.
+- [286](286-a-rolling-upgrade-stopped-rounds.md) A rolling upgrade was accepted, and then no round was absorbed.
+- [287](287-a-false-alarm-after-an-abandoned-copy.md) A follower raised a false alarm after a copy of the ledger was abandoned.
+- [288](288-a-killed-start-lowered-the-posted-height.md) A killed start without either store lowered the posted height.
 
 ## The old words
 

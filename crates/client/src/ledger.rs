@@ -14,7 +14,8 @@ use crate::{
     ChainSource, Client, Error, certificates::off_thread, error::answer, members::verified_round,
 };
 
-pub(crate) const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A ledger that has just started may wait for witnesses for 20 s before it answers (G22b).
+pub(crate) const LEDGER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The interval between polls of the ledger.
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(250);
 

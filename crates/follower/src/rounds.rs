@@ -20,7 +20,8 @@ impl Shared {
             sleep(self.config.poll_interval).await;
             let status = self.ledger.status().await;
             let Some(round) = status.ok().and_then(|status| status.final_round) else { continue };
-            self.note_round(&round);
+            // Even if it is older: the newer one may be from an abandoned copy of the ledger (G22c).
+            *self.final_round.write() = Some(round.clone());
             let height = round.header.settled_height;
             if height != compared
                 && let Ok(settled) = self.archive.certified_at(height, &self.config.committee).await
@@ -40,12 +41,13 @@ impl Shared {
             let oldest = shared.reader.heights().map_or(Height(0), |kept| *kept.start());
             Ok(shared.reader.certified_header(oldest)?)
         });
-        let mut rounds = self.ledger.rounds(oldest.await?.map_or(Round(1), |it| it.header.round()));
+        let mut round = oldest.await?.map_or(Round(1), |it| it.header.round().max(Round(1)));
         loop {
-            let inbox = rounds.next().await.expect("the stream of rounds never ends");
-            let (round, settled) = (inbox.round.header.round, inbox.round.header.settled_height);
-            let closed_ms = inbox.round.header.closed_ms;
+            // A round that was read any sooner may be from a copy that has since been abandoned (G22c).
             self.tip_when(|tip| tip.round() >= round).await;
+            let inbox = self.ledger.rounds(round).next().await.expect("the stream never ends");
+            let (settled, closed_ms) =
+                (inbox.round.header.settled_height, inbox.round.header.closed_ms);
             let check = move |shared: &Self| {
                 shared.check_settlement(&inbox.round)?;
                 shared.check_inbox(&inbox)
@@ -57,6 +59,7 @@ impl Shared {
             if self.alarms.is_empty() {
                 self.reader.prune(settled, self.retained_from_ms(&self.tip.borrow()), closed_ms);
             }
+            round = round.next();
         }
     }
 

@@ -15,7 +15,7 @@ use crate::{
 
 /// The format of the whole directory. Every version keeps the magic, this byte and the checksum
 /// where they are, so that another version can be told from damage.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 const MAGIC: &[u8] = b"LKST";
 
 #[derive(Clone)]

@@ -305,6 +305,28 @@ async fn a_member_that_cannot_catch_up_prunes_what_its_log_shows_to_be_settled()
     stage.finish().await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "it has pruned nothing")]
+async fn known_issue_a_member_that_stopped_during_a_stall_of_the_ledger_prunes_nothing() {
+    let mut stage = Stage::start(forgetful(10_000)).await;
+    stage.hit_all(Action::LedgerStall).await;
+    let pruned = fill_files(&stage).await;
+    let expired_ms = stage.till.sign(1, 0)[0].id().expiry_ms();
+    let is_past =
+        |it: &MemberStatus| it.certified.iter().any(|it| it.header.log_time_ms > expired_ms);
+    stage.status_once(VICTIM, "is past every expiry", is_past).await;
+    stage.hit(Action::Kill, VICTIM).await;
+    stage.hit_all(Action::LedgerResume).await;
+    stage.status_once(MemberId(0), "prunes", |it| it.oldest_height > pruned).await;
+
+    // With no peer to catch up from, its log cannot grow, as on a full disk.
+    stage.hit_all(Action::Kill).await;
+    stage.hit(Action::Restart, VICTIM).await;
+    stage.status_once(VICTIM, "answers", |_| true).await;
+    let prunes = stage.status_once(VICTIM, "prunes", |it| it.oldest_height > pruned);
+    tokio::time::timeout(Duration::from_secs(5), prunes).await.expect("it has pruned nothing");
+}
+
 /// Damages the place in a member's log that holds `part`.
 fn flip_last_bit_of(data: &Path, part: &[u8]) {
     let find = |path: PathBuf| {

@@ -112,6 +112,22 @@ async fn a_ledger_that_signed_two_versions_of_a_round_is_noticed() {
 }
 
 #[tokio::test]
+async fn a_round_of_an_abandoned_copy_that_nobody_absorbed_raises_no_alarm() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.serve(0..4, ours.add(0..2));
+    stage.start();
+    stage.until_settled(&ours).await;
+    let abandoned = round(&stage, 1).await;
+    stage.replace_ledger();
+    let is_other = |inbox: &Inbox| *inbox != abandoned;
+    let other = async || Some(round(&stage, 1).await).filter(is_other);
+    let kept = eventually("the other ledger answers", other).await;
+    stage.serve(0..4, absorb(&mut ours, &kept));
+    stage.until_status("checked_round", json!(1)).await;
+    assert_eq!(stage.alarms().await, []);
+}
+
+#[tokio::test]
 async fn a_committee_that_makes_up_a_forced_transaction_is_noticed() {
     let (mut stage, mut ours) = Stage::new().await;
     let (inbox, made_up) = (round(&stage, 1).await, vec![ours.fixture.transaction(0, 9_000)]);

@@ -5,6 +5,7 @@ use std::{
     future::pending,
     net::SocketAddr,
     ops::Range,
+    path::Path,
     sync::Arc,
     thread::{self, JoinHandle},
     time::Duration,
@@ -14,7 +15,7 @@ use larkspur_api::{server, v1::member_server::MemberServer};
 use larkspur_follower::{Alarm, Config, Follower};
 use larkspur_ledger::{BaseLedger, Service};
 use larkspur_proof::{
-    Batch, Committee, Evidence, Height, Preconfirmation,
+    Batch, Committee, Evidence, Height, Preconfirmation, Round,
     codec::Codec,
     fixtures::{Fixture, Log},
 };
@@ -67,6 +68,9 @@ pub struct Stage {
     scripts: Vec<watch::Sender<Script>>,
     /// Kept across restarts, so that nobody else can take the port.
     listener: std::net::TcpListener,
+    ledger_listener: std::net::TcpListener,
+    /// Dropping it stops the ledger.
+    stop_ledger: oneshot::Sender<()>,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
     dir: TempDir,
 }
@@ -75,6 +79,31 @@ async fn listen() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     (listener, url)
+}
+
+/// Runs a ledger on new directories, until the result is dropped.
+fn run_ledger(
+    committee: &Arc<Committee>,
+    dir: &Path,
+    listener: &std::net::TcpListener,
+    disowned_through: Round,
+) -> oneshot::Sender<()> {
+    let (dirs, key) = (larkspur_ledger::Directories::new(dir.into(), None), Fixture::new(4).ledger);
+    larkspur_ledger::create_directories(&dirs, &key.public()).unwrap();
+    let service = Service::open(larkspur_ledger::Config {
+        committee: committee.clone(),
+        key,
+        dirs,
+        round_length: Duration::from_millis(200),
+        signing_delay: Duration::ZERO,
+        disowned_through,
+        min_free_disk_bytes: 0,
+        tls: None,
+    });
+    let api = TcpListener::from_std(listener.try_clone().unwrap()).unwrap();
+    let (stop, stopped) = oneshot::channel();
+    tokio::spawn(service.unwrap().serve(api, None, async { _ = stopped.await }));
+    stop
 }
 
 impl Stage {
@@ -94,23 +123,23 @@ impl Stage {
         let api;
         (api, file.ledger.url) = listen().await;
         let committee = Arc::new(Committee::new(file).unwrap());
-        let dirs = larkspur_ledger::Directories::new(dir.path().join("ledger"), None);
-        larkspur_ledger::create_directories(&dirs, &fixture.ledger.public()).unwrap();
-        let service = Service::open(larkspur_ledger::Config {
-            committee: committee.clone(),
-            key: fixture.ledger.clone(),
-            dirs,
-            round_length: Duration::from_millis(200),
-            signing_delay: Duration::ZERO,
-            disowned_through: Default::default(),
-            min_free_disk_bytes: 0,
-            tls: None,
-        });
-        tokio::spawn(service.unwrap().serve(api, None, pending()));
+        let ledger_listener = api.into_std().unwrap();
+        let stop_ledger =
+            run_ledger(&committee, &dir.path().join("ledger"), &ledger_listener, Round(0));
         let ledger = BaseLedger::new(&committee.file().ledger.url, committee.clone()).unwrap();
         let listener = listen().await.0.into_std().unwrap();
         let config = Config::watcher(committee.clone(), dir.path().join("watcher"));
-        let stage = Self { committee, ledger, config, scripts, listener, running: None, dir };
+        let stage = Self {
+            committee,
+            ledger,
+            config,
+            scripts,
+            listener,
+            ledger_listener,
+            stop_ledger,
+            running: None,
+            dir,
+        };
         (stage, Chain { log: fixture.log(), fixture, batches: Vec::new() })
     }
 
@@ -129,6 +158,13 @@ impl Stage {
         let runtime =
             || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         self.running = Some((stop, thread::spawn(move || runtime().block_on(run))));
+    }
+
+    /// Abandons the ledger for another, which signs every round anew and disowns those of the first.
+    pub fn replace_ledger(&mut self) {
+        let dir = self.dir.path().join("other-ledger");
+        self.stop_ledger =
+            run_ledger(&self.committee, &dir, &self.ledger_listener, Round(u64::MAX));
     }
 
     pub fn url(&self) -> String {

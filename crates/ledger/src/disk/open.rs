@@ -53,7 +53,7 @@ impl Disk {
 
         // The newer commit point goes to both directories before any own file is restored. So one
         // whose restore is interrupted ends before its commit point, and cannot start alone.
-        let point = saved.unwrap_or(shared);
+        let point = saved.unwrap_or(CommitPoint { posted, ..shared });
         let stores = restore::open_stores(stores, &headers, committee, posted, &point)?;
 
         // A round is written only once all that it covers, and the round before, have been synced.

@@ -109,6 +109,7 @@ impl ledger_server::Ledger for Grpc {
 
     async fn read(&self, request: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
         let v1::ReadRequest { from_height, count } = *request.get_ref();
+        self.0.wait_before_denying(|tip| Height(from_height) > tip.settled_height()).await?;
         let batches = self.0.read_range(Connection::of(&request)?, Height(from_height), count)?;
         Ok(Response::new(batches.map_ok(|batch| v1::ReadResponse { batch }).err_into().boxed()))
     }
@@ -163,6 +164,7 @@ impl ledger_server::Ledger for Grpc {
         &self,
         _: Request<v1::LedgerStatusRequest>,
     ) -> Result<Response<v1::LedgerStatus>> {
+        self.0.wait_for_start_delay().await?;
         Ok(Response::new(self.ledger_status()))
     }
 }

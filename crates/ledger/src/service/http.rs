@@ -143,6 +143,7 @@ async fn round(
     round: Result<Path<u64>, PathRejection>,
 ) -> Result<impl IntoResponse, Refusal> {
     let round = Round(round.map_err(malformed)?.0);
+    ledger.wait_before_denying(|tip| round > tip.round()).await?;
     if !(Round(1)..=ledger.tip.borrow().round()).contains(&round) {
         return Err(Refusal::new(Code::NotFound, format!("round {round} is not final")));
     }
@@ -182,7 +183,9 @@ async fn follow(
 /// The ledger's status
 #[utoipa::path(get, path = "/v1/status", tag = "ledger", responses(
     (status = 200, description = "Its status.", body = LedgerStatus),
+    (status = "default", description = "Refused.", body = ErrorBody),
 ))]
-async fn status(State(ledger): State<Arc<Ledger>>) -> Json<LedgerStatus> {
-    Json((&*ledger).into())
+async fn status(State(ledger): State<Arc<Ledger>>) -> Result<Json<LedgerStatus>, Refusal> {
+    ledger.wait_for_start_delay().await?;
+    Ok(Json((&*ledger).into()))
 }

@@ -131,6 +131,7 @@ impl Ledger {
     ) -> Result<AbsenceProof, Refusal> {
         let transaction = Transaction::from_bytes(Bytes::copy_from_slice(encoding))?;
         let id = *transaction.id();
+        self.wait_for_start_delay().await?;
         // The slot first: if the writer has forgotten it, the tip that is read next has its round.
         let slot = self.ask(|to| Command::Slot(id, to)).await?;
         let prove = move |ledger: &Self| {

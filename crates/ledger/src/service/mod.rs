@@ -217,6 +217,12 @@ impl Ledger {
         }
     }
 
+    /// What an old copy has is true, but that it `lacks` something must wait for witnesses (G22b).
+    async fn wait_before_denying(&self, lacks: impl FnOnce(&Tip) -> bool) -> Result<(), Refusal> {
+        let is_lacking = lacks(&self.tip.borrow());
+        if is_lacking { self.wait_for_start_delay().await } else { Ok(()) }
+    }
+
     /// Runs `work` off the network threads, at `connection`'s expense.
     async fn blocking<T: Send + 'static>(
         self: &Arc<Self>,

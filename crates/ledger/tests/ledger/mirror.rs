@@ -263,6 +263,22 @@ async fn each_store_repairs_the_other_although_nobody_reads() {
 
 /// The stores' own scrubbers would come to it only in their next pass, ten minutes later.
 #[tokio::test]
+async fn an_interrupted_start_without_either_store_does_not_lower_the_posted_height() {
+    let mut stage = Stage::new().await;
+    stage.post().await;
+    let posted = stage.ledger.status().await.posted_height;
+    DIRS.iter().for_each(|dir| stage.remove(&format!("{dir}/batches")));
+    fs::create_dir(stage.ledger.file("data/batches")).unwrap();
+    // The start fails here, after it has made the stores.
+    let obstacle = stage.ledger.file("data/header-tree");
+    fs::remove_file(&obstacle).and_then(|()| fs::create_dir(&obstacle)).unwrap();
+    assert!(stage.ledger.start().is_err());
+    fs::remove_dir(obstacle).unwrap();
+    stage.ledger.start().unwrap();
+    assert_eq!(stage.ledger.status().await.posted_height, posted);
+}
+
+#[tokio::test]
 async fn a_new_batch_is_read_back_from_each_store_at_once() {
     for dir in DIRS {
         let mut stage = Stage::new().await;

@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path, time::Duration};
 
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, member_token, v1};
 use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
 use larkspur_ledger::{DiskError, ServiceError, witness::Witness};
@@ -94,6 +95,26 @@ async fn what_the_directory_has_is_looked_up_without_waiting_for_witnesses() {
     ledger.restart();
     let found = timeout(Duration::from_secs(45), ledger.inclusion(&forced)).await;
     assert_eq!(found, Ok(Ok(SettledAhead(at(1, 0)))));
+}
+
+#[tokio::test]
+async fn a_start_denies_nothing_before_witnesses_have_spoken() {
+    let (ledger, round) = restarted(BY_HAND).await;
+    let [unknown] = ledger.transactions();
+    let absence = v1::AbsenceRequest { transaction: unknown.bytes().clone() };
+    let read = v1::ReadRequest { from_height: 1, count: 1 };
+    let mut answers = FuturesUnordered::from_iter([
+        async { drop(ledger.client().status(v1::LedgerStatusRequest {}).await) }.boxed_local(),
+        async { drop(ledger.client().prove_absence(absence).await) }.boxed_local(),
+        async { drop(ledger.client().read(read).await) }.boxed_local(),
+        async { drop(http(ledger.address(), "GET /v1/status", "").await) }.boxed_local(),
+        async { drop(http(ledger.address(), "GET /v1/rounds/2", "").await) }.boxed_local(),
+    ]);
+    assert!(timeout(A_WHILE, answers.next()).await.is_err(), "an answer came too soon");
+    for member in 0..3 {
+        call(&ledger, member, seen(&round)).await.unwrap();
+    }
+    assert_eq!(timeout(Duration::from_secs(45), answers.count()).await, Ok(5));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -224,5 +245,19 @@ async fn a_witness_learns_the_last_posted_header_and_mismatches_if_its_log_has_a
         assert_eq!(shown.borrow().as_ref(), Some(&*posted.certified));
         assert_eq!(finding.is_mismatched, own.header() != posted.header());
         ledger.restart();
+    }
+}
+
+/// Witnesses hold only the newest round, and nobody holds the open round's forced transactions.
+#[tokio::test]
+#[should_panic(expected = "it has stopped, and not caught up")]
+async fn known_issue_old_copies_of_both_directories_do_not_catch_up() {
+    let mut ledger = TestLedger::new();
+    let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    if call(&ledger, 0, seen(&round)).await.is_err() {
+        assert_stops(&mut ledger).await;
+        panic!("it has stopped, and not caught up");
     }
 }

@@ -223,7 +223,7 @@ class Client:
         """Sends a transaction past the committee. Raises `Refusal`; to call it again is safe."""
         request = ledger_pb2.ForceRequest(transaction=transaction.encoded)
         response = await self._ledger.call(
-            "Force", request, ledger_pb2.ForceResponse, self.options.silence_s
+            "Force", request, ledger_pb2.ForceResponse, self.options.deadline_s
         )
         with as_refusal():
             proof = (
@@ -238,7 +238,7 @@ class Client:
         """What the ledger can prove of an id or a position, if anything. Raises `Refusal`."""
         try:
             response = await self._ledger.call(
-                "Lookup", _request(key), ledger_pb2.Standing, self.options.silence_s
+                "Lookup", _request(key), ledger_pb2.Standing, self.options.deadline_s
             )
         except Refusal as refusal:
             if _is_absent(refusal):
@@ -267,7 +267,7 @@ class Client:
         """The ledger's newest round, which holds the settled head. None before the first."""
         request = ledger_pb2.LedgerStatusRequest()
         status = await self._ledger.call(
-            "Status", request, ledger_pb2.LedgerStatus, self.options.silence_s
+            "Status", request, ledger_pb2.LedgerStatus, self.options.deadline_s
         )
         with as_refusal():
             return self.verifier.final_round(status.final_round) if status.final_round else None
@@ -368,7 +368,7 @@ class Client:
         request = ledger_pb2.AbsenceRequest(transaction=transaction.encoded)
         try:
             response = await self._ledger.call(
-                "ProveAbsence", request, ledger_pb2.AbsenceResponse, self.options.silence_s
+                "ProveAbsence", request, ledger_pb2.AbsenceResponse, self.options.deadline_s
             )
         except Refusal as refusal:
             if refusal.code in ("not_found", "already_sequenced"):

@@ -29,7 +29,7 @@ class Options:
     certificate: CertificateKind = CertificateKind.EARLY
     """The kind that submissions wait for. With `EARLY`, they take whichever comes first."""
     deadline_s: float = 30.0
-    """When a submission ends as `Unknown`, and a feed that nobody serves gives up."""
+    """When a submission ends as `Unknown`, and an unserved feed or call to the ledger gives up."""
     hedge_after_s: float = 0.5
     """How long to wait for a member before the same bytes go to one more.
 
@@ -38,7 +38,7 @@ class Options:
     refuse_after_s: float = 1.0
     """How long to keep trying while every member refuses for a transient reason."""
     silence_s: float = 5.0
-    """How long a look-up, a feed or the ledger may be silent, and how far a feed may lose time."""
+    """How long a look-up at a member, or a feed, may be silent, and how far a feed may lose time."""
     max_in_flight: int = 10_000
     """Submissions at once. Further ones wait their turn, before their deadline starts."""
     token: Token | None = field(default=None, repr=False)
