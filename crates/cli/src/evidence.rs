@@ -1,13 +1,11 @@
 use std::{
-    future::ready,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::anyhow;
 use futures::{StreamExt, stream::FuturesUnordered};
-use larkspur_client::{Client, Options, name_culprits};
-use larkspur_follower::Source;
+use larkspur_client::{Client, Options, Source};
 use larkspur_proof::{Claim, Committee, ConfirmedHeader, Evidence, Preconfirmation, codec::Codec};
 
 use crate::{
@@ -23,7 +21,7 @@ use crate::{
 /// batch of the rival chain, which it asks for too. Without --out, it writes evidence.lkev.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A pre-confirmation, or a certified header
+    /// A pre-confirmation, a certified header, or evidence that names nobody yet
     first: PathBuf,
     /// Its rival. Without one, the first is held against what the network serves
     second: Option<PathBuf>,
@@ -45,7 +43,8 @@ pub async fn run(args: Args, output: Output) -> Result {
     out.check()?;
     let committee = args.committee.load()?;
     let paths = [&args.first].into_iter().chain(&args.second);
-    let claims = paths.map(|path| read_claim(path, &committee)).collect::<Result<Vec<_>>>()?;
+    let claims =
+        paths.map(|path| read_claims(path, &committee)).collect::<Result<Vec<_>>>()?.concat();
     let mut evidence = match &claims[..] {
         [first, second] if let Some(evidence) = pair(first, second) => evidence,
         _ if args.offline => {
@@ -60,7 +59,8 @@ pub async fn run(args: Args, output: Output) -> Result {
     if evidence.lacks_opening().is_some() && !args.offline {
         output
             .progress("asking for the batch in which the rival chain left the early header's view");
-        evidence = with_culprits(evidence, &committee).await?;
+        let sources = Source::all(&committee).advise("correct the URL in the committee file")?;
+        evidence = Source::name_culprits(&sources, evidence, &committee).await;
     }
     let verdict = evidence.verify(&committee)?;
     let file = out.write(None, "lkev", &evidence.to_bytes())?;
@@ -68,8 +68,13 @@ pub async fn run(args: Args, output: Output) -> Result {
     output.print(&accusation, &accusation)
 }
 
-fn read_claim(path: &Path, committee: &Committee) -> Result<Claim> {
+fn read_claims(path: &Path, committee: &Committee) -> Result<Vec<Claim>> {
     let bytes = user::read(path)?;
+    if bytes.starts_with(b"LKEV") {
+        let claims = |it: Evidence| it.verify(committee).map(|_| vec![it.first, it.second]);
+        let claims = Evidence::from_bytes(bytes).and_then(claims);
+        return claims.map_err(|error| user::invalid(path, &error));
+    }
     if !bytes.starts_with(b"LKPC") && ConfirmedHeader::from_bytes(bytes.clone()).is_err() {
         let (name, kind) = (path.display(), user::kind_of(&bytes));
         return Err(Failure::new(
@@ -82,7 +87,7 @@ fn read_claim(path: &Path, committee: &Committee) -> Result<Claim> {
         true => Preconfirmation::from_bytes(bytes).map(Claim::from),
         false => ConfirmedHeader::from_bytes(bytes).map(Claim::from),
     };
-    let claim = claim.and_then(|claim| claim.verify(committee).map(|()| claim));
+    let claim = claim.and_then(|claim| claim.verify(committee).map(|()| vec![claim]));
     claim.map_err(|error| user::invalid(path, &error))
 }
 
@@ -112,14 +117,4 @@ async fn search(claims: &[Claim], committee: &Arc<Committee>) -> Result<Evidence
         anyhow!("no conflict: {agreeing} of the {asked} headers asked for came, and all agree");
     Err(Failure::new(Exit::Unknown, error)
         .advise("keep the files: `larkspur status FILE --wait` ends with settlement or evidence"))
-}
-
-/// `evidence`, completed by the first source that can do so.
-async fn with_culprits(evidence: Evidence, committee: &Committee) -> Result<Evidence> {
-    let sources = Source::all(committee).advise("correct the URL in the committee file")?;
-    let chains: Vec<_> = sources.iter().map(|source| source.chain(committee)).collect();
-    let complete = |chain| name_culprits(evidence.clone(), committee, chain);
-    let answers: FuturesUnordered<_> = chains.iter().map(complete).collect();
-    let named = answers.filter(|it| ready(it.lacks_opening().is_none())).next().await;
-    Ok(named.unwrap_or(evidence))
 }

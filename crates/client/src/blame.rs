@@ -1,37 +1,73 @@
 //! Completing evidence against an early certificate, so that it names the culprits.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
-use larkspur_proof::{Batch, CertifiedHeader, Claim, Committee, Evidence, Height, Opening, View};
+use bytes::Bytes;
+use larkspur_proof::{
+    CertificateKind, CertifiedHeader, Claim, Committee, Digest, Evidence, Height, Opening, View,
+};
 
 /// Somebody who serves one certified chain: the ledger, a member or a follower.
 pub trait ChainSource: Sync {
-    /// The header at `height`, verified. `None` if it cannot be had.
+    /// The header at `height`, verified. A chain that is shorter may give its newest.
     fn header(&self, height: Height) -> impl Future<Output = Option<Arc<CertifiedHeader>>> + Send;
-    /// The batch at `height`, verified. `None` if it cannot be had.
-    fn batch(&self, height: Height) -> impl Future<Output = Option<Batch>> + Send;
+    /// The batch's checkpoint at `height`. `None` if it cannot be had.
+    fn checkpoint(&self, height: Height) -> impl Future<Output = Option<Bytes>> + Send;
+    /// Where the chain went past `view` on the way to the header `rival`, if that batch has no final
+    /// certificate. Only a member that has signed after it can say.
+    fn uncertified_opening(
+        &self,
+        _view: View,
+        _rival: Digest,
+    ) -> impl Future<Output = Option<Opening>> + Send {
+        ready(None)
+    }
 }
 
-/// If `evidence` [lacks an opening](Evidence::lacks_opening), evidence against the same early claim
-/// that names the culprits. It comes back unchanged if `chain` does not supply what that takes.
+/// If `evidence` [lacks an opening](Evidence::lacks_opening), evidence that names the culprits. It is
+/// against the same early claim, unless the rival is early too, and `chain` has abandoned it. It comes
+/// back unchanged if `chain` does not supply what that takes.
 pub async fn name_culprits(
     evidence: Evidence,
     committee: &Committee,
     chain: &impl ChainSource,
 ) -> Evidence {
     let Some((early, rival)) = evidence.lacks_opening() else { return evidence };
+    // A faulty source can serve anything, such as headers of several chains.
+    let names = |it: &Evidence| it.verify(committee).is_ok_and(|it| !it.culprits.is_empty());
+    // This comes first, so that an opening which is certified meanwhile is not missed.
+    for rival in [Some(rival.clone()), voucher_of(rival)].into_iter().flatten() {
+        let (view, digest) = (early.certified.header().view, rival.certified.header().digest());
+        if let opening @ Some(_) = chain.uncertified_opening(view, digest).await
+            && let opened = (Evidence { first: early.clone(), second: rival, opening })
+            && names(&opened)
+        {
+            return opened;
+        }
+    }
     // The chain may not reach the early header's height. If it does, that height settles the matter.
     let ours = early.certified.header().height;
-    let lower = rival.headers().map(|header| header.height).max().filter(|&it| it < ours);
-    for height in lower.into_iter().chain([ours]) {
-        // A faulty source can serve headers of several chains.
+    let theirs = rival.headers().fold(Height(0), |height, header| height.max(header.height));
+    let attempts = [
+        (theirs < ours).then_some((early, rival, theirs)),
+        Some((early, rival, ours)),
+        (rival.certified.kind() == CertificateKind::Early).then_some((rival, early, theirs)),
+    ];
+    for (early, rival, height) in attempts.into_iter().flatten() {
         if let Some(named) = complete(early, rival, height, chain).await
-            && named.verify(committee).is_ok_and(|verdict| !verdict.culprits.is_empty())
+            && names(&named)
         {
             return named;
         }
     }
     evidence
+}
+
+/// The later header that vouches for a claim, as a claim of its own. The opening may lie between the two.
+fn voucher_of(claim: &Claim) -> Option<Claim> {
+    let header = claim.certified.voucher()?.header.clone();
+    let certificate = *claim.certified.certificate();
+    Some(Arc::new(CertifiedHeader { header, voucher: None, certificate }).into())
 }
 
 /// Compares `early` with the chain's header at `height`, which is no higher than its own.
@@ -51,10 +87,15 @@ async fn complete(
         return Some(Evidence::new(early.clone(), theirs.into()));
     }
     let (parent, height) = first_past(ours.view, theirs.header.height, chain).await?;
-    let batch = chain.batch(height).await?;
-    let opening = Some(Opening::of(&batch, parent.map(|parent| parent.header.clone())));
+    let certified = chain.header(height).await?;
+    let opening = Some(Opening {
+        header: certified.header.clone(),
+        path: Default::default(),
+        parent: parent.map(|parent| parent.header.clone()),
+        checkpoint: chain.checkpoint(height).await?,
+    });
     // This header is of a later view than the early one and is no higher, so the two conflict.
-    Some(Evidence { first: early.clone(), second: batch.certified.into(), opening })
+    Some(Evidence { first: early.clone(), second: certified.into(), opening })
 }
 
 /// The first height of a view after `view`, which is at most `past`, and the header before it. The

@@ -42,7 +42,7 @@ impl Client {
         };
         let members = connect(&member_urls)?;
         let (feed_sources, feed_urls) = match &options.follower_urls[..] {
-            [] => (members.clone(), member_urls),
+            [] => (members.clone(), member_urls.clone()),
             urls => (connect(urls)?, urls.to_vec()),
         };
         let ledger_url = options.ledger_url.as_ref().unwrap_or(&file.ledger.url).clone();
@@ -55,6 +55,7 @@ impl Client {
             options,
             certificates,
             members,
+            member_urls,
             feed_sources,
             feed_urls,
             ledger,

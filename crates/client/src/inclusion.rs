@@ -13,7 +13,7 @@ use larkspur_proof::{
 };
 
 use crate::{
-    Client, Contradiction, Error,
+    Client, Contradiction, Error, Source,
     error::answer,
     ledger::{LEDGER_TIMEOUT, POLL_EVERY, SettledLog, poll},
     name_culprits,
@@ -190,7 +190,12 @@ impl Client {
         if evidence.first.conflict_with(&evidence.second).is_none() {
             return Ok(());
         }
-        let evidence = name_culprits(evidence, self.committee(), &SettledLog(self)).await;
+        let mut evidence = name_culprits(evidence, self.committee(), &SettledLog(self)).await;
+        if evidence.lacks_opening().is_some() {
+            let members = self.network.member_urls.iter().flat_map(|url| Source::member(url));
+            let members = Vec::from_iter(members);
+            evidence = Source::name_culprits(&members, evidence, self.committee()).await;
+        }
         let conflict = evidence.verify(self.committee())?.conflict;
         Err(Contradiction::Refuted { conflict, evidence: evidence.into() }.into())
     }

@@ -166,8 +166,8 @@ impl ChainSource for SettledLog<'_> {
         self.0.settled_header(height).await.ok()
     }
 
-    async fn batch(&self, height: Height) -> Option<Batch> {
-        self.0.settled_batch(height).await.ok()
+    async fn checkpoint(&self, height: Height) -> Option<bytes::Bytes> {
+        Some(self.0.settled_batch(height).await.ok()?.checkpoint)
     }
 }
 

@@ -10,6 +10,7 @@ mod inclusion;
 mod ledger;
 mod members;
 mod network;
+mod source;
 mod submit;
 mod token;
 
@@ -26,5 +27,6 @@ pub use larkspur_proof as proof;
 pub use ledger::{Forced, LedgerStatus};
 pub use members::MemberStatus;
 pub use network::Options;
+pub use source::Source;
 pub use submit::{Answer, Answers, Outcome, Route, Submission, Submitter};
 pub use token::Token;

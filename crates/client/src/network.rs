@@ -75,6 +75,8 @@ pub(crate) struct Network {
     pub certificates: Certificates,
     /// By member number.
     pub members: Vec<MemberClient<Channel>>,
+    /// Their URLs, for evidence that needs an opening.
+    pub member_urls: Vec<String>,
     /// Whom feeds read from: the followers if any are given, and otherwise the members.
     pub feed_sources: Vec<MemberClient<Channel>>,
     /// Their URLs, for a feed that needs further connections.

@@ -2,9 +2,10 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use larkspur_api::{Code, Refusal};
-use larkspur_client::{ChainSource, name_culprits};
-use larkspur_proof::{Batch, CertifiedHeader, Claim, Evidence, FinalRound, Height, Verdict};
+use larkspur_client::{ChainSource, Source, name_culprits};
+use larkspur_proof::{CertifiedHeader, Claim, Evidence, FinalRound, Height, Verdict};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -141,13 +142,14 @@ impl Shared {
     /// An honest source never leaves its chain, so asking now and then misses no fork that it is on.
     pub(crate) async fn poll_source(self: &Arc<Self>, source: usize) -> Result<Infallible, Error> {
         let (url, mut has_warned) = (self.source_urls()[source], false);
+        let mut asked = source;
         loop {
             match self.client.source_status(source).await {
                 Ok(status) => {
                     self.answering.lock().insert(source);
                     has_warned = false;
                     if let Some(newest) = status.certified {
-                        self.check_shown(source, newest.into()).await?;
+                        self.check_shown(source, newest.into(), &mut asked).await?;
                     }
                 }
                 Err(error) => {
@@ -162,17 +164,39 @@ impl Shared {
     }
 
     /// Compares a source's newest header with the chain, or else with all else that is ahead of it.
-    async fn check_shown(self: &Arc<Self>, source: usize, newest: Claim) -> Result<(), Error> {
+    /// Headers of different heights can hide a fork, so it also asks a source that is further on for
+    /// its header at this height. Those take turns after the one last `asked`, as any may be faulty.
+    async fn check_shown(
+        self: &Arc<Self>,
+        source: usize,
+        newest: Claim,
+        asked: &mut usize,
+    ) -> Result<(), Error> {
         self.shown.lock().insert(source, newest.clone());
         let Finding::Ahead = self.compare_when_reached(newest.clone()).await? else {
             return Ok(());
         };
         let shown = newest.clone();
-        if let Some(rival) = self.off_thread(move |shared| Ok(shared.held.rival_of(&shown))).await?
+        let mut rival = self.off_thread(move |shared| Ok(shared.held.rival_of(&shown))).await?;
+        let height = newest.certified.header().height;
+        if rival.is_none()
+            && let Some(further) = self.next_source_above(height, *asked)
         {
+            *asked = further;
+            let theirs = self.sources[further].certified_at(height, &self.config.committee).await;
+            rival = theirs.ok().map(Claim::from).filter(|it| it.conflict_with(&newest).is_some());
+        }
+        if let Some(rival) = rival {
             self.report_conflict_off_thread(rival, newest).await?;
         }
         Ok(())
+    }
+
+    /// The next source after `last`, going round, that has shown a header above `height`.
+    fn next_source_above(&self, height: Height, last: usize) -> Option<usize> {
+        let shown = self.shown.lock();
+        let mut in_turn = shown.range(last + 1..).chain(shown.range(..=last));
+        in_turn.find(|(_, it)| it.certified.header().height > height).map(|(&source, _)| source)
     }
 
     /// The chain's header at a height that it has reached. The outer error is the disk's.
@@ -201,8 +225,14 @@ impl Shared {
         first: Claim,
         second: Claim,
     ) -> Result<Finding, Error> {
-        let evidence = Evidence::new(first, second);
-        let evidence = name_culprits(evidence, &self.config.committee, &OwnChain(self)).await;
+        let (evidence, committee) = (Evidence::new(first, second), &self.config.committee);
+        let mut evidence = name_culprits(evidence, committee, &OwnChain(self)).await;
+        if evidence.lacks_opening().is_some() {
+            // The alarm does not wait for the sources, and is raised even if the client hangs up.
+            let nameless = evidence.clone();
+            self.off_thread(|shared| shared.report_conflict(nameless)).await?;
+            evidence = Source::name_culprits(&self.sources, evidence, committee).await;
+        }
         let finding = self.off_thread(|shared| shared.report_conflict(evidence)).await?;
         Ok(finding.unwrap_or_else(|| Finding::Refused(Code::Internal.into())))
     }
@@ -220,10 +250,10 @@ impl ChainSource for OwnChain<'_> {
         self.0.certified_at(height).await.ok()?.ok()
     }
 
-    async fn batch(&self, height: Height) -> Option<Batch> {
+    async fn checkpoint(&self, height: Height) -> Option<Bytes> {
         match self.0.off_thread(move |shared| Ok(shared.reader.batch(height)?)).await.ok()? {
-            Some(batch) => Some(batch),
-            None => self.0.archive.batch_at(height, &self.0.config.committee).await.ok(),
+            Some(batch) => Some(batch.checkpoint),
+            None => self.0.archive.checkpoint_at(height).await.ok(),
         }
     }
 }

@@ -17,7 +17,6 @@ mod http;
 mod reads;
 mod rounds;
 mod shared;
-mod source;
 mod validator;
 
 use std::{convert::Infallible, sync::Arc};
@@ -33,7 +32,6 @@ pub use alarms::Alarm;
 pub use config::{Begin, Config, Role, Upstream};
 pub use error::Error;
 pub use larkspur_store::OpenError;
-pub use source::Source;
 
 use crate::{shared::Shared, validator::Validator};
 

@@ -22,7 +22,7 @@ use larkspur_api::{
     },
 };
 use larkspur_client::IN_SYNC_WITHIN;
-use larkspur_logserver::{Host, grpc, http, log::Log};
+use larkspur_logserver::{Host, forensics, grpc, http, log::Log};
 use larkspur_proof::{Committee, FinalRound, codec::Codec};
 use serde::Serialize;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
@@ -53,6 +53,7 @@ pub fn router(shared: &Arc<Shared>) -> Router {
         .route("/v1/status", get(status))
         .route("/v1/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
         .merge(http::router(shared.clone()))
+        .merge(forensics::router(shared.log.clone(), |_, _| None))
         .with_state(shared.clone())
 }
 

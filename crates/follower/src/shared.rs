@@ -10,7 +10,7 @@ use std::{
 };
 
 use larkspur_api::server::Feeds;
-use larkspur_client::Client;
+use larkspur_client::{Client, Source};
 use larkspur_ledger::BaseLedger;
 use larkspur_logserver::log::Log;
 use larkspur_proof::{Claim, FinalRound, Header};
@@ -23,7 +23,6 @@ use crate::{
     config::{Config, Upstream},
     error::Error,
     held::{Held, MAX_HELD},
-    source::Source,
 };
 
 pub struct Shared {
@@ -32,6 +31,8 @@ pub struct Shared {
     pub ledger: BaseLedger,
     /// The ledger keeps every settled header, and so stands in for what has been pruned here.
     pub archive: Source,
+    /// The sources, in the order of [`Self::source_urls`].
+    pub sources: Vec<Source>,
     /// The log on disk.
     pub reader: Reader,
     /// The log that readers see, which may be a sync ahead of the disk.
@@ -70,6 +71,10 @@ impl Shared {
             ledger: BaseLedger::new(&committee.file().ledger.url, committee.clone())?
                 .remembering(data),
             archive: Source::ledger(committee)?,
+            sources: source_urls(&config)
+                .into_iter()
+                .map(Source::member)
+                .collect::<Result<_, _>>()?,
             log: Arc::new(Log::new(reader.clone(), ids).map_err(Error::Read)?),
             reader,
             feeds: Feeds::new(config.max_feeds),
@@ -90,13 +95,7 @@ impl Shared {
 
     /// The members or followers that it reads from.
     pub fn source_urls(&self) -> Vec<&str> {
-        match &self.config.upstream {
-            Upstream::Members => {
-                self.config.committee.file().members.iter().map(|it| it.url.as_str()).collect()
-            }
-            Upstream::Servers(urls) => urls.iter().map(String::as_str).collect(),
-            Upstream::Ledger => Vec::new(),
-        }
+        source_urls(&self.config)
     }
 
     /// Keeps a verified round, if it is the newest so far.
@@ -126,5 +125,15 @@ impl Shared {
     pub async fn tip_when(&self, far_enough: impl FnMut(&Header) -> bool) {
         // It fails only without a sender, and `self` has that.
         _ = self.tip.subscribe().wait_for(far_enough).await;
+    }
+}
+
+fn source_urls(config: &Config) -> Vec<&str> {
+    match &config.upstream {
+        Upstream::Members => {
+            config.committee.file().members.iter().map(|it| it.url.as_str()).collect()
+        }
+        Upstream::Servers(urls) => urls.iter().map(String::as_str).collect(),
+        Upstream::Ledger => Vec::new(),
     }
 }

@@ -6,6 +6,7 @@
 mod encoding;
 mod explorer;
 mod feed;
+pub mod forensics;
 pub mod grpc;
 mod host;
 pub mod http;

@@ -14,7 +14,7 @@ use larkspur_protocol::{
     Action, Check, Event, Halt, Load, Message, Now, PendingSync, Reason, SyncKind, Write,
     admission::Credit, batch_check,
 };
-use larkspur_store::Writer;
+use larkspur_store::{OpeningsFile, Writer};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep_until},
@@ -59,6 +59,7 @@ pub struct Disk {
     log: mpsc::Sender<PendingSync>,
     safety_state: mpsc::Sender<PendingSync>,
     failure: mpsc::Receiver<larkspur_store::Error>,
+    openings: Arc<OpeningsFile>,
 }
 
 impl Disk {
@@ -66,6 +67,7 @@ impl Disk {
     pub fn start(
         mut writer: Writer,
         memory: Arc<Memory>,
+        openings: Arc<OpeningsFile>,
         inputs: mpsc::Sender<Input>,
         metrics: Arc<Metrics>,
     ) -> std::io::Result<(Self, [JoinHandle<()>; 2])> {
@@ -74,10 +76,11 @@ impl Disk {
         let spawn = |name: &str, mut commit: Commit| {
             let (syncs, mut pending) = mpsc::channel::<PendingSync>(1);
             let (inputs, metrics, fail) = (inputs.clone(), metrics.clone(), fail.clone());
+            let openings = openings.clone();
             let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
                 while let Some(sync) = pending.blocking_recv() {
                     let (began, number) = (Instant::now(), sync.number());
-                    match sync.sync(|write| commit(number, write)) {
+                    match sync.sync(|write| openings.save().and_then(|()| commit(number, write))) {
                         Ok(synced) => _ = inputs.blocking_send(Event::Synced(synced).into()),
                         Err(error) => _ = fail.try_send(error),
                     }
@@ -89,6 +92,7 @@ impl Disk {
         let safety = writer.safety();
         let save = move |number, write: Write| safety.save(number, write.safety_state);
         let (safety_state, first) = spawn("disk-state", Box::new(save))?;
+        let certified_openings = openings.clone();
         let append = move |number, write: Write| {
             // A round may have come from a peer, and is kept before the vote for it leaves (G22a).
             for record in &write.records {
@@ -98,13 +102,19 @@ impl Disk {
                     memory.keep_round(round);
                 }
             }
-            writer.commit_version(number, &write)
+            writer.commit_version(number, &write)?;
+            let certified = write.records.iter().rev().find_map(|record| match record {
+                Record::Certificate(certified) => Some(certified.header.height),
+                _ => None,
+            });
+            certified.map_or(Ok(()), |height| certified_openings.forget_up_to(height))
         };
         let (log, second) = spawn("disk-log", Box::new(append))?;
-        Ok((Self { log, safety_state, failure }, [first, second]))
+        Ok((Self { log, safety_state, failure, openings }, [first, second]))
     }
 
     fn begin(&self, sync: PendingSync) {
+        self.openings.add(sync.links());
         let thread = if sync.kind() == SyncKind::Log { &self.log } else { &self.safety_state };
         thread.try_send(sync).expect("one sync of each kind at a time");
     }

@@ -10,11 +10,11 @@ use std::{
 };
 
 use larkspur_ledger::BaseLedger;
-use larkspur_proof::{Committee, MemberId, codec::Codec};
+use larkspur_proof::{Committee, Height, MemberId, codec::Codec};
 use larkspur_protocol::{
     Halt, IdIndex, Load, Now, Recovered, Replica, Setup, Verifier, initial_safety_state,
 };
-use larkspur_store::{Ids, OpenError, Store};
+use larkspur_store::{Ids, OpenError, OpeningsFile, Store};
 use prometheus_client::registry::Registry;
 use tokio::{
     net::TcpListener,
@@ -105,21 +105,29 @@ pub fn run_with<E: Engine>(
             // A batch was half derived when its duplicate check met damage that needs a peer's
             // help. Only a restart takes its claims back. The member then waits for the repair.
             Err(RunError::Halt(Halt::Index(_))) if !ids.is_complete() => {}
-            Err(RunError::Halt(halt)) => return Err(publish(&config.data, halt).into()),
+            Err(RunError::Halt(halt @ Halt::Forked { .. })) => {
+                publish(&config.data, &halt);
+                drop(ids);
+                // It may hold the only honest copy of the opening that names the culprits (A4).
+                let store = Store::open(&config.data, member.committee.clone(), options)?;
+                let openings = member.openings(&store)?.kept().clone();
+                gateway::serve_forensics(config, (store.reader, store.ids), openings, stop)?;
+                return Err(halt.into());
+            }
             ended => return ended,
         }
     }
 }
 
 /// Leaves a certificate that contradicts this member's log beside its data, as half of the evidence.
-fn publish(data: &Path, halt: Halt) -> Halt {
-    if let Halt::Forked { height, rival: Some(rival) } = &halt {
+fn publish(data: &Path, halt: &Halt) {
+    if let Halt::Forked { height, rival: Some(rival) } = halt {
         let path = data.with_file_name(format!("rival-{height}.certificate"));
         let (bytes, file) = (rival.to_bytes(), path.display());
         let saved = fs::write(&path, &bytes).is_ok();
         tracing::error!(%file, saved, certificate = hex::encode(bytes), "the committee has forked");
     }
-    halt
+    tracing::error!(%halt, "halted: until it is stopped, this member serves only what evidence needs");
 }
 
 struct Member<'a> {
@@ -149,6 +157,11 @@ impl Member<'_> {
         }
     }
 
+    fn openings(&self, store: &Store) -> Result<OpeningsFile, larkspur_store::Error> {
+        let certified = store.recovered.certified.as_ref();
+        OpeningsFile::open(&self.config.data, certified.map_or(Height(0), |it| it.header().height))
+    }
+
     fn ledger(&self, runtime: &Runtime) -> Result<BaseLedger, RunError> {
         let _inside = runtime.enter();
         let url = self.config.ledger_url.as_ref().unwrap_or(&self.committee.file().ledger.url);
@@ -164,6 +177,7 @@ impl Member<'_> {
         start: impl Fn(Setup, Now) -> Result<E, Halt>,
     ) -> Result<(), RunError> {
         let Self { config, committee, keys, me } = self;
+        let openings = Arc::new(self.openings(&store)?);
         let Store { writer, reader, ids, recovered } = store;
         let me = *me;
         let mut registry = Registry::default();
@@ -195,6 +209,7 @@ impl Member<'_> {
             config: (*config).clone(),
             reader: reader.clone(),
             ids,
+            openings: openings.kept().clone(),
             submissions: submitter,
             status: status.subscribe(),
             registry,
@@ -221,7 +236,7 @@ impl Member<'_> {
         };
         let background = Background::start(side.handle(), context);
         let (disk, disk_threads) =
-            Disk::start(writer, memory, input_sender.clone(), metrics.clone())?;
+            Disk::start(writer, memory, openings, input_sender.clone(), metrics.clone())?;
 
         let metrics = metrics.clone();
         let driver = Driver {

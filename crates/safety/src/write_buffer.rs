@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_chain::{Rank, Record, Write};
+use larkspur_chain::{ChainLink, Rank, Record, Write};
 use larkspur_proof::{Digest, Height, Share};
 
 use crate::{Progress, Timeout, Vote};
@@ -67,6 +67,7 @@ pub enum SyncKind {
 #[must_use = "the member stalls until this is synced"]
 pub struct PendingSync {
     write: Write,
+    links: Vec<ChainLink>,
     kind: SyncKind,
     number: u64,
     issuer: Issuer,
@@ -82,6 +83,12 @@ impl PendingSync {
     /// state must not be written over that of a sync with a higher number.
     pub fn number(&self) -> u64 {
         self.number
+    }
+
+    /// The headers that have joined the member's chain since the last sync began. What evidence needs
+    /// of them must be on disk before this sync, or any later one, finishes (A4).
+    pub fn links(&self) -> &[ChainLink] {
+        &self.links
     }
 
     /// Has `commit` make the write durable, and only then gives the proof that releases messages.
@@ -129,6 +136,7 @@ impl Held {
 pub struct WriteBuffer {
     issuer: Issuer,
     records: Vec<Record>,
+    links: Vec<ChainLink>,
     /// In the order in which they were signed.
     held: Vec<Held>,
     must_save_state: bool,
@@ -202,6 +210,10 @@ impl WriteBuffer {
         self.records.push(record);
     }
 
+    pub(crate) fn keep(&mut self, link: ChainLink) {
+        self.links.push(link);
+    }
+
     /// An order vote covers the earlier ones of its view (V8), so it replaces any that no sync has
     /// taken up yet, and those of views long past. Otherwise fast leaders could pile them up behind a
     /// slow disk.
@@ -245,7 +257,13 @@ impl WriteBuffer {
             self.is_syncing_state = true;
         }
         let (write, issuer) = (Write { records, safety_state }, self.issuer.clone());
-        PendingSync { write, kind, number: self.begun, issuer }
+        PendingSync {
+            write,
+            links: std::mem::take(&mut self.links),
+            kind,
+            number: self.begun,
+            issuer,
+        }
     }
 
     /// Releases every message that is now safe to send, in the order in which they were signed.

@@ -43,7 +43,7 @@ impl fmt::Display for Accusation {
             return write!(
                 f,
                 "{file} proves that {}, so more than f members are faulty. It names none of them, as \
-                 one certificate is early: run `larkspur evidence` on that one while the ledger or a \
+                 one certificate is early: run `larkspur evidence` on this file while the ledger or a \
                  member serves the other chain",
                 self.summary
             );

@@ -90,11 +90,11 @@ struct Batches(Vec<Batch>);
 
 impl ChainSource for Batches {
     async fn header(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
-        Some(self.batch(height).await?.certified)
+        Some(self.0.get(height.0 as usize - 1)?.certified.clone())
     }
 
-    async fn batch(&self, height: Height) -> Option<Batch> {
-        self.0.get(height.0 as usize - 1).cloned()
+    async fn checkpoint(&self, height: Height) -> Option<bytes::Bytes> {
+        Some(self.0.get(height.0 as usize - 1)?.checkpoint.clone())
     }
 }
 
@@ -115,4 +115,19 @@ async fn either_side_of_a_fork_can_supply_the_culprits_and_a_short_chain_cannot(
         let evidence = name_culprits(bare.clone(), &fixture.committee, &Batches(chain)).await;
         assert_eq!(evidence.verify(&fixture.committee).unwrap().culprits, MemberSet(culprits));
     }
+}
+
+/// Both are early. The member that signed the rival has since abandoned it, and forgotten its opening.
+#[tokio::test]
+async fn a_rival_that_was_abandoned_names_those_who_dropped_it() {
+    let fixture = Fixture::new(4);
+    let early = |view, signers| {
+        let batch = fixture.log().open(View(view), None, 1, Vec::new());
+        Claim::from(ConfirmedHeader::from(fixture.early(batch.header(), signers)))
+    };
+    let bare = Evidence::new(early(1, 0..3), early(2, 1..4));
+    let tc = fixture.tc(View(2), Rank::default(), 0..3);
+    let chain = Batches(vec![fixture.log().open(View(3), Some(tc), 1, Vec::new())]);
+    let evidence = name_culprits(bare, &fixture.committee, &chain).await;
+    assert!(evidence.verify(&fixture.committee).unwrap().culprits.len() >= 2);
 }

@@ -187,3 +187,15 @@ async fn a_damaged_batch_with_live_ids_is_fetched_from_the_members_and_its_ids_s
         assert_eq!(stage.until_evidence("two_positions").await, [1, 2]);
     }
 }
+
+/// The three newest headers could be on one chain.
+#[tokio::test]
+async fn two_stalled_members_at_different_heights_are_compared() {
+    let (mut stage, mut ours) = Stage::new().await;
+    let mut theirs = ours.add(0..2).fork();
+    stage.show(0..1, ours.add(2..3));
+    stage.show(1..2, ours.add(0..0).add(0..0));
+    stage.show(2..3, theirs.add(10..11).add(0..0).add(0..0).add(0..0).add(0..0));
+    stage.start();
+    assert_eq!(stage.until_evidence("two_headers").await, [1, 2]);
+}

@@ -3,9 +3,12 @@
 use futures::{StreamExt, stream, stream::BoxStream};
 use larkspur_api::{
     Code,
-    v1::{self, follow_request::From, follow_response::Item, member_server::Member},
+    v1::{
+        self, follow_request::From, follow_response::Item, forensics_server::Forensics,
+        member_server::Member,
+    },
 };
-use larkspur_proof::{Batch, Digest, codec::Codec};
+use larkspur_proof::{Batch, Digest, Opening, codec::Codec};
 use tokio::sync::watch;
 use tonic::{Request, Response, Result, Streaming};
 
@@ -15,8 +18,11 @@ pub struct Script {
     pub chain: Vec<Batch>,
     /// It shows its newest header, and refuses feeds.
     pub withholds: bool,
+    /// What it gives to whoever asks for an uncertified opening.
+    pub opening: Option<Opening>,
 }
 
+#[derive(Clone)]
 pub struct Scripted {
     pub fingerprint: Digest,
     pub script: watch::Receiver<Script>,
@@ -63,5 +69,29 @@ impl Member for Scripted {
             certified_header: newest.unwrap_or_default().into(),
             ..Default::default()
         }))
+    }
+}
+
+#[tonic::async_trait]
+impl Forensics for Scripted {
+    async fn header(
+        &self,
+        request: Request<v1::HeaderRequest>,
+    ) -> Result<Response<v1::HeaderResponse>> {
+        let (height, script) = (request.into_inner().height as usize, self.script.borrow());
+        let batch = script.chain.iter().take(height).next_back().ok_or(Code::NotFound)?;
+        let certified_header = batch.certified.to_bytes().into();
+        Ok(Response::new(v1::HeaderResponse {
+            certified_header,
+            checkpoint: batch.checkpoint.clone(),
+        }))
+    }
+
+    async fn opening(
+        &self,
+        _: Request<v1::OpeningRequest>,
+    ) -> Result<Response<v1::OpeningResponse>> {
+        let opening = self.script.borrow().opening.clone().ok_or(Code::NotFound)?;
+        Ok(Response::new(v1::OpeningResponse { opening: opening.to_bytes().into() }))
     }
 }

@@ -11,7 +11,10 @@ use std::{
     time::Duration,
 };
 
-use larkspur_api::{server, v1::member_server::MemberServer};
+use larkspur_api::{
+    server,
+    v1::{forensics_server::ForensicsServer, member_server::MemberServer},
+};
 use larkspur_follower::{Alarm, Config, Follower};
 use larkspur_ledger::{BaseLedger, Service};
 use larkspur_proof::{
@@ -115,7 +118,8 @@ impl Stage {
             let ((listener, url), (sender, script)) =
                 (listen().await, watch::channel(Script::default()));
             let scripted = Scripted { fingerprint: fixture.committee.fingerprint(), script };
-            let router = Routes::new(MemberServer::new(scripted)).into_axum_router();
+            let routes = Routes::new(MemberServer::new(scripted.clone()));
+            let router = routes.add_service(ForensicsServer::new(scripted)).into_axum_router();
             tokio::spawn(server::serve(listener, router, Default::default(), pending()));
             member.url = url;
             scripts.push(sender);
@@ -179,15 +183,18 @@ impl Stage {
     }
 
     pub fn serve(&self, members: Range<usize>, chain: &Chain) {
-        self.script(members, Script { chain: chain.batches.clone(), withholds: false });
+        self.script(members, Script { chain: chain.batches.clone(), ..Script::default() });
     }
 
     /// These members show only the newest header of `chain`.
     pub fn show(&self, members: Range<usize>, chain: &Chain) {
-        self.script(members, Script { chain: chain.batches.clone(), withholds: true });
+        self.script(
+            members,
+            Script { chain: chain.batches.clone(), withholds: true, opening: None },
+        );
     }
 
-    fn script(&self, members: Range<usize>, script: Script) {
+    pub fn script(&self, members: Range<usize>, script: Script) {
         self.scripts[members].iter().for_each(|sender| drop(sender.send_replace(script.clone())));
     }
 

@@ -81,6 +81,7 @@ impl Rig {
             watch::Sender::new(Status { refusing: None, voting: true, ..Status::default() });
         let (sender, submissions) = mpsc::channel(1 << 16);
         let context = Context {
+            openings: Default::default(),
             committee: fixture.committee.clone(),
             me: MemberId(2),
             config,

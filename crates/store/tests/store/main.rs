@@ -8,6 +8,7 @@ mod ids;
 mod log;
 mod misplaced;
 mod model;
+mod openings;
 mod outline;
 mod pruning;
 mod safety;

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::StreamExt;
 use larkspur_api::v1::{self, follow_response::Item};
-use larkspur_follower::Source;
+use larkspur_client::Source;
 use larkspur_ledger::{BaseLedger, poster};
 use larkspur_proof::{Height, Round};
 use tokio::sync::Semaphore;

@@ -56,6 +56,7 @@ pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
     let (submissions, mut taken) = mpsc::channel::<Vec<Transaction>>(256);
     let clients = Clients { issuers: vec![issuer().public()], ..Clients::default() };
     let context = Context {
+        openings: Default::default(),
         committee: committee().clone(),
         me: MemberId(0),
         config: Config { clients, ..Config::new(any_port, any_port, any_port) },

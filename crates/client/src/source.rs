@@ -1,0 +1,147 @@
+//! Asking one named member, or the ledger, what its chain has.
+
+use std::{future::ready, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use larkspur_api::{
+    Channel, ChannelError, Code, Refusal,
+    v1::{
+        FollowRequest, HeaderRequest, OpeningRequest, follow_request::From, follow_response::Item,
+        forensics_client::ForensicsClient, ledger_client::LedgerClient,
+    },
+};
+use larkspur_proof::{
+    Batch, CertifiedHeader, Committee, Digest, Evidence, Height, Opening, View, codec::Codec,
+};
+use tokio::time::timeout;
+
+use crate::{ChainSource, name_culprits};
+
+/// The ledger says nothing of a height that it has not settled, so this is how long that takes to tell.
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// A member sends no more than two headers, a path and a checkpoint.
+const MAX_ANSWER_BYTES: usize = 2 * Batch::MAX_CHECKPOINT_BYTES;
+
+/// Somebody who serves certified headers. Feeds hide who answers; here that is the point.
+#[derive(Clone, Debug)]
+pub enum Source {
+    /// A member or a follower, which has recent headers.
+    Member(ForensicsClient<Channel>),
+    /// The ledger, which has all settled headers.
+    Ledger(LedgerClient<Channel>),
+}
+
+impl Source {
+    /// The ledger and every member. Call it inside a tokio runtime.
+    pub fn all(committee: &Committee) -> Result<Vec<Self>, ChannelError> {
+        let members = committee.file().members.iter().map(|member| Self::member(&member.url));
+        [Self::ledger(committee)].into_iter().chain(members).collect()
+    }
+
+    /// The member or follower at `url`.
+    pub fn member(url: &str) -> Result<Self, ChannelError> {
+        let client = ForensicsClient::new(larkspur_api::channel(url)?);
+        Ok(Self::Member(client.max_decoding_message_size(MAX_ANSWER_BYTES)))
+    }
+
+    /// The committee's ledger.
+    pub fn ledger(committee: &Committee) -> Result<Self, ChannelError> {
+        larkspur_api::ledger_client(&committee.file().ledger.url).map(Self::Ledger)
+    }
+
+    /// Its header at `height`, verified. A member that has not got that far gives its newest.
+    pub async fn certified_at(
+        &self,
+        height: Height,
+        committee: &Committee,
+    ) -> Result<Arc<CertifiedHeader>, Refusal> {
+        let (bytes, lowest) = match self.clone() {
+            Self::Member(mut member) => {
+                let request = HeaderRequest { height: height.0, with_checkpoint: false };
+                (answer(member.header(request)).await?.certified_header, Height(1))
+            }
+            Self::Ledger(ledger) => (first_in_feed(ledger, height, true).await?, height),
+        };
+        let certified = Arc::<CertifiedHeader>::from_bytes(bytes)?;
+        if !(lowest..=height).contains(&certified.header.height) {
+            return Err(Refusal::new(Code::BadData, "the source sent another height"));
+        }
+        certified.verify(committee)?;
+        Ok(certified)
+    }
+
+    /// What it says is the checkpoint at `height`. Evidence checks that against the header.
+    pub async fn checkpoint_at(&self, height: Height) -> Result<Bytes, Refusal> {
+        match self.clone() {
+            Self::Member(mut member) => {
+                let request = HeaderRequest { height: height.0, with_checkpoint: true };
+                Ok(answer(member.header(request)).await?.checkpoint)
+            }
+            Self::Ledger(ledger) => {
+                Ok(Batch::from_bytes(first_in_feed(ledger, height, false).await?)?.checkpoint)
+            }
+        }
+    }
+
+    /// `evidence`, completed by the first of `sources` that can name the culprits.
+    pub async fn name_culprits(
+        sources: &[Self],
+        evidence: Evidence,
+        committee: &Committee,
+    ) -> Evidence {
+        let (chains, answers) = (
+            Vec::from_iter(sources.iter().map(|it| Served(it, committee))),
+            FuturesUnordered::new(),
+        );
+        for chain in &chains {
+            answers.push(name_culprits(evidence.clone(), committee, chain));
+        }
+        let named = answers.filter(|it| ready(it.lacks_opening().is_none())).next().await;
+        named.unwrap_or(evidence)
+    }
+}
+
+async fn answer<T>(
+    call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
+) -> Result<T, Refusal> {
+    Ok(timeout(TIMEOUT, call).await.map_err(|_| Code::Unreachable)??.into_inner())
+}
+
+/// The first header or batch of a feed from `height`.
+async fn first_in_feed(
+    mut ledger: LedgerClient<Channel>,
+    height: Height,
+    headers_only: bool,
+) -> Result<Bytes, Refusal> {
+    let request = FollowRequest::of(Some(From::Height(height.0)), headers_only);
+    let read = async {
+        let mut feed = ledger.follow(request).await?.into_inner();
+        loop {
+            let response = feed.message().await?.ok_or(Code::Unreachable)?;
+            if let Some(Item::CertifiedHeader(bytes) | Item::Batch(bytes)) = response.item {
+                return Ok(bytes);
+            }
+        }
+    };
+    timeout(TIMEOUT, read).await.map_err(|_| Code::Unreachable)?
+}
+
+/// The chain that a source serves.
+struct Served<'a>(&'a Source, &'a Committee);
+
+impl ChainSource for Served<'_> {
+    async fn header(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
+        self.0.certified_at(height, self.1).await.ok()
+    }
+
+    async fn checkpoint(&self, height: Height) -> Option<Bytes> {
+        self.0.checkpoint_at(height).await.ok()
+    }
+
+    async fn uncertified_opening(&self, view: View, rival: Digest) -> Option<Opening> {
+        let Source::Member(mut member) = self.0.clone() else { return None };
+        let request = OpeningRequest { view: view.0, rival: rival.to_bytes().into() };
+        Opening::from_bytes(answer(member.opening(request)).await.ok()?.opening).ok()
+    }
+}
