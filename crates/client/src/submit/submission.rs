@@ -31,8 +31,8 @@ pub enum Route {
     /// This member first, unless it is known to be failing, and then as [`Route::Nearest`].
     First(MemberId),
     /// This member only, and only once, so that what is confirmed is in the order in which it was
-    /// submitted. The price: nothing is tried again, and the order and any refusal are that one
-    /// member's word.
+    /// submitted, unless some member is Byzantine: any can copy a transaction into its own lane.
+    /// The price: nothing is tried again, and any refusal is that one member's word.
     Pinned(MemberId),
 }
 

@@ -15,6 +15,36 @@ class CertificateKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
 CERTIFICATE_KIND_EARLY: CertificateKind
 CERTIFICATE_KIND_FINAL: CertificateKind
 
+class HeaderRequest(_message.Message):
+    __slots__ = ("height", "with_checkpoint")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    WITH_CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    with_checkpoint: bool
+    def __init__(self, height: _Optional[int] = ..., with_checkpoint: _Optional[bool] = ...) -> None: ...
+
+class HeaderResponse(_message.Message):
+    __slots__ = ("certified_header", "checkpoint")
+    CERTIFIED_HEADER_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    certified_header: bytes
+    checkpoint: bytes
+    def __init__(self, certified_header: _Optional[bytes] = ..., checkpoint: _Optional[bytes] = ...) -> None: ...
+
+class OpeningRequest(_message.Message):
+    __slots__ = ("view", "rival")
+    VIEW_FIELD_NUMBER: _ClassVar[int]
+    RIVAL_FIELD_NUMBER: _ClassVar[int]
+    view: int
+    rival: bytes
+    def __init__(self, view: _Optional[int] = ..., rival: _Optional[bytes] = ...) -> None: ...
+
+class OpeningResponse(_message.Message):
+    __slots__ = ("opening",)
+    OPENING_FIELD_NUMBER: _ClassVar[int]
+    opening: bytes
+    def __init__(self, opening: _Optional[bytes] = ...) -> None: ...
+
 class SubmitRequest(_message.Message):
     __slots__ = ("transactions", "token", "certificate")
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
