@@ -216,6 +216,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 
 - [208](208-f-plus-one-members-forked-and-were-not-named.md) f+1 members forked early certificates, and nobody could name them.
 - [209](209-whom-evidence-cannot-name.md) Open: a whole quorum can hide, and a member on an old disk is named.
+- [220](220-the-order-of-a-stream-checked-again.md) The argument that a stream's order cannot be kept holds, and five places still promised it.
+- [221](221-a-slow-batch-from-the-ledger-never-came.md) A batch that took over 3 s to come from the ledger never came.
+- [222](222-the-rest-of-the-known-limits.md) The rest of the known limits, each fixed, listed or dismissed.
 - [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.
 - [212](212-a-preconfirmation-without-its-transaction.md) A member could leave the transaction out of a pre-confirmation.

@@ -19,13 +19,14 @@ use larkspur_protocol::Event;
 use larkspur_store::{Reader, Repairer};
 use tokio::{
     runtime::Handle,
-    sync::{Semaphore, mpsc, watch},
-    time::{Instant, sleep, timeout},
+    sync::{mpsc, watch},
+    time::{Instant, sleep},
 };
 
 use crate::{
     Config, Status,
     input::Input,
+    ledger_reads::LedgerReads,
     links::Links,
     metrics::Metrics,
     pruning::prune,
@@ -33,15 +34,14 @@ use crate::{
     serving::{Request, Server},
 };
 
-/// Requests for batches beyond this many, from one peer or to the ledger, are dropped.
+/// Requests for batches beyond this many from one peer are dropped.
 const MAX_REQUESTS: usize = 16;
-const LEDGER_READ_TIME: Duration = Duration::from_secs(3);
 pub const DISK_WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Background {
     runtime: Handle,
     ledger: BaseLedger,
-    ledger_reads: Arc<Semaphore>,
+    ledger_reads: LedgerReads,
     inputs: mpsc::Sender<Input>,
     /// By member number.
     servers: Vec<mpsc::Sender<Request>>,
@@ -119,7 +119,7 @@ impl Background {
         Self {
             runtime: runtime.clone(),
             ledger,
-            ledger_reads: Arc::new(Semaphore::new(MAX_REQUESTS)),
+            ledger_reads: LedgerReads::default(),
             inputs: inputs.clone(),
             servers: committee.ids().map(server).collect(),
             absorbed,
@@ -139,16 +139,14 @@ impl Background {
     }
 
     pub fn read_ledger(&self, from: Height, count: u8) {
-        let Ok(turn) = self.ledger_reads.clone().try_acquire_owned() else { return };
-        let (ledger, inputs) = (self.ledger.clone(), self.inputs.clone());
-        let read = async move {
-            let mut batches = ledger.unverified_batches(from, count.into());
-            while let Some(Ok(batch)) = batches.next().await {
-                _ = inputs.send(Event::Settled(batch).into()).await;
-            }
-            drop(turn);
-        };
-        self.runtime.spawn(async { timeout(LEDGER_READ_TIME, read).await });
+        let (batches, inputs) =
+            (self.ledger.unverified_batches(from, count.into()), self.inputs.clone());
+        let deliver = async move |batch| _ = inputs.send(Event::Settled(batch).into()).await;
+        self.runtime.spawn(self.ledger_reads.clone().run(
+            from..from.plus(count.into()),
+            batches,
+            deliver,
+        ));
     }
 
     pub fn note_absorbed(&self, round: Round) {

@@ -7,6 +7,7 @@ mod engine;
 pub mod gateway;
 mod input;
 mod keys;
+mod ledger_reads;
 mod links;
 mod metrics;
 mod pruning;
