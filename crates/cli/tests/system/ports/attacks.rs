@@ -69,8 +69,8 @@ impl Attack {
 
 pub fn against(server: Server, network: &Network) -> Vec<Attack> {
     let own = match server {
-        Server::Member => [of_the_log(), of_a_member(network)].concat(),
-        Server::Follower => [of_the_log(), of_a_follower(network)].concat(),
+        Server::Member => [of_the_log(network), of_a_member(network)].concat(),
+        Server::Follower => [of_the_log(network), of_a_follower(network)].concat(),
         Server::Ledger => of_the_ledger(network),
     };
     [standard(server), reads(server, network), own].concat()
@@ -119,11 +119,21 @@ fn reads(server: Server, network: &Network) -> Vec<Attack> {
     ]
 }
 
-fn of_the_log() -> Vec<Attack> {
+fn of_the_log(network: &Network) -> Vec<Attack> {
     let files =
         ["/v1/committee", "/", "/explorer.js", "/explorer.css", "/icon.svg", "/licences.txt"];
     let unread = Attack::new(Kind::Unread, "plain", Request::get("/explorer.js"));
-    [fixed(&files), vec![unread]].concat()
+    let header = network.large.certified.header();
+    let checkpoint = v1::HeaderRequest { height: header.height.0, with_checkpoint: true };
+    let checkpoint = Request::grpc("/larkspur.v1.Forensics/Header", &checkpoint);
+    let opening = v1::OpeningRequest { view: 0, rival: header.digest().to_bytes().into() };
+    let opening = Request::grpc("/larkspur.v1.Forensics/Opening", &opening);
+    let forensics = vec![
+        Attack::new(Kind::Served, "a large batch's checkpoint", checkpoint.clone()),
+        Attack::new(Kind::Unread, "a large batch's checkpoint", checkpoint),
+        Attack::new(Kind::Refused, "of a certified header", opening),
+    ];
+    [fixed(&files), vec![unread], forensics].concat()
 }
 
 fn in_json(path: &str, transaction: &Transaction) -> Request {

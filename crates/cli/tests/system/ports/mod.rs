@@ -35,8 +35,8 @@ fn endpoints(route: &str) -> Vec<String> {
         "Health" => vec!["Check", "Watch"],
         "ServerReflection" => vec!["ServerReflectionInfo"],
         ours => {
-            let proto = PROTOS.iter().find(|it| it.contains(&format!("service {ours} ")));
-            let lines = proto.expect(service).lines();
+            let proto = PROTOS.iter().find_map(|it| it.split_once(&format!("service {ours} ")));
+            let lines = proto.expect(service).1.lines().take_while(|line| *line != "}");
             lines.filter_map(|it| it.trim().strip_prefix("rpc ")?.split('(').next()).collect()
         }
     };
