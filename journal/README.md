@@ -229,6 +229,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [186](186-a-full-disk-could-not-be-pruned.md) A member whose disk had filled could not prune.
 - [187](187-a-repair-had-no-header-to-begin-from.md) A running member's repair had no header to begin from.
 - [188](188-members-on-old-disks-did-not-ask-the-ledger.md) Members on old disks voted although the ledger knew better.
+- [189](189-both-safety-files-were-on-one-disk.md) Both copies of the safety state were on one disk.
 - [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
 - [214](214-a-fresh-install-crashed.md) A fresh install of the TypeScript SDK crashed at import.
 - [215](215-a-member-aborted-python-clients.md) One member aborted a Python client, or filled its memory.

@@ -22,6 +22,8 @@ pub struct Config {
     pub key: PathBuf,
     /// The directory of its log.
     pub data: PathBuf,
+    /// A directory on another disk, for the second copy of its safety state.
+    pub mirror: Option<PathBuf>,
     /// Where other members connect.
     pub peer_listen: SocketAddr,
     /// Where clients connect.
@@ -161,6 +163,7 @@ impl Config {
             committee: "committee.json".into(),
             key: "member.key".into(),
             data: "data".into(),
+            mirror: None,
             peer_listen,
             api_listen,
             admin_listen,
@@ -184,7 +187,8 @@ impl Config {
         let mut config: Self = toml::from_str(&text)
             .map_err(|error| ConfigError::Parse(path.to_owned(), Box::new(error)))?;
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for named in tls.chain([&mut config.committee, &mut config.key, &mut config.data]) {
+        let own = [&mut config.committee, &mut config.key, &mut config.data];
+        for named in tls.chain(own).chain(&mut config.mirror) {
             *named = path.parent().unwrap_or(path).join(&named);
         }
         Ok(config)

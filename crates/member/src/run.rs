@@ -99,7 +99,8 @@ pub fn run_with<E: Engine>(
     let member = Member { config, committee, keys, me };
     let options = larkspur_store::Options { owner: Some(me), ..Default::default() };
     loop {
-        let store = Store::open(&config.data, member.committee.clone(), options)?;
+        let (mirror, committee) = (config.mirror.as_deref(), member.committee.clone());
+        let store = Store::open_with_mirror(&config.data, mirror, committee, options)?;
         let ids = store.ids.clone();
         match member.run(store, stop, &start) {
             // A batch was half derived when its duplicate check met damage that needs a peer's

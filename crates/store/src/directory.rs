@@ -51,6 +51,8 @@ pub struct Directory {
     damage_found: AtomicU64,
     /// The folder in `set-aside/` that is being filled, once there is one.
     aside: Mutex<Option<PathBuf>>,
+    /// Holds the second safety file in this one's place, on another disk (W18).
+    mirror: Option<Box<Directory>>,
 }
 
 impl Directory {
@@ -69,7 +71,37 @@ impl Directory {
             handle,
             damage_found: AtomicU64::new(0),
             aside: Mutex::default(),
+            mirror: None,
         })
+    }
+
+    /// Locks the mirror too, if there is one.
+    pub fn lock_with_mirror(path: &Path, mirror: Option<&Path>) -> Result<Self, OpenError> {
+        let mut directory = Self::lock(path)?;
+        if let Some(mirror) = mirror {
+            if fs::canonicalize(mirror).ok() == Some(fs::canonicalize(path).at(path)?) {
+                return Err(OpenError::OwnMirror(mirror.into()));
+            }
+            directory.mirror = Some(Box::new(Self::lock(mirror)?));
+        }
+        Ok(directory)
+    }
+
+    /// The directory that one of the two safety files is written to.
+    pub fn of_safety_file(&self, copy: usize) -> &Self {
+        self.mirror.as_deref().filter(|_| copy == 1).unwrap_or(self)
+    }
+
+    /// The two safety files that a start reads. Until a new mirror has the second, that is still here.
+    pub fn safety_files(&self) -> Result<[PathBuf; 2], Error> {
+        let [first, second] = SAFETY_FILES.map(|name| self.named(name));
+        let mirrored = self.of_safety_file(1).named(SAFETY_FILES[1]);
+        let is_new = !mirrored.try_exists().at(&mirrored)? && second.try_exists().at(&second)?;
+        Ok([first, if is_new { second } else { mirrored }])
+    }
+
+    pub fn has_mirror(&self) -> bool {
+        self.mirror.is_some()
     }
 
     pub fn named(&self, name: &str) -> PathBuf {

@@ -66,6 +66,9 @@ pub enum OpenError {
     /// The directory is already open.
     #[error("{} is in use by another process: stop that one first", .0.display())]
     Locked(PathBuf),
+    /// The mirror is the data directory itself.
+    #[error("{} cannot be its own mirror", .0.display())]
+    OwnMirror(PathBuf),
     /// A new store was asked for where there is something already.
     #[error("{} is not empty", .0.display())]
     NotEmpty(PathBuf),

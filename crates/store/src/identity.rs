@@ -69,7 +69,11 @@ pub(crate) fn identify(
 
     let as_store = |store| as_store(directory, store, &manifests, &safety_files, committee, owner);
     let identified = as_store(store.unwrap_or_else(StoreId::random))?;
-    if votes(&identified.store) >= OUTVOTING.min(claims.len()) {
+    // A mirror is never outvoted: the other three files share a disk, and may be old together (W18).
+    let mirrored = safety_files.stores().last().flatten().filter(|_| directory.has_mirror());
+    if votes(&identified.store) >= OUTVOTING.min(claims.len())
+        && mirrored.is_none_or(|store| store == identified.store)
+    {
         return Ok(identified);
     }
     // Another committee or member is the more useful thing to be told.
@@ -100,7 +104,7 @@ fn as_store(
         return Err(OpenError::Mixed(directory.named(""), what.into()));
     }
     let manifest = own.into_iter().max_by_key(|manifest| manifest.generation).cloned();
-    let safety = safety_files.find(directory, store)?;
+    let safety = safety_files.find(store)?;
     let saved = safety.newest.iter().map(|(_, contents)| (contents.committee, contents.owner));
     let owners = manifest.iter().map(|it| (it.committee, it.owner)).chain(saved);
     let owner = check_owner(owners, committee, owner)?;

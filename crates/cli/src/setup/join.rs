@@ -44,6 +44,9 @@ pub struct Args {
     /// The directory of the member's log [default: data, in --dir]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// A directory on another disk, for the second copy of what the member has signed
+    #[arg(long, value_name = "DIR")]
+    mirror: Option<PathBuf>,
     /// Where other members connect
     #[arg(long, value_name = "ADDR", default_value = "0.0.0.0:7100")]
     peer_listen: SocketAddr,
@@ -73,7 +76,7 @@ pub fn run(args: &Args, output: Output) -> Result {
             permit::spend(&key)?;
         }
     } else {
-        found(&key, &config.data, &committee)?;
+        found(&key, &config, &committee)?;
     }
     let text = format!(
         "You are member {me}. Start it with:\n\n  larkspur member --config {}",
@@ -119,6 +122,7 @@ fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> 
         if let Some(data) = &args.data {
             config.data = path::absolute(data)?;
         }
+        config.mirror = args.mirror.as_ref().map(path::absolute).transpose()?;
         create(path, &config.to_toml()?)?;
     }
     let config = Config::load(path).advise("see docs/operate/configuration.md")?;
@@ -132,8 +136,13 @@ fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> 
 }
 
 /// The permit goes first: a crash in between leaves too few founding disks, never too many.
-fn found(key: &Path, data: &Path, committee: &Committee) -> Result {
+fn found(key: &Path, config: &Config, committee: &Committee) -> Result {
+    let Config { data, mirror, .. } = config;
     require_usable(data).advise("fix that, or change `data` in member.toml, and join again")?;
+    if let Some(mirror) = mirror {
+        require_usable(mirror)
+            .advise("fix that, or change `mirror` in member.toml, and join again")?;
+    }
     permit::spend(key)?;
     larkspur_member::init_data(data, committee).advise(START_EMPTY)
 }

@@ -182,6 +182,29 @@ async fn members_on_old_disks_catch_up_with_the_ledger_before_they_vote() {
     assert_eq!(stage.cluster.take_exits(), [""; 0]);
 }
 
+/// More than f members lose their logs, in whole or in part, but none forgets what it has signed.
+#[tokio::test]
+async fn members_with_mirrors_carry_on_after_their_data_is_rolled_back_or_wiped() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let (old, wiped) = (MemberId(0), MemberId(1));
+    for member in [old, wiped] {
+        stage.configure(member, |config| config.mirror = Some("mirror".into()));
+        stage.hit(Action::Kill, member).await;
+        stage.hit(Action::Restart, member).await;
+    }
+    stage.cluster.wait_until_ready().await.unwrap();
+    stage.hit(Action::Kill, MemberId(2)).await;
+    stage.hit(Action::SnapshotDisk, old).await;
+    confirm_through_victim(&stage).await;
+    stage.hit_all(Action::Kill).await;
+    stage.hit(Action::RollbackDisk, old).await;
+    stage.hit(Action::Wipe, wiped).await;
+    stage.hit_all(Action::Restart).await;
+    stage.prove_that_it_signs(old).await;
+    assert!(!stage.log(wiped).contains(RECOVERING));
+    stage.finish().await;
+}
+
 /// The network allows an hour, and only one payment asks for more than six seconds.
 #[tokio::test]
 async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_every_live_id() {

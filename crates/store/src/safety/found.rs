@@ -1,18 +1,23 @@
 //! How a start decides whether the safety state that it finds is the current one (W2).
 
+use std::path::PathBuf;
+
 use bytes::Bytes;
 use larkspur_proof::codec::Codec;
 
 use super::slots::{ALWAYS_WRITTEN, Contents, FILE_BYTES, Label, Slot, assemble, read_slots};
 use crate::{
     block_file::BlockFile,
-    directory::{Directory, SAFETY_FILES},
+    directory::Directory,
     error::{Damage, Error, UnlessDamaged},
     identity::StoreId,
 };
 
 /// The intact sectors of both files, whichever store they belong to.
-pub struct SafetyFiles(Vec<Sectors>);
+pub struct SafetyFiles {
+    paths: [PathBuf; 2],
+    files: Vec<Sectors>,
+}
 
 /// What the two files hold for one store.
 pub struct Found {
@@ -28,24 +33,26 @@ pub struct Found {
 
 impl SafetyFiles {
     pub fn read(directory: &Directory) -> Result<Self, Error> {
-        let read = |name| {
-            let file = BlockFile::to_read(directory.named(name));
+        let read = |path| {
+            let file = BlockFile::to_read(path);
             let bytes = file.and_then(|file| file.read(0, FILE_BYTES)).unless_damaged()?;
             Ok(Sectors(read_slots(&bytes.unwrap_or_else(Bytes::new))))
         };
-        SAFETY_FILES.into_iter().map(read).collect::<Result<_, _>>().map(Self)
+        let paths = directory.safety_files()?;
+        let files = paths.iter().cloned().map(read).collect::<Result<_, Error>>()?;
+        Ok(Self { paths, files })
     }
 
     /// For each file, the store that most of its sectors name.
     pub fn stores(&self) -> impl Iterator<Item = Option<StoreId>> {
-        self.0.iter().map(|file| {
+        self.files.iter().map(|file| {
             let stores = || file.labels().map(|label| label.store);
             stores().max_by_key(|store| stores().filter(|it| it == store).count())
         })
     }
 
-    pub fn find(&self, directory: &Directory, store: StoreId) -> Result<Found, Error> {
-        let files = [0, 1].map(|file| self.0[file].only_of(store));
+    pub fn find(&self, store: StoreId) -> Result<Found, Error> {
+        let files = [0, 1].map(|file| self.files[file].only_of(store));
         let [a, b] = &files;
         let pairs = a.0.iter().zip(&b.0).flat_map(|(a, b)| [(a, b), (b, a)]);
         let newest = pairs.filter_map(|(a, b)| assemble(a, b)).max_by_key(|write| write.0);
@@ -56,17 +63,17 @@ impl SafetyFiles {
             last_sequence - newest <= 1
                 && is_unfinished(&files, newest.wrapping_add(1), last_sequence)
         });
-        let damage = SAFETY_FILES.into_iter().zip(&files).filter_map(|(name, file)| {
+        let damage = self.paths.iter().zip(&files).filter_map(|(path, file)| {
             let what = match file.0.iter().flatten().all(Option::is_some) {
                 false => "this copy of the safety state is not intact, or is another store's",
                 true if file.is_stale(last_sequence) => "this copy of the safety state is stale",
                 true => return None,
             };
-            Some(Damage { path: directory.named(name), what: what.into() })
+            Some(Damage { path: path.clone(), what: what.into() })
         });
         let decode = |(sequence, bytes)| match Contents::from_bytes(bytes) {
             Ok(contents) => Ok((sequence, contents)),
-            Err(_) => Err(Error::Unreadable(directory.named(SAFETY_FILES[0]))),
+            Err(_) => Err(Error::Unreadable(self.paths[0].clone())),
         };
         let newest = newest.map(decode).transpose()?;
         Ok(Found { newest, is_current, last_sequence, damage: damage.collect() })

@@ -2,7 +2,6 @@
 //! one before is complete in both files. A start relies on that to recognise a stale file (W2).
 
 use std::{
-    path::PathBuf,
     sync::{
         Arc, Condvar, Mutex,
         mpsc::{SyncSender, sync_channel},
@@ -78,13 +77,17 @@ impl SafetyWriter {
         // The number between goes to the other slot.
         let sequence = last_sequence.wrapping_add(2);
         let write = SlotWrite::new(store, sequence, &contents);
-        let create = |name| create(directory, directory.named(name), &write).map(Mutex::new);
+        let create = |copy| create(directory, copy, &write).map(Mutex::new);
         let files = Arc::new(Files {
             directory: directory.clone(),
-            copies: SAFETY_FILES.into_iter().map(create).collect::<Result<_, _>>()?,
+            copies: (0..SAFETY_FILES.len()).map(create).collect::<Result<_, _>>()?,
             progress: Mutex::new(Progress { synced: [sequence; 2], failure: None }),
             advanced: Condvar::new(),
         });
+        if directory.has_mirror() {
+            // It would go stale, and be read again if the mirror were lost (W18).
+            directory.move_aside([directory.named(SAFETY_FILES[1])])?;
+        }
         let log_end = contents.log_end;
         let mut queue = Queue { store, sequence, contents, log_end, version: 0, threads: vec![] };
         for copy in 0..SAFETY_FILES.len() {
@@ -197,13 +200,15 @@ impl Files {
         let damage = Error::damaged(&file.path, "the file was deleted or replaced");
         self.directory.report(&damage, "writing it again");
         self.directory.copy_aside(&file.path)?;
-        *file = create(&self.directory, file.path.clone(), write)?;
+        *file = create(&self.directory, copy, write)?;
         Ok(())
     }
 }
 
 /// Every later write is an overwrite, whose sync needs no commit of the file system's journal.
-fn create(directory: &Directory, path: PathBuf, write: &SlotWrite) -> Result<BlockFile, Error> {
+fn create(directory: &Directory, copy: usize, write: &SlotWrite) -> Result<BlockFile, Error> {
+    let directory = directory.of_safety_file(copy);
+    let path = directory.named(SAFETY_FILES[copy]);
     directory.replace(&path, &write.as_file())?;
     BlockFile::to_write(path)
 }

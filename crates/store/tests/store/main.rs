@@ -6,6 +6,7 @@ mod directory;
 mod failed_reads;
 mod ids;
 mod log;
+mod mirror;
 mod misplaced;
 mod model;
 mod openings;

@@ -1,0 +1,99 @@
+//! The second copy of the safety state on another disk (W18).
+
+use std::fs;
+
+use bytes::Bytes;
+use larkspur_proof::{Height, MemberId};
+use larkspur_store::{OpenError, Options, Store};
+
+use crate::support::*;
+
+fn try_open(data: &Disk, mirror: &Disk) -> Result<Store, OpenError> {
+    Store::open_with_mirror(data.path(), Some(mirror.path()), FIXTURE.committee.clone(), options())
+}
+
+fn state_of(data: &Disk, mirror: &Disk) -> Option<Bytes> {
+    try_open(data, mirror).unwrap().recovered.safety_state
+}
+
+/// Copies of both disks after each of these states was saved.
+fn history(states: &[&'static str]) -> Vec<[Disk; 2]> {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    append(&mut try_open(&data, &mirror).unwrap(), &CHAIN[..1]);
+    let store = try_open(&data, &mirror).unwrap();
+    let safety = store.writer.safety();
+    drop(store);
+    let save = |&state: &&'static str| {
+        safety.save(0, state.into()).unwrap();
+        [data.copy(), mirror.copy()]
+    };
+    states.iter().map(save).collect()
+}
+
+#[test]
+fn the_newer_copy_wins_if_either_disk_is_old_empty_or_missing() {
+    let history = history(&["a", "b", "c", "d", "newest"]);
+    let (newest, older) = history.split_last().unwrap();
+    for bad in 0..2 {
+        let missing = Disk::new();
+        fs::remove_dir(missing.path()).unwrap();
+        for disk in older.iter().map(|it| it[bad].copy()).chain([Disk::new(), missing]) {
+            let mut disks = newest.each_ref().map(Disk::copy);
+            disks[bad] = disk;
+            assert_eq!(state_of(&disks[0], &disks[1]), Some("newest".into()));
+            // That start has restored the bad one, so the other may fail next.
+            disks[1 - bad] = older[0][1 - bad].copy();
+            assert_eq!(state_of(&disks[0], &disks[1]), Some("newest".into()));
+        }
+    }
+}
+
+#[test]
+fn an_old_log_goes_on_under_the_newer_safety_state() {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    append(&mut try_open(&data, &mirror).unwrap(), &CHAIN[..3]);
+    let old = data.copy();
+    let mut store = try_open(&data, &mirror).unwrap();
+    append(&mut store, &CHAIN[3..20]);
+    store.writer.safety().save(1, "newest".into()).unwrap();
+    drop(store);
+
+    let mut store = try_open(&old, &mirror).unwrap();
+    assert_eq!(store.recovered.safety_state, Some("newest".into()));
+    assert_eq!(store.reader.heights(), Some(Height(1)..=Height(3)));
+    append(&mut store, &CHAIN[3..10]);
+    drop(store);
+    let store = try_open(&old, &mirror).unwrap();
+    assert_eq!((store.reader.heights(), damage_found(&store)), (Some(Height(1)..=Height(10)), 0));
+}
+
+#[test]
+fn a_new_mirror_takes_the_second_file_over_and_can_be_given_up() {
+    let (data, mirror) = (Disk::with(&CHAIN[..1]), Disk::new());
+    fs::remove_file(data.file("safety.0")).unwrap();
+    assert_eq!(state_of(&data, &mirror), Some("promised".into()));
+    assert!(mirror.file("safety.1").exists() && !data.file("safety.1").exists());
+    assert_eq!(data.open().recovered.safety_state, Some("promised".into()));
+}
+
+/// The data may be an old copy from before both disks were emptied.
+#[test]
+fn a_mirror_of_another_store_is_refused_and_left_alone() {
+    let [[data, _], [_, mirror]] = [(); 2].map(|()| history(&["signed"]).remove(0));
+    let before = mirror.contents();
+    assert!(matches!(try_open(&data, &mirror), Err(OpenError::Mixed(..))));
+    assert!(mirror.contents() == before);
+    assert!(matches!(try_open(&data, &data), Err(OpenError::OwnMirror(_))));
+}
+
+#[test]
+fn another_members_mirror_is_refused_beside_empty_data() {
+    let mirror = Disk::new();
+    let open = |member| {
+        let (data, committee) = (Disk::new(), FIXTURE.committee.clone());
+        let options = Options { owner: Some(MemberId(member)), ..options() };
+        Store::open_with_mirror(data.path(), Some(mirror.path()), committee, options).map(drop)
+    };
+    open(0).unwrap();
+    assert!(matches!(open(1), Err(OpenError::Owner { .. })));
+}
