@@ -66,7 +66,8 @@ fn rival() -> Preconfirmation {
     SAMPLE.fork.preconfirmation(0).expect("it has an entry")
 }
 
-/// No client may stop it. It calls only the chain consistent, and only the fork a conflict.
+/// No client may stop it. It calls only the chain consistent, and only the fork a conflict. After an
+/// alarm it vouches for nothing, as it cannot reach the ledger.
 pub const WATCHER_API: Target = Target {
     name: "watcher_api",
     seeds: || {
@@ -75,13 +76,17 @@ pub const WATCHER_API: Target = Target {
         posts.chain(gets.map(|path| format!("GET /{path}\n").into())).collect()
     },
     run: |input| {
-        static WATCHER: LazyLock<((SocketAddr, JoinHandle<Error>), TempDir)> =
-            LazyLock::new(|| {
-                let dir = CHAIN.restore_with(&[]);
-                let started = start(dir.path()).expect("its files are sound");
-                assert_eq!(ask(started.0, &[TAKE_IN, &rival().to_bytes()].concat()), Some(409));
-                (started, dir)
-            });
+        type Watcher = LazyLock<((SocketAddr, JoinHandle<Error>), TempDir)>;
+        static WATCHER: Watcher = LazyLock::new(|| {
+            let dir = CHAIN.restore_with(&[]);
+            let started = start(dir.path()).expect("its files are sound");
+            assert_eq!(ask(started.0, &[TAKE_IN, &rival().to_bytes()].concat()), Some(409));
+            (started, dir)
+        });
+        static UNALARMED: Watcher = LazyLock::new(|| {
+            let dir = CHAIN.restore_with(&[]);
+            (start(dir.path()).expect("its files are sound"), dir)
+        });
         let ((address, task), _) = &*WATCHER;
         let status = ask(*address, input);
         assert!(status != Some(500) && !task.is_finished());
@@ -89,8 +94,10 @@ pub const WATCHER_API: Target = Target {
         if let Some(body) = input.strip_prefix(TAKE_IN).filter(|_| is_judged) {
             let proof = Preconfirmation::from_bytes(body.to_vec()).expect("it was judged");
             SAMPLE.assert_placed(&proof.id, proof.position());
-            let is_fork = proof.header() == SAMPLE.fork.header();
-            assert_eq!(status, Some(if is_fork { 409 } else { 200 }));
+            assert_eq!(status, Some(409));
+            if proof.header() != SAMPLE.fork.header() {
+                assert_eq!(ask(UNALARMED.0.0, input), Some(200));
+            }
         }
         is_judged
     },
