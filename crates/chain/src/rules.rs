@@ -23,6 +23,9 @@ pub const VIEW_BLOCKS: u32 = 4096;
 pub const LOG_TIME_AHEAD_MS: u64 = 2_000;
 /// How far it may be behind.
 pub const LOG_TIME_BEHIND_MS: u64 = 5_000;
+/// The most views that a block may skip and still get a vote (T7). Its voters sit out all of them
+/// even if it gets no QC (V1), so skips are short, and further leaders cost a message delay each.
+pub const LONGEST_SKIP: usize = 6;
 
 /// The most views that one block skips: the longest run that f members can lead, which is at the end
 /// of one rotation and the start of the next.
@@ -48,6 +51,7 @@ mod tests {
         assert_eq!(PROTOCOL_VERSION, 7);
         assert_eq!((BLOCK_BUNDLES, BLOCK_RECOVERY_NONCES, VIEW_BLOCKS), (1024, 128, 4096));
         assert_eq!((LOG_TIME_AHEAD_MS, LOG_TIME_BEHIND_MS), (2_000, 5_000));
+        assert_eq!(LONGEST_SKIP, 6);
         assert_eq!(loads, [(1024, 256 << 10), (8192, 2 << 20)]);
     }
 }

@@ -92,11 +92,14 @@ impl Member {
         self.cx.clock = Clock::new(Now { steady_ms: now_ms, unix_ms: now_ms });
     }
 
-    /// So many members, none of them view 1's leader, say that just the leaders of `views` are down.
+    /// So many members say that just the leaders of `views` are down. The others speak first, then
+    /// view 1's leader, and last those that are listed.
     pub fn hear_down(&mut self, members: usize, views: &[u64]) {
         let leader = |view: u64| -> MemberId { leader(&self.cx.committee, View(view)) };
         let down = MemberSet::from_iter(views.iter().copied().map(leader));
-        for from in self.cx.committee.ids().filter(|&it| it != leader(1)).take(members) {
+        let mut speakers = Vec::from_iter(self.cx.committee.ids());
+        speakers.sort_by_key(|&it| (down.contains(it), it == leader(1)));
+        for from in speakers.into_iter().take(members) {
             let complaint = Complaint { failed: None, down };
             self.pacemaker.on_complaint(from, complaint, self.cx.clock.now_ms);
         }

@@ -229,16 +229,18 @@ mod tests {
     use crate::fixtures::Member;
 
     #[test]
-    fn a_vote_to_skip_needs_f_plus_one_witnesses_for_each_view_and_the_leader_is_one() {
+    fn a_vote_to_skip_k_members_needs_f_plus_one_plus_k_other_witnesses_and_the_leader_is_one() {
         // How many members list the leaders of which views, the views ended, and whether it votes.
-        let table: [(_, &[u64], _, _); 7] = [
+        let table: [(_, &[u64], _, _); 9] = [
             (0, &[], 1, true),
-            (1, &[2], 2, false),
-            (2, &[2], 2, true),
+            (2, &[2], 2, false),
+            (3, &[2], 2, true),
             (6, &[2], 3, false),
             (6, &[3], 3, false),
-            (2, &[2, 3, 4, 5], 5, true),
-            (6, &[2, 3, 4, 5, 6], 6, false),
+            (3, &[2, 3], 3, false),
+            (4, &[2, 3], 3, true),
+            (7, &[2, 3, 4], 4, false),
+            (7, &[2, 3, 4, 5, 6], 6, false),
         ];
         for (members, down, views_ended, votes) in table {
             let mut member = Member::leader_of(0);
@@ -252,8 +254,8 @@ mod tests {
     fn a_withdrawn_listing_counts_for_two_deadlines_longer_than_a_leader_could_believe_it() {
         for (now_ms, votes) in [(2_299, true), (2_300, false)] {
             let mut member = Member::leader_of(0);
-            member.hear_down(2, &[2]);
-            member.hear_down(2, &[]);
+            member.hear_down(3, &[2]);
+            member.hear_down(7, &[]);
             member.set_time(now_ms);
             assert_eq!(member.votes_for_block(2), votes, "at {now_ms} ms");
         }

@@ -160,8 +160,10 @@ fn leaders_that_are_down_cost_no_backoff_and_are_skipped_for_one_rotation_at_mos
 fn work_that_stays_due_stops_skips_by_leaders_after_one_rotation_and_by_voters_after_two() {
     let mut scene = Scene::new();
     scene.seen.due_since_ms = Some(0);
-    let down = scene.pacemaker.committee.ids().collect();
-    scene.hear(5, Complaint { failed: None, down });
+    let down: MemberSet = scene.pacemaker.committee.ids().collect();
+    for member in down.iter() {
+        scene.pacemaker.on_complaint(member, Complaint { failed: None, down }, START_MS);
+    }
     for views in 0..20 {
         scene.step(1);
         let (pacemaker, view) = (&scene.pacemaker, scene.pacemaker.view);

@@ -44,7 +44,6 @@ fn a_mass_restart_brings_no_long_skip() {
 }
 
 #[test]
-#[should_panic(expected = "an honest leader was deposed")]
-fn known_issue_one_vote_for_a_short_skip_deposes_the_skipped_leaders() {
+fn a_member_with_a_flaky_network_votes_for_no_short_skip() {
     assert_nobody_deposed(&play(&flaky_network(Attack::ShortSkip)));
 }
