@@ -55,6 +55,11 @@ impl SyncTimer {
         self.sync_ms(now_ms) * beyond_bytes / (self.syncing_bytes as u64).max(1)
     }
 
+    /// Whether the sync that is under way has taken `wait_ms` already.
+    pub fn has_hung_for(&self, clock: &Clock, wait_ms: u64) -> bool {
+        self.syncing_since_ms.is_some_and(|since_ms| clock.passed(since_ms, wait_ms))
+    }
+
     pub fn on_synced(&mut self, now_ms: u64) {
         self.took_ms -= self.took_ms.div_ceil(4);
         self.took_ms = self.sync_ms(now_ms);

@@ -22,20 +22,18 @@ fn reseeded(scenario: &Scenario) -> impl Iterator<Item = Scenario> {
     (0..=20).map(|shift| Scenario { seed: scenario.seed.wrapping_add(shift), ..scenario.clone() })
 }
 
-/// A member lacks 200 heights, and keeps the leader's false block for each beside the true one (R8).
+/// A member lacks 200 heights, and is sent the leader's false block for each and then the true one (R8).
 #[test]
-#[should_panic(expected = "a member held too many blocks")]
-fn known_issue_a_fast_leader_that_equivocates_makes_a_member_hold_over_512_blocks() {
+fn a_fast_leader_that_equivocates_does_not_make_a_member_hold_over_512_blocks() {
     for scenario in reseeded(&Scenario::draw(7_005_625)) {
         assert_keeps(Promise::Bounded, &scenario, "a member held too many blocks");
     }
 }
 
 /// It gets one honest member to time out alone, and withholds its order votes, so 48 blocks have QCs
-/// and no commit (E2). The next leaders then lose their views.
+/// and no commit (E2). The next leader has to write them all at once, and must not resign for that (T7).
 #[test]
-#[should_panic(expected = "clients waited beyond the bound")]
-fn known_issue_a_leader_that_piles_up_uncommitted_blocks_stalls_beyond_the_bound() {
+fn a_leader_that_piles_up_uncommitted_blocks_stalls_only_within_the_bound() {
     let found = searched(
         "--seed 506 --attackers 1 --attack fast-leader
         --rules send-unable/vote/next-leader/leading/20,withhold/order-vote/all-but-one/always/900
@@ -49,8 +47,7 @@ fn known_issue_a_leader_that_piles_up_uncommitted_blocks_stalls_beyond_the_bound
 /// The attacker keeps its shares, so it alone can complete certificates. It shows them to the member
 /// that has restarted, which then waits for batches that no honest peer has certified (R5).
 #[test]
-#[should_panic(expected = "the member came back too late")]
-fn known_issue_certificates_that_only_an_attacker_has_keep_a_restarted_member_out() {
+fn certificates_that_only_an_attacker_has_do_not_keep_a_restarted_member_out() {
     let found = searched(
         "--seed 351 --attackers 2 --restart 3 --attack slow-leader
         --rules withhold/fetched/all/always/20,withhold/timeout/all/always/200
