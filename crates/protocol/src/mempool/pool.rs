@@ -48,8 +48,13 @@ impl PooledLane {
         oldest.and_then(|name| self.arrived_ms(name)).is_some_and(|at_ms| at_ms <= then_ms)
     }
 
-    pub fn acknowledged_cost(&self) -> u64 {
-        cost(self.acknowledged.load())
+    /// What the lane has in flight (L6). A bundle that came before `since_ms` and is still not
+    /// available may never be, so it would only keep the window from narrowing.
+    pub fn cost_in_flight(&self, since_ms: u64) -> u64 {
+        let is_in_flight = |held: &&Held| {
+            held.arrived_ms >= since_ms || self.availability.is_available(held.bundle.name())
+        };
+        self.acknowledged.iter().filter(is_in_flight).map(|held| cost(held.bundle.load())).sum()
     }
 
     /// A lane that forged a signature is not acknowledged for a while.

@@ -38,6 +38,10 @@ impl Queue {
         self.at(name.cursor).filter(|held| held.bundle.name() == name)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Held> {
+        self.bundles.values()
+    }
+
     /// The names of the bundles at these cursors, in order.
     pub fn names(&self, cursors: impl RangeBounds<Cursor>) -> impl Iterator<Item = &BundleRef> {
         self.bundles.range(cursors).map(|(_, held)| held.bundle.name())
