@@ -223,6 +223,10 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.
 - [212](212-a-preconfirmation-without-its-transaction.md) A member could leave the transaction out of a pre-confirmation.
 - [234](234-a-byzantine-member-can-reorder-a-stream.md) Open: one Byzantine member can reorder any stream, by copying its transactions into its own lane.
+- [235](235-one-mistaken-member-was-enough-for-a-skip.md) A vote to skip k leaders needs f+1+k witnesses, so one member with a flaky network no longer stops 31 for 4.4 s.
+- [236](236-three-stalls-that-seeds-and-searches-found.md) A leader no longer resigns for a burst of writes, a slow catch-up no longer starts over, and a member that is behind forgets the blocks that it lacked.
+- [237](237-stranded-bundles-held-the-window-open.md) Bundles that do not become available stop counting as load.
+- [238](238-the-oracle-widened-its-own-bound.md) The liveness oracle gives no time for deposed honest leaders or slow links.
 - [213](213-a-closed-pipe-hid-the-verdict.md) A closed pipe turned any verdict into success.
 - [184](184-a-second-lost-disk-stopped-the-committee.md) A second lost disk stopped the committee while the first member caught up.
 - [185](185-a-wiped-member-waited-for-a-batch-that-it-did-not-need.md) A wiped member waited for a batch that it did not need.

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub delays_ms: Vec<Vec<u64>>,
     /// What each member can send, and what it can receive, in Mbit/s. `None` is no limit.
     pub bandwidth_mbit: Option<u64>,
+    /// Whether batches that a member reads from the ledger share that limit too.
+    pub ledger_takes_bandwidth: bool,
     /// The most that a sync, or a check of signatures, usually takes.
     pub work_ms: u64,
     /// What each signature adds to a check, in microseconds.
@@ -207,6 +209,7 @@ impl Scenario {
             real_keys: false,
             delays_ms: vec![vec![5]],
             bandwidth_mbit: None,
+            ledger_takes_bandwidth: false,
             work_ms: 2,
             signature_us: 0,
             skew_ms: 0,

@@ -8,7 +8,7 @@
 //! max(t, T + recovery) + stall
 //! ```
 
-use std::{fmt, ops::RangeInclusive};
+use std::fmt;
 
 use crate::Scenario;
 
@@ -31,9 +31,6 @@ pub enum Duty {
 pub struct Circumstances {
     /// The most faulty members that have led in a row since `T`. It cannot exceed 2f.
     pub faulty_leaders: u64,
-    /// How many healthy leaders have lost their views since `T`. They count only where the deadline
-    /// may be too short for them.
-    pub deposed_leaders: u64,
     /// How many batches the healthy member that was furthest behind lacked at `T`.
     pub missing_batches: u64,
     /// The greatest backoff (T6) that a healthy member had at `T`.
@@ -65,8 +62,8 @@ struct Terms {
     fetch_ms: u64,
     /// T: how long an honest leader takes to commit what is due.
     leader_ms: u64,
-    /// The least and the most that D can be without a backoff (T6).
-    deadline_ms: RangeInclusive<u64>,
+    /// The most that D can be without a backoff (T6).
+    deadline_ms: u64,
 }
 
 impl Terms {
@@ -74,26 +71,22 @@ impl Terms {
         let (tuning, work_ms) = (scenario.tuning, scenario.work_ms);
         let delay_ms = scenario.delays_ms.iter().flatten().copied().max().unwrap_or(0);
         let hop_ms = delay_ms + 2 * work_ms + u64::from(scenario.bandwidth_mbit.is_some());
-        let least_ms = tuning.timeout_ms * 4 / 5;
-        let most_ms = least_ms.max(6 * 2 * delay_ms) + 6 * work_ms;
-        // The leader serves 1 MiB to every voter (L8), and a voter asks for 4 MiB at a time (L7).
-        let bits = (scenario.size as u64 + 3) << 23;
-        let transfer_ms = scenario.bandwidth_mbit.map_or(0, |mbit| bits / (mbit * 1_000));
-        // A member asks after an eighth of the deadline (L7).
-        let fetch_ms = most_ms / 8 + 2 * delay_ms + transfer_ms;
+        let deadline_ms = (tuning.timeout_ms * 4 / 5).max(6 * 2 * delay_ms) + 6 * work_ms;
+        // A member asks after an eighth of the deadline (L7). A limit on bandwidth earns no more.
+        let fetch_ms = deadline_ms / 8 + 2 * delay_ms;
         Self {
             hop_ms,
             linger_ms: tuning.bundle_ms + tuning.linger_ms,
             fetch_ms,
             leader_ms: 5 * hop_ms + tuning.block_ms + fetch_ms,
-            deadline_ms: least_ms..=most_ms,
+            deadline_ms,
         }
     }
 }
 
 impl LivenessBound {
-    /// When a duty that arose at `since_ms` must be done: by the proven bound, and on links without a
-    /// limit by the measured one too.
+    /// When a duty that arose at `since_ms` must be done: by the proven bound, and by the measured one
+    /// too.
     pub fn deadline_ms(
         duty: Duty,
         scenario: &Scenario,
@@ -101,15 +94,11 @@ impl LivenessBound {
         (since_ms, timely_since_ms): (u64, u64),
     ) -> u64 {
         let by = |it: Self| since_ms.max(timely_since_ms + it.recovery_ms) + it.stall_ms;
-        let proven_ms = by(Self::of(duty, scenario, given));
-        match scenario.bandwidth_mbit {
-            None => proven_ms.min(by(Self::measured(duty, scenario, given))),
-            Some(_) => proven_ms,
-        }
+        by(Self::of(duty, scenario, given)).min(by(Self::measured(duty, scenario, given)))
     }
 
-    /// A bound that was fitted to runs. It is the tighter one where the proof must allow for honest
-    /// leaders that fail, for a backoff, or for a transaction that expires.
+    /// A bound that was fitted to runs. It is the tighter one where the proof must allow for a
+    /// backoff, or for a transaction that expires.
     fn measured(duty: Duty, scenario: &Scenario, given: Circumstances) -> Self {
         let (tuning, faulty) = (scenario.tuning, scenario.max_faulty() as u64);
         let delay_ms = scenario.delays_ms.iter().flatten().copied().max().unwrap_or(0);
@@ -127,19 +116,14 @@ impl LivenessBound {
     }
 
     /// Theorem 2: a bundle is committed within 3δ + D/2 + k (D + 3δ) + T, and certified δ and a fetch
-    /// later. Where D may be less than T, Theorem 1 says how many views fail before it has grown.
+    /// later. Only faulty leaders count toward k, so an honest one that loses its view earns no time.
     pub fn of(duty: Duty, scenario: &Scenario, given: Circumstances) -> Self {
         let (tuning, faulty) = (scenario.tuning, scenario.max_faulty() as u64);
         let Terms { hop_ms, linger_ms, fetch_ms, leader_ms, deadline_ms } = Terms::of(scenario);
         let step_ms = tuning.timeout_ms / 2;
         // Views that failed before `T` may have used up the f of their rotation that add nothing.
         let backoff_ms = given.backoff_ms + given.failed_views.min(faulty) * step_ms;
-        let short_ms = leader_ms.saturating_sub(deadline_ms.start() + given.backoff_ms);
-        let grown_ms = given.deposed_leaders.min(short_ms.div_ceil(step_ms)) * step_ms;
-        let measured_ms = *deadline_ms.end();
-        let deadline_ms = measured_ms + backoff_ms + grown_ms;
-        let may_fail = if short_ms > 0 { faulty + short_ms.div_ceil(step_ms) } else { 0 };
-        let failing = given.faulty_leaders + given.deposed_leaders.min(may_fail);
+        let (deadline_ms, failing) = (deadline_ms + backoff_ms, given.faulty_leaders);
 
         let due_ms = 3 * (hop_ms + linger_ms) + deadline_ms / 2;
         let committed_ms = due_ms + failing * (deadline_ms + 3 * hop_ms) + leader_ms;

@@ -180,6 +180,7 @@ impl World<'_> {
         self.hosts[host].process = None;
         self.hosts[host].life += 1;
         self.clients.on_crash(host);
+        self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.close(self.hosts.len(), host));
         self.relink();
     }
 

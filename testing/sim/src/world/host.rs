@@ -69,6 +69,8 @@ pub struct Process {
     pub voted_ms: u64,
     /// When it was last seen to accept transactions.
     pub accepted_ms: u64,
+    /// How long its log was when its lane last held a transaction.
+    pub lane_height: Height,
     claimed: BTreeSet<BlockId>,
     incarnations: BTreeSet<u64>,
 }
@@ -137,6 +139,7 @@ impl Host {
             published,
             voted_ms: 0,
             accepted_ms: 0,
+            lane_height: Height(0),
             claimed: BTreeSet::new(),
             incarnations: BTreeSet::new(),
         });

@@ -25,7 +25,6 @@ pub struct Timely {
     /// The first view whose leader has not been counted, and how many faulty ones came just before.
     next_view: View,
     in_a_row: u64,
-    last_deposed: View,
 }
 
 impl Timely {
@@ -102,10 +101,6 @@ impl World<'_> {
             return;
         }
         self.outcome.deposed.extend(is_calm.then_some(left.view));
-        if let Some(timely) = self.timely.as_mut().filter(|it| it.last_deposed < left.view) {
-            timely.last_deposed = left.view;
-            timely.given.deposed_leaders += 1;
-        }
     }
 
     fn begin_timely(&self, healthy: &[Status]) -> Timely {
@@ -117,14 +112,7 @@ impl World<'_> {
             ..Circumstances::default()
         };
         let next_view = healthy.iter().map(|status| status.view).max().unwrap_or_default();
-        Timely {
-            since_ms: self.now_ms,
-            given,
-            impaired: self.impaired(),
-            next_view,
-            in_a_row: 0,
-            last_deposed: View(0),
-        }
+        Timely { since_ms: self.now_ms, given, impaired: self.impaired(), next_view, in_a_row: 0 }
     }
 
     fn check_duties(&mut self, host: usize, timely: Timely) -> Verdict {
@@ -142,7 +130,7 @@ impl World<'_> {
             (Duty::Vote, process.voted_ms),
             (Duty::Accept, process.accepted_ms),
         ];
-        let has_failed = status.lane.transactions == 0 && status.certified >= status.derived;
+        let has_failed = status.lane.transactions == 0 && status.certified >= process.lane_height;
         if status.refusing.is_none()
             && self.goal.is_none()
             && let Some(retry) = self.clients.retry(host, has_failed, (self.now_ms, self.unix_ms()))

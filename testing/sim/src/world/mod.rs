@@ -142,7 +142,7 @@ struct World<'a> {
     verify: Box<dyn Verify>,
     hosts: Vec<Host>,
     network: Network,
-    /// The messages that wait for bandwidth, if that is limited.
+    /// The messages that wait for bandwidth, if that is limited. The ledger is the host after the last.
     bandwidth: Option<Bandwidth<Message>>,
     ledger: Ledger,
     clients: Clients,
@@ -178,7 +178,7 @@ impl<'a> World<'a> {
             queue: BTreeMap::new(),
             conditions: Vec::new(),
             network: Network::new(scenario, hosts.len(), rng.fork()),
-            bandwidth: scenario.bandwidth_mbit.map(|mbit| Bandwidth::new(mbit, hosts.len())),
+            bandwidth: scenario.bandwidth_mbit.map(|mbit| Bandwidth::new(mbit, hosts.len() + 1)),
             ledger: Ledger::new(keyring.fixture.clone()),
             clients: Clients::new(committee, scenario.traffic, hosts.len(), rng.fork()),
             flooder: Clients::new(

@@ -2,11 +2,12 @@
 
 use larkspur_ledger::Forced;
 use larkspur_proof::{Batch, Height, Transaction, TxId};
-use larkspur_protocol::{Event, Reason, Status, admission::Flow};
+use larkspur_protocol::{Event, Message, Reason, Status, admission::Flow};
 
 use super::{Scheduled, World, entry, host::Host};
 use crate::{
     Fault, Flood, Path, Promise,
+    bandwidth::{Connection, wire_bytes},
     oracle::{Verdict, ensure},
 };
 
@@ -157,19 +158,28 @@ impl World<'_> {
         if !self.reaches_ledger(host) {
             return;
         }
-        // Its batches take no bandwidth here, so it gives no unsettled one that a peer could serve.
+        // Where its batches take no bandwidth, it gives no unsettled one that a peer could serve.
         let is_given = |batch: &&Batch| {
             let height = batch.header().height;
             let serves =
                 |it: &Host| it.is_honest && it.process.is_some() && it.disk.batch(height).is_some();
-            height <= self.ledger.settled_height() || !self.hosts.iter().any(serves)
+            self.scenario.ledger_takes_bandwidth
+                || height <= self.ledger.settled_height()
+                || !self.hosts.iter().any(serves)
         };
         let posted = self.ledger.batches().iter().skip(from.0.saturating_sub(1) as usize);
         let given = Vec::from_iter(posted.take(count.into()).filter(is_given).cloned());
         let wait_ms = self.rng.within(1..=TICK_MS);
         for batch in given {
             self.outcome.coverage.note(Path::LedgerBatch);
-            self.send_event(wait_ms, host, Event::Settled(batch));
+            match self.bandwidth.as_mut().filter(|_| self.scenario.ledger_takes_bandwidth) {
+                Some(bandwidth) => {
+                    let connection = Connection { from: self.hosts.len(), to: host, is_bulk: true };
+                    let message = Message::Batch(batch);
+                    bandwidth.push(connection, wire_bytes(&message), message);
+                }
+                None => self.send_event(wait_ms, host, Event::Settled(batch)),
+            }
         }
     }
 

@@ -55,6 +55,9 @@ impl World<'_> {
             Err(halt) => return self.on_halt(host, &halt),
         };
         let before = std::mem::replace(&mut process.status, process.replica.status());
+        if before.lane.transactions > 0 {
+            process.lane_height = process.status.derived;
+        }
         let (status, wait_ms) = (process.status, process.replica.wake_ms() - now.steady_ms);
         let wait_ms = if process.entry.grant(&status) { 1 } else { wait_ms };
         self.watch_step(host, (&before, &status), now.steady_ms);
@@ -301,7 +304,12 @@ impl World<'_> {
     pub(super) fn transfer(&mut self) {
         let Some(bandwidth) = &mut self.bandwidth else { return };
         for (connection, message) in bandwidth.advance() {
-            self.propagate(connection.from, connection.to, &message);
+            match message {
+                Message::Batch(batch) if connection.from == self.hosts.len() => {
+                    self.send_event(1, connection.to, Event::Settled(batch));
+                }
+                _ => self.propagate(connection.from, connection.to, &message),
+            }
         }
         self.after(1, Scheduled::Transfer);
     }

@@ -1,13 +1,14 @@
 //! Byzantine lanes that load the committee, on limited links (L6, L7). Each of these runs
 //! passes if its first attack is left out.
 
+use clap::ValueEnum;
 use larkspur_proof::MemberId;
 use larkspur_sim::{
     Attack::{self, *},
-    Flood, Outcome, Scenario,
+    Flood, Options, Outcome, Promise, Scenario, run,
 };
 
-use crate::{assert_nobody_deposed, busy, play, with_short_terms};
+use crate::{assert_keeps, assert_nobody_deposed, busy, play, with_short_terms};
 
 fn limited(mbit: u64, seconds: u64, attacks: &[Attack]) -> Scenario {
     Scenario { bandwidth_mbit: Some(mbit), ..with_short_terms(busy(13, seconds, attacks)) }
@@ -37,13 +38,11 @@ fn known_issue_a_stockpile_deposes_honest_leaders() {
     assert_nobody_deposed(&play(&limited(1_000, 6, &[Stockpile, Abstain, InstantHandover])));
 }
 
-/// The threat model's bound, with one faulty leader in a row.
 #[test]
 #[should_panic(expected = "a client waited beyond the published bound")]
 fn known_issue_a_stockpile_on_slow_links_stalls_beyond_the_published_bound() {
     let scenario = limited(300, 8, &[Stockpile, Abstain, MuteLeader]);
-    let (_, longest_ms) = latency_ms(&scenario, &play(&scenario), 2_000);
-    assert!(longest_ms <= 900 + 550, "a client waited beyond the published bound: {longest_ms} ms");
+    assert_keeps(Promise::Liveness, &scenario, "a client waited beyond the published bound");
 }
 
 /// The load is as many bytes as the peak load.
@@ -55,10 +54,25 @@ fn known_issue_bundles_that_half_of_the_members_lack_depose_honest_leaders_under
 }
 
 /// About twice what the links can carry is offered.
+fn stranded_under_overload() -> Scenario {
+    flooded(15, 4_000, limited(300, 7, &[StrandedBundles, InstantHandover]))
+}
+
+/// The next test judges the same run by the liveness bound.
 #[test]
-#[should_panic(expected = "the light client was slow")]
-fn known_issue_bundles_that_never_get_a_quorum_hold_the_window_open() {
-    let scenario = flooded(15, 4_000, limited(300, 7, &[StrandedBundles, InstantHandover]));
-    let (p50_ms, _) = latency_ms(&scenario, &play(&scenario), 5_000);
+fn bundles_that_never_get_a_quorum_do_not_hold_the_window_open() {
+    let scenario = stranded_under_overload();
+    let only =
+        Promise::value_variants().iter().copied().filter(|&it| it != Promise::Liveness).collect();
+    let outcome = run(&scenario, Options { only, trace: false });
+    assert_eq!(outcome.violation, None);
+    let (p50_ms, _) = latency_ms(&scenario, &outcome, 5_000);
     assert!(p50_ms < 300, "the light client was slow: {p50_ms} ms at the median");
+}
+
+/// A member that lacks them fetches on a link that is full already, and the others do not wait for it.
+#[test]
+#[should_panic(expected = "a member was left behind")]
+fn known_issue_bundles_that_never_get_a_quorum_leave_a_member_behind_during_an_overload() {
+    assert_keeps(Promise::Liveness, &stranded_under_overload(), "a member was left behind");
 }
