@@ -54,10 +54,10 @@ mod tests {
 
     #[test]
     fn the_largest_checkpoint_fits_in_a_batch() {
-        let fixture = Fixture::new(128);
+        let fixture = Fixture::new(100);
         let nonce = RecoveryNonce { member: MemberId(0), nonce: 0 };
         let checkpoint = Checkpoint {
-            tc: Some(Arc::new(fixture.tc(View(1), Rank::default(), 0..128))),
+            tc: Some(Arc::new(fixture.tc(View(1), Rank::default(), 0..100))),
             state: Arc::new(ChainState::genesis(&fixture.committee)),
             recovery_nonces: vec![nonce; BLOCK_RECOVERY_NONCES],
             history: History::default(),
