@@ -46,7 +46,7 @@ impl Openings {
             && self.links.insert(link.header.digest(), link.clone()).is_none()
     }
 
-    /// From here on the certified log can show those openings, or a TC that drops their headers.
+    /// From here on the certified log has those openings, or has one of its own that serves as well.
     pub fn forget_up_to(&mut self, certified: Height) {
         self.links.retain(|_, link| link.header.height > certified);
         // Without this, one opening would keep all later headers, as each would find its parent.

@@ -3,9 +3,7 @@
 use std::{future::ready, sync::Arc};
 
 use bytes::Bytes;
-use larkspur_proof::{
-    CertificateKind, CertifiedHeader, Claim, Committee, Digest, Evidence, Height, Opening, View,
-};
+use larkspur_proof::{CertifiedHeader, Claim, Committee, Digest, Evidence, Height, Opening, View};
 
 /// Somebody who serves one certified chain: the ledger, a member or a follower.
 pub trait ChainSource: Sync {
@@ -24,9 +22,8 @@ pub trait ChainSource: Sync {
     }
 }
 
-/// If `evidence` [lacks an opening](Evidence::lacks_opening), evidence that names the culprits. It is
-/// against the same early claim, unless the rival is early too, and `chain` has abandoned it. It comes
-/// back unchanged if `chain` does not supply what that takes.
+/// If `evidence` [lacks an opening](Evidence::lacks_opening), evidence against the same early claim
+/// that names the culprits. It comes back unchanged if `chain` does not supply what that takes.
 pub async fn name_culprits(
     evidence: Evidence,
     committee: &Committee,
@@ -47,13 +44,8 @@ pub async fn name_culprits(
     }
     // The chain may not reach the early header's height. If it does, that height settles the matter.
     let ours = early.certified.header().height;
-    let theirs = rival.headers().fold(Height(0), |height, header| height.max(header.height));
-    let attempts = [
-        (theirs < ours).then_some((early, rival, theirs)),
-        Some((early, rival, ours)),
-        (rival.certified.kind() == CertificateKind::Early).then_some((rival, early, theirs)),
-    ];
-    for (early, rival, height) in attempts.into_iter().flatten() {
+    let lower = rival.headers().map(|header| header.height).max().filter(|&it| it < ours);
+    for height in lower.into_iter().chain([ours]) {
         if let Some(named) = complete(early, rival, height, chain).await
             && names(&named)
         {

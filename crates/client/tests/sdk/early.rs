@@ -119,7 +119,7 @@ async fn either_side_of_a_fork_can_supply_the_culprits_and_a_short_chain_cannot(
 
 /// Both are early. The member that signed the rival has since abandoned it, and forgotten its opening.
 #[tokio::test]
-async fn a_rival_that_was_abandoned_names_those_who_dropped_it() {
+async fn the_chain_that_replaced_an_abandoned_rival_names_the_culprits() {
     let fixture = Fixture::new(4);
     let early = |view, signers| {
         let batch = fixture.log().open(View(view), None, 1, Vec::new());
