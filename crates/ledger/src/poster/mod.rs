@@ -1,9 +1,10 @@
 //! Gets certified batches onto the ledger, one poster at a time, with no agreement on who.
 //!
 //! Members poll the ledger in rotation (G14). One that finds it behind starts posting, and goes on
-//! until its turn ends or the ledger shows that another poster is active (G15). No peer is trusted:
+//! until its turn ends or the ledger shows that another poster does as well (G15). No peer is trusted:
 //! a poster compares only the ledger's posted height with the batches that it holds itself.
 
+mod rival;
 mod schedule;
 
 use std::{
@@ -22,8 +23,11 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use self::schedule::Schedule;
-use crate::{BaseLedger, MAX_POST_BATCHES, Status, base_ledger::off_thread};
+use self::{
+    rival::{LostProbe, Progress, Rivals},
+    schedule::Schedule,
+};
+use crate::{BaseLedger, MAX_POST_BATCHES, Posted, Status, base_ledger::off_thread};
 
 /// A post is this large at most, unless it is one batch.
 const POST_BYTES: usize = 4 << 20;
@@ -32,7 +36,7 @@ const WINDOW_BYTES: usize = 32 << 20;
 const WINDOW_POSTS: usize = 16;
 /// This many posts in a row with repeats mean a competing poster, and not just one probe.
 const MAX_OVERLAPS: u32 = 3;
-/// A turn ends with the first round that closes after this long. The ledger then lags while the
+/// A turn ends with the first round that settles after this long. The ledger then lags while the
 /// next member takes over, which costs nothing so early in a round.
 const MIN_TURN: Duration = Duration::from_secs(60);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
@@ -65,26 +69,44 @@ pub enum Role {
     NonMember,
 }
 
-/// Keeps the ledger supplied with `source`'s batches until it is dropped. It keeps no state, and
+/// Keeps the ledger supplied with `source`'s batches until it is dropped. It stores nothing, and
 /// outlasts any failure of the ledger or of the source.
 pub async fn run(ledger: BaseLedger, source: impl Source, role: Role) -> Infallible {
-    let status = loop {
-        match ledger.status().await {
-            Ok(status) => break status,
-            Err(refusal) => tracing::debug!(%refusal, "cannot reach the ledger"),
-        }
-        sleep(RECONNECT_PAUSE).await;
-    };
-    let mut poster = Poster { ledger, source: Arc::new(source), role, status };
+    let (status, round_trip) = reach(&ledger).await;
+    let rivals = Rivals::new(ledger.committee().size(), progress(&status, &source), round_trip);
+    let mut poster = Poster { ledger, source: Arc::new(source), role, status, rivals };
     loop {
         match poster.poll().await {
             Ok(()) => {}
             Err(refusal @ Refusal { code: Code::Unreachable | Code::ShuttingDown, .. }) => {
                 tracing::debug!(%refusal, "cannot reach the ledger");
+                // What the ledger missed while it was down is no rival's fault.
+                let (status, round_trip) = reach(&poster.ledger).await;
+                poster.rivals.note_poll(progress(&status, &*poster.source), round_trip);
             }
             Err(refusal) => tracing::warn!(%refusal, "cannot post"),
         }
     }
+}
+
+/// Waits until the ledger answers, and says how long that call took.
+async fn reach(ledger: &BaseLedger) -> (Status, Duration) {
+    loop {
+        let asked = Instant::now();
+        match ledger.status().await {
+            Ok(status) => return (status, asked.elapsed()),
+            Err(refusal) => tracing::debug!(%refusal, "cannot reach the ledger"),
+        }
+        sleep(RECONNECT_PAUSE).await;
+    }
+}
+
+fn progress(status: &Status, source: &impl Source) -> Progress {
+    Progress { at: Instant::now(), posted: status.posted_height, certified: source.newest() }
+}
+
+fn settled_height(status: &Status) -> Option<Height> {
+    status.final_round.as_ref().map(|round| round.header.settled_height)
 }
 
 struct Poster<S> {
@@ -93,6 +115,7 @@ struct Poster<S> {
     role: Role,
     /// The ledger's latest answer.
     status: Status,
+    rivals: Rivals,
 }
 
 impl<S: Source> Poster<S> {
@@ -102,9 +125,12 @@ impl<S: Source> Poster<S> {
         sleep(schedule.until_poll(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())).await;
         let due = self.source.newest();
         sleep(schedule.grace).await;
+        let asked = Instant::now();
         self.status = self.ledger.status().await?;
+        let now = progress(&self.status, &*self.source);
+        let before = self.rivals.note_poll(now, asked.elapsed());
         self.repost_damaged().await?;
-        if self.status.posted_height >= due {
+        if self.status.posted_height >= due || self.rivals.should_yield(before, now) {
             return Ok(());
         }
         // One probe first (G15), so that little is wasted if the ledger is merely catching up.
@@ -113,9 +139,16 @@ impl<S: Source> Poster<S> {
         if probe.is_empty() {
             return Ok(());
         }
-        let posted = self.ledger.post(probe).await?;
-        self.status = posted.status;
-        if posted.repeats == 0 {
+        let (batches, sent) = (probe.len(), Instant::now());
+        let posted = self.ledger.post(probe).await;
+        let probe = LostProbe { batches, took: sent.elapsed() };
+        if !posted.as_ref().is_ok_and(|posted| posted.repeats == 0) {
+            self.rivals.back_off(probe, Instant::now(), rand::random());
+        }
+        let Posted { status, repeats } = posted?;
+        self.status = status;
+        let now = progress(&self.status, &*self.source);
+        if repeats == 0 || (now.posted < due && self.rivals.leave_room(probe, before, now)) {
             tracing::info!(%from, "taking a turn at posting");
             self.take_turn(schedule.interval).await?;
         }
@@ -160,11 +193,16 @@ impl<S: Source> Poster<S> {
                 _ = ticks.tick() => due = self.source.newest(),
                 Some(Ok((bytes, posted))) = posts.join_next() => {
                     let posted = posted?;
-                    let new_round = posted.status.final_round != self.status.final_round;
+                    let has_settled = settled_height(&posted.status) > settled_height(&self.status);
                     unanswered_bytes -= bytes;
                     self.status = posted.status;
                     overlaps = if posted.repeats > 0 { overlaps + 1 } else { 0 };
-                    if overlaps >= MAX_OVERLAPS || (new_round && started.elapsed() >= MIN_TURN) {
+                    // With a backlog, every member would probe for the next turn.
+                    let is_level = next > due && unanswered_bytes <= POST_BYTES;
+                    let is_over = has_settled && is_level && started.elapsed() >= MIN_TURN;
+                    if overlaps >= MAX_OVERLAPS || is_over {
+                        // If these were cancelled, a rival could end each turn before it had gained.
+                        while posts.join_next().await.is_some() {}
                         return Ok(());
                     }
                 }

@@ -1,0 +1,150 @@
+//! Whether to leave a ledger that is behind to whoever else is posting (G15).
+//!
+//! A repeat shows only that somebody posted one batch, which anyone can arrange. So a poster yields
+//! only to progress: to a ledger that gains on the log, or that moves as fast as its own probe did.
+
+use std::time::Duration;
+
+use larkspur_proof::Height;
+use tokio::time::Instant;
+
+/// A probe shows that the ledger's link has room if it takes no longer than this, and the round
+/// trips in which TCP's window opens to its size.
+const QUICK_PROBE: Duration = Duration::from_millis(500);
+const SLOW_START_ROUND_TRIPS: u32 = 9;
+/// The ledger gains on the log if it advances this many times as far.
+const GAIN: f64 = 1.2;
+/// After probes have filled the link, the next ones come about this far apart, so that whoever has
+/// won can show progress before they fill it again.
+const PROBE_SPACING: Duration = Duration::from_secs(2);
+/// A backoff is this many times the probe's time for each member, so that all members' probes
+/// together are on the link for a quarter of the time.
+const BACKOFF_FACTOR: u32 = 4;
+/// A backoff lasts longer only while the ledger gains on the log. So whoever makes a probe slow, by
+/// filling the link for a moment, can hold the ledger back for no more than this.
+const MAX_LOSING: Duration = Duration::from_secs(60);
+
+/// How far the ledger and the poster's own log have come.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Progress {
+    pub(super) at: Instant,
+    pub(super) posted: Height,
+    pub(super) certified: Height,
+}
+
+impl Progress {
+    fn advance_since(self, earlier: Self) -> f64 {
+        self.posted.0.saturating_sub(earlier.posted.0) as f64
+    }
+
+    fn has_gained_since(self, earlier: Self) -> bool {
+        let growth = self.certified.0.saturating_sub(earlier.certified.0) as f64;
+        self.advance_since(earlier) > GAIN * growth
+    }
+}
+
+/// A probe that failed, or of which the ledger already had some.
+#[derive(Clone, Copy)]
+pub(super) struct LostProbe {
+    pub(super) batches: usize,
+    pub(super) took: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Backoff {
+    probe: LostProbe,
+    since: Instant,
+    /// From 0 to 1, at random, so that members come back one by one, and nobody knows when.
+    jitter: f64,
+}
+
+/// What one poster knows of the others.
+pub(super) struct Rivals {
+    members: u32,
+    /// At the last poll. Progress is judged over whole cycles, so no time goes unobserved.
+    polled: Progress,
+    /// The shortest time that a call to the ledger has taken.
+    round_trip: Duration,
+    /// For the last probe that was lost.
+    backoff: Option<Backoff>,
+}
+
+impl Rivals {
+    pub(super) fn new(members: usize, now: Progress, round_trip: Duration) -> Self {
+        Self { members: members as u32, polled: now, round_trip, backoff: None }
+    }
+
+    /// Notes a poll, and returns the one before.
+    pub(super) fn note_poll(&mut self, now: Progress, round_trip: Duration) -> Progress {
+        self.round_trip = self.round_trip.min(round_trip);
+        std::mem::replace(&mut self.polled, now)
+    }
+
+    /// Whether another probe would only take the link from a poster who does no worse.
+    pub(super) fn should_yield(&self, before: Progress, now: Progress) -> bool {
+        let Some(Backoff { probe, since, jitter }) = self.backoff else { return false };
+        let waited = now.at - since;
+        let spacing = probe.took.min(PROBE_SPACING) * self.members;
+        if !self.is_quick(probe) && waited < spacing.mul_f64(jitter) {
+            return true;
+        }
+        let backoff = probe.took * BACKOFF_FACTOR * self.members;
+        let backoff = match (now.has_gained_since(before), self.is_quick(probe)) {
+            (true, _) => backoff,
+            (false, false) => backoff.min(MAX_LOSING),
+            (false, true) => Duration::ZERO,
+        };
+        let own_advance = probe.batches as f64 * (now.at - before.at).div_duration_f64(probe.took);
+        waited < backoff.mul_f64(0.5 + jitter / 2.0) && now.advance_since(before) >= own_advance
+    }
+
+    /// Whether they fail to gain on the log, although `probe` found room on the link.
+    pub(super) fn leave_room(&self, probe: LostProbe, before: Progress, now: Progress) -> bool {
+        self.is_quick(probe) && !now.has_gained_since(before)
+    }
+
+    pub(super) fn back_off(&mut self, probe: LostProbe, since: Instant, jitter: f64) {
+        self.backoff = Some(Backoff { probe, since, jitter });
+    }
+
+    fn is_quick(&self, probe: LostProbe) -> bool {
+        probe.took <= QUICK_PROBE + SLOW_START_ROUND_TRIPS * self.round_trip
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a member sends no probe `after_s` after it lost one of 10 batches, if the log grew by
+    /// 400 batches in the last 8 s, and the ledger by `advance`.
+    fn yields(took_ms: u64, after_s: u64, advance: u64) -> bool {
+        let lost = Instant::now();
+        let at = lost + Duration::from_secs(after_s - 8);
+        let before = Progress { at, posted: Height(0), certified: Height(1_000) };
+        let at = lost + Duration::from_secs(after_s);
+        let now = Progress { at, posted: Height(advance), certified: Height(1_400) };
+        let mut rivals = Rivals::new(31, before, Duration::from_millis(10));
+        rivals.back_off(LostProbe { batches: 10, took: Duration::from_millis(took_ms) }, lost, 0.5);
+        rivals.should_yield(before, now)
+    }
+
+    #[test]
+    fn on_a_full_link_a_member_yields_only_to_a_poster_as_fast_as_itself() {
+        assert!(yields(2_000, 40, 40));
+        assert!(!yields(2_000, 40, 39));
+    }
+
+    #[test]
+    fn on_a_link_with_room_a_member_yields_only_to_a_poster_that_gains() {
+        assert!(yields(400, 8, 481));
+        assert!(!yields(400, 8, 420));
+    }
+
+    #[test]
+    fn a_slow_probe_silences_a_member_for_long_only_while_the_ledger_gains() {
+        assert!(yields(30_000, 30, 0) && !yields(30_000, 31, 0));
+        assert!(yields(30_000, 44, 3) && !yields(30_000, 45, 3));
+        assert!(yields(30_000, 600, 481) && !yields(30_000, 600, 420));
+    }
+}
