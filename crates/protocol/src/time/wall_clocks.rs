@@ -2,6 +2,9 @@
 //!
 //! Only a whole quorum of other members can overrule it. A quorum could give log time any value
 //! anyway, so this gives Byzantine members no new power.
+//!
+//! Log time never goes back, so a member also doubts a jump forward of its own clock for a while.
+//! That covers a brief error of a time source that a quorum shares.
 
 use std::cmp::Reverse;
 
@@ -20,6 +23,10 @@ const BELIEVED_MS: u64 = 10_000;
 const MAX_ROUND_TRIP_MS: u64 = 500;
 /// A clock that is out by no more than this is left alone.
 const TOLERANCE_MS: i128 = 500;
+/// A smaller jump forward is believed at once. If it is wrong, it costs a sixth of a usual lifetime.
+const MAX_JUMP_MS: i128 = 10_000;
+/// How long a larger one must last. It is also how late a committee follows a true correction.
+const DOUBT_MS: u64 = 30_000;
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -31,16 +38,52 @@ struct Reading {
 
 pub struct WallClocks {
     quorum: usize,
+    max_faulty: usize,
     readings: Vec<Option<Reading>>,
     /// A quorum of the readings are at least the first of these, and a quorum at most the second.
     bounds_ms: Option<(i128, i128)>,
+    /// f+1 of the readings, so an honest member's, are at least this.
+    confirmed_ms: Option<i128>,
+    /// The furthest ahead that this member has believed its own clock to be, as a `zero_ms`. It never
+    /// falls, so that the return from a jump back is believed at once.
+    believed_ms: Option<i128>,
+    doubted_since_ms: Option<u64>,
     asks: Repeat,
 }
 
 impl WallClocks {
     pub fn new(committee: &Committee) -> Self {
-        let (quorum, readings) = (committee.quorum(), vec![None; committee.size()]);
-        Self { quorum, readings, bounds_ms: None, asks: Repeat::default() }
+        Self {
+            quorum: committee.quorum(),
+            max_faulty: committee.max_faulty(),
+            readings: vec![None; committee.size()],
+            bounds_ms: None,
+            confirmed_ms: None,
+            believed_ms: None,
+            doubted_since_ms: None,
+            asks: Repeat::default(),
+        }
+    }
+
+    /// Believes this member's own clock, unless it has jumped ahead only lately.
+    pub fn watch_own(&mut self, clock: &Clock) {
+        let own_ms = zero_ms(clock.now());
+        let is_doubted = self.has_jumped(own_ms)
+            && !clock.passed(*self.doubted_since_ms.get_or_insert(clock.now_ms), DOUBT_MS);
+        if !is_doubted {
+            (self.believed_ms, self.doubted_since_ms) = (self.believed_ms.max(Some(own_ms)), None);
+        }
+    }
+
+    fn has_jumped(&self, own_ms: i128) -> bool {
+        let is_below = |known_ms: i128| known_ms + MAX_JUMP_MS < own_ms;
+        self.believed_ms.is_some_and(is_below) && self.confirmed_ms.is_none_or(is_below)
+    }
+
+    /// This member's wall clock, or what it would show without a jump that is in doubt.
+    pub fn own_ms(&self, now: Now) -> u64 {
+        let before_ms = self.believed_ms.filter(|_| self.has_jumped(zero_ms(now)));
+        before_ms.map_or(now.unix_ms, |zero_ms| time_ms(zero_ms, now))
     }
 
     /// Whether it is time to ask everyone again.
@@ -65,20 +108,29 @@ impl WallClocks {
         let fresh = self.readings.iter().flatten().filter(|it| now_ms <= it.taken_ms + BELIEVED_MS);
         let zeros_ms = fresh.map(|reading| reading.zero_ms);
         let at_most_ms = nth_highest(zeros_ms.clone().map(Reverse), self.quorum).map(|it| it.0);
+        self.confirmed_ms = nth_highest(zeros_ms.clone(), self.max_faulty + 1);
         self.bounds_ms = nth_highest(zeros_ms, self.quorum).zip(at_most_ms);
     }
 
-    /// This member's wall clock, unless a quorum's are all ahead of it or all behind. Then it is
+    /// This member's own time, unless a quorum's are all ahead of it or all behind. Then it is
     /// the nearest of theirs.
     pub fn agreed_ms(&self, now: Now) -> u64 {
-        let own_ms = i128::from(now.unix_ms) - i128::from(now.steady_ms);
+        let own_ms = zero_ms(Now { unix_ms: self.own_ms(now), ..now });
         let zero_ms = match self.bounds_ms {
             Some((at_least_ms, _)) if own_ms + TOLERANCE_MS < at_least_ms => at_least_ms,
             Some((_, at_most_ms)) if own_ms - TOLERANCE_MS > at_most_ms => at_most_ms,
             _ => own_ms,
         };
-        u64::try_from(zero_ms + i128::from(now.steady_ms)).unwrap_or(now.unix_ms)
+        time_ms(zero_ms, now)
     }
+}
+
+fn zero_ms(now: Now) -> i128 {
+    i128::from(now.unix_ms) - i128::from(now.steady_ms)
+}
+
+fn time_ms(zero_ms: i128, now: Now) -> u64 {
+    u64::try_from(zero_ms + i128::from(now.steady_ms)).unwrap_or(now.unix_ms)
 }
 
 #[cfg(test)]
@@ -119,6 +171,23 @@ mod tests {
             let clocks = told([lie_ms, lie_ms, lie_ms, lie_ms, NOON_MS, NOON_MS], 70);
             assert_eq!(a_second_later(&clocks, NOON_MS + 1_000), NOON_MS);
         }
+    }
+
+    /// Whether a member follows its clock `after_ms` after that was put forward from 11:00 to noon.
+    fn follows_jump(mut clocks: WallClocks, after_ms: u64) -> bool {
+        let at = |ms, from_ms: u64| Now { steady_ms: 1_000 + ms, unix_ms: from_ms + ms };
+        for now in [at(0, NOON_MS - HOUR_MS), at(0, NOON_MS), at(after_ms, NOON_MS)] {
+            clocks.watch_own(&Clock::new(now));
+        }
+        clocks.own_ms(at(after_ms, NOON_MS)) == NOON_MS + after_ms
+    }
+
+    #[test]
+    fn a_jump_forward_is_believed_once_it_has_lasted_or_more_than_f_others_show_that_time() {
+        let (old, new) = (NOON_MS - HOUR_MS, NOON_MS);
+        assert!(!follows_jump(told([new, u64::MAX, old, old, old, old], 70), DOUBT_MS - 1));
+        assert!(follows_jump(told([old; 6], 70), DOUBT_MS));
+        assert!(follows_jump(told([new, new, new, old, old, old], 70), 0));
     }
 
     /// After a pause, all that a member reads is old, and would make its own clock look fast.

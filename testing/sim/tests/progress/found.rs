@@ -59,10 +59,19 @@ fn certificates_that_only_an_attacker_has_do_not_keep_a_restarted_member_out() {
     }
 }
 
-/// Three clocks of four are an hour ahead for two seconds. Log time follows, and never goes back (B1).
+/// Three clocks of four are an hour ahead for two seconds. Log time must not follow, as it never goes back (B1).
+#[test]
+fn the_committee_confirms_again_after_a_quorums_clocks_were_briefly_ahead() {
+    for members in [&[0, 1, 2][..], &[0, 1, 2, 3]] {
+        let calm = Scenario::continent(0, 4, 8);
+        assert_recovers(&calm.with(3_000, 2_000, members, Fault::WrongClock(3_600_000)));
+    }
+}
+
+/// Clocks that are wrong from their members' start look just like right ones.
 #[test]
 #[should_panic(expected = "the committee did not come back")]
-fn known_issue_nothing_is_confirmed_after_a_quorums_clocks_were_ahead() {
+fn known_issue_nothing_is_confirmed_after_a_quorum_started_with_clocks_that_were_ahead() {
     let calm = Scenario::continent(0, 4, 8);
-    assert_recovers(&calm.with(3_000, 2_000, &[0, 1, 2], Fault::WrongClock(3_600_000)));
+    assert_recovers(&calm.with(0, 5_000, &[0, 1, 2], Fault::WrongClock(3_600_000)));
 }
