@@ -15,7 +15,7 @@ unless the ledger gains on the log. A turn is not handed over during a backlog, 
 | 40,000, 1 Gbit/s, 2 s, raced | 38 s behind after 70 s | level throughout |
 | 10,000, 50 Mbit/s, 20 s | not run | level after 150 s |
 
-Each is one run on a busy machine. With the version before the last change, the first took 65 s.
+Each is one run on a busy machine.
 
 **What failed.** Backing off only while the ledger moves: at 50 Mbit/s the next wave of probes came before the winner's posts had landed, so it never moved. Hence the random pause after a slow probe, whatever the ledger does.
 Capping every backoff at a minute would leave the probes nearly half of such a link, so the cap holds only while the ledger does not gain. Handing over in every round then still set off a new wave each minute.

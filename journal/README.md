@@ -236,6 +236,10 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [189](189-both-safety-files-were-on-one-disk.md) Both copies of the safety state were on one disk.
 - [275](275-two-old-disks-in-turn.md) Open: two old disks in turn contradict an early certificate. Three rules against it failed.
 - [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
+- [259](259-probes-filled-the-ledgers-link.md) Posters' probes filled the ledger's link, and a stranger could make them all yield.
+- [260](260-a-full-inbox-closes-early.md) A few addresses could deny forcing, and so could an honest rush.
+- [261](261-a-quorums-clocks-jumped-ahead.md) A quorum's clocks were an hour ahead for two seconds.
+- [262](262-forcing-while-batches-are-lost.md) Nothing could be forced while both directories lacked a recent batch.
 - [214](214-a-fresh-install-crashed.md) A fresh install of the TypeScript SDK crashed at import.
 - [215](215-a-member-aborted-python-clients.md) One member aborted a Python client, or filled its memory.
 - [216](216-a-member-killed-typescript-clients.md) One member killed or hung a TypeScript client on Node 20.

@@ -150,8 +150,8 @@ codes! {
         "The slot is void: the transaction forced there already had an earlier position."
         "Look the transaction up by its id.";
     InboxFull "inbox_full" 429 ResourceExhausted Later
-        "The ledger's open round takes no more forced transactions, or no more from this address."
-        "Force it again in the next round.";
+        "The ledger takes no more forced transactions for now, or no more from this address."
+        "Force it again after the next settlement.";
     BadCertificate "bad_certificate" 400 InvalidArgument Never
         "A posted batch is not certified by a quorum of the committee."
         "Verify batches before posting them.";

@@ -48,9 +48,11 @@ pub enum Rejection {
     /// The open round takes no more.
     #[error("round {0} is full: force the transaction again in the next")]
     InboxFull(Round),
-    /// The rest of the open round is kept for other senders.
-    #[error("this address has its share of round {0}: force the transaction again in the next")]
-    ShareUsed(Round),
+    /// What room is left until the next scheduled round is kept for other senders.
+    #[error(
+        "this address has had its share: force the transaction again after the next settlement"
+    )]
+    ShareUsed,
     /// The archive could not be read, perhaps because a damaged batch awaits repair.
     #[error(transparent)]
     Archive(#[from] IndexFailure),
@@ -68,7 +70,7 @@ impl From<Rejection> for Refusal {
             Rejection::CommitteeOnly => Code::CommitteeOnly,
             Rejection::Expired => Code::Expired,
             Rejection::ExpiryTooFar(_) => Code::LifetimeTooLong,
-            Rejection::InboxFull(_) | Rejection::ShareUsed(_) => Code::InboxFull,
+            Rejection::InboxFull(_) | Rejection::ShareUsed => Code::InboxFull,
             Rejection::Archive(_) => Code::Internal,
         };
         Self::new(code, rejection.to_string())

@@ -68,7 +68,7 @@ mod tests {
         assert_eq!(quota.available(host(1)), 192);
     }
 
-    /// The threat model quotes these figures for the inbox's slots and bytes.
+    /// The figures are for an inbox's slots and bytes.
     #[test]
     fn it_takes_hundreds_of_addresses_to_keep_out_a_small_claim() {
         let by_bytes = [382, 4_222, 65_662].map(|bytes| addresses_to_deny(6 << 20, 65_662, bytes));

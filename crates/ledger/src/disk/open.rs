@@ -30,7 +30,7 @@ impl Disk {
         let points = [commit_point(&stores[0], ledger)?, commit_point(&stores[1], ledger)?];
         let open = |kind| Mirror::open(dirs, Label { ledger, kind }).map(Arc::new);
         let headers = open(Kind::Headers)?;
-        let rounds = Arc::new(Rounds { rounds: open(Kind::Rounds)?, forced: open(Kind::Forced)? });
+        let rounds = Arc::new(Rounds::new(open(Kind::Rounds)?, open(Kind::Forced)?));
 
         let shared = CommitPoint::reached_by_both(ledger, points);
         let saved = points.into_iter().flatten().reduce(CommitPoint::max);

@@ -3,10 +3,15 @@
 //! `forced` holds the transactions in the order of their slots. `rounds` holds one record of fixed
 //! size for each final round, so that any round is found without an index in memory.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, RandomState},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use larkspur_proof::{
-    Entries, FinalRound, Inbox, Round, Transaction, codec::Codec, codec_of_fields,
+    Entries, FinalRound, Inbox, Parameters, Round, Transaction, TxId, codec::Codec, codec_of_fields,
 };
 
 use super::{
@@ -16,6 +21,10 @@ use super::{
 
 /// A [`RoundRecord`]: the header, its signature and two offsets.
 pub(super) const ROUND_BYTES: u64 = FRAME_BYTES + 216 + 64 + 16;
+
+/// The most rounds whose fingerprints are kept, at 64 KiB for a full one. The oldest goes first.
+const FINGERPRINTED_ROUNDS: usize = 1_024;
+const NO_PANIC: &str = "nothing panics while the lock is held";
 
 pub(super) struct RoundRecord {
     pub(super) round: FinalRound,
@@ -31,9 +40,17 @@ codec_of_fields!(RoundRecord { round, forced_start, forced_end });
 pub(crate) struct Rounds {
     pub(super) rounds: Arc<Mirror>,
     pub(super) forced: Arc<Mirror>,
+    /// Sorted hashes of the ids in the rounds that have been searched. The key is secret, so that
+    /// nobody can choose an id that matches.
+    fingerprints: Mutex<BTreeMap<Round, Vec<u32>>>,
+    hasher: RandomState,
 }
 
 impl Rounds {
+    pub(super) fn new(rounds: Arc<Mirror>, forced: Arc<Mirror>) -> Self {
+        Self { rounds, forced, fingerprints: Mutex::default(), hasher: RandomState::new() }
+    }
+
     pub(crate) fn get(&self, round: Round) -> Result<FinalRound, DiskError> {
         Ok(self.record(round)?.round)
     }
@@ -42,6 +59,47 @@ impl Rounds {
         let RoundRecord { round, forced_start, forced_end } = self.record(round)?;
         let entries = Entries::new(self.transactions(forced_start, forced_end)?, Vec::new());
         Ok(Inbox { round, entries: Arc::new(entries) })
+    }
+
+    /// A round's inbox, unless an earlier search has shown that it cannot hold `id`.
+    pub(crate) fn search(&self, round: Round, id: &TxId) -> Result<Option<Inbox>, DiskError> {
+        let fingerprint = |id: &TxId| self.hasher.hash_one(id) as u32;
+        let lacks_id = |known: &Vec<u32>| known.binary_search(&fingerprint(id)).is_err();
+        if self.fingerprints.lock().expect(NO_PANIC).get(&round).is_some_and(lacks_id) {
+            return Ok(None);
+        }
+        let inbox = self.inbox(round)?;
+        let ids = inbox.entries.transactions().iter().map(Transaction::id);
+        let mut found = Vec::from_iter(ids.map(fingerprint));
+        found.sort_unstable();
+        let mut fingerprints = self.fingerprints.lock().expect(NO_PANIC);
+        fingerprints.insert(round, found);
+        if fingerprints.len() > FINGERPRINTED_ROUNDS {
+            fingerprints.pop_first();
+        }
+        Ok(Some(inbox))
+    }
+
+    /// When the last round closed that was not early (G10). No record says which were, so any full
+    /// one is passed over, which can only bring the next round forward.
+    pub(crate) fn last_on_schedule_ms(
+        &self,
+        limits: &Parameters,
+        round_length: Duration,
+    ) -> Result<Option<u64>, DiskError> {
+        let largest_bytes = Transaction::OVERHEAD_BYTES + limits.max_payload_bytes as usize;
+        let (mut newest_ms, mut closed_ms) = (None, None);
+        for round in (1..=self.last().0).rev().map(Round) {
+            let RoundRecord { round, forced_start, forced_end } = self.record(round)?;
+            let is_full = round.header.forced == limits.max_forced_per_round
+                || (forced_end - forced_start) as usize + largest_bytes > Inbox::MAX_BYTES;
+            let age_ms = *newest_ms.get_or_insert(round.header.closed_ms) - round.header.closed_ms;
+            closed_ms = Some(round.header.closed_ms);
+            if !is_full || Duration::from_millis(age_ms) >= round_length {
+                break;
+            }
+        }
+        Ok(closed_ms)
     }
 
     /// The first round that closed at or after `time_ms`, or else `last`.

@@ -163,7 +163,11 @@ impl Ledger {
         id: TxId,
         slot: Option<Position>,
     ) -> Result<Option<Inclusion>, Refusal> {
-        let posted = self.batches.with_id(&id, &tip.posted)?;
+        let posted = match self.batches.with_id(&id, &tip.posted) {
+            // Repair (G17): a slot that is ahead of the head needs no batch for its proof.
+            Err(_) if slot.is_some_and(|slot| slot.round > tip.settled_head().round) => None,
+            found => found?,
+        };
         let posted = posted.map(|(batch, entry)| self.in_batch(&tip, &batch, entry)).transpose()?;
         let forced = match slot {
             _ if matches!(posted, Some(Inclusion::Settled(_))) => None,
@@ -200,7 +204,7 @@ impl Ledger {
         Ok(Inclusion::Settled(Box::new(proof)))
     }
 
-    /// Looks on disk, in the few rounds ahead of the head in which its expiry allowed this id to be
+    /// Looks on disk, in the rounds ahead of the head in which its expiry allowed this id to be
     /// forced (G8).
     fn search_expired(&self, tip: &Tip, id: &TxId) -> Result<Option<Inclusion>, Refusal> {
         if tip.final_round.as_ref().is_none_or(|last| id.expiry_ms() > last.header.closed_ms) {
@@ -211,7 +215,7 @@ impl Ledger {
         let first = closed_from(id.expiry_ms().saturating_sub(lifetime_ms))?;
         let first = first.max(tip.settled_head().round.next());
         for round in first.0..=closed_from(id.expiry_ms())?.0 {
-            let inbox = self.rounds.inbox(Round(round))?;
+            let Some(inbox) = self.rounds.search(Round(round), id)? else { continue };
             if let Some(entry) = inbox.entries.transactions().iter().position(|tx| tx.id() == id) {
                 return Ok(in_inbox(&inbox, length(entry)));
             }

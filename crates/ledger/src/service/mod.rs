@@ -84,6 +84,8 @@ pub struct Service {
     writer: Writer,
     commands: mpsc::Receiver<Command>,
     options: server::Options,
+    /// When the last round closed that was not early.
+    on_schedule_ms: Option<u64>,
     has_test_controls: bool,
 }
 
@@ -109,7 +111,8 @@ impl Service {
         let (disk, state) = Disk::open(&dirs, &committee)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
         let queued = watch::Sender::new(batches.posted());
-        let writer = Writer::new(state, disk, key.clone(), round_length)?;
+        let on_schedule_ms = rounds.last_on_schedule_ms(committee.parameters(), round_length)?;
+        let writer = Writer::new(state, disk, key.clone(), round_length, min_free_disk_bytes)?;
         let (sender, commands) = mpsc::channel(writer::QUEUE_LEN);
         let options = capacity::server_options(&committee, tls);
         let ledger = Ledger {
@@ -127,7 +130,14 @@ impl Service {
             queued,
             metrics: Metrics::default(),
         };
-        Ok(Self { ledger: Arc::new(ledger), writer, commands, options, has_test_controls: false })
+        Ok(Self {
+            ledger: Arc::new(ledger),
+            writer,
+            commands,
+            options,
+            on_schedule_ms,
+            has_test_controls: false,
+        })
     }
 
     /// Serves `/stall` and `/resume` on the admin port, with which any caller stops settlement.
@@ -149,12 +159,12 @@ impl Service {
         admin: Option<TcpListener>,
         stop: impl Future<Output = ()>,
     ) -> Result<(), ServiceError> {
-        let Self { ledger, writer, commands, options, has_test_controls } = self;
+        let Self { ledger, writer, commands, options, on_schedule_ms, has_test_controls } = self;
         let writer = spawn_blocking(move || writer.run(commands));
         let stopped = async {
             tokio::select! {
                 () = stop => drop(ledger.commands.send(Command::Stop).await),
-                () = ledger.close_rounds() => {}
+                () = ledger.close_rounds(on_schedule_ms) => {}
                 () = ledger.commands.closed() => {}
             }
         }
@@ -234,9 +244,7 @@ impl Ledger {
     }
 
     /// A restart must not begin the open round again, or repeated restarts could starve forcing.
-    async fn close_rounds(&self) {
-        let last_closed_ms =
-            self.tip.borrow().final_round.as_ref().map(|last| last.header.closed_ms);
+    async fn close_rounds(&self, last_closed_ms: Option<u64>) {
         let open_ms =
             last_closed_ms.map_or(0, |closed_ms| Reading::now().wall_ms.saturating_sub(closed_ms));
         let left = self.round_length.saturating_sub(Duration::from_millis(open_ms));

@@ -67,7 +67,7 @@ pub(super) struct Tip {
     pub(super) final_round: Option<FinalRound>,
     pub(super) settled_ahead: u64,
     pub(super) stalled: bool,
-    /// When the last round closed, or else when the ledger started.
+    /// When the last scheduled round closed, or else when the ledger started.
     pub(super) open_since: Instant,
     pub(super) doubts_clock: bool,
 }
@@ -90,6 +90,8 @@ impl Tip {
 pub(super) struct Writer {
     state: LedgerState,
     shares: InboxShares,
+    /// With less free disk than this, no round closes early.
+    min_free_disk_bytes: u64,
     clock: Clock,
     disk: Disk,
     key: SecretKey,
@@ -106,6 +108,7 @@ impl Writer {
         disk: Disk,
         key: SecretKey,
         round_length: Duration,
+        min_free_disk_bytes: u64,
     ) -> Result<Self, DiskError> {
         let clock = Clock::new(round_length, &state, Reading::now());
         let certified = disk.batches.reader().certified_header(state.posted().height).ok();
@@ -118,8 +121,9 @@ impl Writer {
             open_since: Instant::now(),
             doubts_clock: clock.is_in_doubt(),
         });
-        let shares = InboxShares::new(&state);
-        Ok(Self { shares, clock, state, disk, key, tip, certified, answers: Vec::new() })
+        let shares = InboxShares::new(state.committee().parameters(), state.inbox_usage());
+        let answers = Vec::new();
+        Ok(Self { shares, min_free_disk_bytes, clock, state, disk, key, tip, certified, answers })
     }
 
     pub(super) fn tip(&self) -> watch::Receiver<Tip> {
@@ -137,7 +141,7 @@ impl Writer {
                         self.answer(to, repeats);
                     }
                     Command::Force(party, transaction, posting, to) => {
-                        let forced = self.force(party, transaction, posting);
+                        let forced = self.force(party, &transaction, posting)?;
                         self.answer(to, forced);
                     }
                     Command::Slot(id, to) => self.answer(to, self.state.slot_of(&id)),
@@ -168,46 +172,73 @@ impl Writer {
         })
     }
 
+    /// Early rounds (G10): a full inbox is closed for a sender who has not had its share. The
+    /// transaction is then judged afresh, as it may have expired by that close (G8).
     fn force(
         &mut self,
         party: Party,
-        transaction: Transaction,
+        transaction: &Transaction,
+        posting: Posting,
+    ) -> Result<Result<Forced, Rejection>, DiskError> {
+        let forced = self.give_slot(party, transaction, posting);
+        if !matches!(forced, Err(Rejection::InboxFull(_))) || !self.may_close_early() {
+            return Ok(forced);
+        }
+        self.end_round(false)?;
+        Ok(self.give_slot(party, transaction, posting))
+    }
+
+    fn may_close_early(&self) -> bool {
+        let free_bytes = || self.disk.batches.reader().free_bytes().unwrap_or(0);
+        !self.tip.borrow().stalled && free_bytes() >= self.min_free_disk_bytes
+    }
+
+    fn give_slot(
+        &mut self,
+        party: Party,
+        transaction: &Transaction,
         posting: Posting,
     ) -> Result<Forced, Rejection> {
-        let has_share = self.shares.allow(party, &transaction);
+        let has_share = self.shares.allow(party, transaction.bytes().len());
         let index_of = |id: &TxId| match posting {
             Posting::Known(index) => Ok(index),
             Posting::Open => self.disk.batches.index_of(id),
         };
         let forced = self.clock.judge(&mut self.state, Reading::now(), |state, time_ms| {
-            state.force_if(has_share, &transaction, time_ms, index_of)
+            state.force_if(has_share, transaction, time_ms, index_of)
         })?;
         if let Forced::New(_) = forced {
-            self.shares.grant(party, &transaction);
-            self.disk.force(transaction);
+            self.shares.grant(party, transaction.bytes().len());
+            self.disk.force(transaction.clone());
         }
         Ok(forced)
     }
 
+    /// Closes a round on schedule. Only such a round settles batches, and renews senders' shares.
     fn close(&mut self) -> Result<(), DiskError> {
         if self.tip.borrow().stalled {
             return Ok(());
         }
-        let time_ms = self.clock.time_ms(&self.state, Reading::now());
         // Repair (G17): members may prune what is settled, so only what the ledger holds is settled.
         let settled = self.tip.borrow().settled_height();
-        let round = match self.disk.batches.reader().lacks_any_after(settled) {
-            true => self.state.close_without_settling(time_ms, &self.key).round,
-            false => self.state.close(time_ms, &self.key).round,
+        self.end_round(!self.disk.batches.reader().lacks_any_after(settled))?;
+        self.shares = InboxShares::new(self.state.committee().parameters(), (0, 0));
+        self.tip.send_modify(|tip| tip.open_since = Instant::now());
+        Ok(())
+    }
+
+    fn end_round(&mut self, settles: bool) -> Result<(), DiskError> {
+        let time_ms = self.clock.time_ms(&self.state, Reading::now());
+        let round = match settles {
+            true => self.state.close(time_ms, &self.key).round,
+            false => self.state.close_without_settling(time_ms, &self.key).round,
         };
         self.disk.close(round.clone())?;
-        self.shares = InboxShares::new(&self.state);
         let (forced, head) = (round.header.forced, round.header.settled_head);
         tracing::info!(round = %round.header.round, forced, settled_head = %head, "closed a round");
         self.tip.send_modify(|tip| {
             tip.posted = self.state.posted().clone();
             tip.final_round = Some(round);
-            tip.open_since = Instant::now();
             tip.settled_ahead = self.state.settled_ahead();
         });
         Ok(())

@@ -365,6 +365,21 @@ async fn without_its_batch(expiry_ms: u64) -> (TestLedger, fixtures::Log, Batch)
 }
 
 #[tokio::test]
+async fn a_ledger_only_transaction_is_forced_once_while_both_directories_lack_a_batch() {
+    let (ledger, ..) = without_its_batch(now_ms() + 240_000).await;
+    let draft = TransactionDraft {
+        via: Via::Ledger,
+        expiry_ms: now_ms() + 120_000,
+        ..ledger.draft(b"exit")
+    };
+    let exit = draft.sign(&ledger.fixture.sender);
+    let Ok(Proven::Receipt(slot)) = ledger.force(&exit).await else { panic!("it got no slot") };
+    ledger.close().await;
+    assert_eq!(ledger.force(&exit).await, Ok(Proven::Receipt(slot)));
+    assert_eq!(ledger.inclusion(&exit).await, Ok(Proven::SettledAhead(slot)));
+}
+
+#[tokio::test]
 #[should_panic(expected = "forcing waits for a poster")]
 async fn known_issue_forcing_waits_for_batches_that_both_directories_have_lost() {
     let (ledger, ..) = without_its_batch(now_ms() + 240_000).await;

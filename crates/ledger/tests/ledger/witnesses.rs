@@ -67,6 +67,18 @@ async fn a_start_waits_for_a_quorum_of_members_that_have_kept_a_round() {
     assert!(signs_within(&ledger, Duration::from_secs(45)).await);
 }
 
+/// A round is overdue in each of its runs, but none lasts for the usual wait.
+#[tokio::test]
+#[should_panic(expected = "no round has closed")]
+async fn known_issue_a_ledger_that_keeps_restarting_closes_no_round() {
+    let (mut ledger, _) = restarted(Duration::from_secs(20)).await;
+    for _ in 0..3 {
+        tokio::time::sleep(ledger.round_length).await;
+        ledger.restart();
+    }
+    assert!(ledger.metric("round").await > 1, "no round has closed");
+}
+
 #[tokio::test]
 async fn a_certified_header_of_an_unknown_round_prolongs_the_wait_and_stops_nothing() {
     let (began, longest) = (Instant::now(), 4 * A_WHILE);
