@@ -235,6 +235,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [188](188-members-on-old-disks-did-not-ask-the-ledger.md) Members on old disks voted although the ledger knew better.
 - [189](189-both-safety-files-were-on-one-disk.md) Both copies of the safety state were on one disk.
 - [275](275-two-old-disks-in-turn.md) Open: two old disks in turn contradict an early certificate. Three rules against it failed.
+- [276](276-a-dropped-batch-awaited-repair.md) A batch that a start had dropped awaited repair for ever, which kept the member from catching up.
 - [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
 - [259](259-probes-filled-the-ledgers-link.md) Posters' probes filled the ledger's link, and a stranger could make them all yield.
 - [260](260-a-full-inbox-closes-early.md) A few addresses could deny forcing, and so could an honest rush.

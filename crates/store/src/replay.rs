@@ -175,6 +175,7 @@ impl Listing<'_> {
     fn cut_above(&mut self, height: Height) -> Result<(), Error> {
         catalog::remove(&mut self.listed, height.next()..Height(u64::MAX));
         let mut catalog = self.log.catalog_mut();
+        catalog::remove(&mut catalog.missing, height.next()..Height(u64::MAX));
         catalog.recent.retain(|it| it.height() <= height);
         catalog.replaced.retain(|it| it.height <= height);
         while catalog.summaries.pop_back_if(|summary| summary.first.height > height).is_some() {}

@@ -147,6 +147,18 @@ fn a_damaged_batch_stops_nothing_else_and_its_repair_lasts_until_it_is_pruned() 
     assert!(disk.files(".batch").is_empty());
 }
 
+/// Its damaged list of ids marks it for repair, and its damaged certificate then has it dropped.
+#[test]
+fn a_batch_that_a_start_drops_does_not_await_repair() {
+    let (disk, newest) = (Disk::with(&CHAIN[..4]), &CHAIN[3]);
+    disk.flip_in(&newest.entries.transactions()[0].id().hash().0[..16]);
+    disk.flip_in(&newest.certified.to_bytes());
+    let store = disk.open();
+    assert_eq!(store.recovered.certified.as_ref(), Some(&CHAIN[2]));
+    assert_eq!((store.writer.repairer().missing_batches(), store.ids.is_complete()), (0, true));
+    restore_from_peers(&disk, store, 0);
+}
+
 #[test]
 fn a_repair_cannot_change_history() {
     let mut log = FIXTURE.log();
