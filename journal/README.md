@@ -251,6 +251,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [286](286-a-rolling-upgrade-stopped-rounds.md) A rolling upgrade was accepted, and then no round was absorbed.
 - [287](287-a-false-alarm-after-an-abandoned-copy.md) A follower raised a false alarm after a copy of the ledger was abandoned.
 - [288](288-a-killed-start-lowered-the-posted-height.md) A killed start without either store lowered the posted height.
+- [289](289-the-wallet-forgot-a-payment-too-soon.md) The wallet forgot a payment before its proof was handed over, and paid again.
+- [290](290-one-request-hung-the-typescript-sdk.md) One unanswered request to the ledger hung the TypeScript SDK.
+- [291](291-a-follower-denied-what-it-had-served.md) A follower on an old copy denied what it had served.
 
 ## The old words
 

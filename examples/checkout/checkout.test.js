@@ -3,6 +3,7 @@ import { execFile } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { Client, Committee, Ledger, Refusal, Sender } from "@larkspur/sdk";
@@ -11,6 +12,11 @@ import { startLocalNetwork } from "./local-network.js";
 import { Payments } from "./payments.js";
 import { Till } from "./till.js";
 import { Wallet } from "./wallet.js";
+
+function within(promise) {
+  const late = setTimeout(30_000, undefined, { ref: false });
+  return Promise.race([promise, late.then(() => assert.fail("it is stuck"))]);
+}
 
 test("the story ends as its README says", async () => {
   const options = { cwd: import.meta.dirname };
@@ -61,8 +67,12 @@ test("a wallet that crashes before the answer comes resumes the same payment", a
   };
   await assert.rejects(walletOf({ committee, submit }).pay(`deposit 5 ${bank.publicKey}`), /crash/);
 
-  const ids = (await walletOf(client).resume()).map(({ id }) => id);
-  assert.deepEqual(ids, [sent.id]);
+  const proofs = await walletOf(client).resume();
+  assert.deepEqual(
+    proofs.map(({ id }) => id),
+    [sent.id],
+  );
+  walletOf(client).close(proofs[0]);
   assert.deepEqual(await walletOf(client).resume(), []);
 });
 
@@ -112,5 +122,47 @@ test("a wallet pays once, whatever goes wrong before it is tried again", async (
     const lookup = () => Promise.reject(refusal("pruned").refusal);
     const [proof] = await faulty({ submit: async () => refusal("expired"), lookup }).resume();
     assert.equal(proof.stage, "settled");
+  });
+
+  await story("a crash before the proof is handed over", async ({ wallet, payload }) => {
+    const { id } = await wallet.pay(payload);
+    assert.equal((await wallet.pay(payload)).id, id);
+  });
+
+  await story("a silent committee, and a customer who forces", async ({ faulty, payload }) => {
+    const silent = faulty({ submit: () => new Promise(() => {}) });
+    silent.pay(payload);
+    assert.equal((await within(silent.force(payload))).stage, "accepted");
+  });
+
+  await t.test("a withdrawal does not wait for an earlier payment", async () => {
+    const walletOf = (client, ledger) =>
+      new Wallet(bank, join(network.dir, "both"), client, ledger);
+    const crashing = walletOf({ committee, submit: crash }, { force: crash });
+    await assert.rejects(crashing.pay("first", { expiryMs: BigInt(Date.now() + 30_000) }));
+    await assert.rejects(crashing.force("second"));
+    const silent = { committee, submit: () => new Promise(() => {}) };
+    const forced = new Promise((force) =>
+      walletOf(silent, { force: (it) => (force(it), new Promise(() => {})) }).resume(),
+    );
+    assert.equal((await within(forced)).ledgerOnly, true);
+  });
+
+  await t.test("the till takes the ledger's proof with its transaction", async () => {
+    const till = new Till(committee, bank.publicKey, payments);
+    const { reference, payload } = till.ringUp(450);
+    const submit = async (it) => (await client.submit(it), refusal("expired"));
+    const lookup = () => Promise.reject(refusal("pruned").refusal);
+    const wallet = new Wallet(
+      bank,
+      join(network.dir, "till"),
+      { committee, submit, lookup },
+      ledger,
+    );
+    const [proof, other] = await Promise.all([wallet.pay(payload), wallet.pay("another")]);
+    for (const shown of [undefined, proof.transaction.bytes]) {
+      assert.equal(till.accept(reference, other.bytes, shown).accepted, false);
+    }
+    assert.equal(till.accept(reference, proof.bytes, proof.transaction.bytes).accepted, true);
   });
 });

@@ -39,8 +39,10 @@ async function deposit() {
 
 async function payAndCheat() {
   const [adasOrder, evesOrder, submitted] = [till.ringUp(450), till.ringUp(450), performance.now()];
-  const adasFile = (await ada.pay(adasOrder.payload)).bytes;
-  await handOver("Ada pays 4.50 for a coffee.", adasOrder, adasFile);
+  const paid = await ada.pay(adasOrder.payload);
+  const adasFile = paid.bytes;
+  await handOver("Ada pays 4.50 for a coffee.", adasOrder, adasFile, paid.transaction.bytes);
+  ada.close(paid);
   console.log(`  ${Math.round(performance.now() - submitted)} ms from submission to the result`);
 
   await handOver("Eve copies Ada's file, and asks for that coffee again.", adasOrder, adasFile);
@@ -91,9 +93,9 @@ async function showResult({ id }, waitMs) {
 }
 
 /** What the shop does with the file that a customer shows. */
-async function handOver(story, order, file) {
+async function handOver(story, order, file, transactionFile) {
   console.log(story);
-  const { accepted, position, reason } = till.accept(order.reference, file);
+  const { accepted, position, reason } = till.accept(order.reference, file, transactionFile);
   if (!accepted) return console.log(`  refused: ${reason}`);
   console.log(`  in the order at ${position}`);
   const outcome = await till.outcome(order.reference);

@@ -3,7 +3,19 @@
 
 import { randomUUID } from "node:crypto";
 
-import { ProofError, verifyPreconfirmation } from "@larkspur/sdk";
+import {
+  ProofError,
+  verifyForcedProof,
+  verifyPreconfirmation,
+  verifySettlementProof,
+  verifyTransaction,
+} from "@larkspur/sdk";
+
+/** By the magic that begins each file. */
+const FINAL_PROOFS = new Map([
+  ["LKSP", verifySettlementProof],
+  ["LKFP", verifyForcedProof],
+]);
 
 export class Till {
   #committee;
@@ -29,15 +41,18 @@ export class Till {
     return { reference, payload };
   }
 
-  /** Is this order's payment in the log? Judges the file that a customer hands over. */
-  accept(reference, file) {
+  /**
+   * Is this order's payment in the log? Judges the file that a customer hands over: a pre-confirmation,
+   * or else the ledger's final proof together with the transaction.
+   */
+  accept(reference, file, transactionFile) {
     const order = this.#orders.get(reference);
     if (!order) return refuse("there is no such order");
     if (order.proof) return refuse("this order already has a payment");
 
     let proof;
     try {
-      proof = verifyPreconfirmation(this.#committee, file);
+      proof = this.#verify(file, transactionFile);
     } catch (error) {
       if (error instanceof ProofError) return refuse(`not genuine: ${error.message}`);
       throw error;
@@ -63,6 +78,14 @@ export class Till {
     if (!result) return "pending";
     if (result.outcome !== "succeeded" && order.proof === proof) order.proof = undefined;
     return result.outcome;
+  }
+
+  #verify(file, transactionFile) {
+    const verifyFinal = FINAL_PROOFS.get(Buffer.from(file.subarray(0, 4)).toString());
+    if (!verifyFinal) return verifyPreconfirmation(this.#committee, file);
+    const proof = verifyFinal(this.#committee, file);
+    const transaction = transactionFile && verifyTransaction(this.#committee, transactionFile);
+    return transaction?.id === proof.id ? { ...proof, transaction } : proof;
   }
 }
 

@@ -1,6 +1,6 @@
-// A customer's wallet. It saves each transaction before it sends it, and keeps it until it has a
-// proof: that it has a position, or that it is dead. Only then does it sign that payload again, or
-// report a refusal. So neither a crash nor a refusal makes it pay twice.
+// A customer's wallet. It saves each transaction before it sends it, and keeps it until it is proved
+// dead, or the caller has closed the payment. Only then does it sign that payload again. So neither a
+// crash nor a refusal makes it pay twice.
 
 import * as fs from "node:fs";
 import { join } from "node:path";
@@ -15,7 +15,7 @@ export class Wallet {
   /** The payments that are under way, by payload. */
   #paying = new Map();
 
-  /** `dir` is this wallet's own, and holds the transactions whose outcome it does not know yet. */
+  /** `dir` is this wallet's own, and holds the transactions of the payments that are still open. */
   constructor(sender, dir, client, ledger) {
     this.#sender = sender;
     this.#dir = dir;
@@ -30,7 +30,7 @@ export class Wallet {
 
   /**
    * Signs and submits a payload, and returns its pre-confirmation, or the ledger's proof if no member
-   * has one. While a payment is unfinished, paying the same payload continues it.
+   * has one. Either has the `transaction`. Until `close`, the same payload is the same payment.
    *
    * It throws `NotPaid` once the payment can never be made. After any other error it may yet be.
    */
@@ -38,30 +38,40 @@ export class Wallet {
     return this.#once(payload, () => this.#send(this.#savedOrSigned(payload, options)));
   }
 
-  /** Like `pay`, but past the committee. It returns the ledger's answer. */
+  /** Like `pay`, but past the committee, even if `pay` is stuck. It returns the ledger's answer. */
   async force(payload) {
-    return this.#once(payload, () =>
-      this.#force(this.#savedOrSigned(payload, { ledgerOnly: true })),
+    const paying = this.#paying.get(keyOf(payload));
+    const transaction = this.#savedOrSigned(payload, { ledgerOnly: true });
+    if (!paying) return this.#once(payload, () => this.#force(transaction));
+    // Only the call that is under way may decide that the transaction is dead.
+    return this.#ledger.force(transaction).then(
+      (proof) => this.#finish(transaction, proof),
+      (error) => (error.code === "expired" ? paying : Promise.reject(error)),
     );
   }
 
-  /** After a crash, finishes what was under way. Call it before the customer can pay again. */
+  /** Call it once a proof has been handed over. Paying that payload again is then a new payment. */
+  close({ transaction }) {
+    this.#forget(transaction);
+  }
+
+  /**
+   * After a crash, returns the proofs of all open payments. It waits for as long as the committee is
+   * silent, but that holds up no other payment.
+   */
   async resume() {
-    const proofs = [];
-    for (const transaction of this.#saved()) {
-      try {
-        proofs.push(await this.#once(transaction.payload, () => this.#send(transaction)));
-      } catch (error) {
+    const resumed = this.#saved().map((transaction) =>
+      this.#once(transaction.payload, () => this.#send(transaction)).catch((error) => {
         if (!(error instanceof NotPaid)) throw error;
         console.log(`  ${transaction.id} was not paid: ${error.code}`);
-      }
-    }
-    return proofs;
+      }),
+    );
+    return (await Promise.all(resumed)).filter(Boolean);
   }
 
   /** A second call for one payload shares the outcome of the first. */
   #once(payload, pay) {
-    const key = Buffer.from(payload).toString("hex");
+    const key = keyOf(payload);
     if (!this.#paying.has(key)) {
       const paying = pay().finally(() => this.#paying.delete(key));
       this.#paying.set(key, paying);
@@ -106,7 +116,7 @@ export class Wallet {
     return this.#send(this.#savedOrSigned(payload, { committeeOnly }));
   }
 
-  /** A till wants a pre-confirmation. But members may be silent, or may have pruned the batch. */
+  /** A pre-confirmation is one file. But members may be silent, or may have pruned the batch. */
   async #bestProof(inclusion) {
     try {
       const found = await this.#client.lookup(inclusion.position);
@@ -129,14 +139,13 @@ export class Wallet {
     }
   }
 
-  /** The proof takes the transaction's place, so the wallet always knows what it has paid. */
+  /** The ledger's proofs name only an id, so a till needs the transaction beside them. */
   #finish(transaction, proof) {
     fs.writeFileSync(join(this.#dir, `${transaction.id}.proof`), proof.bytes, { flush: true });
-    this.#forget(transaction);
-    return proof;
+    return { ...proof, transaction };
   }
 
-  /** Synced, or a power cut could bring back a payment that the customer was told had failed. */
+  /** Synced, or a power cut could bring back a payment that has failed, or was closed. */
   #forget(transaction) {
     fs.rmSync(this.#pathOf(transaction), { force: true });
     this.#syncDirectory();
@@ -154,6 +163,10 @@ export class Wallet {
   #pathOf({ id }) {
     return join(this.#dir, `${id}.lktx`);
   }
+}
+
+function keyOf(payload) {
+  return Buffer.from(payload).toString("hex");
 }
 
 /** The payment was refused, and the ledger has proved it dead. The customer may pay in another way. */

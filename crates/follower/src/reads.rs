@@ -78,7 +78,8 @@ impl Host for Shared {
     /// A source could withhold batches while it claims to be in sync, so only log time counts.
     fn behind(&self) -> Option<Code> {
         if self.staleness() <= IN_SYNC_WITHIN {
-            return None;
+            // On an old copy of its directory, it lacks batches that it served before it started.
+            return (self.log.head().log_time_ms < self.started_ms).then_some(Code::CatchingUp);
         }
         let advances = self.published_at.lock().is_some_and(|at| at.elapsed() <= IN_SYNC_WITHIN);
         Some(if advances { Code::CatchingUp } else { Code::Stalled })

@@ -6,7 +6,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64},
     },
-    time::Instant,
+    time::{Instant, UNIX_EPOCH},
 };
 
 use larkspur_api::server::Feeds;
@@ -40,6 +40,8 @@ pub struct Shared {
     pub feeds: Feeds,
     /// The newest header on disk, or the genesis.
     pub tip: watch::Sender<Header>,
+    /// When it started, in Unix time.
+    pub started_ms: u64,
     /// When the last batch was published.
     pub published_at: Mutex<Option<Instant>>,
     /// Whether the next batch waits for the repair of an earlier one.
@@ -79,6 +81,7 @@ impl Shared {
             reader,
             feeds: Feeds::new(config.max_feeds),
             tip: watch::Sender::new(tip),
+            started_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             published_at: Mutex::default(),
             is_held_up: AtomicBool::default(),
             unseen_ids_before_ms: OnceLock::new(),

@@ -37,6 +37,9 @@ import { SafetyViolation } from "./violation.js";
 const POLL_MS = 1_000;
 
 /** The ledger names a stage, and the stage names the proof that must come with it. */
+/** A request that is unanswered for this long is made again. The ledger may wait for 20 s after a start. */
+const ATTEMPT_MS = 30_000;
+
 const PROOFS = {
   accepted: verifyForcedReceipt,
   posted: async (committee: Committee, bytes: Uint8Array) => {
@@ -278,7 +281,8 @@ export class Ledger {
         abortable(async (signal) => {
           // Closing the scope ends a feed that has not been read to its end.
           const scope = new Scope(signal);
-          return request(url, scope.signal).finally(scope.close);
+          const timer = setTimeout(scope.close, ATTEMPT_MS);
+          return request(url, scope.signal).finally(() => (clearTimeout(timer), scope.close()));
         }),
       isFinal: (refusal) => isFinal(refusal) || refusal.code === alsoFinal,
       timeoutMs: options.timeoutMs ?? DEFAULT_TIMEOUT_MS,

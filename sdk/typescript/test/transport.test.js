@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createServer } from "node:net";
 import { test } from "node:test";
 
-import { Client, verifyPreconfirmation } from "@larkspur/sdk";
+import { Client, Ledger, verifyPreconfirmation } from "@larkspur/sdk";
 
 import { confirms, serve } from "./fakes.js";
 import { committees, vector } from "./vectors.js";
@@ -47,3 +47,18 @@ for (const [name, answer] of Object.entries(ANSWERS)) {
     assert.equal((await feed.next()).done, true);
   });
 }
+
+test("a request that the ledger never answers is made again", { timeout: 20_000 }, async (t) => {
+  const server = createServer((socket) => socket.on("error", () => {}));
+  t.after(() => server.close());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const ledger = new Ledger(committee, `http://127.0.0.1:${server.address().port}`);
+
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const round = ledger.finalRound({ timeoutMs: Infinity });
+  const [ignored] = await once(server, "connection");
+  const ticking = setInterval(() => t.mock.timers.tick(1_000), 10);
+  t.after(() => (clearInterval(ticking), ignored.destroy()));
+  server.on("connection", (socket) => socket.end(`${OK}content-length: 2\r\n\r\n{}`));
+  assert.equal(await round, undefined);
+});

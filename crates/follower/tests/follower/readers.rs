@@ -191,6 +191,18 @@ async fn it_says_not_found_only_when_it_is_in_sync_and_could_have_seen_the_id() 
     assert_eq!(get(&stage, &path(*early.id())).await["code"], "pruned");
 }
 
+#[tokio::test]
+async fn it_denies_nothing_until_it_has_a_batch_from_after_its_start() {
+    let (mut stage, mut ours) = follower_stage().await;
+    ours.batches.push(ours.log.append(now_ms() - 1, Vec::new()));
+    stage.serve(0..4, &ours);
+    stage.start();
+    stage.until_height(Height(1)).await;
+    let id = *ours.fixture.transaction(1, now_ms() + 200_000).id();
+    let code = get(&stage, &format!("/v1/transactions/{id}")).await["code"].take();
+    assert!(code == "stalled" || code == "catching_up", "{code}");
+}
+
 /// The log is several times what the sockets and the windows of HTTP/2 can hold.
 #[tokio::test]
 async fn readers_that_stop_reading_hold_up_no_other_and_miss_nothing() {
