@@ -22,6 +22,11 @@ const OPEN: u64 = 7 * cost(Load::BLOCK_LIMIT);
 const OPEN_ROUND_TRIPS: u64 = 6;
 /// It never closes, or a queue that load does not explain would stop the committee.
 const LEAST: u64 = cost(Load::BLOCK_LIMIT) / 2;
+/// Nor does it narrow below what the committee has shown that it can certify in this time, which
+/// with [`QUEUE_MS`] is within the median latency that is promised (P3).
+const PROVEN_MS: u64 = 250;
+/// That floor is only to carry the peak load, of which this is 350 ms.
+const PROVEN_MOST: u64 = 2 * cost(Load::BLOCK_LIMIT);
 /// The standing queue that a busy committee keeps: a tenth of the median latency that is promised
 /// (P3), which is about one block.
 pub const QUEUE_MS: u64 = 300 / 10;
@@ -50,6 +55,9 @@ pub struct Window {
     most: u64,
     /// For how long the mean queue has been under half of [`QUEUE_MS`].
     quiet_ms: u64,
+    /// The highest mean rate since the queue was last over [`PROVEN_MS`]. A queue that long shows
+    /// that the capacity may have fallen.
+    proven_per_ms: u64,
     /// The max-min fair share of a lane that wants all it can get.
     level: u64,
     /// Each lane's part of each uncertified batch, oldest first, and of all of them together.
@@ -70,6 +78,7 @@ impl Window {
             most,
             size: OPEN,
             quiet_ms: REOPEN_MS,
+            proven_per_ms: 0,
             level: OPEN,
             batches: VecDeque::new(),
             in_batches: vec![0; lanes],
@@ -172,6 +181,10 @@ impl Window {
         let ideal = (unqueued + per_ms * QUEUE_MS) * 100 / used_percent;
         // That is too low while a long queue drains, but a certificate always takes two round trips.
         let ideal = ideal.max(per_ms * 2 * round_trip_ms).max(LEAST);
+        // A member that pauses now and then shows a queue at any load. The rate would then follow
+        // the window down, and the window the rate.
+        self.proven_per_ms = per_ms.max(if queue_ms > PROVEN_MS { 0 } else { self.proven_per_ms });
+        let ideal = ideal.max(PROVEN_MOST.min(self.proven_per_ms * PROVEN_MS));
         let newest = self.samples[0];
         self.quiet_ms = if 2 * queue_ms > QUEUE_MS { 0 } else { self.quiet_ms + newest.ms };
         let size = if newest.queue > QUEUE_MS * newest.ms {
