@@ -14,3 +14,9 @@ With real processes the member is ready 6 s after its restart.
 **Cost.** A new message, and so version 7 of the protocol. A member that has caught up gets new bundles a round trip later than it did.
 
 **Not chosen.** Withholding from whoever says that it cannot lead needs no new message. But a member also says that when it retires, recovers or has a slow disk, and then still needs every bundle.
+
+**What is left.** In the simulator the member does not stay caught up under a load of 52% of 100 Mbit/s, or 43% of 60. When bundles resume, it still lacks about a second of batches.
+The bundles wait behind those, so it fetches copies of them too (L7), which keeps the link full. On slower links, runs of batches are also late and are asked for twice (R10). Both are known issues.
+
+**What failed.** Doubling the time for a run once f+1 peers have been late did not cure the slower links. Neither did asking for no batches beyond the point at which bundles resumed.
+The two together with no fetching of bundles for the next 64 blocks reached 50%, and 60% if the member also came closer first. That is left out, as a member that a quorum needs must be able to fetch at once.

@@ -214,6 +214,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [248](248-a-longer-route-passed-for-a-queue.md) A route that grew longer passed for a queue, and closed the window until it changed back.
 - [249](249-the-third-block-of-an-idle-second.md) The test of an idle committee forgot the block with which a slow one opens each view.
 - [250](250-the-window-followed-the-rate-down.md) A queue that less load does not drain narrowed the window until it could not carry the peak load.
+- [251](251-four-limits-that-stay.md) Open: memory for many connections, floods of connections, unanswered surplus ones, and the cost of a repeat.
 
 - [208](208-f-plus-one-members-forked-and-were-not-named.md) f+1 members forked early certificates, and nobody could name them.
 - [209](209-whom-evidence-cannot-name.md) Open: a whole quorum can hide, and a member on an old disk is named.

@@ -12,7 +12,7 @@ use axum::{
 };
 use cap::Cap;
 use futures::{StreamExt, stream};
-use larkspur_api::server::{Options, Server, health_and_reflection};
+use larkspur_api::server::{Limits, Options, Server, health_and_reflection};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::{
@@ -427,4 +427,36 @@ async fn random_frames_leave_no_more_than_a_constant_uncharged() {
         scale.close().await;
     }
     assert!(steps > 2_000, "the connections ended after only {steps} steps");
+}
+
+/// Each connection sends all but the end of a frame. With 12,000 of them, the allocator's partly empty
+/// pages take a member past 2 GiB.
+#[tokio::test]
+#[should_panic(expected = "one address holds many times the server's limit")]
+async fn known_issue_the_limit_on_memory_does_not_bound_what_many_connections_hold() {
+    let _alone = ONE_AT_A_TIME.lock().await;
+    let limits = Limits { buffered_bytes: 2 << 20, ..Limits::default() };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let server = Server::new(Options { limits, ..Options::default() });
+    tokio::spawn(server.clone().serve(listener, router(), future::pending()));
+    let unfinished = &frame(UNKNOWN, 0, 0, &[0; 30_000])[..29_000];
+    let input = [PREFACE, &frame(SETTINGS, 0, 0, &[]), unfinished].concat();
+    let (allocated_before, mut sockets) = (ALLOCATOR.allocated(), Vec::new());
+    for _ in 0..400 {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        _ = socket.write_all(&input).await;
+        _ = socket.read_u8().await;
+        sockets.push(socket);
+    }
+    let allocated = ALLOCATOR.allocated().saturating_sub(allocated_before);
+    // Otherwise the next measurement would start with these connections' memory.
+    drop(sockets);
+    while server.usage().connections > 0 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(
+        allocated < 4 * limits.buffered_bytes,
+        "one address holds many times the server's limit: {allocated}"
+    );
 }

@@ -19,15 +19,15 @@ use futures::{Stream, StreamExt, stream};
 use larkspur_api::{
     Code, Refusal, member_token,
     server::{
-        Connection, Limits, OVERFLOW_CONNECTIONS, Options, Reserved, Server, health_and_reflection,
-        serve_admin,
+        Connection, Limits, Listening, OVERFLOW_CONNECTIONS, Options, Reserved, Server,
+        health_and_reflection, serve_admin,
     },
 };
 use larkspur_proof::{MemberId, SecretKey, fixtures::Fixture};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
-    sync::{Semaphore, mpsc},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::{Semaphore, mpsc, oneshot},
     time::{sleep, timeout},
 };
 use tonic::transport::{Channel, Endpoint};
@@ -439,4 +439,50 @@ async fn the_kernel_holds_little_for_a_client_that_does_not_read() {
     until(|| taken.load(Relaxed) > 0).await;
     sleep(Duration::from_secs(1)).await;
     assert!(taken.load(Relaxed) < 1 << 20, "{taken:?} bytes have left the handler");
+}
+
+/// The client has yet to send its request when the others come.
+#[tokio::test]
+#[should_panic(expected = "it was closed with no answer")]
+async fn known_issue_a_surplus_connection_is_closed_unanswered_when_256_more_wait() {
+    let options = Options { limits: TWO_CONNECTIONS, ..Options::default() };
+    let (_, address) = start(Router::new().route("/", get("hello")), options).await;
+    let mut sockets = Vec::new();
+    for _ in 0..TWO_CONNECTIONS.connections + 1 + OVERFLOW_CONNECTIONS {
+        sockets.push(TcpStream::connect(&address).await.unwrap());
+    }
+    // Connections are accepted in order, so the server has seen them all once it answers one more.
+    assert_eq!(check(&connect(&address, 1), None).await, Err(Code::Overloaded));
+    let (mut first_surplus, mut answer) = (sockets.remove(TWO_CONNECTIONS.connections), Vec::new());
+    _ = first_surplus.write_all(b"GET / HTTP/1.1\r\n\r\n").await;
+    _ = first_surplus.read_to_end(&mut answer).await;
+    assert!(answer.starts_with(b"HTTP/1.1 429"), "it was closed with no answer");
+}
+
+/// Every port listens in this way. Here its thread takes nothing, which stands for taking less than
+/// one address sends.
+#[tokio::test]
+#[should_panic(expected = "another address could not connect")]
+async fn known_issue_one_address_that_connects_fast_keeps_others_from_connecting() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, (ready, is_ready)) = (listener.local_addr().unwrap(), oneshot::channel());
+    let _listening = Listening::start(listener, async |_callers| {
+        ready.send(()).unwrap();
+        future::pending::<()>().await;
+    });
+    is_ready.await.unwrap();
+    let connects = async |host: u8| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        timeout(Duration::from_millis(1_500), socket.connect(address))
+            .await
+            .map(Result::unwrap)
+            .is_ok()
+    };
+    for _ in 0..10_000 {
+        if !connects(2).await {
+            break;
+        }
+    }
+    assert!(connects(3).await, "another address could not connect");
 }

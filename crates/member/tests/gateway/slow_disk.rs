@@ -93,3 +93,28 @@ async fn a_resubmission_gets_its_proof_from_a_slow_disk() {
 async fn a_resubmission_that_the_disk_never_answers_may_be_sent_again() {
     assert_eq!(resubmit_behind_a_read(None).await, Err(Code::Pending));
 }
+
+/// How much this process has read from files.
+fn read_bytes() -> usize {
+    let counters = fs::read_to_string("/proc/self/io").unwrap();
+    counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+/// The proof of one entry needs the batch's Merkle tree, which the store does not keep.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "one repeat read its whole batch")]
+async fn known_issue_a_repeat_of_an_old_transaction_reads_its_whole_batch() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(2_000);
+    rig.certify(&sent);
+    rig.sync();
+    rig.pass_ms(10_000).await;
+    rig.pass_ms(1).await;
+
+    let (mut stream, before) = (rig.stream().await, read_bytes());
+    stream.send(&sent[..1]).await;
+    assert!(stream.outcomes().await[0].is_ok());
+    let batch_bytes: usize = sent.iter().map(|it| it.bytes().len()).sum();
+    assert!(read_bytes() - before < batch_bytes / 2, "one repeat read its whole batch");
+}
