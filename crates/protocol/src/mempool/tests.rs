@@ -54,6 +54,20 @@ fn a_bundle_becomes_due_although_a_later_incarnation_of_its_lane_never_does() {
     assert_eq!(mempool.due_since_ms(cx.me, safety.committed_state()), Some(200));
 }
 
+/// Attackers show their acknowledgements to this member alone, so the leader may not find it available.
+#[test]
+fn a_members_bundle_from_before_its_restart_is_not_due_without_reports() {
+    let mut member = Member::leader_of(1);
+    let Member { cx, safety, mempool, .. } = &mut member;
+    let cursor = Cursor { incarnation: 1, sequence: 0 };
+    let old = BundleRef { lane: cx.me, cursor, ..BundleRef::default() };
+    for peer in cx.committee.ids().filter(|&it| it != cx.me).take(5) {
+        let said = Acknowledgements { held: vec![old], ..Acknowledgements::default() };
+        mempool.on_acknowledgements(cx, safety, peer, said);
+    }
+    assert_eq!(mempool.due_since_ms(cx.me, safety.committed_state()), None);
+}
+
 /// A member that leads view 1, and has been given the first round at time 0.
 fn with_round(closed_ms: u64, parent: Option<Digest>) -> Member {
     let mut member = Member::leader_of(1);
