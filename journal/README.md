@@ -229,6 +229,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [236](236-three-stalls-that-seeds-and-searches-found.md) A leader no longer resigns for a burst of writes, a slow catch-up no longer starts over, and a member that is behind forgets the blocks that it lacked.
 - [237](237-stranded-bundles-held-the-window-open.md) Bundles that do not become available stop counting as load.
 - [238](238-the-oracle-widened-its-own-bound.md) The liveness oracle gives no time for deposed honest leaders or slow links.
+- [239](239-a-stockpile-held-up-the-oldest-block.md) The oldest uncommitted block asks again before later ones ask at all, which shortens a stockpile's stall and does not end it.
 - [213](213-a-closed-pipe-hid-the-verdict.md) A closed pipe turned any verdict into success.
 - [184](184-a-second-lost-disk-stopped-the-committee.md) A second lost disk stopped the committee while the first member caught up.
 - [185](185-a-wiped-member-waited-for-a-batch-that-it-did-not-need.md) A wiped member waited for a batch that it did not need.
@@ -243,6 +244,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [260](260-a-full-inbox-closes-early.md) A few addresses could deny forcing, and so could an honest rush.
 - [261](261-a-quorums-clocks-jumped-ahead.md) A quorum's clocks were an hour ahead for two seconds.
 - [262](262-forcing-while-batches-are-lost.md) Nothing could be forced while both directories lacked a recent batch.
+- [280](280-two-ways-to-blame-an-honest-leader.md) A bundle from before a restart is not due without reports, and a stale guess no longer blocks a holder.
+- [281](281-campaigns-and-tests-that-hid-bugs.md) New campaigns have long terms, lasting loads and ledger reads that take bandwidth, and the oracle holds runs to the published figures.
 - [214](214-a-fresh-install-crashed.md) A fresh install of the TypeScript SDK crashed at import.
 - [215](215-a-member-aborted-python-clients.md) One member aborted a Python client, or filled its memory.
 - [216](216-a-member-killed-typescript-clients.md) One member killed or hung a TypeScript client on Node 20.

@@ -32,6 +32,9 @@ enum Command {
         /// Play on past all broken promises but these.
         #[arg(long, value_delimiter = ',')]
         only: Vec<Promise>,
+        /// Pass even if a rare path is never taken, as some ranges of seeds cannot take all.
+        #[arg(long)]
+        any_paths: bool,
     },
     /// Plays one seed, and prints all that happens.
     Replay {
@@ -101,14 +104,14 @@ fn run_one(scenario: &Scenario, options: Options) -> bool {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Campaign { from, seeds, threads, max_failures, only } => {
+        Command::Campaign { from, seeds, threads, max_failures, only, any_paths } => {
             let threads = or_one_for_each_core(threads);
             let (seeds, options) =
                 (from..from.saturating_add(seeds), Options { only, trace: false });
             let summary = Campaign { seeds, threads, max_failures, options }.run();
             let missed = summary.coverage.missed();
             println!("{summary}; paths never taken: {missed:?}");
-            summary.failures.is_empty() && missed.is_empty()
+            summary.failures.is_empty() && (any_paths || missed.is_empty())
         }
         Command::Replay { seed, only } => {
             let scenario = Scenario::draw(seed);

@@ -10,6 +10,8 @@
 
 use std::fmt;
 
+use larkspur_protocol::Tuning;
+
 use crate::Scenario;
 
 /// How far a leader can put log time ahead (V7), which shortens every transaction's life.
@@ -85,8 +87,8 @@ impl Terms {
 }
 
 impl LivenessBound {
-    /// When a duty that arose at `since_ms` must be done: by the proven bound, and by the measured one
-    /// too.
+    /// When a duty that arose at `since_ms` must be done: by the proven bound, the measured one, and
+    /// the published figures where they apply.
     pub fn deadline_ms(
         duty: Duty,
         scenario: &Scenario,
@@ -94,7 +96,24 @@ impl LivenessBound {
         (since_ms, timely_since_ms): (u64, u64),
     ) -> u64 {
         let by = |it: Self| since_ms.max(timely_since_ms + it.recovery_ms) + it.stall_ms;
-        by(Self::of(duty, scenario, given)).min(by(Self::measured(duty, scenario, given)))
+        let proven = Self::of(duty, scenario, given);
+        let published = Self::published_stall_ms(duty, scenario, given)
+            .map_or(proven, |stall_ms| Self { stall_ms, ..proven });
+        by(proven).min(by(published)).min(by(Self::measured(duty, scenario, given)))
+    }
+
+    /// The threat model's figures. They are for one continent, a light load and the default timing,
+    /// without a backoff.
+    fn published_stall_ms(duty: Duty, scenario: &Scenario, given: Circumstances) -> Option<u64> {
+        let continent = Scenario::continent(0, scenario.size, 0);
+        let applies = duty != Duty::Vote
+            && scenario.tuning == Tuning { term_ms: scenario.tuning.term_ms, ..continent.tuning }
+            && Terms::of(scenario).fetch_ms <= Terms::of(&continent).fetch_ms
+            && scenario.work_ms <= continent.work_ms
+            && scenario.shortest_lifetime_ms() >= continent.shortest_lifetime_ms()
+            && (scenario.floods.is_empty() && scenario.traffic.burst < 1_000)
+            && (given.backoff_ms, given.failed_views) == (0, 0);
+        applies.then_some(900 + 550 * given.faulty_leaders)
     }
 
     /// A bound that was fitted to runs. It is the tighter one where the proof must allow for a

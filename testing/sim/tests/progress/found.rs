@@ -30,6 +30,20 @@ fn a_fast_leader_that_equivocates_does_not_make_a_member_hold_over_512_blocks() 
     }
 }
 
+/// The campaign's load is at most a fifth of a link of 100 Mbit/s. With a third, a member that a fault has
+/// left behind can take longer to catch up than the bound allows.
+#[test]
+#[should_panic(expected = "a member caught up too late")]
+fn known_issue_a_member_recovers_beyond_the_bound_under_a_load_of_a_third_of_a_slow_link() {
+    for seed in [5_000_000_249, 5_000_000_290] {
+        let mut drawn = Scenario::draw(seed);
+        drawn.floods[0].payload_bytes = 100 * 1_000 / 8 / 3;
+        for scenario in reseeded(&drawn).take(5) {
+            assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
+        }
+    }
+}
+
 /// It gets one honest member to time out alone, and withholds its order votes, so 48 blocks have QCs
 /// and no commit (E2). The next leader has to write them all at once, and must not resign for that (T7).
 #[test]

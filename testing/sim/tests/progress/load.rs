@@ -43,6 +43,8 @@ fn known_issue_a_stockpile_deposes_honest_leaders() {
 fn known_issue_a_stockpile_on_slow_links_stalls_beyond_the_published_bound() {
     let scenario = limited(300, 8, &[Stockpile, Abstain, MuteLeader]);
     assert_keeps(Promise::Liveness, &scenario, "a client waited beyond the published bound");
+    let (_, longest_ms) = latency_ms(&scenario, &play(&scenario), 2_000);
+    assert!(longest_ms <= 900 + 550, "a client waited beyond the published bound: {longest_ms} ms");
 }
 
 /// The load is as many bytes as the peak load.
@@ -51,6 +53,16 @@ fn known_issue_a_stockpile_on_slow_links_stalls_beyond_the_published_bound() {
 fn known_issue_bundles_that_half_of_the_members_lack_depose_honest_leaders_under_load() {
     let scenario = flooded(4, 4_000, limited(300, 7, &[Halves, Abstain, InstantHandover]));
     assert_nobody_deposed(&play(&scenario));
+}
+
+/// With no load that takes luck: about one run in four has it.
+#[test]
+#[should_panic(expected = "an honest leader was deposed")]
+fn known_issue_bundles_that_half_of_the_members_lack_sometimes_depose_a_leader_without_load() {
+    let scenario = limited(300, 10, &[Halves, Abstain, FalseComplaints]);
+    for shift in 1..=40 {
+        assert_nobody_deposed(&play(&Scenario { seed: shift << 40, ..scenario.clone() }));
+    }
 }
 
 /// About twice what the links can carry is offered.

@@ -7,6 +7,7 @@ mod fetching;
 mod found;
 mod idling;
 mod load;
+mod recovery;
 mod rejoining;
 mod skips;
 mod starving;
