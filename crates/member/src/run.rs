@@ -77,7 +77,9 @@ pub enum RunError {
 /// Makes a data directory from which a member may vote at once. Call it only for keys that have
 /// never signed: a member that has lost its disk must start on an empty one instead.
 pub fn init_data(dir: &Path, committee: &Committee) -> Result<(), OpenError> {
-    Store::create(dir, committee, initial_safety_state())
+    Store::create(dir, committee, initial_safety_state())?;
+    larkspur_ledger::witness::Memory::create(dir, committee);
+    Ok(())
 }
 
 /// Runs a member until `stop`. It repairs any damage to its data as it goes.

@@ -112,12 +112,16 @@ impl Service {
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
         let queued = watch::Sender::new(batches.posted());
         let on_schedule_ms = rounds.last_on_schedule_ms(committee.parameters(), round_length)?;
+        let witnesses = Witnesses::new(&committee, round_length, signing_delay);
+        if let Some((slot, id)) = state.newest_slot() {
+            witnesses.announce(slot, id);
+        }
         let writer = Writer::new(state, disk, key.clone(), round_length, min_free_disk_bytes)?;
         let (sender, commands) = mpsc::channel(writer::QUEUE_LEN);
         let options = capacity::server_options(&committee, tls);
         let ledger = Ledger {
             capacity: Capacity::new(&committee),
-            witnesses: Witnesses::new(&committee, round_length, signing_delay),
+            witnesses,
             committee,
             key,
             round_length,

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use larkspur_api::{Refusal, fair_share::Party, server::Connection};
 use larkspur_proof::{CertifiedHeader, Committee, ForcedReceipt, MemberId, Position, Round, TxId};
 use tokio::{
@@ -38,7 +39,7 @@ struct Heard {
 
 #[derive(Clone, Copy, Default)]
 struct Start {
-    /// The members whose first call showed something, and nothing that the directory lacks.
+    /// The members whose first call showed a complete memory, and nothing that the directory lacks.
     vouching: usize,
     /// A certified header has absorbed a round that the directory lacks.
     is_doubted: bool,
@@ -52,7 +53,7 @@ pub(super) struct Witnesses {
     start: watch::Sender<Start>,
     /// By member number.
     heard: Mutex<Vec<Option<Heard>>>,
-    /// The highest slot whose receipt has been asked for, or shown, since the start.
+    /// The highest slot whose receipt may have left, before the start or since.
     newest_slot: watch::Sender<Option<(Position, TxId)>>,
     /// Receipts for the slots before this one may leave.
     witnessed: watch::Sender<Position>,
@@ -93,7 +94,8 @@ impl Witnesses {
         _ = timeout(self.receipt_delay, witnessed.wait_for(|&next| next > slot)).await;
     }
 
-    fn announce(&self, slot: Position, id: TxId) {
+    /// Has witnesses told of this slot, unless they are told of a later one.
+    pub(super) fn announce(&self, slot: Position, id: TxId) {
         self.newest_slot.send_if_modified(|newest| {
             let is_newer = newest.is_none_or(|(newest, _)| newest < slot);
             *newest = if is_newer { Some((slot, id)) } else { *newest };
@@ -148,9 +150,7 @@ impl Ledger {
             self.witnesses.announce(receipt.position, receipt.id);
         }
         if let Party::Member(member) = connection.party {
-            // A member that has lost its disk knows nothing of the rounds that the directory lacks.
-            let vouches = seen.round.is_some() || self.tip.borrow().final_round.is_none();
-            self.witnesses.hear(member, seen.next_slot(), vouches);
+            self.witnesses.hear(member, seen.next_slot(), seen.is_complete);
         }
         if wait && !disowned {
             _ = timeout(LONGEST_HOLD, self.until_newer_than(&seen)).await;
@@ -185,10 +185,12 @@ impl Ledger {
     }
 
     fn newest_signed(&self) -> Seen {
+        // Until its own wait is over, this may be an old copy.
+        let is_complete = matches!(self.wait_for_start_delay().now_or_never(), Some(Ok(())));
         let (newest, network) = (*self.witnesses.newest_slot.borrow(), self.committee.network());
         let tip = self.tip.borrow().clone();
         let open = newest.filter(|(slot, _)| slot.round > tip.round());
         let receipt = open.map(|(slot, id)| ForcedReceipt::sign(network, id, slot, &self.key));
-        Seen { round: tip.final_round, receipt }
+        Seen { round: tip.final_round, receipt, is_complete }
     }
 }

@@ -28,19 +28,23 @@ pub(crate) struct Seen {
     pub(crate) round: Option<FinalRound>,
     /// The receipt for the highest slot of a later round.
     pub(crate) receipt: Option<ForcedReceipt>,
+    /// It covers all that this witness has ever shown, on any disk. Only then may it vouch (G22b).
+    pub(crate) is_complete: bool,
 }
 
-codec_of_fields!(Seen { round, receipt });
+codec_of_fields!(Seen { round, receipt, is_complete });
 
 impl Seen {
     pub(crate) fn decode(signed: v1::Signed) -> Result<Self, Error> {
-        Ok(Self { round: optional(signed.final_round)?, receipt: optional(signed.receipt)? })
+        let (round, receipt) = (optional(signed.final_round)?, optional(signed.receipt)?);
+        Ok(Self { round, receipt, is_complete: signed.complete })
     }
 
     pub(crate) fn encode(&self) -> v1::Signed {
         v1::Signed {
             final_round: self.round.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
             receipt: self.receipt.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
+            complete: self.is_complete,
         }
     }
 
@@ -67,7 +71,8 @@ impl Seen {
         }
         let (last, receipts) = (self.number(), self.receipt.into_iter().chain(other.receipt));
         let open = receipts.filter(|receipt| receipt.position.round > last);
-        Self { receipt: open.max_by_key(|receipt| receipt.position), round: self.round }
+        let receipt = open.max_by_key(|receipt| receipt.position);
+        Self { round: self.round, receipt, is_complete: self.is_complete || other.is_complete }
     }
 }
 
@@ -86,6 +91,11 @@ pub struct Memory {
 }
 
 impl Memory {
+    /// Makes the file in `dir` for a member that has never run, and so has forgotten nothing.
+    pub fn create(dir: &Path, committee: &Committee) {
+        Self::open(dir, committee).update(|seen| Seen { is_complete: true, ..seen });
+    }
+
     /// Reads the file in `dir`. One that is missing or damaged leaves the witness with nothing to
     /// show, until the ledger or a peer has told it again.
     pub(crate) fn open(dir: &Path, committee: &Committee) -> Self {
@@ -93,7 +103,9 @@ impl Memory {
         let bytes = larkspur_store::small_file::read(&path).unwrap_or_default();
         let intact = bytes.chunks(SLOT_BYTES).filter_map(decode_slot);
         let signed = intact.filter(|(_, seen)| seen.verify(committee).is_ok());
-        let (writes, seen) = signed.max_by_key(|&(writes, _)| writes).unwrap_or_default();
+        let (writes, mut seen) = signed.max_by_key(|&(writes, _)| writes).unwrap_or_default();
+        // A damaged slot may have been the newer one.
+        seen.is_complete &= bytes.chunks(SLOT_BYTES).all(|slot| decode_slot(slot).is_some());
         Self { seen: watch::Sender::new(seen), file: Some(SlotFile { path, writes }).into() }
     }
 
@@ -112,7 +124,7 @@ impl Memory {
     /// Keeps a verified round if it is the newest. It blocks until that is synced.
     pub fn keep_round(&self, round: FinalRound) {
         if round.header.round > self.seen().number() {
-            self.update(|seen| seen.merge(Seen { round: Some(round), receipt: None }));
+            self.update(|seen| seen.merge(Seen { round: Some(round), ..Seen::default() }));
         }
     }
 

@@ -104,7 +104,7 @@ impl Witness {
                 let is_true = |round: &FinalRound| {
                     newest.as_ref().is_some_and(|it| agrees_with(round, &it.header) == Some(true))
                 };
-                Seen { round: seen.round.filter(is_true), receipt: None }
+                Seen { round: seen.round.filter(is_true), ..Seen::default() }
             }
         };
         self.update(change).await?;
@@ -170,7 +170,7 @@ impl Witness {
         if agrees_with(&round, &newest.header) != Some(true) {
             return Err(Refusal::new(Code::NotFound, "its round is not the one of this log"));
         }
-        self.update(|seen| seen.merge(Seen { round: Some(round), receipt: None })).await
+        self.update(|seen| seen.merge(Seen { round: Some(round), ..Seen::default() })).await
     }
 
     async fn update(

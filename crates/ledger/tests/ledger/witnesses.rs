@@ -5,7 +5,10 @@ use std::{fs, path::Path, time::Duration};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, member_token, v1};
 use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
-use larkspur_ledger::{DiskError, ServiceError, witness::Witness};
+use larkspur_ledger::{
+    DiskError, ServiceError,
+    witness::{Memory, Witness},
+};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use larkspur_store::Store;
 use tokio::time::{Instant, timeout};
@@ -19,7 +22,8 @@ use crate::{
 const A_WHILE: Duration = Duration::from_millis(500);
 
 fn seen(round: &FinalRound) -> v1::WitnessRequest {
-    let seen = v1::Signed { final_round: round.to_bytes().into(), ..Default::default() };
+    let final_round = round.to_bytes().into();
+    let seen = v1::Signed { final_round, complete: true, ..Default::default() };
     v1::WitnessRequest { seen: Some(seen), ..Default::default() }
 }
 
@@ -65,6 +69,83 @@ async fn a_start_waits_for_a_quorum_of_members_that_have_kept_a_round() {
     assert!(!signs_within(&ledger, A_WHILE).await);
     call(&ledger, 3, seen(&round)).await.unwrap();
     assert!(signs_within(&ledger, Duration::from_secs(45)).await);
+}
+
+/// Runs a member's witness on the directory `dir`, until it has kept one answer of the ledger.
+async fn witness_once(ledger: &TestLedger, member: u8, dir: &Path) {
+    let (log_dir, committee) = (tempfile::tempdir().unwrap(), ledger.fixture.committee.clone());
+    let store = Store::open(log_dir.path(), committee, Default::default()).unwrap();
+    let key = SecretKey::from_seed(&Fixture::seed(member));
+    let witness = Witness {
+        ledger: ledger.base().remembering(dir).authenticated(MemberId(member), key),
+        log: store.reader.clone(),
+        peers: Vec::new(),
+        pause: A_WHILE,
+        finding: Default::default(),
+        posted: Default::default(),
+    };
+    let mut finding = witness.finding.subscribe();
+    tokio::select! {
+        never = witness.run() => match never {},
+        _ = finding.wait_for(|it| it.is_reached) => {}
+    }
+}
+
+/// Restarts the ledger, and says whether three members, each with a copy of `dir`, end its wait.
+async fn is_vouched_for(ledger: &mut TestLedger, dir: &Path, within: Duration) -> bool {
+    (ledger.round_length, ledger.signing_delay) = (A_WHILE / 2, BY_HAND);
+    ledger.restart();
+    for member in 0..3 {
+        let own = tempfile::tempdir().unwrap();
+        _ = fs::copy(dir.join("ledger-seen"), own.path().join("ledger-seen"));
+        witness_once(ledger, member, own.path()).await;
+    }
+    signs_within(ledger, within).await
+}
+
+#[tokio::test]
+async fn a_member_with_a_new_disk_vouches_only_once_a_ledger_whose_wait_is_over_has_told_it() {
+    let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    // A round from a peer, or from a block.
+    ledger.base().remembering(dir.path()).memory().keep_round(ledger.close().await.round);
+    assert!(!is_vouched_for(&mut ledger, dir.path(), A_WHILE).await, "with a borrowed round");
+    witness_once(&ledger, 3, dir.path()).await;
+    assert!(!is_vouched_for(&mut ledger, dir.path(), A_WHILE).await, "told by what may be a copy");
+
+    (ledger.round_length, ledger.signing_delay) = (BY_HAND, Duration::ZERO);
+    ledger.restart();
+    witness_once(&ledger, 3, dir.path()).await;
+    assert!(is_vouched_for(&mut ledger, dir.path(), Duration::from_secs(45)).await);
+}
+
+#[tokio::test]
+async fn a_directory_without_a_round_is_vouched_for_by_new_members_and_not_by_wiped_ones() {
+    let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    assert!(!is_vouched_for(&mut ledger, dir.path(), A_WHILE).await);
+    Memory::create(dir.path(), &ledger.fixture.committee);
+    assert!(is_vouched_for(&mut ledger, dir.path(), Duration::from_secs(45)).await);
+}
+
+#[tokio::test]
+async fn a_member_whose_newer_slot_is_damaged_does_not_vouch_with_the_older() {
+    let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    Memory::create(dir.path(), &ledger.fixture.committee);
+    ledger.close().await;
+    witness_once(&ledger, 3, dir.path()).await;
+    let mut bytes = fs::read(dir.path().join("ledger-seen")).unwrap();
+    bytes[4096 + 20] ^= 1;
+    fs::write(dir.path().join("ledger-seen"), bytes).unwrap();
+    assert!(!is_vouched_for(&mut ledger, dir.path(), A_WHILE).await);
+}
+
+#[tokio::test]
+async fn a_ledger_that_has_restarted_tells_of_a_receipt_from_before() {
+    let mut ledger = TestLedger::new();
+    let [forced] = ledger.transactions();
+    ledger.force(&forced).await.unwrap();
+    ledger.restart();
+    let told = call(&ledger, 0, v1::WitnessRequest::default()).await.unwrap().newest.unwrap();
+    assert_eq!(ForcedReceipt::from_bytes(told.receipt).map(|it| it.id).ok(), Some(*forced.id()));
 }
 
 /// A round is overdue in each of its runs, but none lasts for the usual wait.
