@@ -246,6 +246,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [262](262-forcing-while-batches-are-lost.md) Nothing could be forced while both directories lacked a recent batch.
 - [280](280-two-ways-to-blame-an-honest-leader.md) A bundle from before a restart is not due without reports, and a stale guess no longer blocks a holder.
 - [281](281-campaigns-and-tests-that-hid-bugs.md) New campaigns have long terms, lasting loads and ledger reads that take bandwidth, and the oracle holds runs to the published figures.
+- [282](282-one-name-read-all-its-rivals.md) An acknowledgement that would be pushed out at once is ignored, as f members could halt the committee by repeating it.
 - [214](214-a-fresh-install-crashed.md) A fresh install of the TypeScript SDK crashed at import.
 - [215](215-a-member-aborted-python-clients.md) One member aborted a Python client, or filled its memory.
 - [216](216-a-member-killed-typescript-clients.md) One member killed or hung a TypeScript client on Node 20.
