@@ -106,12 +106,14 @@ class LedgerStatus(_message.Message):
     def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ..., damaged_from: _Optional[int] = ..., damaged_count: _Optional[int] = ...) -> None: ...
 
 class Signed(_message.Message):
-    __slots__ = ("final_round", "receipt")
+    __slots__ = ("final_round", "receipt", "complete")
     FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    COMPLETE_FIELD_NUMBER: _ClassVar[int]
     final_round: bytes
     receipt: bytes
-    def __init__(self, final_round: _Optional[bytes] = ..., receipt: _Optional[bytes] = ...) -> None: ...
+    complete: bool
+    def __init__(self, final_round: _Optional[bytes] = ..., receipt: _Optional[bytes] = ..., complete: _Optional[bool] = ...) -> None: ...
 
 class WitnessRequest(_message.Message):
     __slots__ = ("seen", "certified_header", "wait")
