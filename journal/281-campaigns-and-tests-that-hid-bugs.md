@@ -21,3 +21,5 @@ With one member flooded the median is 267 to 313 ms, by the seed, which is a kno
 | `large_bundles_that_half_of_the_members_lack_do_not_choke_slow_links` | 3 | One honest leader is deposed. That is a bug, and now has a known issue of its own. |
 | `a_backlog_waits_where_it_came_in_and_outlives_its_leader` | 4 | 22 to 25 bundles against 20, or 79,845 transactions against 80,000. No promise is near. |
 | Three in `checking.rs` | 2 | One more member checks a lane at height 1, as the committee starts. That does no harm. |
+
+**Planted bugs of the fuzzer.** `derive-from-stale-state` and `search-lowers-floor` were no longer caught in 4,000 runs of `hostile_caller`, probably because fewer empty logs now start midway (R4). Seeds 4,826 and 7,390 catch them, so the test now makes 20,000 runs.

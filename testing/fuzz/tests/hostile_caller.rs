@@ -6,7 +6,7 @@ use larkspur_fuzz::TARGETS;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const RUNS: u64 = 4_000;
+const RUNS: u64 = 20_000;
 
 #[test]
 fn no_caller_makes_safety_break_a_rule() {
