@@ -261,6 +261,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [290](290-one-request-hung-the-typescript-sdk.md) One unanswered request to the ledger hung the TypeScript SDK.
 - [291](291-a-follower-denied-what-it-had-served.md) A follower on an old copy denied what it had served.
 - [292](292-wiped-members-vouched-for-an-old-ledger.md) Members with new disks vouched for an old copy of the ledger.
+- [293](293-a-suspended-ledger-doubted-its-clock.md) A ledger that woke from a suspension forced a transaction that had expired.
 
 ## The old words
 

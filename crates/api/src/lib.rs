@@ -12,6 +12,8 @@ pub mod server;
 pub mod socket;
 pub mod stripes;
 pub mod token;
+#[cfg(feature = "server")]
+pub mod uptime;
 
 pub use channel::{Channel, ChannelError, channel, ledger_client, member_client};
 pub use code::{Code, Retry};

@@ -10,11 +10,11 @@
 use std::{
     convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Instant,
 };
 
 use bytes::Bytes;
 use futures::{Stream, stream};
+use larkspur_api::uptime::Uptime;
 use larkspur_chain::{Checkpoint, Discontinuity, IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_client::{Contradiction, Start, Update};
 use larkspur_proof::{Batch, CertifiedHeader, Claim, Evidence, Height, TxId, codec::Codec};
@@ -207,7 +207,7 @@ impl Shared {
         let closed_ms = self.checked_closed_ms.load(Relaxed);
         ids.may_forget_before(self.retained_from_ms(batch.header()).min(closed_ms));
         self.log.push(batch.clone());
-        *self.published_at.lock() = Some(Instant::now());
+        *self.published_at.lock() = Some(Uptime::now());
         Ok(())
     }
 

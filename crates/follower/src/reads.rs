@@ -16,6 +16,7 @@ use larkspur_api::{
     Code, ErrorBody, Refusal,
     json::{BatchSummary, RoundSummary},
     server::{Feeds, health_and_reflection},
+    uptime::Uptime,
     v1::{
         self,
         member_server::{Member, MemberServer},
@@ -81,7 +82,8 @@ impl Host for Shared {
             // On an old copy of its directory, it lacks batches that it served before it started.
             return (self.log.head().log_time_ms < self.started_ms).then_some(Code::CatchingUp);
         }
-        let advances = self.published_at.lock().is_some_and(|at| at.elapsed() <= IN_SYNC_WITHIN);
+        let is_recent = |at| Uptime::now().since(at) <= IN_SYNC_WITHIN;
+        let advances = self.published_at.lock().is_some_and(is_recent);
         Some(if advances { Code::CatchingUp } else { Code::Stalled })
     }
 

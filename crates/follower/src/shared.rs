@@ -6,10 +6,10 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64},
     },
-    time::{Instant, UNIX_EPOCH},
+    time::UNIX_EPOCH,
 };
 
-use larkspur_api::server::Feeds;
+use larkspur_api::{server::Feeds, uptime::Uptime};
 use larkspur_client::{Client, Source};
 use larkspur_ledger::BaseLedger;
 use larkspur_logserver::log::Log;
@@ -43,7 +43,7 @@ pub struct Shared {
     /// When it started, in Unix time.
     pub started_ms: u64,
     /// When the last batch was published.
-    pub published_at: Mutex<Option<Instant>>,
+    pub published_at: Mutex<Option<Uptime>>,
     /// Whether the next batch waits for the repair of an earlier one.
     pub is_held_up: AtomicBool,
     /// Ids that expire before this may be in batches from before the oldest one here.

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use larkspur_api::Code;
+use larkspur_api::{Code, uptime::Uptime};
 use larkspur_chain::{Contents, Record};
 use larkspur_ledger::witness::Memory;
 use larkspur_proof::{MemberId, MemberSet, Transaction};
@@ -22,8 +22,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Engine, RunError, Status, Uptime, background::Background, gateway::Gateway, input::Input,
-    links::Links, metrics::Metrics,
+    Engine, RunError, Status, background::Background, gateway::Gateway, input::Input, links::Links,
+    metrics::Metrics,
 };
 
 /// How long a member that is told to stop may take to pass on leadership and finish its lane.

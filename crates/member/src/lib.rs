@@ -16,7 +16,6 @@ mod run;
 mod serving;
 mod stages;
 mod status;
-mod uptime;
 mod witnessing;
 
 pub use config::{Clients, Config, ConfigError, Limits, TlsFiles};
@@ -27,4 +26,3 @@ pub use links::tls_endpoints;
 pub use run::{RunError, init_data, run, run_with};
 pub use stages::STAGES;
 pub use status::Status;
-pub use uptime::Uptime;

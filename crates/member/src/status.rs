@@ -1,10 +1,8 @@
 //! What the replica tells the gateway about itself.
 
-use larkspur_api::Code;
+use larkspur_api::{Code, uptime::Uptime};
 use larkspur_proof::{FinalRound, MemberId, MemberSet};
 use larkspur_protocol::Load;
-
-use crate::Uptime;
 
 /// A member's state, as far as clients and operators need it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,5 +52,26 @@ impl Default for Status {
             stale_at: None,
             fresh_until: None,
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::time::Duration;
+
+    use larkspur_api::uptime::fixtures::suspend;
+
+    use super::*;
+    use crate::driver::Clocks;
+
+    #[test]
+    fn a_member_that_wakes_from_a_suspension_knows_that_its_log_is_old() {
+        let clocks = Clocks::start();
+        let in_an_hour = Some(clocks.uptime_at(3_600_000));
+        let status = Status { stale_at: in_an_hour, fresh_until: in_an_hour, ..Status::default() };
+        assert!(!status.is_stale() && !status.is_log_old());
+        suspend(Duration::from_secs(3_600));
+        assert!(status.is_stale() && status.is_log_old());
+        assert!(clocks.now().steady_ms >= 3_600_000);
     }
 }

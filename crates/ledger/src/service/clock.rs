@@ -1,7 +1,9 @@
 //! The ledger's time (G25). A round's closing time can never be taken back, so a jump forward of
 //! the wall clock is doubted until the committee's log confirms it, or it has lasted.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
+
+use larkspur_api::uptime::Uptime;
 
 use crate::LedgerState;
 
@@ -18,13 +20,13 @@ const LASTING_DIVISOR: u32 = 200;
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
     pub(super) wall_ms: u64,
-    steady: Instant,
+    steady: Uptime,
 }
 
 impl Reading {
     pub(super) fn now() -> Self {
         let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Self { wall_ms, steady: Instant::now() }
+        Self { wall_ms, steady: Uptime::now() }
     }
 }
 
@@ -39,7 +41,7 @@ pub(super) struct Clock {
 
 struct Doubt {
     /// Since when the jump has lasted with no batch to contradict it.
-    since: Instant,
+    since: Uptime,
     is_from_start: bool,
 }
 
@@ -70,7 +72,8 @@ impl Clock {
         }
         let jump = self.jump(now);
         let must_last = self.round_length.max(jump / LASTING_DIVISOR);
-        let has_lasted = self.doubt.as_ref().is_some_and(|it| now.steady - it.since >= must_last);
+        let has_lasted =
+            self.doubt.as_ref().is_some_and(|it| now.steady.since(it.since) >= must_last);
         if jump <= MAX_JUMP || has_lasted {
             self.believe(now);
         } else if self.doubt.is_none() {
@@ -102,7 +105,9 @@ impl Clock {
     }
 
     fn steady_ms(&self, now: Reading) -> u64 {
-        self.believed.wall_ms.saturating_add((now.steady - self.believed.steady).as_millis() as u64)
+        self.believed
+            .wall_ms
+            .saturating_add(now.steady.since(self.believed.steady).as_millis() as u64)
     }
 
     /// How far the wall clock is ahead of the time that is believed.

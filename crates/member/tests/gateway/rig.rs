@@ -8,10 +8,11 @@ use std::{
 use bytes::Bytes;
 use larkspur_api::{
     Channel, Code, Refusal, member_client,
+    uptime::Uptime,
     v1::{self, member_client::MemberClient},
 };
 use larkspur_member::{
-    Config, Status, Uptime,
+    Config, Status,
     gateway::{Context, Gateway},
 };
 use larkspur_proof::{

@@ -39,7 +39,7 @@ impl World {
 
     fn wait(&mut self, ms: i64) {
         self.now.wall_ms += ms as u64;
-        self.now.steady += Duration::from_millis(ms as u64);
+        self.now.steady = self.now.steady + Duration::from_millis(ms as u64);
     }
 
     fn restart(&mut self) {
@@ -175,4 +175,15 @@ fn known_issue_a_sender_can_confirm_a_clock_that_is_wrong_at_a_start() {
     world.rounds(1);
     world.error_ms = 0;
     assert_eq!(world.force(MINUTE), Ok(()), "forcing fails although the clock is right again");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_suspension_is_not_taken_for_a_jump() {
+    let mut world = World::new(0, false);
+    larkspur_api::uptime::fixtures::suspend(Duration::from_millis(HOUR as u64));
+    let woken = Reading::now();
+    world.now = Reading { wall_ms: woken.wall_ms + HOUR as u64, ..woken };
+    assert_eq!(world.force(-MINUTE), Err(Rejection::Expired));
+    assert_eq!(world.force(MINUTE), Ok(()));
 }

@@ -1,7 +1,7 @@
 //! A steady clock that goes on while the machine is suspended.
 //!
 //! On Linux, `Instant` does not. A member that went by it would wake believing that no time had
-//! passed, and so that its log was still fresh (R7).
+//! passed, and so that its log was still fresh (R7). The ledger would doubt its wall clock (G25).
 
 use std::{ops::Add, time::Duration};
 
@@ -38,35 +38,28 @@ impl Add<Duration> for Uptime {
 
 fn read(clock: ClockId) -> Duration {
     let time = Duration::try_from(clock_gettime(clock)).expect("a steady clock is not negative");
-    #[cfg(all(test, target_os = "linux"))]
-    let time = time + tests::suspended_by(clock);
+    #[cfg(all(feature = "fixtures", target_os = "linux"))]
+    let time = time + fixtures::suspended_by(clock);
     time
 }
 
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
+/// A test cannot suspend its machine, so it moves the one clock that would have gone on.
+#[cfg(all(feature = "fixtures", target_os = "linux"))]
+pub mod fixtures {
     use std::cell::Cell;
 
-    use super::*;
-    use crate::{Status, driver::Clocks};
+    use super::{ClockId, Duration};
 
     thread_local! {
-        /// A test cannot suspend its machine, so it moves the one clock that would have gone on.
         static SUSPENDED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     }
 
-    pub fn suspended_by(clock: ClockId) -> Duration {
-        if clock == ClockId::Boottime { SUSPENDED.get() } else { Duration::ZERO }
+    /// To this thread, the machine has been suspended for so long.
+    pub fn suspend(time: Duration) {
+        SUSPENDED.set(SUSPENDED.get() + time);
     }
 
-    #[test]
-    fn a_member_that_wakes_from_a_suspension_knows_that_its_log_is_old() {
-        let clocks = Clocks::start();
-        let in_an_hour = Some(clocks.uptime_at(3_600_000));
-        let status = Status { stale_at: in_an_hour, fresh_until: in_an_hour, ..Status::default() };
-        assert!(!status.is_stale() && !status.is_log_old());
-        SUSPENDED.set(Duration::from_secs(3_600));
-        assert!(status.is_stale() && status.is_log_old());
-        assert!(clocks.now().steady_ms >= 3_600_000);
+    pub(super) fn suspended_by(clock: ClockId) -> Duration {
+        if clock == ClockId::Boottime { SUSPENDED.get() } else { Duration::ZERO }
     }
 }
