@@ -262,6 +262,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [291](291-a-follower-denied-what-it-had-served.md) A follower on an old copy denied what it had served.
 - [292](292-wiped-members-vouched-for-an-old-ledger.md) Members with new disks vouched for an old copy of the ledger.
 - [293](293-a-suspended-ledger-doubted-its-clock.md) A ledger that woke from a suspension forced a transaction that had expired.
+- [294](294-an-interrupted-write-counted-as-divergence.md) A record that never left made an old directory count as diverged.
 
 ## The old words
 

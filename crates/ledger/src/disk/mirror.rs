@@ -56,6 +56,29 @@ impl Mirror {
         self.read_if_intact(offset)?.ok_or_else(|| self.damaged(offset))
     }
 
+    /// The payload of the record in one directory, 0 or 1, if it is intact there.
+    pub(super) fn read_in(&self, dir: usize, offset: u64) -> Result<Option<Bytes>, DiskError> {
+        self.read_copy(&self.copies[dir], offset)
+    }
+
+    /// Until [`Self::cut_disregarded`], one directory's copy reads as if it ended at `offset`.
+    pub(super) fn disregard_from(&self, dir: usize, offset: u64) {
+        self.copies[dir].disregarded_from.store(offset, SeqCst);
+    }
+
+    /// Sets aside what has been disregarded, and removes it durably.
+    pub(super) fn cut_disregarded(&self) -> Result<(), DiskError> {
+        for copy in &self.copies {
+            let offset = copy.disregarded_from.swap(u64::MAX, SeqCst);
+            if offset < u64::MAX {
+                let len = LABEL_BYTES as u64 + offset;
+                copy.set_aside_from(len)?;
+                copy.file.set_len(len).and_then(|()| copy.file.sync_all()).at(&copy.path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Where the run of intact records from `offset` ends, which must not be before `at_least`.
     pub(super) fn find_end(&self, mut offset: u64, at_least: u64) -> Result<u64, DiskError> {
         while let Some(payload) = self.read_if_intact(offset)? {
@@ -135,6 +158,9 @@ impl Mirror {
     }
 
     fn read_copy(&self, copy: &CopyFile, offset: u64) -> Result<Option<Bytes>, DiskError> {
+        if offset >= copy.disregarded_from.load(SeqCst) {
+            return Ok(None);
+        }
         let start = offset.saturating_add(LABEL_BYTES as u64);
         let Some(mut frame) = copy.read(start, FRAME_BYTES as usize)? else { return Ok(None) };
         let (len, sum) = (u32::read(&mut frame)? as usize, u32::read(&mut frame)?);
@@ -179,11 +205,14 @@ struct CopyFile {
     file: File,
     path: PathBuf,
     repairs: AtomicU64,
+    /// An offset, or `u64::MAX` if all of the file counts.
+    disregarded_from: AtomicU64,
 }
 
 impl CopyFile {
     fn open(path: PathBuf) -> Result<Self, DiskError> {
-        Ok(Self { file: super::open_file(&path)?, path, repairs: AtomicU64::new(0) })
+        let (repairs, disregarded_from) = (AtomicU64::new(0), AtomicU64::new(u64::MAX));
+        Ok(Self { file: super::open_file(&path)?, path, repairs, disregarded_from })
     }
 
     /// `None` if the file ends sooner.

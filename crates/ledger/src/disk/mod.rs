@@ -9,12 +9,13 @@
 //! | `header-tree` | the Merkle tree of posted headers, in the first directory only | it is rebuilt from the headers |
 //!
 //! `docs/spec/ledger.md` has the argument that nothing acknowledged is lost. To audit it, read
-//! [`Disk::sync`], `mirror.rs`, `open.rs` and `restore.rs`.
+//! [`Disk::sync`], `mirror.rs`, `open.rs`, `interrupted.rs` and `restore.rs`.
 
 mod batches;
 mod commit_point;
 mod directories;
 mod header_tree;
+mod interrupted;
 mod label;
 mod mirror;
 mod open;

@@ -9,6 +9,7 @@ use super::{
     At, BatchWriter, CommitPoint, Directories, Disk, DiskError, Rounds, STORE, Scrubber,
     batches::{HEADER_BYTES, HeaderRecord},
     header_tree::HeaderTree,
+    interrupted,
     label::{Kind, Label, LedgerId},
     mirror::Mirror,
     recovery,
@@ -34,9 +35,10 @@ impl Disk {
 
         let shared = CommitPoint::reached_by_both(ledger, points);
         let saved = points.into_iter().flatten().reduce(CommitPoint::max);
+        interrupted::disregard(&rounds, &headers, points);
         let [shared_rounds, shared_forced, shared_headers] = compare(&rounds, &headers, shared)?;
 
-        // Every intact round and forced transaction is kept, whatever the commit point says.
+        // Every other intact round and forced transaction is kept, whatever the commit point says.
         let committed_rounds = saved.map_or(0, |point| point.round.0.saturating_mul(ROUND_BYTES));
         let last_committed = committed_rounds.saturating_sub(ROUND_BYTES);
         let round = Round(rounds.rounds.find_end(last_committed, committed_rounds)? / ROUND_BYTES);
@@ -50,6 +52,9 @@ impl Disk {
         let committed_forced = saved.map_or(0, |point| point.forced_end);
         let forced_end = rounds.forced.find_end(open_start, committed_forced)?;
         let posted = posted_height(&headers, &stores, settled, saved)?;
+
+        // First, as the newer commit point would make it look like a record that has left.
+        [&rounds.rounds, &rounds.forced].iter().try_for_each(|file| file.cut_disregarded())?;
 
         // The newer commit point goes to both directories before any own file is restored. So one
         // whose restore is interrupted ends before its commit point, and cannot start alone.

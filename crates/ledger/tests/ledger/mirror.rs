@@ -202,6 +202,81 @@ async fn directories_that_have_diverged_are_refused_and_left_as_they_are() {
     }
 }
 
+/// Plays `steps`, and gives the files as they are then, but with the commit points from before.
+/// It leaves the ledger running as it was before.
+async fn uncommitted(ledger: &mut TestLedger, steps: &[Step]) -> Snapshot {
+    let mut files = Snapshot::of(ledger);
+    let before = files.clone();
+    for step in steps {
+        match step {
+            Step::Force(_) => drop(ledger.force(&ledger.transactions::<1>()[0]).await.unwrap()),
+            Step::Close => drop(ledger.close().await),
+        }
+    }
+    files.0.extend(Snapshot::of(ledger).0.into_iter().filter(|it| !it.0.contains("batches")));
+    before.put_back(ledger);
+    ledger.start().unwrap();
+    files
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_record_that_never_left_is_set_aside_if_the_other_directory_went_on_without_it() {
+    use Step::*;
+    let since = [Some(Close), Some(Force(1)), None];
+    for (turn, (lost, since)) in
+        since.into_iter().flat_map(|it| [(Close, it), (Force(0), it)]).enumerate()
+    {
+        let ([late, other], mut stage) = (PAIRS[turn / 2 % 2], Stage::new().await);
+        let interrupted = uncommitted(&mut stage.ledger, &[lost]).await;
+        match since {
+            Some(Close) => stage.rounds.push(stage.ledger.close().await),
+            Some(Force(_)) => stage.force().await,
+            None => stage.post().await,
+        }
+        let current = Snapshot::of(&stage.ledger);
+        interrupted.put_back_only(&mut stage.ledger, late);
+        stage.ledger.start().unwrap_or_else(|error| panic!("{lost:?}, {since:?}: {error}"));
+        let restored = Snapshot::of(&stage.ledger);
+        for name in ["rounds", "forced"] {
+            let (late, other) = (format!("{late}/{name}"), format!("{other}/{name}"));
+            assert!(restored.0[&late] == current.0[&other], "{lost:?}, {since:?}: {name}");
+        }
+        assert_eq!(fs::read_dir(stage.ledger.file(late).join("set-aside")).unwrap().count(), 1);
+        stage.play_round().await;
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn two_records_beyond_a_commit_point_may_have_left_and_so_can_diverge() {
+    use Step::*;
+    for steps in [[Force(0), Force(1)], [Force(0), Close], [Close, Close]] {
+        let mut stage = Stage::new().await;
+        let stale_point = uncommitted(&mut stage.ledger, &steps).await;
+        stage.play_round().await;
+        stale_point.put_back_only(&mut stage.ledger, "data");
+        let (before, refused) = (Snapshot::of(&stage.ledger), stage.ledger.start());
+        assert!(matches!(refused, Err(ServiceError::Disk(DiskError::Diverged(..)))), "{steps:?}");
+        assert!(Snapshot::of(&stage.ledger) == before, "{steps:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_receipt_beyond_a_stale_commit_point_is_kept_if_the_other_directory_is_merely_old() {
+    let mut stage = Stage::new().await;
+    let older = Snapshot::of(&stage.ledger);
+    stage.post().await;
+    let old = Snapshot::of(&stage.ledger);
+    stage.force().await;
+    let mut stale_point = Snapshot::of(&stage.ledger);
+    stale_point.0.extend(older.0.into_iter().filter(|it| it.0.contains("batches")));
+    stale_point.put_back_only(&mut stage.ledger, "data");
+    old.put_back_only(&mut stage.ledger, "data-mirror");
+    stage.ledger.start().unwrap();
+    stage.play_round().await;
+    stage.assert_nothing_is_lost().await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn an_interrupted_restore_continues_and_its_directory_does_not_start_alone() {
     let mut stage = Stage::new().await;
