@@ -263,6 +263,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [292](292-wiped-members-vouched-for-an-old-ledger.md) Members with new disks vouched for an old copy of the ledger.
 - [293](293-a-suspended-ledger-doubted-its-clock.md) A ledger that woke from a suspension forced a transaction that had expired.
 - [294](294-an-interrupted-write-counted-as-divergence.md) A record that never left made an old directory count as diverged.
+- [295](295-an-idle-committee-raced.md) With terms of one block, an idle committee certified 14 to 21 batches a second.
 
 ## The old words
 

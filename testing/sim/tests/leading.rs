@@ -77,6 +77,16 @@ fn the_first_block_after_a_tc_waits_for_its_pace() {
     }
 }
 
+/// Each `idle_ms` has one block that hands over, and one that commits it (E5).
+#[test]
+fn an_idle_committee_with_terms_of_one_block_stays_idle() {
+    let mut idle = Scenario { delays_ms: vec![vec![20]], ..Scenario::calm(0, 4) };
+    (idle.traffic.clients, idle.tuning.term_ms) = (0, 0);
+    let Outcome { height, ended_ms, .. } = played(&idle);
+    let most = 2 * ended_ms / idle.tuning.idle_ms + ended_ms / idle.round_ms + 1;
+    assert!(height.0 <= most, "{height} batches in {ended_ms} ms");
+}
+
 /// All say that they cannot lead, and no block gets a QC.
 #[test]
 fn after_a_rotation_of_failed_views_each_takes_a_timeout() {
