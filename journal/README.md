@@ -264,6 +264,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [293](293-a-suspended-ledger-doubted-its-clock.md) A ledger that woke from a suspension forced a transaction that had expired.
 - [294](294-an-interrupted-write-counted-as-divergence.md) A record that never left made an old directory count as diverged.
 - [295](295-an-idle-committee-raced.md) With terms of one block, an idle committee certified 14 to 21 batches a second.
+- [296](296-a-posted-preconfirmation-lacked-its-transaction.md) The ledger's pre-confirmations lacked their transaction.
 
 ## The old words
 

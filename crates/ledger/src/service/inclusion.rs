@@ -196,7 +196,10 @@ impl Ledger {
             (batch.preconfirmation(entry).ok_or(Code::Void)?, batch.header());
         let Some(round) = tip.final_round.clone().filter(|_| header.height <= tip.settled_height())
         else {
-            return Ok(Inclusion::Posted(preconfirmation));
+            // A copy, as a slice would keep the whole batch alive until the client's turn comes.
+            let bytes = batch.entries.transactions()[entry as usize].to_bytes();
+            let transaction = Some(Transaction::from_bytes(bytes)?);
+            return Ok(Inclusion::Posted(Preconfirmation { transaction, ..preconfirmation }));
         };
         let Preconfirmation { id, path, .. } = preconfirmation;
         let header_path = self.batches.header_path(header, &round.header)?;

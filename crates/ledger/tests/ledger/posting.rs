@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_api::Code;
+use larkspur_api::{Code, v1};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 
 use crate::support::{Proven::*, *};
@@ -198,4 +198,21 @@ async fn the_largest_batch_is_taken_and_served_but_a_larger_post_is_not() {
         futures::StreamExt::next(&mut ledger.base().unverified_batches(Height(1), 1)).await;
     assert!(served == Some(Ok(batch.clone())));
     assert!(ledger.post(&[&batch, &batch]).await.is_err());
+}
+
+/// A user saves this answer, and needs the transaction to send it again or to show what was paid.
+#[tokio::test]
+async fn a_posted_preconfirmation_comes_with_its_transaction() {
+    let ledger = TestLedger::new();
+    let [first, second] = ledger.transactions();
+    ledger
+        .post(&[&ledger.fixture.log().append(now_ms(), vec![first, second.clone()])])
+        .await
+        .unwrap();
+    let by = Some(v1::lookup_request::By::Position(at(0, 1).into()));
+    let answer = ledger.client().lookup(v1::LookupRequest { by }).await.unwrap().into_inner();
+    let Some(v1::standing::Proof::Preconfirmation(bytes)) = answer.proof else {
+        panic!("{answer:?}")
+    };
+    assert_eq!(Preconfirmation::from_bytes(bytes).unwrap().transaction, Some(second));
 }
