@@ -265,6 +265,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [294](294-an-interrupted-write-counted-as-divergence.md) A record that never left made an old directory count as diverged.
 - [295](295-an-idle-committee-raced.md) With terms of one block, an idle committee certified 14 to 21 batches a second.
 - [296](296-a-posted-preconfirmation-lacked-its-transaction.md) The ledger's pre-confirmations lacked their transaction.
+- [297](297-payments-said-pruned-too-soon.md) Payments said `pruned` of a transaction that it had yet to execute.
 
 ## The old words
 

@@ -26,7 +26,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::database::{Database, Snapshot, receipts_kept_from_ms};
+use crate::database::{Database, RECEIPT_RETENTION, Snapshot, receipts_kept_from_ms};
 
 const MAX_WAIT_MS: u64 = 30_000;
 
@@ -83,7 +83,7 @@ async fn result(
     let mut heads = api.heads.clone();
     loop {
         // Noted before the read, so that no commit can fall between the read and the wait.
-        let Heads { executed, settled, .. } = *heads.borrow_and_update();
+        let Heads { executed, settled, executed_log_time_ms, .. } = *heads.borrow_and_update();
         if let Some(receipt) = api.read(move |state| state.receipt(&id)).await? {
             return Ok(Json(json!({
                 "id": id,
@@ -92,7 +92,9 @@ async fn result(
                 "settled": receipt.position < settled.position,
             })));
         }
-        if id.expiry_ms() < receipts_kept_from_ms() {
+        // A copy that is behind, or whose committee is silent, may have it still to execute.
+        let passed_ms = executed_log_time_ms.saturating_sub(RECEIPT_RETENTION.as_millis() as u64);
+        if id.expiry_ms() < receipts_kept_from_ms().min(passed_ms) {
             return Err(Refusal::new(Code::Pruned, "Results are kept for an hour after expiry."));
         }
         let committed = heads.wait_for(|heads| heads.executed != executed);
@@ -158,6 +160,24 @@ mod tests {
     use larkspur_application::client::{Options, proof::fixtures::Fixture};
 
     use super::*;
+
+    /// The answer about an id that expired two hours ago, if the executed log ended so long ago.
+    async fn refusal_of_old_id(behind_ms: u64) -> Code {
+        let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let id = *fixture.transaction(0, now_ms - 7_200_000).id();
+        let client = Client::new(fixture.committee, Options::default()).unwrap();
+        let heads = Heads { executed_log_time_ms: now_ms - behind_ms, ..Heads::default() };
+        let (database, heads) = (Database::open(dir.path()).unwrap(), watch::channel(heads).1);
+        let api = State(Arc::new(Api { database, client, heads }));
+        result(api, Ok(Path(id)), Ok(Query(Wait { wait_ms: 0 }))).await.unwrap_err().code
+    }
+
+    #[tokio::test]
+    async fn a_result_is_not_pruned_while_the_log_has_not_come_that_far() {
+        assert_eq!(refusal_of_old_id(7_300_000).await, Code::NotFound);
+        assert_eq!(refusal_of_old_id(0).await, Code::Pruned);
+    }
 
     #[tokio::test]
     async fn a_copy_that_has_executed_all_that_it_has_heard_of_may_still_be_stale() {
