@@ -38,7 +38,7 @@ class Options:
     refuse_after_s: float = 1.0
     """How long to keep trying while every member refuses for a transient reason."""
     silence_s: float = 5.0
-    """How long a look-up at a member, or a feed, may be silent, and how far a feed may lose time."""
+    """How long a look-up at a member or a feed may be silent, and how far a feed may lose time."""
     max_in_flight: int = 10_000
     """Submissions at once. Further ones wait their turn, before their deadline starts."""
     token: Token | None = field(default=None, repr=False)
