@@ -14,6 +14,9 @@ use larkspur_safety::tally::nth_highest;
 
 /// A reading counts for one to two of these, which is a few blocks.
 const PERIOD_MS: u64 = 100;
+/// The route's delay is the least of this many round trips, which are a second apart. On a full link
+/// a single one often meets a queue or a lost packet.
+const ROUTE_TRIPS: usize = 8;
 
 /// The least readings of the last two periods.
 #[derive(Clone, Copy, Default)]
@@ -47,8 +50,8 @@ struct Peer {
     on_the_way: Standing,
     /// The least that it has taken to acknowledge one of this member's bundles.
     least_trip_ms: Option<u64>,
-    /// The newest round trip of a message that waits behind no bundle.
-    route_ms: u64,
+    /// The newest round trips of messages that wait behind no bundle.
+    route_trips_ms: [u64; ROUTE_TRIPS],
 }
 
 pub struct Queueing {
@@ -70,7 +73,9 @@ impl Queueing {
     }
 
     pub fn on_round_trip(&mut self, peer: MemberId, trip_ms: u64) {
-        self.peers[peer.index()].route_ms = trip_ms;
+        let trips_ms = &mut self.peers[peer.index()].route_trips_ms;
+        trips_ms.rotate_right(1);
+        trips_ms[0] = trip_ms;
     }
 
     /// A peer has acknowledged a bundle that this member sent `trip_ms` ago.
@@ -79,7 +84,8 @@ impl Queueing {
         let least_ms = peer.least_trip_ms.map_or(trip_ms, |least_ms| least_ms.min(trip_ms));
         peer.least_trip_ms = Some(least_ms);
         // A route can grow longer, and less load would not bring the least trip back.
-        peer.on_the_way.note(trip_ms.saturating_sub(least_ms.max(peer.route_ms)), now_ms);
+        let route_ms = peer.route_trips_ms.into_iter().min().unwrap_or(0);
+        peer.on_the_way.note(trip_ms.saturating_sub(least_ms.max(route_ms)), now_ms);
     }
 
     /// The queue that a quorum of the `working` members stay within. It is 0 if they are too few,
@@ -123,13 +129,28 @@ mod tests {
         let mut queueing = Queueing::new(&Fixture::new(4).committee);
         let mut hear = |now_ms: u64, (route_ms, trip_ms)| {
             for (peer, later_ms) in [(1, 0), (2, 0), (1, 100), (2, 100)] {
-                queueing.on_round_trip(MemberId(peer), route_ms);
+                (0..ROUTE_TRIPS).for_each(|_| queueing.on_round_trip(MemberId(peer), route_ms));
                 queueing.on_acknowledged(MemberId(peer), trip_ms, now_ms + later_ms);
             }
             queueing.on_links_ms(now_ms + 100)
         };
         let trips = [(0, (20, 20)), (200, (70, 70)), (400, (70, 110)), (600, (20, 110))];
         assert_eq!(trips.map(|(now_ms, trips_ms)| hear(now_ms, trips_ms)), [0, 0, 40, 90]);
+    }
+
+    #[test]
+    fn a_few_slow_round_trips_on_a_full_link_do_not_hide_its_queue() {
+        let mut queueing = Queueing::new(&Fixture::new(4).committee);
+        for peer in [1, 2].map(MemberId) {
+            [20; ROUTE_TRIPS]
+                .into_iter()
+                .chain([400, 900, 300])
+                .for_each(|ms| queueing.on_round_trip(peer, ms));
+            for (now_ms, trip_ms) in [(0, 20), (100, 320), (200, 320)] {
+                queueing.on_acknowledged(peer, trip_ms, now_ms);
+            }
+        }
+        assert_eq!(queueing.on_links_ms(200), 300);
     }
 
     #[test]
