@@ -14,3 +14,7 @@ or say `expired` just before the transaction is forced. They differ over lifetim
 `a_confirmation_does_not_contradict_what_an_honest_member_may_say`. The test of avoiding a member that falsely says `expired` used a transaction that had expired years before, and now uses a live one.
 
 **Cost.** A Byzantine member can refuse with those codes and not be banned, which costs a round trip. It could already do that with `already_sequenced`.
+
+**What failed.** At first the SDK held nothing at all against such a member, and `an_attacker_is_avoided_even_when_the_caller_asks_for_it` was given live transactions so that
+it passed. An independent review called that weaker: a member could refuse for ever, and stay the first choice. The test has its old transactions back, and two more codes. A member
+whose final refusal others overrule now keeps its session, and is tried last until it has confirmed a probe.

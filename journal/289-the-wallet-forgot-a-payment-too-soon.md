@@ -7,6 +7,8 @@ followed when the wallet could get only the ledger's proof (journal 211), which 
 
 **Fix.** A payment stays open until the caller closes it. The till takes the ledger's final proof with its transaction. Payments resume side by side, and `force` sends the saved bytes at once.
 
-**Test.** The last four cases of "a wallet pays once, whatever goes wrong before it is tried again", in `examples/checkout/checkout.test.js`.
+**Test.** The last five cases of "a wallet pays once, whatever goes wrong before it is tried again", in `examples/checkout/checkout.test.js`.
 
 **Cost.** A caller must call `close` before it can pay the same payload again.
+
+**What failed.** At first `close` left a stuck `pay` on record, so another tester's next payment of that payload joined it, and sent nothing.

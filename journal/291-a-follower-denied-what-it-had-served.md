@@ -9,3 +9,5 @@
 **Test.** `it_denies_nothing_until_it_has_a_batch_from_after_its_start`.
 
 **Cost.** On an idle network a follower is ready up to a second later.
+
+**What failed.** The first version noted its start by the wall clock. Another tester started a follower an hour ahead and then corrected it, and it stayed `catching_up`. It now goes by how long it has run.

@@ -135,6 +135,16 @@ test("a wallet pays once, whatever goes wrong before it is tried again", async (
     assert.equal((await within(silent.force(payload))).stage, "accepted");
   });
 
+  await t.test("a payment after one that was forced and closed is a new one", async () => {
+    const sent = [];
+    const silent = { committee, submit: (it) => new Promise(() => sent.push(it.id)) };
+    const wallet = new Wallet(bank, join(network.dir, "twice"), silent, ledger);
+    wallet.pay("again");
+    wallet.close(await wallet.force("again"));
+    wallet.pay("again");
+    assert.equal(new Set(sent).size, 2);
+  });
+
   await t.test("a withdrawal does not wait for an earlier payment", async () => {
     const walletOf = (client, ledger) =>
       new Wallet(bank, join(network.dir, "both"), client, ledger);

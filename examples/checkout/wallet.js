@@ -52,6 +52,7 @@ export class Wallet {
 
   /** Call it once a proof has been handed over. Paying that payload again is then a new payment. */
   close({ transaction }) {
+    this.#paying.delete(keyOf(transaction.payload));
     this.#forget(transaction);
   }
 
@@ -73,7 +74,9 @@ export class Wallet {
   #once(payload, pay) {
     const key = keyOf(payload);
     if (!this.#paying.has(key)) {
-      const paying = pay().finally(() => this.#paying.delete(key));
+      const paying = pay().finally(() => {
+        if (this.#paying.get(key) === paying) this.#paying.delete(key);
+      });
       this.#paying.set(key, paying);
     }
     return this.#paying.get(key);

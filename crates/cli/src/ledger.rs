@@ -25,7 +25,7 @@ pub struct Args {
     /// The ledger's directory, as `larkspur setup ledger` or `larkspur init` made it
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Its second directory, for another disk. Either is restored from the other [default: <data>-mirror]
+    /// Its second directory, for another disk. Either is restored from the other [default: DATA-mirror]
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
     /// Where to serve gRPC and HTTP/JSON

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use axum::{
@@ -80,7 +80,9 @@ impl Host for Shared {
     fn behind(&self) -> Option<Code> {
         if self.staleness() <= IN_SYNC_WITHIN {
             // On an old copy of its directory, it lacks batches that it served before it started.
-            return (self.log.head().log_time_ms < self.started_ms).then_some(Code::CatchingUp);
+            let started = SystemTime::now() - Uptime::now().since(self.started);
+            let newest = UNIX_EPOCH + Duration::from_millis(self.log.head().log_time_ms);
+            return (newest < started).then_some(Code::CatchingUp);
         }
         let is_recent = |at| Uptime::now().since(at) <= IN_SYNC_WITHIN;
         let advances = self.published_at.lock().is_some_and(is_recent);

@@ -6,7 +6,6 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64},
     },
-    time::UNIX_EPOCH,
 };
 
 use larkspur_api::{server::Feeds, uptime::Uptime};
@@ -40,8 +39,7 @@ pub struct Shared {
     pub feeds: Feeds,
     /// The newest header on disk, or the genesis.
     pub tip: watch::Sender<Header>,
-    /// When it started, in Unix time.
-    pub started_ms: u64,
+    pub started: Uptime,
     /// When the last batch was published.
     pub published_at: Mutex<Option<Uptime>>,
     /// Whether the next batch waits for the repair of an earlier one.
@@ -81,7 +79,7 @@ impl Shared {
             reader,
             feeds: Feeds::new(config.max_feeds),
             tip: watch::Sender::new(tip),
-            started_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            started: Uptime::now(),
             published_at: Mutex::default(),
             is_held_up: AtomicBool::default(),
             unseen_ids_before_ms: OnceLock::new(),

@@ -41,7 +41,7 @@ pub struct LedgerArgs {
     /// The directory that `larkspur ledger --data` will use. The key never gets another [default: data, in --dir]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// The directory that `larkspur ledger --mirror` will use, on another disk [default: <data>-mirror]
+    /// The directory that `larkspur ledger --mirror` will use, on another disk [default: DATA-mirror]
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
     /// Where members and clients will reach it

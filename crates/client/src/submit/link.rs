@@ -229,6 +229,11 @@ impl Link {
         mem::take(&mut self.attempts)
     }
 
+    /// Prefers other members until this one has confirmed a probe. It keeps what it holds.
+    pub fn demote(&mut self, now: Instant) {
+        self.banned_until = self.banned_until.max(Some(now + BAN_FOR));
+    }
+
     fn ban(&mut self, now: Instant) {
         let is_repeat = self.failed_at.replace(now).is_some_and(|at| now - at <= FORGIVE_AFTER);
         self.backoff = if is_repeat { MAX_BACKOFF.min(self.backoff * 2) } else { 1 };

@@ -73,8 +73,13 @@ impl<T> Pending<T> {
         }
     }
 
-    /// The members whose answer a confirmation would contradict.
+    /// The members that have said that it can never be taken.
     pub fn final_refusers(&self) -> impl Iterator<Item = MemberId> {
+        self.final_refusals.iter().map(|&(member, _)| member)
+    }
+
+    /// Those of them whose answer a confirmation would prove false.
+    pub fn deniers(&self) -> impl Iterator<Item = MemberId> {
         let denials = self.final_refusals.iter().filter(|(_, it)| match it.code {
             // Honest members differ in what they have kept, in their clocks, and in whom they serve.
             Code::AlreadySequenced | Code::LifetimeTooLong => false,
@@ -132,7 +137,7 @@ mod tests {
             let transaction = Fixture::new(4).transaction(0, expiry_ms);
             let mut pending = Pending::new(transaction, Route::Nearest, (), Instant::now());
             pending.record_final_refusal(MemberId(0), &code.into());
-            assert_eq!(pending.final_refusers().count() == 1, is_contradicted, "{code:?}");
+            assert_eq!(pending.deniers().count() == 1, is_contradicted, "{code:?}");
         }
     }
 

@@ -152,15 +152,12 @@ async fn silence_costs_only_time() {
 
 #[tokio::test]
 async fn an_attacker_is_avoided_even_when_the_caller_asks_for_it() {
-    for attacker in [Forger, Refuser(Code::Expired)] {
+    let refusers = [Code::Expired, Code::TokenInvalid, Code::AlreadySequenced].map(Refuser);
+    for attacker in [Forger].into_iter().chain(refusers) {
         let stage = Stage::new(&[attacker, Honest, Honest, Honest]).await;
         let client = stage.client().await;
-        // Only of a transaction that has not expired is `expired` sure to be a lie.
-        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        stage.chain.set_log_time(now_ms);
-        let alive = |salt| stage.fixture.transaction(salt, now_ms + 200_000);
-        client.submit_by(alive(0), Route::First(ATTACKER)).await;
-        let transactions: Vec<_> = (1..200).map(alive).collect();
+        client.submit_by(stage.transaction(0), Route::First(ATTACKER)).await;
+        let transactions: Vec<_> = (1..200).map(|salt| stage.transaction(salt)).collect();
         submit_all(&client, &transactions, Route::First(ATTACKER)).await;
         assert!((1..20).contains(&stage.received()[0]), "{attacker:?}: {:?}", stage.received());
     }

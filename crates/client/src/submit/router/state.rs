@@ -112,7 +112,7 @@ impl<T> Router<T> {
     fn confirmed(&mut self, link: usize, confirmed: Vec<(u64, Preconfirmation)>, now: Instant) {
         self.links[link].confirmed(confirmed.len(), now);
         self.confirmed_at = Some(now);
-        let mut culprits = MemberSet::default();
+        let (mut culprits, mut unhelpful) = (MemberSet::default(), MemberSet::default());
         for (number, preconfirmation) in confirmed {
             let Some(attempt) = self.links[link].attempts.remove(&number) else { continue };
             let pending = self.pending.remove(&attempt.ticket);
@@ -124,7 +124,8 @@ impl<T> Router<T> {
             }
             let Some(pending) = pending else { continue };
             self.hedging.earn();
-            pending.final_refusers().for_each(|member| _ = culprits.insert(member));
+            pending.deniers().for_each(|member| _ = culprits.insert(member));
+            pending.final_refusers().for_each(|member| _ = unhelpful.insert(member));
             self.ended.push((pending.tag, preconfirmation.id, Outcome::Confirmed(preconfirmation)));
         }
         for culprit in culprits.iter().map(MemberId::index) {
@@ -136,6 +137,8 @@ impl<T> Router<T> {
                 );
             }
         }
+        // The others may be honest. But one that refuses at once would otherwise always look nearest.
+        unhelpful.iter().for_each(|member| self.links[member.index()].demote(now));
     }
 
     fn refused(&mut self, link: usize, numbers: &[u64], refusal: &Refusal, now: Instant) {
