@@ -9,7 +9,7 @@ while the ledger held 200 more batches. The log forked, and about 5,000 confirma
 to there, and notices a share of its own that is newer than its disk (R2). A start waits up to 2 s for the first answer, before any link is up.
 Later answers count too. If the member's log has another header at that height, it refuses with `ledger_mismatch`, which before took until a round ruled its log out.
 
-The header proves itself, so a wrong ledger gains nothing that a peer could not do. A follower needed no change: it goes by log time, and so denies nothing from an old log.
+The header proves itself, so a wrong ledger gains nothing that a peer could not do. We thought that a follower needed no change, as it goes by log time. That was wrong for a log under 2.5 s old, and [291](291-a-follower-denied-what-it-had-served.md) fixes it.
 
 **Tests.** `members_on_old_disks_catch_up_with_the_ledger_before_they_vote`, with real processes, and
 `a_witness_learns_the_last_posted_header_and_mismatches_if_its_log_has_a_rival`. The simulator gives the header at every start.

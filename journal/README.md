@@ -237,6 +237,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [187](187-a-repair-had-no-header-to-begin-from.md) A running member's repair had no header to begin from.
 - [188](188-members-on-old-disks-did-not-ask-the-ledger.md) Members on old disks voted although the ledger knew better.
 - [189](189-both-safety-files-were-on-one-disk.md) Both copies of the safety state were on one disk.
+- [270](270-documents-that-misled.md) Four documents understated what fails, and four limits had no test.
 - [275](275-two-old-disks-in-turn.md) Open: two old disks in turn contradict an early certificate. Three rules against it failed.
 - [276](276-a-dropped-batch-awaited-repair.md) A batch that a start had dropped awaited repair for ever, which kept the member from catching up.
 - [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
