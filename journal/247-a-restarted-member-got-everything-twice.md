@@ -20,3 +20,6 @@ The bundles wait behind those, so it fetches copies of them too (L7), which keep
 
 **What failed.** Doubling the time for a run once f+1 peers have been late did not cure the slower links. Neither did asking for no batches beyond the point at which bundles resumed.
 The two together with no fetching of bundles for the next 64 blocks reached 50%, and 60% if the member also came closer first. That is left out, as a member that a quorum needs must be able to fetch at once.
+
+**What an attack found.** An independent tester slowed the committee to ten batches a second. The member was then under 48 batches behind, never said so, and stayed behind in 3 of 5 runs. Saying so
+from 4 batches on cured two real runs and neither of two simulated ones, and not reading the ledger cured one of two. It is a known issue.

@@ -5,7 +5,7 @@ a final round was `not_found`, and `ProveAbsence` said that a settled transactio
 
 **Cause.** Only look-ups and signatures waited (G22b), and the Rust and Python SDKs waited less than the ledger.
 
-**Fix.** Every answer that says what the ledger lacks waits. `/readyz` does not, as a balancer must route witnesses to the ledger. The SDKs give the ledger 30 s.
+**Fix.** Every answer that says what the ledger lacks waits. At first we missed the status in the answer to a post, which a third tester found. `/readyz` does not, as a balancer must route witnesses to the ledger. The SDKs give the ledger 30 s.
 
 **Test.** `a_start_denies_nothing_before_witnesses_have_spoken`, and `a_transaction_that_no_member_takes_is_saved_and_can_be_forced`.
 

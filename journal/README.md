@@ -267,6 +267,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [295](295-an-idle-committee-raced.md) With terms of one block, an idle committee certified 14 to 21 batches a second.
 - [296](296-a-posted-preconfirmation-lacked-its-transaction.md) The ledger's pre-confirmations lacked their transaction.
 - [297](297-payments-said-pruned-too-soon.md) Payments said `pruned` of a transaction that it had yet to execute.
+- [310](310-a-rush-waited-minutes-for-its-proofs.md) The senders of a rush waited minutes for their proofs.
 
 ## The old words
 

@@ -11,7 +11,10 @@ use std::{
 };
 
 use larkspur_proof::{
-    Entries, FinalRound, Inbox, Parameters, Round, Transaction, TxId, codec::Codec, codec_of_fields,
+    Entries, FinalRound, ForcedProof, Inbox, Parameters, Round, Transaction, TxId,
+    codec::{Codec, length},
+    codec_of_fields,
+    merkle::Tree,
 };
 
 use super::{
@@ -24,6 +27,8 @@ pub(super) const ROUND_BYTES: u64 = FRAME_BYTES + 216 + 64 + 16;
 
 /// The most rounds whose fingerprints are kept, at 64 KiB for a full one. The oldest goes first.
 const FINGERPRINTED_ROUNDS: usize = 1_024;
+/// The most rounds whose [`Slots`] are kept, at 1.6 MiB for a full one. The oldest goes first.
+const PROVEN_ROUNDS: usize = 32;
 const NO_PANIC: &str = "nothing panics while the lock is held";
 
 pub(super) struct RoundRecord {
@@ -35,6 +40,14 @@ pub(super) struct RoundRecord {
 
 codec_of_fields!(RoundRecord { round, forced_start, forced_end });
 
+/// What the proofs of a round's slots are made from. Each sender in a full round asks for one.
+#[derive(Debug)]
+struct Slots {
+    round: FinalRound,
+    ids: Vec<TxId>,
+    tree: Tree,
+}
+
 /// Reads final rounds. Ask only for those that [`Self::close`] has finished writing.
 #[derive(Debug)]
 pub(crate) struct Rounds {
@@ -44,11 +57,18 @@ pub(crate) struct Rounds {
     /// nobody can choose an id that matches.
     fingerprints: Mutex<BTreeMap<Round, Vec<u32>>>,
     hasher: RandomState,
+    proven: Mutex<BTreeMap<Round, Arc<Slots>>>,
 }
 
 impl Rounds {
     pub(super) fn new(rounds: Arc<Mirror>, forced: Arc<Mirror>) -> Self {
-        Self { rounds, forced, fingerprints: Mutex::default(), hasher: RandomState::new() }
+        Self {
+            rounds,
+            forced,
+            fingerprints: Mutex::default(),
+            hasher: RandomState::new(),
+            proven: Mutex::default(),
+        }
     }
 
     pub(crate) fn get(&self, round: Round) -> Result<FinalRound, DiskError> {
@@ -61,23 +81,50 @@ impl Rounds {
         Ok(Inbox { round, entries: Arc::new(entries) })
     }
 
-    /// A round's inbox, unless an earlier search has shown that it cannot hold `id`.
-    pub(crate) fn search(&self, round: Round, id: &TxId) -> Result<Option<Inbox>, DiskError> {
+    /// The proof of a slot, unless the round has fewer.
+    pub(crate) fn prove(&self, round: Round, entry: u32) -> Result<Option<ForcedProof>, DiskError> {
+        let slots = self.proven(round).map_or_else(|| self.read_slots(round), Ok)?;
+        let Some(&id) = slots.ids.get(entry as usize) else { return Ok(None) };
+        let path = slots.tree.path(entry as usize);
+        Ok(Some(ForcedProof { round: slots.round.clone(), id, entry, path }))
+    }
+
+    fn proven(&self, round: Round) -> Option<Arc<Slots>> {
+        self.proven.lock().expect(NO_PANIC).get(&round).cloned()
+    }
+
+    fn read_slots(&self, number: Round) -> Result<Arc<Slots>, DiskError> {
+        let Inbox { round, entries } = self.inbox(number)?;
+        let ids = entries.transactions().iter().map(|it| *it.id()).collect();
+        let slots = Arc::new(Slots { round, ids, tree: entries.tree().clone() });
+        let mut proven = self.proven.lock().expect(NO_PANIC);
+        proven.insert(number, slots.clone());
+        if proven.len() > PROVEN_ROUNDS {
+            proven.pop_first();
+        }
+        Ok(slots)
+    }
+
+    /// The slot of `id` in a round. An inbox is read again only if it may hold `id`.
+    pub(crate) fn search(&self, round: Round, id: &TxId) -> Result<Option<u32>, DiskError> {
         let fingerprint = |id: &TxId| self.hasher.hash_one(id) as u32;
         let lacks_id = |known: &Vec<u32>| known.binary_search(&fingerprint(id)).is_err();
         if self.fingerprints.lock().expect(NO_PANIC).get(&round).is_some_and(lacks_id) {
             return Ok(None);
         }
+        if let Some(slots) = self.proven(round) {
+            return Ok(slots.ids.iter().position(|it| it == id).map(length));
+        }
         let inbox = self.inbox(round)?;
-        let ids = inbox.entries.transactions().iter().map(Transaction::id);
-        let mut found = Vec::from_iter(ids.map(fingerprint));
+        let mut ids = inbox.entries.transactions().iter().map(Transaction::id);
+        let mut found = Vec::from_iter(ids.clone().map(fingerprint));
         found.sort_unstable();
         let mut fingerprints = self.fingerprints.lock().expect(NO_PANIC);
         fingerprints.insert(round, found);
         if fingerprints.len() > FINGERPRINTED_ROUNDS {
             fingerprints.pop_first();
         }
-        Ok(Some(inbox))
+        Ok(ids.position(|it| it == id).map(length))
     }
 
     /// When the last round closed that was not early (G10). No record says which were, so any full

@@ -141,6 +141,13 @@ mod tests {
         assert!(!yields(400, 8, 420));
     }
 
+    /// The pause does not depend on the round, of which G14 allows two thirds.
+    #[test]
+    #[should_panic(expected = "nobody posts")]
+    fn known_issue_a_slow_probe_delays_posting_beyond_a_short_round() {
+        assert!(!yields(2_000, 8, 0), "nobody posts, though the ledger has stood still for 8 s");
+    }
+
     #[test]
     fn a_slow_probe_silences_a_member_for_long_only_while_the_ledger_gains() {
         assert!(yields(30_000, 30, 0) && !yields(30_000, 31, 0));

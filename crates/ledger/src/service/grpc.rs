@@ -55,6 +55,8 @@ impl ledger_server::Ledger for Grpc {
     type ReadStream = BoxStream<'static, Result<v1::ReadResponse>>;
 
     async fn post(&self, request: Request<v1::PostRequest>) -> Result<Response<v1::PostResponse>> {
+        // The answer has the status.
+        self.0.wait_for_start_delay().await?;
         let posted = self.0.post(&Connection::of(&request)?, request.into_inner().batches).await;
         let repeats = posted.inspect_err(|_| _ = self.0.metrics.refused_posts.inc())?;
         Ok(Response::new(v1::PostResponse { status: Some(self.ledger_status()), repeats }))

@@ -6,9 +6,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{
-    AbsenceProof, Batch, ForcedProof, ForcedReceipt, Inbox, Position, Preconfirmation, Round,
-    SettlementProof, Transaction, TxId,
-    codec::{Codec, length},
+    AbsenceProof, Batch, ForcedProof, ForcedReceipt, Position, Preconfirmation, Round,
+    SettlementProof, Transaction, TxId, codec::Codec,
 };
 
 use super::{
@@ -174,7 +173,7 @@ impl Ledger {
             Some(slot) if slot.round > tip.round() => {
                 Some(Inclusion::Accepted(self.receipt(id, slot)))
             }
-            Some(slot) => in_inbox(&self.rounds.inbox(slot.round)?, slot.offset),
+            Some(slot) => self.in_inbox(slot.round, slot.offset)?,
             None => self.search_expired(&tip, &id)?,
         };
         Ok(forced.or(posted))
@@ -186,9 +185,13 @@ impl Ledger {
         let posted = posted.map(|(batch, entry)| self.in_batch(&tip, &batch, entry)).transpose()?;
         let is_ahead = position.round > tip.settled_head().round && position.round <= tip.round();
         if is_ahead && position.offset < self.rounds.get(position.round)?.header.forced {
-            return Ok(in_inbox(&self.rounds.inbox(position.round)?, position.offset));
+            return self.in_inbox(position.round, position.offset);
         }
         Ok(posted)
+    }
+
+    fn in_inbox(&self, round: Round, entry: u32) -> Result<Option<Inclusion>, Refusal> {
+        Ok(self.rounds.prove(round, entry)?.map(|proof| Inclusion::SettledAhead(Box::new(proof))))
     }
 
     fn in_batch(&self, tip: &Tip, batch: &Batch, entry: u32) -> Result<Inclusion, Refusal> {
@@ -218,9 +221,8 @@ impl Ledger {
         let first = closed_from(id.expiry_ms().saturating_sub(lifetime_ms))?;
         let first = first.max(tip.settled_head().round.next());
         for round in first.0..=closed_from(id.expiry_ms())?.0 {
-            let Some(inbox) = self.rounds.search(Round(round), id)? else { continue };
-            if let Some(entry) = inbox.entries.transactions().iter().position(|tx| tx.id() == id) {
-                return Ok(in_inbox(&inbox, length(entry)));
+            if let Some(entry) = self.rounds.search(Round(round), id)? {
+                return self.in_inbox(Round(round), entry);
             }
         }
         Ok(None)
@@ -238,11 +240,4 @@ fn already_sequenced() -> Refusal {
 
 pub(super) fn slot_of(proof: &ForcedProof) -> Position {
     Position { round: proof.round.header.round, offset: proof.entry }
-}
-
-fn in_inbox(inbox: &Inbox, entry: u32) -> Option<Inclusion> {
-    let id = *inbox.entries.transactions().get(entry as usize)?.id();
-    let path = inbox.entries.tree().path(entry as usize);
-    let proof = ForcedProof { round: inbox.round.clone(), id, entry, path };
-    Some(Inclusion::SettledAhead(Box::new(proof)))
 }

@@ -129,3 +129,13 @@ async fn a_search_for_an_expired_id_reads_an_inbox_again_only_if_it_is_there() {
     assert_eq!(ledger.inclusion_at(at(1, 0)).await, Err(Code::Internal));
     assert_eq!(ledger.inclusion(&absent(1)).await, Err(Code::NotFound));
 }
+
+#[tokio::test]
+async fn the_proofs_of_a_round_take_one_read_of_its_inbox() {
+    let ledger = TestLedger::new();
+    rush(&ledger, 0..2, LARGEST).await;
+    ledger.close().await;
+    ledger.inclusion_at(at(1, 0)).await.unwrap();
+    edit_both(&ledger, "forced", |bytes| bytes[LARGEST] ^= 1);
+    assert_eq!(ledger.inclusion_at(at(1, 1)).await.unwrap().1, Proven::SettledAhead(at(1, 1)));
+}

@@ -199,6 +199,7 @@ async fn a_start_denies_nothing_before_witnesses_have_spoken() {
     let mut answers = FuturesUnordered::from_iter([
         async { drop(ledger.client().status(v1::LedgerStatusRequest {}).await) }.boxed_local(),
         async { drop(ledger.client().prove_absence(absence).await) }.boxed_local(),
+        async { _ = ledger.post(&[]).await }.boxed_local(),
         async { drop(ledger.client().read(read).await) }.boxed_local(),
         async { drop(http(ledger.address(), "GET /v1/status", "").await) }.boxed_local(),
         async { drop(http(ledger.address(), "GET /v1/rounds/2", "").await) }.boxed_local(),
@@ -207,7 +208,7 @@ async fn a_start_denies_nothing_before_witnesses_have_spoken() {
     for member in 0..3 {
         call(&ledger, member, seen(&round)).await.unwrap();
     }
-    assert_eq!(timeout(Duration::from_secs(45), answers.count()).await, Ok(5));
+    assert_eq!(timeout(Duration::from_secs(45), answers.count()).await, Ok(6));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -47,6 +47,16 @@ fn known_issue_a_stockpile_on_slow_links_stalls_beyond_the_published_bound() {
     assert!(longest_ms <= 900 + 550, "a client waited beyond the published bound: {longest_ms} ms");
 }
 
+#[test]
+#[should_panic(expected = "a client waited beyond the published bound")]
+fn known_issue_a_stockpile_stalls_four_members_beyond_the_published_bound_on_any_links() {
+    for seed in 0..12 {
+        let mut scenario = crate::attacked(seed, 4, 35, &[Stockpile, Abstain, MuteLeader]);
+        scenario.traffic.gap_ms = 50;
+        assert_keeps(Promise::Liveness, &scenario, "a client waited beyond the published bound");
+    }
+}
+
 /// The load is as many bytes as the peak load.
 #[test]
 #[should_panic(expected = "an honest leader was deposed")]

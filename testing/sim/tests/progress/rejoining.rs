@@ -3,9 +3,8 @@
 use larkspur_proof::MemberId;
 use larkspur_sim::{Fault, Flood, LastWrite, Options, Promise, Scenario, run};
 
-/// The member is down from 3 to 7 s. In the last 2 s it must do its part of checking every batch.
-#[track_caller]
-fn assert_rejoins(mbit: u64, load_percent: u64, seconds: u64) {
+/// The member is down from 3 to 7 s.
+fn restarting(mbit: u64, load_percent: u64, seconds: u64) -> Scenario {
     let mut calm = Scenario { bandwidth_mbit: Some(mbit), ..Scenario::continent(0, 7, seconds) };
     calm.traffic.gap_ms = 50;
     let (restarted, end_ms) = (MemberId(calm.leaders([4])[0]), seconds * 1_000);
@@ -13,10 +12,20 @@ fn assert_rejoins(mbit: u64, load_percent: u64, seconds: u64) {
     let payload_bytes = (mbit * 1_000 / 8 * load_percent / 100) as usize;
     let flood = Flood { at_ms: 1_000, for_ms: end_ms - 1_000, members, per_ms: 1, payload_bytes };
     // Here the ledger's batches take no bandwidth, so it must have none to give.
-    let scenario = Scenario { floods: vec![flood], ..calm }
-        .with(0, end_ms, &[], Fault::LedgerStall)
-        .with(3_000, 4_000, &[restarted.0], Fault::Crash(LastWrite::Kept));
-    let outcome = run(&scenario, Options { only: vec![Promise::Progress], trace: false });
+    Scenario { floods: vec![flood], ..calm }.with(0, end_ms, &[], Fault::LedgerStall).with(
+        3_000,
+        4_000,
+        &[restarted.0],
+        Fault::Crash(LastWrite::Kept),
+    )
+}
+
+/// In the last 2 s the member must do its part of checking every batch.
+#[track_caller]
+fn assert_rejoins(scenario: &Scenario) {
+    let (restarted, members) = (MemberId(scenario.leaders([4])[0]), scenario.floods[0].members);
+    let end_ms = scenario.floods[0].at_ms + scenario.floods[0].for_ms;
+    let outcome = run(scenario, Options { only: vec![Promise::Progress], trace: false });
     assert_eq!(outcome.violation, None);
 
     let headers = Vec::from_iter(outcome.published.values().map(|it| &it.header));
@@ -26,23 +35,34 @@ fn assert_rejoins(mbit: u64, load_percent: u64, seconds: u64) {
         let mut checkers = members.iter().filter_map(|lane| outcome.checkers.get(&(lane, height)));
         checkers.any(|it| it.contains(restarted))
     };
-    assert!(last.len() > 30);
+    assert!(last.len() > if scenario.tuning.block_ms < 100 { 30 } else { 15 });
     assert!(last.iter().all(|it| has_checked(it.height)), "the member has not rejoined");
 }
 
 #[test]
 fn a_member_rejoins_within_seconds_under_a_load_of_43_percent_of_its_link() {
-    assert_rejoins(100, 43, 18);
+    assert_rejoins(&restarting(100, 43, 18));
 }
 
 #[test]
 #[should_panic(expected = "the member has not rejoined")]
 fn known_issue_a_member_does_not_rejoin_under_a_load_of_two_thirds_of_its_link() {
-    assert_rejoins(100, 67, 32);
+    assert_rejoins(&restarting(100, 67, 32));
 }
 
 #[test]
 #[should_panic(expected = "the member has not rejoined")]
 fn known_issue_a_member_does_not_rejoin_under_load_behind_a_link_of_30_mbit() {
-    assert_rejoins(30, 43, 24);
+    assert_rejoins(&restarting(30, 43, 24));
+}
+
+/// It is then under 48 batches behind, so it gets bundles, its peers' batches and the ledger's.
+#[test]
+#[should_panic(expected = "the member has not rejoined")]
+fn known_issue_a_member_does_not_rejoin_under_load_if_batches_are_few() {
+    let mut scenario = restarting(100, 43, 25);
+    scenario.faults.clear();
+    (scenario.tuning.block_ms, scenario.ledger_takes_bandwidth) = (100, true);
+    let restarted = scenario.leaders([4]);
+    assert_rejoins(&scenario.with(3_000, 3_000, &restarted, Fault::Crash(LastWrite::Kept)));
 }
