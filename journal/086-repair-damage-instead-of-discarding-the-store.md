@@ -63,7 +63,7 @@ the ledger exits, and one position is given out twice.
 ## What is left
 
 - A batch must survive whole in one place. Parts from different members are not combined.
-- The ledger's rounds and forced transactions have no second copy, and damage to them stops it.
+- The ledger's rounds and forced transactions have no second copy, and damage to them stops it. (Fixed later, in [144](144-keep-the-ledgers-own-records-twice.md).)
 - A repair syncs twice for each batch, newest first. After a file of 4,400 tiny batches was deleted, the
   oldest was still unreadable 3 s later.
 - A device's read errors are tested only against a fake.

@@ -58,6 +58,8 @@ In a trial on one machine, the program reported both a planted false `dead` and 
 
 ## A failure that is still unexplained
 
+Relayed commits (V9) have since made one silent link harmless with f members down. Why that link went silent is still unknown.
+
 An earlier run of 7 members, before the new pacemaker and links, broke the latency promise (P3) with a p99 of 2.9 s. Two members were down, and the
 link between two others went silent at about the time that the clock of one of them was stepped back by 4 s.
 

@@ -30,6 +30,8 @@ That contradicts step 4 of the proof. A leader that inherits an uncommitted bloc
 
 ## What is still open
 
+Both were fixed later, in [170](170-a-window-for-each-source-and-paced-lanes.md).
+
 - If the attackers also claim to hold those bundles (`leader-serves,abstain,false-complaints`), voters try them one by one, as under `halves`. That replaced three honest leaders of 19 in 8 s, with the second fix or without.
 - **False demand.** Bundles that can never be acknowledged count as a lane's demand, so f honest members can be made to allow honest lanes less than the others do. With 13 members and 150,000
   transactions a second in one lane, the median went from 228 to 762 ms, and a tenth were not confirmed. We expected it to depose leaders too, as a member's own bundle is due without reports (L5).

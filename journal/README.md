@@ -134,7 +134,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [076](076-time-three-earlier-gains-alone.md) CUBIC, the second link thread and warm memory, each timed alone.
 - [112](112-follow-a-sample-through-the-driver.md) Members time each stage of a sample of transactions.
 - [125](125-bulk-data-gets-its-own-connection.md) Bulk data has its own TCP connection, so that it never delays a vote. QUIC lost.
-- [126](126-fetching-can-collapse-full-links.md) On links that are nearly full, fetching late bundles can halve throughput. This is not yet fixed.
+- [126](126-fetching-can-collapse-full-links.md) On links that are nearly full, fetching late bundles can halve throughput. Fixed later (160 and 170), which only the simulator has shown.
 - [129](129-the-measurements-of-version-0.1.md) All of version 0.1's results: performance, the cost of attacks, and the audit.
 - [180](180-read-the-log-over-several-connections.md) Distant readers were held to one TCP window, and now spread a feed over up to 16 connections.
 
