@@ -1,7 +1,7 @@
 //! The file `openings`: what a member needs to show the opening behind each of its shares (A4).
 //!
-//! It is a sequence of [`ChainLink`]s. It has no checksum, as evidence is verified by whoever uses it,
-//! and no second copy, as every other honest signer keeps the same.
+//! It is a sequence of records, each with a [`ChainLink`]. The member may be the only honest one that
+//! has them, so every append holds its records twice, a block apart, and a start skips what is damaged.
 
 use std::{
     fs::{self, File},
@@ -13,14 +13,23 @@ use std::{
 use bytes::Bytes;
 use larkspur_chain::{ChainLink, Openings};
 use larkspur_proof::{Height, codec::Codec};
+use rustix::fs::FallocateFlags;
 
 use crate::{
+    checksum::{CHECKSUM_BYTES, seal, unseal},
     directory::write_synced,
     error::{At, Error, NO_PANIC},
+    reads::read_file,
 };
 
 /// The file is written anew when it is this much longer than what is still needed.
 const MAX_STALE_BYTES: usize = 1 << 20;
+/// Room that is set aside for the file, so that a disk that fills does not stop the next change of view.
+const RESERVED_BYTES: u64 = 4 << 20;
+/// A record is this marker, the length of a link, the link, and a checksum of all three.
+const MARKER: &[u8] = b"LKO1";
+/// Zeros between the two copies, so that no block of the disk holds a part of both.
+const GAP: &[u8] = &[0; 4096];
 
 /// A member's [`Openings`], in memory and on disk.
 pub struct OpeningsFile {
@@ -32,20 +41,32 @@ pub struct OpeningsFile {
 }
 
 impl OpeningsFile {
-    /// Reads the file in a store's directory, which must be open, up to its first torn or damaged link.
+    /// Reads the file in a store's directory, which must be open. A failed read is an error (W15).
+    /// Damage stays where it is (W16), and the links that are still needed are saved again.
     pub fn open(dir: &Path, certified: Height) -> Result<Self, Error> {
         let path = dir.join("openings");
         let file = append_to(&path)?;
-        let mut rest = Bytes::from(fs::read(&path).unwrap_or_default());
-        let (mut kept, all, mut length) = (Openings::default(), rest.len(), 0);
-        while let Ok(link) = ChainLink::read(&mut rest) {
-            kept.add(&link);
-            length = all - rest.len();
+        let bytes = read_file(&path)?;
+        let (mut kept, mut rest, mut damaged_bytes) = (Openings::default(), &bytes[..], 0);
+        while let [first, others @ ..] = rest {
+            if let Some((link, after)) = split_record(rest) {
+                let link = ChainLink::from_bytes(Bytes::copy_from_slice(link));
+                kept.add(&link.map_err(|_| Error::Unreadable(path.clone()))?);
+                rest = after;
+            } else {
+                damaged_bytes += usize::from(*first != 0);
+                rest = others;
+            }
         }
         kept.forget_up_to(certified);
-        file.set_len(length as u64).at(&path)?;
-        let (kept, file) = (Arc::new(Mutex::new(kept)), Mutex::new((file, length)));
-        Ok(Self { path, kept, unsaved: Mutex::default(), file })
+        let mut unsaved = Vec::new();
+        if damaged_bytes > 0 {
+            let (damage, remedy) = (path.display(), "using the other copy of each record");
+            tracing::warn!(%damage, damaged_bytes, remedy, "found damage on the disk");
+            unsaved = records(kept.links());
+        }
+        let (kept, file) = (Arc::new(Mutex::new(kept)), Mutex::new((file, bytes.len())));
+        Ok(Self { path, kept, unsaved: Mutex::new(unsaved), file })
     }
 
     /// What is kept, saved or not.
@@ -56,18 +77,20 @@ impl OpeningsFile {
     /// Keeps those of `links` that evidence may need. It does not block on the disk.
     pub fn add(&self, links: &[ChainLink]) {
         let mut kept = self.kept.lock().expect(NO_PANIC);
-        for link in links.iter().filter(|link| kept.add(link)) {
-            link.write(&mut self.unsaved.lock().expect(NO_PANIC));
-        }
+        let added = records(links.iter().filter(|link| kept.add(link)));
+        self.unsaved.lock().expect(NO_PANIC).extend(added);
     }
 
     /// Makes all that has been added durable. Except around a change of view, there is nothing to write.
     pub fn save(&self) -> Result<(), Error> {
         let (file, length) = &mut *self.file.lock().expect(NO_PANIC);
-        let unsaved = std::mem::take(&mut *self.unsaved.lock().expect(NO_PANIC));
+        // They stay unsaved if this fails, or else a second caller would take them for durable.
+        let unsaved = self.unsaved.lock().expect(NO_PANIC).clone();
         if !unsaved.is_empty() {
-            *length += unsaved.len();
-            file.write_all(&unsaved).and_then(|()| file.sync_data()).at(&self.path)?;
+            let bytes = twice(&unsaved);
+            *length += bytes.len();
+            file.write_all(&bytes).and_then(|()| file.sync_data()).at(&self.path)?;
+            self.unsaved.lock().expect(NO_PANIC).drain(..unsaved.len());
         }
         Ok(())
     }
@@ -78,11 +101,18 @@ impl OpeningsFile {
         let needed = {
             let mut kept = self.kept.lock().expect(NO_PANIC);
             kept.forget_up_to(certified);
-            kept.links().into_iter().flat_map(Codec::to_bytes).collect::<Vec<_>>()
+            records(kept.links())
         };
-        if *length > needed.len() + MAX_STALE_BYTES {
-            let next = self.path.with_added_extension("next");
-            write_synced(&next, &needed)?;
+        if *length > 2 * needed.len() + MAX_STALE_BYTES {
+            let (next, needed) = (self.path.with_added_extension("next"), twice(&needed));
+            match write_synced(&next, &needed) {
+                // The old file still has reserved room.
+                Err(Error::Full(_)) => {
+                    _ = fs::remove_file(&next);
+                    return Ok(());
+                }
+                written => written?,
+            }
             fs::rename(&next, &self.path).at(&self.path)?;
             (*file, *length) = (append_to(&self.path)?, needed.len());
         }
@@ -90,9 +120,32 @@ impl OpeningsFile {
     }
 }
 
-/// Opens or creates the file, and makes its name durable.
+fn records<'a>(links: impl IntoIterator<Item = &'a ChainLink>) -> Vec<u8> {
+    let record = |link: &ChainLink| {
+        let link = link.to_bytes();
+        seal([MARKER, &(link.len() as u32).to_be_bytes(), &link].concat())
+    };
+    links.into_iter().flat_map(record).collect()
+}
+
+fn twice(records: &[u8]) -> Vec<u8> {
+    [records, GAP, records].concat()
+}
+
+/// If `bytes` begin with an intact record: its link, and what follows the record.
+fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let length = bytes.strip_prefix(MARKER)?.first_chunk()?;
+    let start = MARKER.len() + length.len();
+    let end = start + u32::from_be_bytes(*length) as usize + CHECKSUM_BYTES;
+    let (record, after) = bytes.split_at_checked(end)?;
+    Some((&unseal(record)?[start..], after))
+}
+
+/// Opens or creates the file, reserves room for it, and makes its name durable.
 fn append_to(path: &Path) -> Result<File, Error> {
     let file = File::options().append(true).create(true).open(path).at(path)?;
+    // If there is no room, the write that needs it says so.
+    _ = rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, RESERVED_BYTES);
     let dir = path.parent().expect("it was joined to a directory");
     File::open(dir).and_then(|dir| dir.sync_all()).at(dir)?;
     Ok(file)

@@ -1,10 +1,10 @@
 //! The file of openings (A4).
 
-use std::fs;
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use larkspur_chain::{ChainLink, UncertifiedBatch};
-use larkspur_proof::{Batch, Header, Height, View, fixtures::Fixture};
-use larkspur_store::OpeningsFile;
+use larkspur_proof::{Batch, Header, Height, View, codec::Codec, fixtures::Fixture};
+use larkspur_store::{OpeningsFile, fixtures::FailingReads};
 
 /// Batches that each open a view, with the largest checkpoint.
 fn openings(count: u64) -> Vec<(Batch, ChainLink)> {
@@ -31,11 +31,12 @@ fn a_torn_link_hides_neither_those_before_it_nor_those_saved_after_the_restart()
     let path = dir.path().join("openings");
     for (at, (_, link)) in all.iter().enumerate() {
         let file = OpeningsFile::open(dir.path(), Height(0)).unwrap();
+        let whole_first_copy = fs::read(&path).unwrap().len() + link.to_bytes().len();
         file.add(std::slice::from_ref(link));
         file.save().unwrap();
         if at == 1 {
             let bytes = fs::read(&path).unwrap();
-            fs::write(&path, &bytes[..bytes.len() - 9]).unwrap();
+            fs::write(&path, &bytes[..whole_first_copy - 9]).unwrap();
         }
     }
     let file = OpeningsFile::open(dir.path(), Height(0)).unwrap();
@@ -54,4 +55,57 @@ fn the_file_stays_small_though_one_opening_is_always_uncertified() {
         assert!(fs::metadata(dir.path().join("openings")).unwrap().len() < 2 << 20);
     }
     assert!(!has(&file, &all[98].0));
+}
+
+/// Saves each of three openings on its own, and returns them with the bytes of the file.
+fn saved_in(dir: &Path) -> (Vec<Batch>, Vec<u8>) {
+    let (file, all) = (OpeningsFile::open(dir, Height(0)).unwrap(), openings(3));
+    for (_, link) in &all {
+        file.add(std::slice::from_ref(link));
+        file.save().unwrap();
+    }
+    (all.into_iter().map(|(batch, _)| batch).collect(), fs::read(dir.join("openings")).unwrap())
+}
+
+#[test]
+fn a_failed_read_of_the_openings_stops_the_start_and_loses_none() {
+    let dir = tempfile::tempdir().unwrap();
+    let ((_, bytes), path) = (saved_in(dir.path()), dir.path().join("openings"));
+    let _failing = FailingReads::of(&path, 0..1);
+    assert!(OpeningsFile::open(dir.path(), Height(0)).is_err());
+    assert_eq!(fs::read(&path).unwrap(), bytes);
+}
+
+#[test]
+fn no_bad_bit_or_lost_block_costs_an_opening_and_the_start_destroys_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let ((batches, intact), path) = (saved_in(dir.path()), dir.path().join("openings"));
+    let with = |change: &dyn Fn(&mut Vec<u8>)| {
+        let mut bytes = intact.clone();
+        change(&mut bytes);
+        fs::write(&path, &bytes).unwrap();
+        let file = OpeningsFile::open(dir.path(), Height(0)).unwrap();
+        assert!(batches.iter().all(|batch| has(&file, batch)), "an opening is lost");
+        assert!(fs::read(&path).unwrap().starts_with(&bytes));
+    };
+    for at in (0..12).chain((12..intact.len()).step_by(intact.len() / 20)) {
+        with(&|bytes| bytes[at] ^= 1);
+        with(&|bytes| bytes[at / 4096 * 4096..].iter_mut().take(4096).for_each(|it| *it = 0));
+    }
+}
+
+#[test]
+fn openings_are_saved_on_a_disk_that_has_filled_since_the_start() {
+    let (dir, all) = (tempfile::tempdir().unwrap(), openings(40));
+    let (file, path) = (OpeningsFile::open(dir.path(), Height(0)).unwrap(), dir.path());
+    let reserved = fs::metadata(path.join("openings")).unwrap().blocks() * 512;
+    assert!(reserved >= 4 << 20, "no room is reserved");
+    for (certified, (_, link)) in (0..).map(Height).zip(&all) {
+        _ = std::os::unix::fs::symlink("/dev/full", path.join("openings.next"));
+        file.add(std::slice::from_ref(link));
+        file.save().unwrap();
+        file.forget_up_to(certified).unwrap();
+    }
+    assert!(fs::metadata(path.join("openings")).unwrap().len() > 2 << 20);
+    assert!(has(&OpeningsFile::open(path, Height(0)).unwrap(), &all[39].0));
 }
