@@ -1,4 +1,4 @@
-//! The ledger's two directories: everything in them is appended, and nothing is ever dropped.
+//! The ledger's two directories: their history is only appended to, and nothing of it is ever dropped.
 //!
 //! | name | holds | if it is damaged |
 //! |---|---|---|
@@ -6,6 +6,7 @@
 //! | `forced` | forced transactions | the other directory has it |
 //! | `rounds` | final rounds | the other directory has it |
 //! | `batches/` | posted batches, the index of their ids, and the commit point | the other directory has it, and posters have recent batches |
+//! | `last-certificate` | the certificate of the last posted batch, and is overwritten | the other directory has it, and so does `batches/` |
 //! | `header-tree` | the Merkle tree of posted headers, in the first directory only | it is rebuilt from the headers |
 //!
 //! `docs/spec/ledger.md` has the argument that nothing acknowledged is lost. To audit it, read
@@ -17,6 +18,7 @@ mod directories;
 mod header_tree;
 mod interrupted;
 mod label;
+mod last_certificate;
 mod mirror;
 mod open;
 mod recovery;

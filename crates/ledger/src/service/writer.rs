@@ -111,7 +111,7 @@ impl Writer {
         min_free_disk_bytes: u64,
     ) -> Result<Self, DiskError> {
         let clock = Clock::new(round_length, &state, Reading::now());
-        let certified = disk.batches.reader().certified_header(state.posted().height).ok();
+        let certified = disk.last_certificate(state.committee());
         let tip = watch::Sender::new(Tip {
             posted: state.posted().clone(),
             certified: certified.clone(),
@@ -257,6 +257,11 @@ impl Writer {
 
     fn sync(&mut self) -> Result<(), DiskError> {
         self.disk.sync()?;
+        if let Some(certified) = &self.certified
+            && self.certified != self.tip.borrow().certified
+        {
+            self.disk.save_certificate(certified)?;
+        }
         self.tip.send_if_modified(|tip| {
             tip.certified.clone_from(&self.certified);
             std::mem::replace(&mut tip.posted, self.state.posted().clone()) != tip.posted

@@ -3,7 +3,7 @@
 
 mod memory;
 
-use std::{cmp::Ordering, convert::Infallible, sync::Arc, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use larkspur_api::{Code, Refusal, member_client, v1};
 use larkspur_proof::{CertifiedHeader, Digest, FinalRound, Header, Height, Round};
@@ -148,26 +148,41 @@ impl Witness {
     /// Batches that were fetched bring no signed round. Without one the log could not be shown to
     /// the ledger, nor served to readers while the ledger is down.
     async fn ask_peers(&self) -> Infallible {
-        let mut peers = self.peers.iter().cycle();
+        let (mut peers, mut offers) = (self.peers.iter().cycle(), BTreeMap::new());
         loop {
             sleep(RETRY_PAUSE).await;
             let absorbed = self.log.newest_position().unwrap_or_default().round;
-            if self.ledger.memory().seen().number() < absorbed
-                && let Some(peer) = peers.next()
-                && let Ok(Err(refusal)) = timeout(PEER_TIMEOUT, self.ask_peer(peer)).await
+            if self.ledger.memory().seen().number() >= absorbed {
+                offers.clear();
+            } else if let Some(peer) = peers.next()
+                && let Ok(Err(refusal)) =
+                    timeout(PEER_TIMEOUT, self.ask_peer(peer, &mut offers)).await
             {
                 tracing::debug!(peer, %refusal, "cannot get a round from a peer");
             }
         }
     }
 
-    async fn ask_peer(&self, url: &str) -> Result<(), Refusal> {
+    /// A peer offers only its newest round, which may be too far ahead of the log to be compared with
+    /// it, and so may be of an abandoned copy (G22c). It is kept once it is among the `offers` of f+1
+    /// peers, as an honest witness then shows it anyway. A follower with fewer sources needs them all.
+    async fn ask_peer<'a>(
+        &self,
+        url: &'a str,
+        offers: &mut BTreeMap<&'a str, Digest>,
+    ) -> Result<(), Refusal> {
         let mut peer = member_client(url).map_err(|_| Code::Unreachable)?;
         let status = peer.status(v1::StatusRequest::default()).await?.into_inner();
         let round = optional::<FinalRound>(status.final_round)?.ok_or(Code::NotFound)?;
         round.verify(self.ledger.committee())?;
         let newest = self.newest_header().await.ok_or(Code::NotFound)?;
-        if agrees_with(&round, &newest.header) != Some(true) {
+        let digest = round.header.digest();
+        offers.insert(url, digest);
+        let enough = self.peers.len().min(self.ledger.committee().max_faulty() + 1);
+        let is_vouched_for = offers.values().filter(|&it| *it == digest).count() >= enough
+            && round.header.round > newest.header.round()
+            && !round.header.rules_out(&newest.header);
+        if !agrees_with(&round, &newest.header).unwrap_or(is_vouched_for) {
             return Err(Refusal::new(Code::NotFound, "its round is not the one of this log"));
         }
         self.update(|seen| seen.merge(Seen { round: Some(round), ..Seen::default() })).await

@@ -12,6 +12,7 @@ use larkspur_ledger::{
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use larkspur_store::Store;
 use tokio::time::{Instant, timeout};
+use tonic::{Request, Response};
 
 use crate::{
     snapshot::Snapshot,
@@ -340,6 +341,109 @@ async fn a_witness_learns_the_last_posted_header_and_mismatches_if_its_log_has_a
         assert_eq!(finding.is_mismatched, own.header() != posted.header());
         ledger.restart();
     }
+}
+
+/// Joining (R5) relies on it, and the headers alone would convince no member.
+#[tokio::test]
+async fn a_ledger_that_has_lost_its_batches_still_shows_the_last_posted_certificate() {
+    let mut ledger = TestLedger::new();
+    let mut log = ledger.fixture.log();
+    let batches = [1, 2].map(|time_ms| log.append(time_ms, Vec::new()));
+    for batch in &batches {
+        ledger.post(&[batch]).await.unwrap();
+    }
+    ledger.stop();
+    for dir in DIRS {
+        fs::remove_dir_all(ledger.file(&format!("{dir}/batches"))).unwrap();
+        fs::create_dir(ledger.file(&format!("{dir}/batches"))).unwrap();
+    }
+    let first_copy = ledger.file(&format!("{}/last-certificate", DIRS[0]));
+    let mut bytes = fs::read(&first_copy).unwrap_or_default();
+    bytes.iter_mut().rev().take(1).for_each(|it| *it ^= 1);
+    fs::write(first_copy, bytes).unwrap();
+    ledger.start().unwrap();
+    let answer = call(&ledger, 0, v1::WitnessRequest::default()).await.unwrap();
+    assert_eq!(answer.posted_header, batches[1].certified.to_bytes(), "it shows no certificate");
+}
+
+/// A peer that answers nothing but its newest round.
+struct Peer(FinalRound);
+
+#[tonic::async_trait]
+impl v1::member_server::Member for Peer {
+    type SubmitStream = futures::stream::Empty<tonic::Result<v1::SubmitResponse>>;
+    type FollowStream = futures::stream::Empty<tonic::Result<v1::FollowResponse>>;
+
+    async fn submit(
+        &self,
+        _: Request<tonic::Streaming<v1::SubmitRequest>>,
+    ) -> tonic::Result<Response<Self::SubmitStream>> {
+        Err(Code::Stalled.into())
+    }
+
+    async fn lookup(
+        &self,
+        _: Request<v1::LookupRequest>,
+    ) -> tonic::Result<Response<v1::LookupResponse>> {
+        Err(Code::Stalled.into())
+    }
+
+    async fn follow(
+        &self,
+        _: Request<v1::FollowRequest>,
+    ) -> tonic::Result<Response<Self::FollowStream>> {
+        Err(Code::Stalled.into())
+    }
+
+    async fn status(
+        &self,
+        _: Request<v1::StatusRequest>,
+    ) -> tonic::Result<Response<v1::MemberStatus>> {
+        let final_round = self.0.to_bytes().into();
+        Ok(Response::new(v1::MemberStatus { final_round, ..Default::default() }))
+    }
+}
+
+/// The log has absorbed round 1, and the ledger is down. The first peer lies, with a round of an abandoned copy.
+#[tokio::test]
+async fn a_witness_takes_a_round_far_ahead_of_its_log_from_f_plus_one_peers() {
+    let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    let absorbed = ledger.close().await.round.header;
+    ledger.close().await;
+    let newest = ledger.close().await.round;
+    let abandoned = RoundHeader { round: Round(9), ..newest.header.clone() };
+    let (abandoned, base) = (abandoned.sign(&ledger.fixture.ledger), ledger.base());
+    ledger.stop();
+
+    let own = ledger.fixture.log().append_with(
+        absorbed.closed_ms,
+        Entries::new(Vec::new(), Vec::new()),
+        |header| {
+            (header.first, header.inbox) = (at(1, 0), absorbed.digest());
+        },
+    );
+    let committee = ledger.fixture.committee.clone();
+    let mut store = Store::open(dir.path(), committee, Default::default()).unwrap();
+    let batch = Record::Batch(UncertifiedBatch::of(&own), Source::Inline);
+    let records = vec![batch, Record::Certificate(own.certified.clone())];
+    store.writer.commit(&Write { records, safety_state: Default::default() }).unwrap();
+    let mut peers = Vec::new();
+    for round in [&abandoned, &newest, &newest] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        peers.push(format!("http://{}", listener.local_addr().unwrap()));
+        let service = v1::member_server::MemberServer::new(Peer(round.clone()));
+        let router = tonic::service::Routes::new(service).into_axum_router();
+        let never = std::future::pending();
+        tokio::spawn(larkspur_api::server::serve(listener, router, Default::default(), never));
+    }
+    let (memory, log) = (base.memory().clone(), store.reader.clone());
+    let (finding, posted) = Default::default();
+    let witness = Witness { ledger: base, log, peers, pause: A_WHILE, finding, posted };
+    let kept = tokio::select! {
+        never = witness.run() => match never {},
+        kept = timeout(Duration::from_secs(30), memory.round_other_than(None)) => kept,
+    };
+    assert_eq!(kept.expect("it has no round"), Some(newest));
 }
 
 /// Witnesses hold only the newest round, and nobody holds the open round's forced transactions.
