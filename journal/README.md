@@ -268,6 +268,10 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [296](296-a-posted-preconfirmation-lacked-its-transaction.md) The ledger's pre-confirmations lacked their transaction.
 - [297](297-payments-said-pruned-too-soon.md) Payments said `pruned` of a transaction that it had yet to execute.
 - [310](310-a-rush-waited-minutes-for-its-proofs.md) The senders of a rush waited minutes for their proofs.
+- [300](300-openings-outlast-a-bad-disk.md) The file `openings` now outlasts a failed read, damage and a full disk, and covers fetched batches.
+- [301](301-the-ledger-keeps-its-last-certificate.md) The ledger keeps its last certificate apart from its batches, so R5 holds when those are lost.
+- [302](302-pruned-openings-and-halted-members.md) Evidence takes from the ledger what a member has pruned, and the watcher asks halted members.
+- [303](303-a-round-far-ahead-of-the-log.md) A witness takes a round that is far ahead of its log from f+1 peers.
 
 ## The old words
 

@@ -7,12 +7,13 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_api::{
     Channel, ChannelError, Code, Refusal,
     v1::{
-        FollowRequest, HeaderRequest, OpeningRequest, follow_request::From, follow_response::Item,
-        forensics_client::ForensicsClient, ledger_client::LedgerClient,
+        FollowRequest, HeaderRequest, LedgerStatusRequest, OpeningRequest, follow_request::From,
+        follow_response::Item, forensics_client::ForensicsClient, ledger_client::LedgerClient,
     },
 };
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, Digest, Evidence, Height, Opening, View, codec::Codec,
+    Batch, CertifiedHeader, Committee, Digest, Evidence, FinalRound, Height, Opening, View,
+    codec::Codec,
 };
 use tokio::time::timeout;
 
@@ -90,15 +91,22 @@ impl Source {
         evidence: Evidence,
         committee: &Committee,
     ) -> Evidence {
-        let (chains, answers) = (
-            Vec::from_iter(sources.iter().map(|it| Served(it, committee))),
-            FuturesUnordered::new(),
-        );
+        let ledger = sources.iter().find(|it| matches!(it, Self::Ledger(_)));
+        let chains =
+            Vec::from_iter(sources.iter().map(|source| Served { source, ledger, committee }));
+        let answers = FuturesUnordered::new();
         for chain in &chains {
             answers.push(name_culprits(evidence.clone(), committee, chain));
         }
         let named = answers.filter(|it| ready(it.lacks_opening().is_none())).next().await;
         named.unwrap_or(evidence)
+    }
+
+    /// How far the ledger says that it has settled. `None` for a member.
+    async fn settled_height(&self) -> Option<Height> {
+        let Self::Ledger(mut ledger) = self.clone() else { return None };
+        let status = answer(ledger.status(LedgerStatusRequest::default())).await.ok()?;
+        Some(FinalRound::from_bytes(status.final_round).ok()?.header.settled_height)
     }
 }
 
@@ -127,20 +135,36 @@ async fn first_in_feed(
     timeout(TIMEOUT, read).await.map_err(|_| Code::Unreachable)?
 }
 
-/// The chain that a source serves.
-struct Served<'a>(&'a Source, &'a Committee);
+/// The chain that a source serves, and the ledger's where that has been pruned.
+struct Served<'a> {
+    source: &'a Source,
+    ledger: Option<&'a Source>,
+    committee: &'a Committee,
+}
 
 impl ChainSource for Served<'_> {
     async fn header(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
-        self.0.certified_at(height, self.1).await.ok()
+        // Unlike a member, the ledger does not answer with its newest by itself.
+        let height = self.source.settled_height().await.map_or(height, |it| it.min(height));
+        match self.source.certified_at(height, self.committee).await {
+            Err(refusal) if refusal.code == Code::Pruned => {
+                self.ledger?.certified_at(height, self.committee).await.ok()
+            }
+            answer => answer.ok(),
+        }
     }
 
     async fn checkpoint(&self, height: Height) -> Option<Bytes> {
-        self.0.checkpoint_at(height).await.ok()
+        match self.source.checkpoint_at(height).await {
+            Err(refusal) if refusal.code == Code::Pruned => {
+                self.ledger?.checkpoint_at(height).await.ok()
+            }
+            answer => answer.ok(),
+        }
     }
 
     async fn uncertified_opening(&self, view: View, rival: Digest) -> Option<Opening> {
-        let Source::Member(mut member) = self.0.clone() else { return None };
+        let Source::Member(mut member) = self.source.clone() else { return None };
         let request = OpeningRequest { view: view.0, rival: rival.to_bytes().into() };
         Opening::from_bytes(answer(member.opening(request)).await.ok()?.opening).ok()
     }

@@ -157,6 +157,11 @@ impl Shared {
                     if !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!(url, %error, "a source gives no usable status");
                     }
+                    // A member that a fork has halted serves only `Forensics`.
+                    let (any, committee) = (Height(u64::MAX), &self.config.committee);
+                    if let Ok(newest) = self.sources[source].certified_at(any, committee).await {
+                        self.check_shown(source, newest.into(), &mut asked).await?;
+                    }
                 }
             }
             sleep(self.config.poll_interval).await;
@@ -231,7 +236,8 @@ impl Shared {
             // The alarm does not wait for the sources, and is raised even if the client hangs up.
             let nameless = evidence.clone();
             self.off_thread(|shared| shared.report_conflict(nameless)).await?;
-            evidence = Source::name_culprits(&self.sources, evidence, committee).await;
+            let sources = [&self.sources[..], std::slice::from_ref(&self.archive)].concat();
+            evidence = Source::name_culprits(&sources, evidence, committee).await;
         }
         let finding = self.off_thread(|shared| shared.report_conflict(evidence)).await?;
         Ok(finding.unwrap_or_else(|| Finding::Refused(Code::Internal.into())))

@@ -100,9 +100,10 @@ pub fn run_with<E: Engine>(
     tracing::info!(member = %me, fingerprint = %committee.fingerprint(), "starting");
     let member = Member { config, committee, keys, me };
     let options = larkspur_store::Options { owner: Some(me), ..Default::default() };
+    let mirror = config.mirror.as_deref();
+    let open = || Store::open_with_mirror(&config.data, mirror, member.committee.clone(), options);
     loop {
-        let (mirror, committee) = (config.mirror.as_deref(), member.committee.clone());
-        let store = Store::open_with_mirror(&config.data, mirror, committee, options)?;
+        let store = open()?;
         let ids = store.ids.clone();
         match member.run(store, stop, &start) {
             // A batch was half derived when its duplicate check met damage that needs a peer's
@@ -112,7 +113,7 @@ pub fn run_with<E: Engine>(
                 publish(&config.data, &halt);
                 drop(ids);
                 // It may hold the only honest copy of the opening that names the culprits (A4).
-                let store = Store::open(&config.data, member.committee.clone(), options)?;
+                let store = open()?;
                 let openings = member.openings(&store)?.kept().clone();
                 gateway::serve_forensics(config, (store.reader, store.ids), openings, stop)?;
                 return Err(halt.into());

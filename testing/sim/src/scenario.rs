@@ -149,6 +149,8 @@ pub enum Fault {
     /// The targets come back with damaged logs, as far as every record survives on an honest disk
     /// or the ledger.
     DamagedLog(Damage),
+    /// The targets come back with their safety state, as from a mirror, but without their logs, however many they are.
+    LostLog,
     /// The targets come back with their logs but without their safety state, however many they are.
     LostSafetyState,
     /// The same, as far as f allows.

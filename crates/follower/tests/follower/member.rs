@@ -18,6 +18,10 @@ pub struct Script {
     pub chain: Vec<Batch>,
     /// It shows its newest header, and refuses feeds.
     pub withholds: bool,
+    /// It serves only `Forensics`.
+    pub is_halted: bool,
+    /// It has pruned the heights up to this.
+    pub pruned: usize,
     /// What it gives to whoever asks for an uncertified opening.
     pub opening: Option<Opening>,
 }
@@ -63,6 +67,9 @@ impl Member for Scripted {
     }
 
     async fn status(&self, _: Request<v1::StatusRequest>) -> Result<Response<v1::MemberStatus>> {
+        if self.script.borrow().is_halted {
+            return Err(tonic::Status::unimplemented(""));
+        }
         let newest = self.script.borrow().chain.last().map(|batch| batch.certified.to_bytes());
         Ok(Response::new(v1::MemberStatus {
             fingerprint: self.fingerprint.to_bytes().into(),
@@ -79,6 +86,9 @@ impl Forensics for Scripted {
         request: Request<v1::HeaderRequest>,
     ) -> Result<Response<v1::HeaderResponse>> {
         let (height, script) = (request.into_inner().height as usize, self.script.borrow());
+        if height <= script.pruned {
+            return Err(Code::Pruned.into());
+        }
         let batch = script.chain.iter().take(height).next_back().ok_or(Code::NotFound)?;
         let certified_header = batch.certified.to_bytes().into();
         Ok(Response::new(v1::HeaderResponse {

@@ -190,7 +190,7 @@ impl Stage {
     pub fn show(&self, members: Range<usize>, chain: &Chain) {
         self.script(
             members,
-            Script { chain: chain.batches.clone(), withholds: true, opening: None },
+            Script { chain: chain.batches.clone(), withholds: true, ..Script::default() },
         );
     }
 

@@ -27,6 +27,11 @@ impl World<'_> {
         }
     }
 
+    pub(super) fn lose_log(&mut self, host: usize) {
+        self.crash(host, LastWrite::Lost);
+        self.hosts[host].disk.damage(Damage::LostLog, &mut self.rng);
+    }
+
     pub(super) fn lose_safety_state(&mut self, host: usize) {
         self.crash(host, LastWrite::Lost);
         self.hosts[host].disk.lose_safety_state();

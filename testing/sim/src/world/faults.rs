@@ -53,6 +53,7 @@ impl World<'_> {
                 }
                 Fault::Wipe => self.replace_disk(host, Disk::default(), Amnesia::Wiped),
                 Fault::DamagedLog(damage) => self.damage_log(host, damage),
+                Fault::LostLog => self.lose_log(host),
                 Fault::LostSafetyState | Fault::LostSafetyStateWithinF => {
                     self.lose_safety_state(host)
                 }
@@ -236,6 +237,7 @@ fn keeps_down(fault: Fault) -> bool {
         Fault::Crash(_)
             | Fault::Wipe
             | Fault::DamagedLog(_)
+            | Fault::LostLog
             | Fault::LostSafetyState
             | Fault::LostSafetyStateWithinF
     )
