@@ -44,8 +44,11 @@ pub struct WallClocks {
     bounds_ms: Option<(i128, i128)>,
     /// f+1 of the readings, so an honest member's, are at least this.
     confirmed_ms: Option<i128>,
-    /// The furthest ahead that this member has believed its own clock to be, as a `zero_ms`. It never
-    /// falls, so that the return from a jump back is believed at once.
+    /// The furthest ahead that this member's clock and f+1 others have been together, as a `zero_ms`.
+    /// It never falls, so that the return from a jump back is believed at once.
+    shared_ms: Option<i128>,
+    /// This member's clock when it was last believed, or `shared_ms` if that is later. So an error of
+    /// this clock alone is forgotten once it has been put right.
     believed_ms: Option<i128>,
     doubted_since_ms: Option<u64>,
     asks: Repeat,
@@ -59,6 +62,7 @@ impl WallClocks {
             readings: vec![None; committee.size()],
             bounds_ms: None,
             confirmed_ms: None,
+            shared_ms: None,
             believed_ms: None,
             doubted_since_ms: None,
             asks: Repeat::default(),
@@ -71,7 +75,8 @@ impl WallClocks {
         let is_doubted = self.has_jumped(own_ms)
             && !clock.passed(*self.doubted_since_ms.get_or_insert(clock.now_ms), DOUBT_MS);
         if !is_doubted {
-            (self.believed_ms, self.doubted_since_ms) = (self.believed_ms.max(Some(own_ms)), None);
+            self.shared_ms = self.shared_ms.max(self.confirmed_ms.min(Some(own_ms)));
+            (self.believed_ms, self.doubted_since_ms) = (self.shared_ms.max(Some(own_ms)), None);
         }
     }
 
@@ -188,6 +193,31 @@ mod tests {
         assert!(!follows_jump(told([new, u64::MAX, old, old, old, old], 70), DOUBT_MS - 1));
         assert!(follows_jump(told([old; 6], 70), DOUBT_MS));
         assert!(follows_jump(told([new, new, new, old, old, old], 70), 0));
+    }
+
+    /// Its clock was an hour ahead at its start, and was put right. Then it jumps by as much again.
+    #[test]
+    fn a_clock_that_was_once_ahead_is_doubted_again_whatever_liars_say() {
+        for lie_ms in [0, u64::MAX] {
+            let mut clocks = told([NOON_MS, NOON_MS, NOON_MS, NOON_MS, lie_ms, lie_ms], 70);
+            let [ahead, right] =
+                [NOON_MS + HOUR_MS, NOON_MS].map(|unix_ms| Now { steady_ms: 1_000, unix_ms });
+            for now in [ahead, right, ahead] {
+                clocks.watch_own(&Clock::new(now));
+            }
+            assert_eq!(clocks.own_ms(ahead), NOON_MS);
+        }
+    }
+
+    #[test]
+    fn the_end_of_a_jump_back_that_all_clocks_made_is_believed_at_once() {
+        let mut clocks = told([NOON_MS; 6], 0);
+        let [right, behind] =
+            [NOON_MS, NOON_MS - HOUR_MS].map(|unix_ms| Now { steady_ms: 1_000, unix_ms });
+        clocks.watch_own(&Clock::new(right));
+        (1..7).for_each(|peer| clocks.note(MemberId(peer), 1_000, behind.unix_ms, 1_000));
+        [behind, right].into_iter().for_each(|now| clocks.watch_own(&Clock::new(now)));
+        assert_eq!(clocks.own_ms(right), NOON_MS);
     }
 
     /// After a pause, all that a member reads is old, and would make its own clock look fast.
