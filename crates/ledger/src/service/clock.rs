@@ -16,6 +16,11 @@ const MAX_JUMP_AT_START: Duration = Duration::from_secs(30 * 60);
 /// fraction of its size, and for a round at least. That of a year must last for 44 hours.
 const LASTING_DIVISOR: u32 = 200;
 
+/// How often the clock must be read while it is in doubt, so that a longer gap shows a pause.
+pub(super) fn tick(round_length: Duration) -> Duration {
+    (round_length / 8).max(Duration::from_millis(25))
+}
+
 /// What the wall clock and the steady clock say at one moment.
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
@@ -37,10 +42,12 @@ pub(super) struct Clock {
     /// That of the newest posted batch.
     log_time_ms: u64,
     doubt: Option<Doubt>,
+    /// When the ledger was last known to be running.
+    awake: Uptime,
 }
 
 struct Doubt {
-    /// Since when the jump has lasted with no batch to contradict it.
+    /// Since when the jump has lasted with no batch to contradict it, moved on by every pause.
     since: Uptime,
     is_from_start: bool,
 }
@@ -50,7 +57,8 @@ impl Clock {
         let log_time_ms = state.posted().log_time_ms;
         let known_ms = state.last_round().map_or(now.wall_ms, |it| it.closed_ms.max(log_time_ms));
         let believed = Reading { wall_ms: known_ms, ..now };
-        let mut clock = Self { round_length, believed, log_time_ms, doubt: None };
+        let mut clock =
+            Self { round_length, believed, log_time_ms, doubt: None, awake: now.steady };
         if clock.jump(now) > MAX_JUMP_AT_START + round_length {
             clock.begin_doubt(now, true);
         } else {
@@ -61,6 +69,17 @@ impl Clock {
 
     pub(super) fn is_in_doubt(&self) -> bool {
         self.doubt.is_some()
+    }
+
+    /// Call it with every reading. No batch can be posted while the ledger is paused, or waits for
+    /// its disk, so that time does not count toward a jump's having lasted.
+    pub(super) fn skip_pause(&mut self, now: Reading) {
+        let gap = now.steady.since(std::mem::replace(&mut self.awake, now.steady));
+        if gap > 2 * tick(self.round_length)
+            && let Some(doubt) = &mut self.doubt
+        {
+            doubt.since = doubt.since + gap;
+        }
     }
 
     /// The time at which a round may close now. It is never later than the wall clock.

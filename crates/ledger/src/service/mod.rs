@@ -27,7 +27,7 @@ use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot, watch},
     task::{JoinError, spawn_blocking},
-    time::{Instant, MissedTickBehavior, interval_at},
+    time::{Instant, MissedTickBehavior, interval_at, sleep},
 };
 use tower_http::cors::CorsLayer;
 
@@ -169,6 +169,7 @@ impl Service {
             tokio::select! {
                 () = stop => drop(ledger.commands.send(Command::Stop).await),
                 () = ledger.close_rounds(on_schedule_ms) => {}
+                () = ledger.tick_while_in_doubt() => {}
                 () = ledger.commands.closed() => {}
             }
         }
@@ -245,6 +246,15 @@ impl Ledger {
     ) -> Result<T, Refusal> {
         let ledger = self.clone();
         connection.work(move || work(&ledger)).await
+    }
+
+    /// Lets the clock tell a ledger that is idle from one that was paused (G25).
+    async fn tick_while_in_doubt(&self) {
+        let mut tip = self.tip.clone();
+        while tip.wait_for(|tip| tip.doubts_clock).await.is_ok() {
+            sleep(clock::tick(self.round_length)).await;
+            _ = self.commands.send(Command::Tick).await;
+        }
     }
 
     /// A restart must not begin the open round again, or repeated restarts could starve forcing.

@@ -34,6 +34,8 @@ pub(super) enum Command {
     Slot(TxId, oneshot::Sender<Option<Position>>),
     /// The open round's time is up.
     Close(oneshot::Sender<()>),
+    /// Only has the clock read, which every sync does.
+    Tick,
     /// Stalls, or resumes.
     Stall(bool, oneshot::Sender<()>),
     /// The ledger has signed this, and the directory does not have it (G22).
@@ -149,6 +151,7 @@ impl Writer {
                         self.close()?;
                         self.answer(to, ());
                     }
+                    Command::Tick => {}
                     Command::Stall(stalled, to) => {
                         self.stall(stalled)?;
                         self.answer(to, ());
@@ -199,12 +202,13 @@ impl Writer {
         transaction: &Transaction,
         posting: Posting,
     ) -> Result<Forced, Rejection> {
+        let now = self.read_clock();
         let has_share = self.shares.allow(party, transaction.bytes().len());
         let index_of = |id: &TxId| match posting {
             Posting::Known(index) => Ok(index),
             Posting::Open => self.disk.batches.index_of(id),
         };
-        let forced = self.clock.judge(&mut self.state, Reading::now(), |state, time_ms| {
+        let forced = self.clock.judge(&mut self.state, now, |state, time_ms| {
             state.force_if(has_share, transaction, time_ms, index_of)
         })?;
         if let Forced::New(_) = forced {
@@ -228,7 +232,8 @@ impl Writer {
     }
 
     fn end_round(&mut self, settles: bool) -> Result<(), DiskError> {
-        let time_ms = self.clock.time_ms(&self.state, Reading::now());
+        let now = self.read_clock();
+        let time_ms = self.clock.time_ms(&self.state, now);
         let round = match settles {
             true => self.state.close(time_ms, &self.key).round,
             false => self.state.close_without_settling(time_ms, &self.key).round,
@@ -242,6 +247,12 @@ impl Writer {
             tip.settled_ahead = self.state.settled_ahead();
         });
         Ok(())
+    }
+
+    fn read_clock(&mut self) -> Reading {
+        let now = Reading::now();
+        self.clock.skip_pause(now);
+        now
     }
 
     fn stall(&mut self, stalled: bool) -> Result<(), DiskError> {
@@ -266,7 +277,8 @@ impl Writer {
             tip.certified.clone_from(&self.certified);
             std::mem::replace(&mut tip.posted, self.state.posted().clone()) != tip.posted
         });
-        self.clock.time_ms(&self.state, Reading::now());
+        let now = self.read_clock();
+        self.clock.time_ms(&self.state, now);
         let doubts = self.clock.is_in_doubt();
         self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.doubts_clock, doubts) != doubts);
         self.answers.drain(..).for_each(|send| send());

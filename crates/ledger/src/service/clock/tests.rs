@@ -107,6 +107,22 @@ fn a_correction_is_followed_with_a_committee_or_without() {
 }
 
 #[test]
+fn a_pause_does_not_count_toward_a_jump_having_lasted_but_idle_time_does() {
+    let mut world = World::new(0, true);
+    world.error_ms = 10 * MINUTE;
+    let mut is_in_doubt_after = |ms| {
+        world.wait(ms);
+        world.clock.skip_pause(world.reading());
+        world.clock.time_ms(&world.state, world.reading());
+        world.clock.is_in_doubt()
+    };
+    assert_eq!([0, MINUTE, HOUR].map(&mut is_in_doubt_after), [true; 3]);
+    let tick_ms = tick(ROUND).as_millis() as i64;
+    assert_eq!([tick_ms; 7].map(&mut is_in_doubt_after), [true; 7]);
+    assert!(!is_in_doubt_after(tick_ms));
+}
+
+#[test]
 fn the_end_of_a_jump_back_is_believed_at_once() {
     let mut world = World::new(0, false);
     world.error_ms = -YEAR;
