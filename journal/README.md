@@ -245,6 +245,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [260](260-a-full-inbox-closes-early.md) A few addresses could deny forcing, and so could an honest rush.
 - [261](261-a-quorums-clocks-jumped-ahead.md) A quorum's clocks were an hour ahead for two seconds.
 - [262](262-forcing-while-batches-are-lost.md) Nothing could be forced while both directories lacked a recent batch.
+- [263](263-leaders-wait-for-large-rounds.md) A burst of early rounds stalled a healthy committee.
+- [264](264-a-pause-is-not-a-lasting-jump.md) A ledger that was paused believed a clock that was ahead.
+- [265](265-a-corrected-clock-is-doubted-again.md) A member whose clock had once been ahead never doubted such a jump again.
 - [280](280-two-ways-to-blame-an-honest-leader.md) A bundle from before a restart is not due without reports, and a stale guess no longer blocks a holder.
 - [281](281-campaigns-and-tests-that-hid-bugs.md) New campaigns have long terms, lasting loads and ledger reads that take bandwidth, and the oracle holds runs to the published figures.
 - [282](282-one-name-read-all-its-rivals.md) An acknowledgement that would be pushed out at once is ignored, as f members could halt the committee by repeating it.

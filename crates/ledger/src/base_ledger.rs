@@ -2,10 +2,11 @@
 //! `docs/spec/ledger.md` says how a contract would implement it.
 
 use std::{
+    collections::VecDeque,
     ops::Range,
     path::Path,
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
@@ -19,8 +20,8 @@ use larkspur_api::{
     v1::{self, ledger_client::LedgerClient},
 };
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, FinalRound, Height, Inbox, MemberId, Round, SecretKey,
-    codec::Codec,
+    Batch, CertifiedHeader, Committee, Digest, FinalRound, Height, Inbox, MemberId, Round,
+    SecretKey, codec::Codec,
 };
 use tokio::{task::spawn_blocking, time::sleep};
 use tonic::{Request, Streaming};
@@ -37,6 +38,8 @@ pub const MAX_POST_BATCHES: usize = 256;
 const BULK_CONNECTIONS: usize = 4;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
+/// More rounds than a member reads ahead of its log.
+const REMEMBERED_ROUNDS: usize = 32;
 
 /// The ledger's status.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +85,8 @@ pub struct BaseLedger {
     bulk_calls: Arc<AtomicUsize>,
     /// Its round is shown in every call (G22).
     memory: Arc<Memory>,
+    /// The digests of the last rounds that the ledger has sent.
+    received: Arc<Mutex<VecDeque<Digest>>>,
 }
 
 impl BaseLedger {
@@ -89,8 +94,8 @@ impl BaseLedger {
     pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, ChannelError> {
         let bulk = (0..BULK_CONNECTIONS).map(|_| ledger_client(url)).collect::<Result<_, _>>()?;
         let client = ledger_client(url)?;
-        let (bulk_calls, memory) = Default::default();
-        Ok(Self { committee, member: None, client, bulk, bulk_calls, memory })
+        let (bulk_calls, memory, received) = Default::default();
+        Ok(Self { committee, member: None, client, bulk, bulk_calls, memory, received })
     }
 
     /// Keeps its memory in a file in `dir`, and shows what that holds from the first call on (G22a).
@@ -162,6 +167,20 @@ impl BaseLedger {
         Ok(inbox.map_err(|_| Code::Unreachable)??.round)
     }
 
+    /// Whether the ledger has lately sent the round of this digest. That saves reading it again.
+    pub(crate) fn has_sent(&self, round: &Digest) -> bool {
+        self.received().contains(round)
+    }
+
+    /// Call it when another directory may answer next (G22c).
+    pub(crate) fn forget_sent(&self) {
+        self.received().clear();
+    }
+
+    fn received(&self) -> MutexGuard<'_, VecDeque<Digest>> {
+        self.received.lock().expect("nothing panics while the lock is held")
+    }
+
     /// Every final round from `from` on, in order. It never ends: it retries after any failure.
     pub fn rounds(&self, from: Round) -> impl Stream<Item = Inbox> + Send + Unpin + use<> {
         let start = (self.clone(), from.max(Round(1)), None);
@@ -216,6 +235,9 @@ impl BaseLedger {
         if inbox.round.header.round != round {
             return Err(Refusal::new(Code::BadData, "the ledger sent another round"));
         }
+        let mut received = self.received();
+        received.truncate(REMEMBERED_ROUNDS - 1);
+        received.push_front(inbox.round.header.digest());
         Ok(inbox)
     }
 

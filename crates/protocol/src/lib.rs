@@ -11,7 +11,7 @@
 //! | component | owns | rules |
 //! |---|---|---|
 //! | `admission/` | clients' queues, before the replica: whom to refuse and whom to serve next | |
-//! | `mempool/` | this member's lane, every lane's bundles and who has acknowledged them, the window, the ledger's rounds | L1 to L6, L8 |
+//! | `mempool/` | this member's lane, every lane's bundles and who has acknowledged them, the window, the ledger's rounds | L1 to L6, L8, L9 |
 //! | `proposer.rs` | what a leader proposes, and when | E2, E3 |
 //! | `voter.rs` | the current leader's proposals | E3, E4, R8 |
 //! | `pacemaker/` | complaints, the deadline, and when to give up on a leader | T4, T6, T7 |

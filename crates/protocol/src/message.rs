@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Rank};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberSet, Share, codec::Codec,
+    Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberSet, Round, Share, codec::Codec,
     codec_of_fields,
 };
 use larkspur_safety::{EarlyShare, Progress, Timeout, Vote, VotingMessage};
@@ -134,6 +134,8 @@ messages! {
     23 => Committed(rank: Rank),
     /// "I am fetching batches, and have no use for new bundles", or "I have again" (R11).
     25 => Behind(is_behind: bool),
+    /// "I have absorbed, or hold, every round of the ledger up to this one" (L9).
+    26 => RoundsHeld(through: Round),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
     /// That number, the sender's own wall clock, and the highest header that it may have signed.

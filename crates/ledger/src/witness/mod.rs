@@ -69,6 +69,7 @@ impl Witness {
                     tracing::debug!(%refusal, "cannot reach the ledger");
                     // Another directory may answer next.
                     fetched = None;
+                    self.ledger.forget_sent();
                     Finding { is_reached: false, ..before }
                 }
             };
@@ -138,6 +139,9 @@ impl Witness {
         if let Some(matches) = agrees_with(last, header).or((absorbed == Round(0)).then_some(true))
         {
             return Ok(matches);
+        }
+        if self.ledger.has_sent(&header.inbox) {
+            return Ok(true);
         }
         if fetched.is_none_or(|(round, _)| round != absorbed) {
             *fetched = Some((absorbed, self.ledger.round(absorbed).await?.header.digest()));

@@ -446,6 +446,42 @@ async fn a_witness_takes_a_round_far_ahead_of_its_log_from_f_plus_one_peers() {
     assert_eq!(kept.expect("it has no round"), Some(newest));
 }
 
+/// Damage stands in for the cost of a second read, which would now fail.
+#[tokio::test]
+async fn a_witness_that_is_rounds_behind_does_not_read_again_a_round_that_it_was_sent() {
+    let ledger = TestLedger::new();
+    let large = ledger.draft(&[0; 64 << 10]).sign(&ledger.fixture.sender);
+    ledger.force(&large).await.unwrap();
+    for _ in 0..3 {
+        ledger.close().await;
+    }
+    let base = ledger.base();
+    let inbox = futures::StreamExt::next(&mut base.rounds(Round(1))).await.unwrap();
+    crate::restart::edit_both(&ledger, "forced", |bytes| bytes[32 << 10] ^= 1);
+
+    let (dir, own) =
+        (tempfile::tempdir().unwrap(), ledger.fixture.log().absorb(now_ms(), &inbox, vec![]));
+    let committee = ledger.fixture.committee.clone();
+    let mut store = Store::open(dir.path(), committee, Default::default()).unwrap();
+    let batch = Record::Batch(UncertifiedBatch::of(&own), Source::Inline);
+    let records = vec![batch, Record::Certificate(own.certified.clone())];
+    store.writer.commit(&Write { records, safety_state: Default::default() }).unwrap();
+    let witness = Witness {
+        ledger: base,
+        log: store.reader.clone(),
+        peers: Vec::new(),
+        pause: A_WHILE,
+        finding: Default::default(),
+        posted: Default::default(),
+    };
+    let mut finding = witness.finding.subscribe();
+    let matches = finding.wait_for(|it| it.is_reached && !it.is_mismatched);
+    tokio::select! {
+        never = witness.run() => match never {},
+        found = timeout(Duration::from_secs(30), matches) => assert!(found.is_ok()),
+    }
+}
+
 /// Witnesses hold only the newest round, and nobody holds the open round's forced transactions.
 #[tokio::test]
 #[should_panic(expected = "it has stopped, and not caught up")]

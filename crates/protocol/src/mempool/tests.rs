@@ -98,6 +98,46 @@ fn a_round_that_does_not_follow_the_last_is_neither_due_nor_proposed() {
     assert_eq!(member.propose()[0].round, None);
 }
 
+/// The leader of view 1, whose peers are all working. It has had a round of 1 MiB since time 0.
+fn with_large_round() -> (Member, Vec<MemberId>) {
+    let (mut member, fixture) = (Member::leader_of(1), Fixture::new(SIZE));
+    let Member { cx, safety, mempool, .. } = &mut member;
+    let peers = Vec::from_iter(cx.committee.ids().filter(|&it| it != cx.me));
+    peers.iter().for_each(|&peer| cx.peers.link_up(peer, 0));
+    cx.peers.survey(&cx.clock, false, cx.tuning.silence_ms);
+    let transaction = fixture.transaction(0, 0);
+    let forced = vec![transaction.clone(); (1 << 20) / transaction.bytes().len()];
+    let inbox = fixture.log().round(Round(1), 0, safety.tree().root().inbox, forced);
+    mempool.on_inbox(cx, safety, None, Arc::new(inbox));
+    mempool.note_time(0, 0);
+    (member, peers)
+}
+
+#[test]
+fn a_large_round_is_proposed_once_every_working_peer_holds_it_or_after_a_bounded_wait() {
+    let wait_ms = large_rounds::WAIT_MS;
+    let table = [(5, 0, 1_000, false), (6, 0, 1_000, true), (5, 1, 1_000, true)];
+    let silent = [(0, 0, wait_ms - 1, false), (0, 0, wait_ms, true)];
+    for (holding, down, now_ms, is_expected) in table.into_iter().chain(silent) {
+        let (mut member, peers) = with_large_round();
+        peers[..holding].iter().for_each(|&peer| member.mempool.on_rounds_held(peer, Round(1)));
+        peers[6 - down..].iter().for_each(|&peer| member.cx.peers.set_able(peer, false, now_ms));
+        member.set_time(now_ms);
+        let is_proposed = member.propose()[0].round.is_some();
+        assert_eq!(is_proposed, is_expected, "{holding} hold it, {down} down, at {now_ms}");
+    }
+}
+
+#[test]
+fn a_large_round_is_announced_and_is_due_only_well_after_a_leaders_wait() {
+    let (mut member, _) = with_large_round();
+    assert_eq!(due_since_ms(&mut member, 1_000), Some(2 * large_rounds::WAIT_MS));
+    let Member { cx, safety, mempool, .. } = &mut member;
+    (0..2).for_each(|_| mempool.announce_rounds(cx, safety));
+    let said = Vec::from_iter(cx.outbox.take());
+    assert!(matches!(said[..], [Action::Send(_, crate::Message::RoundsHeld(Round(1)))]));
+}
+
 /// The peer says that it is behind, and then what `says` has, with a new bundle after each word.
 /// Returns the sequence numbers of the bundles that it is sent.
 fn sent_to_a_peer_that_is_behind(says: &[Option<bool>]) -> Vec<u64> {

@@ -1,0 +1,53 @@
+//! Large rounds (L9): a leader waits for the other members to get one from the ledger.
+//!
+//! Each member downloads rounds at its own pace, and anyone can make the ledger close dozens of full
+//! ones in a row. A block with a round that voters lack holds up every block after it while they fetch
+//! that round a second time. So members say which rounds they hold. The wait is bounded, so f members
+//! who stay silent can only prolong it to that bound, and those who lie only end it for themselves.
+
+use larkspur_chain::Load;
+use larkspur_proof::{Inbox, MemberId, Round};
+
+use crate::{Recipient, clock::Repeat, context::Context, message::NonVoting};
+
+/// The longest that a leader waits, from when it has the round. A member holds 8 rounds, so 32 can be
+/// absorbed in a minute even so, and the ledger closes at most 29 (G10).
+pub const WAIT_MS: u64 = 15_000;
+/// From when a member has the round until it is due (T4). The leader may have got it later.
+pub const DUE_AFTER_MS: u64 = 2 * WAIT_MS;
+
+/// Whether the round costs more to fetch than a bundle can.
+pub fn is_large(inbox: &Inbox) -> bool {
+    let sizes = inbox.entries.transactions().iter().map(|it| it.bytes().len());
+    sizes.sum::<usize>() > Load::BUNDLE_LIMIT.bytes
+}
+
+pub struct Holders {
+    /// By member: it has absorbed, or holds, every round up to this one.
+    held: Vec<Round>,
+    repeats: Repeat,
+}
+
+impl Holders {
+    pub fn new(size: usize) -> Self {
+        Self { held: vec![Round(0); size], repeats: Repeat::default() }
+    }
+
+    pub fn note(&mut self, member: MemberId, through: Round) {
+        self.held[member.index()] = through;
+    }
+
+    /// Tells the peers what this member holds, when that changes and again after each `timeout_ms`.
+    pub fn announce(&mut self, cx: &mut Context, through: Round) {
+        let is_new = std::mem::replace(&mut self.held[cx.me.index()], through) != through;
+        if self.repeats.due(&cx.clock, cx.tuning.timeout_ms) || is_new {
+            cx.outbox.send(Recipient::All, NonVoting::RoundsHeld(through));
+        }
+    }
+
+    /// Whether every working peer holds the round. One that lacked it would stall its own clients.
+    pub fn all_hold(&self, cx: &Context, round: Round) -> bool {
+        let mut peers = cx.committee.ids().filter(|&it| it != cx.me && cx.is_working(it));
+        peers.all(|peer| self.held[peer.index()] >= round)
+    }
+}
