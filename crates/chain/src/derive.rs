@@ -169,6 +169,7 @@ impl<'a> Derivation<'a> {
                 self.push(transaction, at);
             }
         }
+        self.release_unused(&body);
 
         let checkpoint = Checkpoint {
             tc: contents.block().tc.clone(),
@@ -188,6 +189,17 @@ impl<'a> Derivation<'a> {
     fn claim(&mut self, id: &TxId) -> bool {
         let key = IdKey::of(id);
         !self.ahead.iter().any(|earlier| earlier.claims.contains(&key)) && self.claims.insert(key)
+    }
+
+    /// Caches count a batch by the size of its transactions. So one that keeps little of its block,
+    /// as when a lane is full of copies, must hold neither the block's buffers nor room for the rest.
+    fn release_unused(&mut self, body: &Body) {
+        let kept_bytes: usize = self.ranges.iter().map(Range::len).sum();
+        if 2 * kept_bytes < body.parts.iter().map(Bytes::len).sum() {
+            self.transactions = self.transactions.iter().map(Transaction::detached).collect();
+        }
+        self.transactions.shrink_to_fit();
+        self.claims.shrink_to_fit();
     }
 
     fn count(&self) -> u32 {
@@ -262,4 +274,65 @@ fn candidates<'a>(
         at += bundle.bytes().len();
     }
     all
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{MemberId, Signature, fixtures::Fixture};
+
+    use super::*;
+    use crate::{Block, Cursor, IndexFailure, Load};
+
+    struct NoIds;
+
+    impl IdIndex for NoIds {
+        fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+            Ok(vec![false; ids.len()])
+        }
+
+        fn claim(&mut self, _: &TxId, _: u64) -> Result<bool, IndexFailure> {
+            Ok(true)
+        }
+
+        fn may_forget_before(&mut self, _: u64) {}
+    }
+
+    /// The batch of a first block with one bundle, and whether it keeps that bundle's buffer alive.
+    fn derive(committee: &Committee, transactions: &[Transaction]) -> (Derived, bool) {
+        let unsigned = |_| Signature([0; _]);
+        let bundle = Arc::new(Bundle::new(MemberId(0), Cursor::default(), transactions, unsigned));
+        let genesis = ChainState::genesis(committee);
+        let block = Block {
+            view: genesis.ballot.view_after(),
+            parent: genesis.ballot.block,
+            views_ended: 0,
+            log_time_ms: transactions[0].id().expiry_ms(),
+            round: None,
+            bundles: vec![*bundle.name()],
+            recovery_nonces: Vec::new(),
+            tc: None,
+        };
+        let state = Arc::new(genesis.after(committee, &block).unwrap());
+        let (mut contents, end) =
+            (Contents::new(Arc::new(block)).unwrap(), End::genesis(committee));
+        contents.fill(0, &bundle);
+        let derivation = Derivation::new(committee, (&end, &NoIds), &[]);
+        let derived = derivation.run(&contents, state, MemberSet(1)).unwrap();
+        let first = derived.batch.entries.transactions()[0].bytes().as_ptr();
+        (derived, bundle.bytes().as_ptr_range().contains(&first))
+    }
+
+    #[test]
+    fn a_batch_holds_no_memory_for_the_copies_that_its_block_had() {
+        let fixture = Fixture::new(4);
+        let transaction = fixture.transaction(0, 1_000);
+        let copies = vec![transaction.clone(); Load::BUNDLE_LIMIT.transactions];
+        let (derived, keeps_bundle) = derive(&fixture.committee, &copies);
+        assert_eq!(derived.batch.entries.transactions(), [transaction]);
+        assert!(!keeps_bundle && derived.claims.capacity() < 8);
+
+        let distinct = Vec::from_iter((0..16).map(|salt| fixture.transaction(salt, 1_000)));
+        let (_, keeps_bundle) = derive(&fixture.committee, &distinct);
+        assert!(keeps_bundle, "an ordinary batch is not copied");
+    }
 }

@@ -129,6 +129,12 @@ impl Transaction {
         &self.bytes
     }
 
+    /// A copy with a buffer of its own. A clone keeps alive the whole buffer that it was read from.
+    #[must_use]
+    pub fn detached(&self) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&self.bytes), id: self.id }
+    }
+
     /// The network that it was signed for.
     pub fn network(&self) -> NetworkId {
         NetworkId(field(&self.bytes, NETWORK_AT))
