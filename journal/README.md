@@ -275,6 +275,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [301](301-the-ledger-keeps-its-last-certificate.md) The ledger keeps its last certificate apart from its batches, so R5 holds when those are lost.
 - [302](302-pruned-openings-and-halted-members.md) Evidence takes from the ledger what a member has pruned, and the watcher asks halted members.
 - [303](303-a-round-far-ahead-of-the-log.md) A witness takes a round that is far ahead of its log from f+1 peers.
+- [311](311-a-batch-held-memory-for-its-blocks-copies.md) A batch that keeps little of its block no longer holds that block's memory.
+- [312](312-a-flood-ran-out-before-its-test-was-done.md) The test of a heavy client slows the committee until its flood is ten times too much.
 
 ## The old words
 

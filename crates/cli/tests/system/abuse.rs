@@ -4,6 +4,7 @@
 
 use std::{
     collections::VecDeque,
+    convert::Infallible,
     fs,
     net::SocketAddr,
     time::{Duration, Instant},
@@ -15,16 +16,17 @@ use larkspur_client::{Outcome, Route};
 use larkspur_harness::{cluster::Options, faults::Action};
 use larkspur_proof::{MemberId, NetworkId, SecretKey, Transaction, TransactionDraft, codec::Codec};
 use rustix::{
-    process::Pid,
+    process::{Pid, Signal, kill_process},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 use tokio::{
     net::{TcpSocket, TcpStream},
     task::spawn_blocking,
+    time::sleep,
 };
 
 use crate::{
-    flood::{Flood, Tally},
+    flood::Flood,
     settlement::fill_files,
     stage::{BINARY, Stage, committee_of, until},
 };
@@ -32,6 +34,10 @@ use crate::{
 const TARGET: MemberId = MemberId(0);
 /// Far above what a member's bounded queues come to here, and far below what is thrown at it.
 const MAX_RSS_MIB: u64 = 1_024;
+/// A heavy client must have this many transactions confirmed.
+const SERVED: u64 = 100_000;
+/// How long a member that is being slowed down runs between its pauses.
+const RUNNING: Duration = Duration::from_millis(25);
 
 /// This many new transactions, signed side by side.
 async fn pool(stage: &Stage, count: usize) -> Vec<Transaction> {
@@ -91,6 +97,29 @@ fn confine(stage: &Stage) {
     }
 }
 
+fn signal(processes: &[Pid], signal: Signal) {
+    processes.iter().for_each(|&process| kill_process(process, signal).unwrap());
+}
+
+/// One core may still be too much: the scheduler decides how fast a flood is refused, and its pool
+/// could all be confirmed before ten times that was offered. So while one that has been served is
+/// short of that, these members run for only a fifth of the time.
+async fn slow_down(members: &[Pid], floods: &[Flood]) -> Infallible {
+    let is_short = |flood: &Flood| {
+        let tally = flood.tally();
+        // Eleven, so that ten still holds after the next batch.
+        tally.confirmed >= SERVED && tally.answered() < 11 * tally.confirmed
+    };
+    loop {
+        if floods.iter().any(is_short) {
+            signal(members, Signal::STOP);
+            sleep(4 * RUNNING).await;
+            signal(members, Signal::CONT);
+        }
+        sleep(RUNNING).await;
+    }
+}
+
 /// Heavy clients each offer these members more than one can hold, again and again.
 async fn overload(members: &[u8]) {
     let stage = Stage::start_alone(committee_of(4)).await;
@@ -100,10 +129,17 @@ async fn overload(members: &[u8]) {
     let (began, floods) = (Instant::now(), Vec::from_iter(members.iter().zip(pools).map(flood)));
     // It goes on until each has been served, and has offered ten times what was confirmed.
     let is_served = |flood: &Flood| {
-        let Tally { confirmed, refused, .. } = flood.tally();
-        confirmed >= 100_000 && confirmed + refused.values().sum::<u64>() >= 10 * confirmed
+        let tally = flood.tally();
+        tally.confirmed >= SERVED && tally.answered() >= 10 * tally.confirmed
     };
-    serve_a_light_client(&stage, TARGET, "under overload", || floods.iter().all(is_served)).await;
+    let is_done = || floods.iter().all(is_served);
+    let unflooded = stage.everyone().iter().filter(|member| !members.contains(&member.0));
+    let unflooded = Vec::from_iter(unflooded.map(|member| stage.pid(member)));
+    tokio::select! {
+        () = serve_a_light_client(&stage, TARGET, "under overload", is_done) => {}
+        never = slow_down(&unflooded, &floods) => match never {},
+    }
+    signal(&unflooded, Signal::CONT);
     for tally in join_all(floods.into_iter().map(Flood::end)).await {
         eprintln!("in {:.1?}: {tally:?}", began.elapsed());
         assert!(tally.refused.contains_key(&Code::Overloaded));

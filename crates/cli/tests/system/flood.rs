@@ -24,6 +24,12 @@ pub struct Tally {
     pub slowest_refusal: Duration,
 }
 
+impl Tally {
+    pub fn answered(&self) -> u64 {
+        self.confirmed + self.refused.values().sum::<u64>()
+    }
+}
+
 /// By its number in the stream, each unanswered transaction and when it was sent.
 type Unanswered = Arc<Mutex<HashMap<u64, (Transaction, Instant)>>>;
 
