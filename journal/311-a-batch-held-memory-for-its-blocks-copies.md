@@ -16,9 +16,10 @@ The faster the committee, the more that was. In a heap profile of a slow run (he
 |---|---|
 | 345, 370, 429, 441, 453 | 277, 278, 281, 313, 343 |
 
-While the machine was so busy that the flood was a third as fast, both had 279 to 290.
+Ten more runs with the fix, with floods up to three times as fast as those before it, had 279 to 351. While the machine was so busy that the flood was a third as fast, both had 279 to 290.
 
 **Cost.** One more copy of the transactions of a batch that is mostly duplicates, or very small.
 
 **What remains.** A lane's unsequenced bundles, and the blocks that wait for their certificate, take up to about 100 MiB in this attack. Honest load may need as much.
+The steps of about 32 MiB between runs are probably the buffer of a large write to the log, which was not profiled.
 The allocator's fragmentation adds to that, since a member never gives memory back.

@@ -4,9 +4,9 @@
 
 **Cause.** The test was wrong, and the light client was being served all along. The test ends once the heavy client has had 100,000 transactions confirmed, and has offered ten times what was confirmed.
 That client has only 300,000. Members on one core confirm 30,000 to 40,000 a second, so it must be refused over 300,000 times a second, and whether it is depends on the scheduler.
-In the runs that hung, all 300,000 were confirmed after 1.1 to 1.7 million refusals. The flood then fell silent, and the condition could never hold.
+In the runs that hung, all 300,000 were confirmed after 1.1 to 2.3 million refusals. The flood then fell silent, and the condition could never hold.
 
-No recent change is the cause. Version 7351ada, before journals 244, 248 and 250, hung in the same way in one run of seven, and in another the condition held only at 225,000.
+No recent change is the cause. Version 7351ada, before journals 244, 248 and 250, hung in the same way in two runs of seven.
 Confining the whole test to one or two cores does not show it, as that slows the members too. Lowering the priority of the test's own threads does.
 
 **Fix.** The test now brings about the overload that it needs. While a heavy client that has had its 100,000 is short of eleven times, the members that are not flooded are paused for 100 ms in every 125.
