@@ -21,6 +21,9 @@ A limit on how often a peer may end a view would leave f Byzantine members able 
 **What we had believed.** That nothing on one disk can prevent it. That is true once both disks are old, but the third rule shows that it is false for disks that go back in turn. We have not shown that no acceptable rule exists.
 Shares that sign a crash vector may be one, at the price of a new format for certificates.
 
+**Later.** The specification claimed that a design could act in only three ways. That was false: a member can withhold its early share without giving up the view.
+[277](277-withholding-early-shares-after-a-start.md) has that attempt, and two more runs.
+
 **Tests.** `known_issue_two_old_disks_in_turn_contradict_an_early_certificate`, with controls for current and for empty disks. `a_member_that_keeps_joining_deposes_no_leader` holds any later fix to what the third rule broke.
 
 **What an operator can do.** Give each member [a mirror](189-both-safety-files-were-on-one-disk.md), and never restore a backup.

@@ -240,6 +240,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [270](270-documents-that-misled.md) Four documents understated what fails, and four limits had no test.
 - [275](275-two-old-disks-in-turn.md) Open: two old disks in turn contradict an early certificate. Three rules against it failed.
 - [276](276-a-dropped-batch-awaited-repair.md) A batch that a start had dropped awaited repair for ever, which kept the member from catching up.
+- [277](277-withholding-early-shares-after-a-start.md) Open: withholding early shares after a start prevented three runs of old disks in turn. It left longer ones, and failed one test, so it is not in.
 - [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
 - [259](259-probes-filled-the-ledgers-link.md) Posters' probes filled the ledger's link, and a stranger could make them all yield.
 - [260](260-a-full-inbox-closes-early.md) A few addresses could deny forcing, and so could an honest rush.
