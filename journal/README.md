@@ -175,23 +175,44 @@ An entry describes the code as it was when the entry was written, so its paths, 
 
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
 
-- [A relay cut the links between honest members](240-a-relay-cuts-honest-links.md)
-- [Bytes that never became a message cost no tokens](241-bytes-that-cost-no-tokens.md)
-- [255](255-expired-of-a-posted-transaction.md) The ledger called a posted transaction expired
-- [256](256-a-strangers-read-on-the-writer.md) One address stopped settlement by forcing old transactions
-- [257](257-a-web-page-stalls-the-ledger.md) Any web page could stall the ledger
+- [184](184-a-second-lost-disk-stopped-the-committee.md) A second lost disk stopped the committee while the first member caught up.
+- [185](185-a-wiped-member-waited-for-a-batch-that-it-did-not-need.md) A wiped member waited for a batch that it did not need.
+- [186](186-a-full-disk-could-not-be-pruned.md) A member whose disk had filled could not prune.
+- [187](187-a-repair-had-no-header-to-begin-from.md) A running member's repair had no header to begin from.
+- [188](188-members-on-old-disks-did-not-ask-the-ledger.md) Members on old disks voted although the ledger knew better.
+- [189](189-both-safety-files-were-on-one-disk.md) Both copies of the safety state were on one disk.
+- [190](190-the-ledger-on-an-old-disk.md) The ledger's two copies shared one directory, so an old disk lost confirmed transactions.
+- [191](191-one-bad-bit-in-a-settled-batch.md) One bad bit at the ledger destroyed a settled batch.
+- [192](192-old-headers-slow-look-ups.md) Strangers who read old headers slowed the ledger's look-ups.
+- [195](195-witnesses-forgot-the-ledgers-rounds.md) Members forgot the ledger's rounds at a restart, so old copies of it signed them again.
+- [196](196-one-slot-with-two-receipts.md) A copy of the ledger that was a second old gave one slot two receipts.
+- [197](197-confirming-what-cannot-settle.md) Members went on confirming beside a ledger that could not settle their log.
+- [198](198-a-stale-copy-stopped-the-true-ledger.md) What a stale copy had signed stopped the true directory for good.
+- [199](199-feeds-stopped-while-the-ledger-was-down.md) A restart while the ledger was down stopped every new reader.
+- [200](200-a-batch-passed-as-an-opening.md) A later batch passed as the opening, and evidence named an honest member.
+- [201](201-a-power-cut-led-to-a-midway-start.md) A power cut in a member's first write let a quorum frame it.
+- [202](202-a-padded-opening.md) A quorum padded its opening until the evidence was too large to verify.
+- [203](203-no-test-forged-a-tc.md) No test noticed if a TC's signatures went unchecked.
+- [204](204-the-watcher-and-a-fork.md) The watcher told the loser of a fork `consistent`, and missed a fork between its sources.
+- [205](205-one-bit-cost-the-watcher-its-log.md) One bit cost a watcher its log, and one bad file its start.
+- [206](206-a-follower-called-fresh-ids-pruned.md) A follower said `pruned` of fresh ids.
+- [207](207-one-certificate-filled-the-watcher.md) One certificate filled a lagging watcher's 4,096 places.
+- [208](208-f-plus-one-members-forked-and-were-not-named.md) f+1 members forked early certificates, and nobody could name them.
+- [209](209-whom-evidence-cannot-name.md) Open: a whole quorum can hide, and a member on an old disk is named.
+- [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
+- [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.
+- [212](212-a-preconfirmation-without-its-transaction.md) A member could leave the transaction out of a pre-confirmation.
+- [213](213-a-closed-pipe-hid-the-verdict.md) A closed pipe turned any verdict into success.
+- [214](214-a-fresh-install-crashed.md) A fresh install of the TypeScript SDK crashed at import.
+- [215](215-a-member-aborted-python-clients.md) One member aborted a Python client, or filled its memory.
+- [216](216-a-member-killed-typescript-clients.md) One member killed or hung a TypeScript client on Node 20.
+- [217](217-a-member-held-the-feed-by-saying-pruned.md) One member kept Rust readers behind by saying `pruned`.
+- [218](218-a-large-batch-stopped-slow-readers.md) One large batch stopped slow Python and TypeScript readers.
+- [219](219-applications-without-the-order-of-a-stream.md) The guides let an application rely on the order of a stream.
+- [220](220-the-order-of-a-stream-checked-again.md) The argument that a stream's order cannot be kept holds, and five places still promised it.
+- [221](221-a-slow-batch-from-the-ledger-never-came.md) A batch that took over 3 s to come from the ledger never came.
+- [222](222-the-rest-of-the-known-limits.md) The rest of the known limits, each fixed, listed or dismissed.
 - [225](225-a-dropped-acknowledgement-halted-the-committee.md) One Byzantine member halted the committee for good, by making members drop an acknowledgement of a badly signed bundle.
-- [190](190-the-ledger-on-an-old-disk.md): the ledger's two copies shared one directory, so an old disk lost confirmed transactions.
-- [191](191-one-bad-bit-in-a-settled-batch.md): one bad bit at the ledger destroyed a settled batch.
-- [192](192-old-headers-slow-look-ups.md): strangers who read old headers slowed the ledger's look-ups.
-- [195](195-witnesses-forgot-the-ledgers-rounds.md): members forgot the ledger's rounds at a restart, so old copies of it signed them again.
-- [196](196-one-slot-with-two-receipts.md): a copy of the ledger that was a second old gave one slot two receipts.
-- [197](197-confirming-what-cannot-settle.md): members went on confirming beside a ledger that could not settle their log.
-- [198](198-a-stale-copy-stopped-the-true-ledger.md): what a stale copy had signed stopped the true directory for good.
-- [199](199-feeds-stopped-while-the-ledger-was-down.md): a restart while the ledger was down stopped every new reader.
-- [200](200-a-batch-passed-as-an-opening.md): a later batch passed as the opening, and evidence named an honest member.
-- [201](201-a-power-cut-led-to-a-midway-start.md): a power cut in a member's first write let a quorum frame it.
-- [202](202-a-padded-opening.md): a quorum padded its opening until the evidence was too large to verify.
 - [226](226-a-reopened-lane-reordered-a-stream.md) A lane that reopened sent an excluded transaction again, which then followed later ones.
 - [227](227-an-old-bundle-hid-a-due-one.md) A bundle from before a restart, with a higher incarnation, kept the new ones from becoming due.
 - [228](228-one-vote-for-a-long-skip.md) One vote for a skip of twenty views stopped 31 members for 24 s. Skips are now short, and a member that has just started is no witness.
@@ -200,48 +221,28 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [231](231-a-backlog-was-fetched-too-slowly.md) A backlog of committed bundles was fetched at the pace of the round trip, and a long chain one block at a time.
 - [232](232-runs-of-batches-share-a-link.md) On a slow link, runs of batches made each other late, and were all asked for again.
 - [233](233-a-round-was-due-before-it-could-be-absorbed.md) A round that closed in the future was due at once, so every leader was deposed.
-- [203](203-no-test-forged-a-tc.md): no test noticed if a TC's signatures went unchecked.
-- [204](204-the-watcher-and-a-fork.md): the watcher told the loser of a fork `consistent`, and missed a fork between its sources.
-- [205](205-one-bit-cost-the-watcher-its-log.md): one bit cost a watcher its log, and one bad file its start.
-- [206](206-a-follower-called-fresh-ids-pruned.md): a follower said `pruned` of fresh ids.
-- [207](207-one-certificate-filled-the-watcher.md): one certificate filled a lagging watcher's 4,096 places.
-- [A member that woke from a suspension answered from its old log](242-a-suspended-machine.md)
-- [A slow read ended a resubmission, and the SDK banned honest members](243-a-slow-read-ended-a-resubmission.md)
-- [Nothing bounded the wait in admission](244-no-bound-on-the-wait-in-admission.md)
-- [A stranger made the checker read the disk](245-expired-ids-on-the-checker.md)
-- [Look-ups and unread sockets held memory that nobody was charged for](246-memory-that-nobody-was-charged-for.md)
-- [247](247-a-restarted-member-got-everything-twice.md) A restarted member got every transaction twice, and never rejoined under a load of 43% of its link.
-- [248](248-a-longer-route-passed-for-a-queue.md) A route that grew longer passed for a queue, and closed the window until it changed back.
-- [249](249-the-third-block-of-an-idle-second.md) The test of an idle committee forgot the block with which a slow one opens each view.
-- [250](250-the-window-followed-the-rate-down.md) A queue that less load does not drain narrowed the window until it could not carry the peak load.
-- [251](251-four-limits-that-stay.md) Open: memory for many connections, floods of connections, unanswered surplus ones, and the cost of a repeat.
-
-- [208](208-f-plus-one-members-forked-and-were-not-named.md) f+1 members forked early certificates, and nobody could name them.
-- [209](209-whom-evidence-cannot-name.md) Open: a whole quorum can hide, and a member on an old disk is named.
-- [220](220-the-order-of-a-stream-checked-again.md) The argument that a stream's order cannot be kept holds, and five places still promised it.
-- [221](221-a-slow-batch-from-the-ledger-never-came.md) A batch that took over 3 s to come from the ledger never came.
-- [222](222-the-rest-of-the-known-limits.md) The rest of the known limits, each fixed, listed or dismissed.
-- [210](210-payments-trusted-a-damaged-database.md) Payments trusted a damaged database, or never started again.
-- [211](211-the-wallet-paid-twice.md) The wallet paid twice after a refusal, and could not start once members had pruned.
-- [212](212-a-preconfirmation-without-its-transaction.md) A member could leave the transaction out of a pre-confirmation.
 - [234](234-a-byzantine-member-can-reorder-a-stream.md) Open: one Byzantine member can reorder any stream, by copying its transactions into its own lane.
 - [235](235-one-mistaken-member-was-enough-for-a-skip.md) A vote to skip k leaders needs f+1+k witnesses, so one member with a flaky network no longer stops 31 for 4.4 s.
 - [236](236-three-stalls-that-seeds-and-searches-found.md) A leader no longer resigns for a burst of writes, a slow catch-up no longer starts over, and a member that is behind forgets the blocks that it lacked.
 - [237](237-stranded-bundles-held-the-window-open.md) Bundles that do not become available stop counting as load.
 - [238](238-the-oracle-widened-its-own-bound.md) The liveness oracle gives no time for deposed honest leaders or slow links.
 - [239](239-a-stockpile-held-up-the-oldest-block.md) The oldest uncommitted block asks again before later ones ask at all, which shortens a stockpile's stall and does not end it.
-- [213](213-a-closed-pipe-hid-the-verdict.md) A closed pipe turned any verdict into success.
-- [184](184-a-second-lost-disk-stopped-the-committee.md) A second lost disk stopped the committee while the first member caught up.
-- [185](185-a-wiped-member-waited-for-a-batch-that-it-did-not-need.md) A wiped member waited for a batch that it did not need.
-- [186](186-a-full-disk-could-not-be-pruned.md) A member whose disk had filled could not prune.
-- [187](187-a-repair-had-no-header-to-begin-from.md) A running member's repair had no header to begin from.
-- [188](188-members-on-old-disks-did-not-ask-the-ledger.md) Members on old disks voted although the ledger knew better.
-- [189](189-both-safety-files-were-on-one-disk.md) Both copies of the safety state were on one disk.
-- [270](270-documents-that-misled.md) Four documents understated what fails, and four limits had no test.
-- [275](275-two-old-disks-in-turn.md) Open: two old disks in turn contradict an early certificate. Three rules against it failed.
-- [276](276-a-dropped-batch-awaited-repair.md) A batch that a start had dropped awaited repair for ever, which kept the member from catching up.
-- [277](277-withholding-early-shares-after-a-start.md) Open: withholding early shares after a start prevented three runs of old disks in turn. It left longer ones, and failed one test, so it is not in.
-- [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
+- [240](240-a-relay-cuts-honest-links.md) A relay cut the links between honest members.
+- [241](241-bytes-that-cost-no-tokens.md) Bytes that never became a message cost no tokens.
+- [242](242-a-suspended-machine.md) A member that woke from a suspension answered from its old log.
+- [243](243-a-slow-read-ended-a-resubmission.md) A slow read ended a resubmission, and the SDK banned honest members.
+- [244](244-no-bound-on-the-wait-in-admission.md) Nothing bounded the wait in admission.
+- [245](245-expired-ids-on-the-checker.md) A stranger made the checker read the disk.
+- [246](246-memory-that-nobody-was-charged-for.md) Look-ups and unread sockets held memory that nobody was charged for.
+- [247](247-a-restarted-member-got-everything-twice.md) A restarted member got every transaction twice, and never rejoined under a load of 43% of its link.
+- [248](248-a-longer-route-passed-for-a-queue.md) A route that grew longer passed for a queue, and closed the window until it changed back.
+- [249](249-the-third-block-of-an-idle-second.md) The test of an idle committee forgot the block with which a slow one opens each view.
+- [250](250-the-window-followed-the-rate-down.md) A queue that less load does not drain narrowed the window until it could not carry the peak load.
+- [251](251-four-limits-that-stay.md) Open: memory for many connections, floods of connections, unanswered surplus ones, and the cost of a repeat.
+- [255](255-expired-of-a-posted-transaction.md) The ledger called a posted transaction expired.
+- [256](256-a-strangers-read-on-the-writer.md) One address stopped settlement by forcing old transactions.
+- [257](257-a-web-page-stalls-the-ledger.md) Any web page could stall the ledger.
+- [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year.
 - [259](259-probes-filled-the-ledgers-link.md) Posters' probes filled the ledger's link, and a stranger could make them all yield.
 - [260](260-a-full-inbox-closes-early.md) A few addresses could deny forcing, and so could an honest rush.
 - [261](261-a-quorums-clocks-jumped-ahead.md) A quorum's clocks were an hour ahead for two seconds.
@@ -249,15 +250,13 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [263](263-leaders-wait-for-large-rounds.md) A burst of early rounds stalled a healthy committee.
 - [264](264-a-pause-is-not-a-lasting-jump.md) A ledger that was paused believed a clock that was ahead.
 - [265](265-a-corrected-clock-is-doubted-again.md) A member whose clock had once been ahead never doubted such a jump again.
+- [270](270-documents-that-misled.md) Four documents understated what fails, and four limits had no test.
+- [275](275-two-old-disks-in-turn.md) Open: two old disks in turn contradict an early certificate. Three rules against it failed.
+- [276](276-a-dropped-batch-awaited-repair.md) A batch that a start had dropped awaited repair for ever, which kept the member from catching up.
+- [277](277-withholding-early-shares-after-a-start.md) Open: withholding early shares after a start prevented three runs of old disks in turn. It left longer ones, and failed one test, so it is not in.
 - [280](280-two-ways-to-blame-an-honest-leader.md) A bundle from before a restart is not due without reports, and a stale guess no longer blocks a holder.
 - [281](281-campaigns-and-tests-that-hid-bugs.md) New campaigns have long terms, lasting loads and ledger reads that take bandwidth, and the oracle holds runs to the published figures.
 - [282](282-one-name-read-all-its-rivals.md) An acknowledgement that would be pushed out at once is ignored, as f members could halt the committee by repeating it.
-- [214](214-a-fresh-install-crashed.md) A fresh install of the TypeScript SDK crashed at import.
-- [215](215-a-member-aborted-python-clients.md) One member aborted a Python client, or filled its memory.
-- [216](216-a-member-killed-typescript-clients.md) One member killed or hung a TypeScript client on Node 20.
-- [217](217-a-member-held-the-feed-by-saying-pruned.md) One member kept Rust readers behind by saying `pruned`.
-- [218](218-a-large-batch-stopped-slow-readers.md) One large batch stopped slow Python and TypeScript readers.
-- [219](219-applications-without-the-order-of-a-stream.md) The guides let an application rely on the order of a stream.
 - [285](285-an-old-ledger-denied-during-its-wait.md) An old ledger denied things while it waited for witnesses.
 - [286](286-a-rolling-upgrade-stopped-rounds.md) A rolling upgrade was accepted, and then no round was absorbed.
 - [287](287-a-false-alarm-after-an-abandoned-copy.md) A follower raised a false alarm after a copy of the ledger was abandoned.
@@ -271,11 +270,11 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [295](295-an-idle-committee-raced.md) With terms of one block, an idle committee certified 14 to 21 batches a second.
 - [296](296-a-posted-preconfirmation-lacked-its-transaction.md) The ledger's pre-confirmations lacked their transaction.
 - [297](297-payments-said-pruned-too-soon.md) Payments said `pruned` of a transaction that it had yet to execute.
-- [310](310-a-rush-waited-minutes-for-its-proofs.md) The senders of a rush waited minutes for their proofs.
 - [300](300-openings-outlast-a-bad-disk.md) The file `openings` now outlasts a failed read, damage and a full disk, and covers fetched batches.
 - [301](301-the-ledger-keeps-its-last-certificate.md) The ledger keeps its last certificate apart from its batches, so R5 holds when those are lost.
 - [302](302-pruned-openings-and-halted-members.md) Evidence takes from the ledger what a member has pruned, and the watcher asks halted members.
 - [303](303-a-round-far-ahead-of-the-log.md) A witness takes a round that is far ahead of its log from f+1 peers.
+- [310](310-a-rush-waited-minutes-for-its-proofs.md) The senders of a rush waited minutes for their proofs.
 - [311](311-a-batch-held-memory-for-its-blocks-copies.md) A batch that keeps little of its block no longer holds that block's memory.
 - [312](312-a-flood-ran-out-before-its-test-was-done.md) The test of a heavy client slows the committee until its flood is ten times too much.
 
