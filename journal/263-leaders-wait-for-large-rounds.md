@@ -24,7 +24,8 @@ with it the end of `segment_full`. Forced transactions are final without that.
 **What is left.** A Byzantine leader can still propose a large round at once, and honest members that are over 15 s behind a leader still fetch from peers.
 
 **The audit.** It took every round for a scheduled one, so with early rounds `settles_in_time` and `posted_settles` would have reported false violations. They now pass over a round that is full and settles nothing new.
-`inbox_full` may now also be explained by the early rounds just before the open one. A run with no full round is judged as before.
+`inbox_full` may now also be explained by the early rounds just before the open one. A run with no full round is judged as before. An independent review found that
+this missed late settlement while every round was full, so a round also counts once a round's time has passed since the last that did.
 
 **Tests.** `a_large_round_is_proposed_once_every_working_peer_holds_it_or_after_a_bounded_wait`, `a_large_round_is_announced_and_is_due_only_well_after_a_leaders_wait`,
 and `a_witness_that_is_rounds_behind_does_not_read_again_a_round_that_it_was_sent`.

@@ -8,4 +8,7 @@
 
 **Test.** `a_result_is_not_pruned_while_the_log_has_not_come_that_far`.
 
+**What failed.** At first only the answer went by the executed log, and compaction still went by the wall clock. Another tester then got `not_found` for a payment that had succeeded, from a copy
+two hours behind. Both now use one bound, which `a_receipt_is_dropped_only_once_the_executed_log_is_an_hour_past_its_expiry` shows.
+
 **What is left.** If the log goes on for an hour without the transaction's round, as when the ledger is down, the answer is still `pruned`. An application is not told when its rounds closed.

@@ -32,6 +32,11 @@ impl Cursor {
         Head::of(&self.last)
     }
 
+    /// The log time of the last batch that it has executed.
+    pub fn log_time_ms(&self) -> u64 {
+        self.last.log_time_ms
+    }
+
     /// About 300 bytes, to store as they are.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = self.last.to_bytes();

@@ -40,7 +40,7 @@ const CACHE_BYTES: u64 = 256 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 /// A receipt may be dropped this long after its transaction expires. Receipts are not state.
-pub const RECEIPT_RETENTION: Duration = Duration::from_secs(3_600);
+const RECEIPT_RETENTION: Duration = Duration::from_secs(3_600);
 /// A marker's key is this and the commit's number. It sorts after every receipt that may be dropped.
 const MARKER_PREFIX: &[u8] = b"\xffcommit";
 /// No other key has this length.
@@ -73,6 +73,8 @@ pub struct Database {
     meta: Keyspace,
     /// The number of the last commit.
     commits: Arc<AtomicU64>,
+    /// The log time of the last commit since the start, or 0.
+    log_time_ms: Arc<AtomicU64>,
     /// The first damage that a read has met.
     damage: Arc<SetOnce<String>>,
 }
@@ -81,11 +83,13 @@ impl Database {
     /// Fails if part of a commit is missing. [`is_damage`] tells that from the machine's failures.
     pub fn open(dir: &Path) -> Result<Self, BoxError> {
         check_manifests(dir)?;
+        let log_time_ms = Arc::<AtomicU64>::default();
+        let filter = Arc::new(DropOldReceipts { log_time_ms: log_time_ms.clone() });
         let inner = fjall::Database::builder(dir)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
-            .with_compaction_filter_factories(Arc::new(|keyspace| {
-                (keyspace == "receipts").then(|| Arc::new(DropOldReceipts) as _)
+            .with_compaction_filter_factories(Arc::new(move |keyspace| {
+                (keyspace == "receipts").then(|| filter.clone() as _)
             }))
             .open()?;
         let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
@@ -112,6 +116,7 @@ impl Database {
             meta: keyspace("meta")?,
             inner,
             commits: Arc::default(),
+            log_time_ms,
             damage: Arc::default(),
         };
         database.commits.store(database.last_commit()?, Ordering::Relaxed);
@@ -203,7 +208,15 @@ impl Database {
         }
         batch.insert(&self.meta, "summary", summary.to_bytes());
         batch.insert(&self.meta, "cursor", cursor.to_bytes());
-        Ok(self.write(batch)?)
+        self.write(batch)?;
+        self.log_time_ms.store(cursor.log_time_ms(), Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Whether the receipt of `id` may have been dropped, if the log is known to be executed so far.
+    pub fn may_have_dropped(&self, id: &TxId, log_time_ms: u64) -> bool {
+        id.expiry_ms()
+            < receipts_kept_from_ms(log_time_ms.max(self.log_time_ms.load(Ordering::SeqCst)))
     }
 
     /// The state as of the last commit. It stays the same while later commits go on.
@@ -300,14 +313,17 @@ fn check_manifests(dir: &Path) -> Result<(), BoxError> {
     Ok(())
 }
 
-/// The receipt of a transaction that expired before this may have been dropped.
-pub fn receipts_kept_from_ms() -> u64 {
+/// The receipt of a transaction that expired before this may have been dropped. A copy that is behind,
+/// or whose committee is silent, may have older ones still to execute, so its log time counts too.
+fn receipts_kept_from_ms(log_time_ms: u64) -> u64 {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    now.saturating_sub(RECEIPT_RETENTION).as_millis() as u64
+    now.min(Duration::from_millis(log_time_ms)).saturating_sub(RECEIPT_RETENTION).as_millis() as u64
 }
 
 /// Runs inside fjall's compactions, so that old receipts need no deletes.
-struct DropOldReceipts;
+struct DropOldReceipts {
+    log_time_ms: Arc<AtomicU64>,
+}
 
 impl Factory for DropOldReceipts {
     fn name(&self) -> &str {
@@ -315,7 +331,8 @@ impl Factory for DropOldReceipts {
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(KeepFrom(receipts_kept_from_ms().to_be_bytes()))
+        let log_time_ms = self.log_time_ms.load(Ordering::SeqCst);
+        Box::new(KeepFrom(receipts_kept_from_ms(log_time_ms).to_be_bytes()))
     }
 }
 
@@ -334,5 +351,30 @@ impl Database {
     pub fn flush(&self, name: &str) {
         let keyspace = self.inner.keyspace(name, KeyspaceCreateOptions::default).unwrap();
         keyspace.rotate_memtable_and_wait().unwrap();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_application::client::proof::fixtures::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_receipt_is_dropped_only_once_the_executed_log_is_an_hour_past_its_expiry() {
+        let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let (database, id) = (Database::open(dir.path()).unwrap(), *fixture.transaction(0, 9).id());
+        for (log_time_ms, is_dropped) in [(3_600_009, false), (3_600_010, true)] {
+            let header = fixture.log().append(log_time_ms, Vec::new()).header().to_bytes();
+            let settled = [Height(0).to_bytes(), Position::default().to_bytes()].concat();
+            let cursor = Cursor::from_bytes(&[header, settled].concat()).unwrap();
+            let receipt = Receipt { position: Position::default(), outcome: Outcome::Succeeded };
+            let changes = Changes { receipts: vec![(id, receipt)], ..Changes::default() };
+            database.commit(changes, &Summary::genesis(fixture.sender.public()), &cursor).unwrap();
+            database.flush("receipts");
+            database.receipts.major_compact().unwrap();
+            assert_eq!(database.snapshot().receipt(&id).unwrap().is_none(), is_dropped);
+            assert_eq!(database.may_have_dropped(&id, 0), is_dropped);
+        }
     }
 }

@@ -26,7 +26,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::database::{Database, RECEIPT_RETENTION, Snapshot, receipts_kept_from_ms};
+use crate::database::{Database, Snapshot};
 
 const MAX_WAIT_MS: u64 = 30_000;
 
@@ -92,9 +92,7 @@ async fn result(
                 "settled": receipt.position < settled.position,
             })));
         }
-        // A copy that is behind, or whose committee is silent, may have it still to execute.
-        let passed_ms = executed_log_time_ms.saturating_sub(RECEIPT_RETENTION.as_millis() as u64);
-        if id.expiry_ms() < receipts_kept_from_ms().min(passed_ms) {
+        if api.database.may_have_dropped(&id, executed_log_time_ms) {
             return Err(Refusal::new(Code::Pruned, "Results are kept for an hour after expiry."));
         }
         let committed = heads.wait_for(|heads| heads.executed != executed);

@@ -164,6 +164,18 @@ async fn an_attacker_is_avoided_even_when_the_caller_asks_for_it() {
 }
 
 #[tokio::test]
+async fn a_member_that_calls_a_live_transaction_expired_is_avoided() {
+    let stage = Stage::new(&[Refuser(Code::Expired), Honest, Honest, Honest]).await;
+    let client = stage.client().await;
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    stage.chain.set_log_time(now_ms);
+    let alive = |salt| stage.fixture.transaction(salt, now_ms + 200_000);
+    client.submit_by(alive(0), Route::First(ATTACKER)).await;
+    submit_all(&client, &Vec::from_iter((1..200).map(alive)), Route::First(ATTACKER)).await;
+    assert!((1..20).contains(&stage.received()[0]), "{:?}", stage.received());
+}
+
+#[tokio::test]
 async fn plain_flaws_are_refused_without_asking_anyone() {
     let stage = Stage::new(&[Honest; 4]).await;
     let (client, large) = (stage.client().await, vec![0; (64 << 10) + 1]);

@@ -47,6 +47,11 @@ pub const ADMIN_API: Target = Target {
 /// a body. Returns the status of the answer, or 400 for a gRPC call refused outright. gRPC
 /// handlers do not mind which version of HTTP carries their frames.
 pub fn ask(server: SocketAddr, request: &[u8]) -> Option<u16> {
+    ask_for_body(server, request, &mut Vec::new())
+}
+
+/// The same, which also appends to `answer` as much of the body as comes promptly.
+fn ask_for_body(server: SocketAddr, request: &[u8], answer: &mut Vec<u8>) -> Option<u16> {
     let (line, body) = request.split_at(request.iter().position(|&byte| byte == b'\n')?);
     let body = &body[1..];
     let kind = if line.starts_with(b"POST /larkspur") { "grpc" } else { "json" };
@@ -61,10 +66,11 @@ pub fn ask(server: SocketAddr, request: &[u8]) -> Option<u16> {
     // An orderly close would keep its port for a minute, and the ports would run out.
     socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO)).ok()?;
     socket.write_all(&Vec::from_iter(lines).join(&b"\r\n"[..])).ok()?;
-    let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+    let mut reader = BufReader::new(&socket);
+    let lines = reader.by_ref().lines().map_while(Result::ok);
     let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
     socket.set_read_timeout(Some(PAUSE)).ok()?;
-    _ = socket.read_to_end(&mut Vec::new());
+    _ = reader.read_to_end(answer);
     if head.iter().any(|line| line.starts_with("grpc-status")) {
         return Some(400);
     }

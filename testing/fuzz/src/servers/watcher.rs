@@ -88,14 +88,19 @@ pub const WATCHER_API: Target = Target {
             (start(dir.path()).expect("its files are sound"), dir)
         });
         let ((address, task), _) = &*WATCHER;
-        let status = ask(*address, input);
+        let mut answer = Vec::new();
+        let status = super::ask_for_body(*address, input, &mut answer);
         assert!(status != Some(500) && !task.is_finished());
         let is_judged = matches!(status, Some(200 | 202 | 409));
         if let Some(body) = input.strip_prefix(TAKE_IN).filter(|_| is_judged) {
             let proof = Preconfirmation::from_bytes(body.to_vec()).expect("it was judged");
             SAMPLE.assert_placed(&proof.id, proof.position());
             assert_eq!(status, Some(409));
-            if proof.header() != SAMPLE.fork.header() {
+            // A conflict and a refusal have the same status.
+            let is_fork = proof.header() == SAMPLE.fork.header();
+            let wrong_field = if is_fork { "\"advice\"" } else { "\"culprits\"" };
+            assert!(!String::from_utf8_lossy(&answer).contains(wrong_field));
+            if !is_fork {
                 assert_eq!(ask(UNALARMED.0.0, input), Some(200));
             }
         }
