@@ -10,8 +10,8 @@ use larkspur_proof::{Inbox, MemberId, Round};
 
 use crate::{Recipient, clock::Repeat, context::Context, message::NonVoting};
 
-/// The longest that a leader waits, from when it has the round. A member holds 8 rounds, so 32 can be
-/// absorbed in a minute even so, and the ledger closes at most 29 (G10).
+/// The longest that a leader waits, from when it has the round. A member holds 8 rounds, so leaders
+/// that have them can absorb 32 in a minute even so, and the ledger closes at most 29 (G10).
 pub const WAIT_MS: u64 = 15_000;
 /// From when a member has the round until it is due (T4). The leader may have got it later.
 pub const DUE_AFTER_MS: u64 = 2 * WAIT_MS;

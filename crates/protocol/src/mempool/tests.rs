@@ -138,6 +138,49 @@ fn a_large_round_is_announced_and_is_due_only_well_after_a_leaders_wait() {
     assert!(matches!(said[..], [Action::Send(_, crate::Message::RoundsHeld(Round(1)))]));
 }
 
+/// Gives the member a second round, which forces `forced`. Returns a state that has absorbed the first.
+fn add_second_round(member: &mut Member, forced: Vec<Transaction>) -> ChainState {
+    let Member { cx, safety, mempool, .. } = member;
+    let mut state = ChainState::clone(safety.tree().root());
+    (state.round, state.inbox) = (Round(1), mempool.inbox(Round(1)).unwrap().round.header.digest());
+    let inbox = Fixture::new(SIZE).log().round(Round(2), 0, state.inbox, forced);
+    mempool.on_inbox(cx, safety, None, Arc::new(inbox));
+    mempool.note_time(1_000, 1_000);
+    state
+}
+
+#[test]
+fn a_small_round_that_waited_behind_a_large_one_is_due_no_earlier_than_that() {
+    let (mut member, _) = with_large_round();
+    let committed = add_second_round(&mut member, Vec::new());
+    member.mempool.inboxes.remove(&Round(1));
+    member.mempool.note_time(large_rounds::WAIT_MS, large_rounds::WAIT_MS);
+    let due_ms = member.mempool.due_since_ms(member.cx.me, &committed);
+    assert_eq!(due_ms, Some(large_rounds::DUE_AFTER_MS));
+}
+
+/// A member holds only so many rounds at a time, and the ledger can close 29 in a minute (G10).
+#[test]
+#[should_panic(expected = "leaders may absorb fewer rounds than the ledger closes")]
+fn known_issue_leaders_that_ignore_large_rounds_let_the_log_fall_behind_the_ledger() {
+    let (mut member, _) = with_large_round();
+    let per_minute = Status::INBOX_WINDOW * 60_000 / due_since_ms(&mut member, 0).unwrap();
+    assert!(per_minute >= 29, "leaders may absorb fewer rounds than the ledger closes");
+}
+
+/// The ledger died when only the leader had these two rounds.
+#[test]
+#[should_panic(expected = "voters must fetch one large round after another")]
+fn known_issue_large_rounds_that_only_the_leader_holds_are_proposed_back_to_back() {
+    let (mut member, _) = with_large_round();
+    let forced = member.mempool.inbox(Round(1)).unwrap().entries.transactions().to_vec();
+    let parent = add_second_round(&mut member, forced);
+    member.set_time(1_000 + large_rounds::WAIT_MS);
+    assert!(member.propose()[0].round.is_some());
+    let next = member.mempool.round_to_absorb(&member.cx, &parent);
+    assert!(next.is_none(), "voters must fetch one large round after another");
+}
+
 /// The peer says that it is behind, and then what `says` has, with a new bundle after each word.
 /// Returns the sequence numbers of the bundles that it is sent.
 fn sent_to_a_peer_that_is_behind(says: &[Option<bool>]) -> Vec<u64> {
