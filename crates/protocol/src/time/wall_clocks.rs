@@ -44,7 +44,9 @@ pub struct WallClocks {
     bounds_ms: Option<(i128, i128)>,
     /// f+1 of the readings, so an honest member's, are at least this.
     confirmed_ms: Option<i128>,
-    /// The furthest ahead that this member's clock and f+1 others have been together, as a `zero_ms`.
+    /// The committed log time, as a `zero_ms`. Only a quorum can move it.
+    log_ms: i128,
+    /// The furthest ahead that this member's clock, f+1 others and log time have been together.
     /// It never falls, so that the return from a jump back is believed at once.
     shared_ms: Option<i128>,
     /// This member's clock when it was last believed, or `shared_ms` if that is later. So an error of
@@ -62,11 +64,16 @@ impl WallClocks {
             readings: vec![None; committee.size()],
             bounds_ms: None,
             confirmed_ms: None,
+            log_ms: i128::MAX,
             shared_ms: None,
             believed_ms: None,
             doubted_since_ms: None,
             asks: Repeat::default(),
         }
+    }
+
+    pub fn note_log_time(&mut self, log_time_ms: u64, now_ms: u64) {
+        self.log_ms = zero_ms(Now { steady_ms: now_ms, unix_ms: log_time_ms });
     }
 
     /// Believes this member's own clock, unless it has jumped ahead only lately.
@@ -75,7 +82,8 @@ impl WallClocks {
         let is_doubted = self.has_jumped(own_ms)
             && !clock.passed(*self.doubted_since_ms.get_or_insert(clock.now_ms), DOUBT_MS);
         if !is_doubted {
-            self.shared_ms = self.shared_ms.max(self.confirmed_ms.min(Some(own_ms)));
+            self.shared_ms =
+                self.shared_ms.max(self.confirmed_ms.min(Some(own_ms.min(self.log_ms))));
             (self.believed_ms, self.doubted_since_ms) = (self.shared_ms.max(Some(own_ms)), None);
         }
     }
@@ -143,6 +151,7 @@ mod tests {
     use larkspur_proof::fixtures::Fixture;
 
     use super::*;
+    use crate::{fixtures::Member, time::Timekeeper};
 
     const HOUR_MS: u64 = 3_600_000;
     const NOON_MS: u64 = 12 * HOUR_MS;
@@ -218,6 +227,31 @@ mod tests {
         (1..7).for_each(|peer| clocks.note(MemberId(peer), 1_000, behind.unix_ms, 1_000));
         [behind, right].into_iter().for_each(|now| clocks.watch_own(&Clock::new(now)));
         assert_eq!(clocks.own_ms(right), NOON_MS);
+    }
+
+    /// It and f+1 others were an hour ahead, which is no quorum, so log time did not follow.
+    #[test]
+    fn a_time_that_the_log_never_reached_is_doubted_again() {
+        let Member { cx, safety, .. } = &mut Member::leader_of(1);
+        let mut time = Timekeeper::new(&cx.committee);
+        let peers = Vec::from_iter(cx.committee.ids().filter(|&it| it != cx.me).take(3));
+        let (ahead, right) = (NOON_MS + HOUR_MS, NOON_MS);
+        for (unix_ms, peers_ms) in [(ahead, ahead), (right, right), (ahead, right)] {
+            cx.clock = Clock::new(Now { steady_ms: 1_000, unix_ms });
+            peers.iter().for_each(|&peer| time.wall_clocks.note(peer, 1_000, peers_ms, 1_000));
+            time.ask(cx, safety);
+        }
+        assert_eq!(time.agreed_ms(cx), right);
+    }
+
+    /// All clocks have just jumped, and the others doubt theirs. f+1 such reports end their doubt.
+    #[test]
+    #[should_panic(expected = "it reports a time that all its peers doubt")]
+    fn known_issue_a_member_that_starts_during_a_jump_of_all_clocks_vouches_for_it() {
+        let mut clocks = told([NOON_MS; 6], 0);
+        let ahead = Now { steady_ms: 1_000, unix_ms: NOON_MS + HOUR_MS };
+        clocks.watch_own(&Clock::new(ahead));
+        assert_eq!(clocks.own_ms(ahead), NOON_MS, "it reports a time that all its peers doubt");
     }
 
     /// After a pause, all that a member reads is old, and would make its own clock look fast.
