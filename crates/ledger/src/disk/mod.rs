@@ -99,6 +99,9 @@ pub(crate) struct Disk {
     unsynced_forced: Vec<Transaction>,
     /// As it is on disk.
     committed: CommitPoint,
+    /// The start found a record beyond the commit point. It may never have left, and another copy
+    /// may have signed a rival, so no sync commits it while this is set (G22b).
+    pub(crate) is_provisional: bool,
 }
 
 impl Disk {
@@ -134,7 +137,7 @@ impl Disk {
             round: self.rounds.last(),
             forced_end: self.rounds.forced.end(),
         };
-        if reached != self.committed {
+        if reached != self.committed && !self.is_provisional {
             self.batches.commit(Vec::new(), &reached)?;
             self.committed = reached;
         }

@@ -70,15 +70,25 @@ impl Disk {
         let tree = HeaderTree::open(&dirs.data.join("header-tree"))?;
         dirs.both().into_iter().try_for_each(super::sync_with_parent)?;
 
-        let committed = CommitPoint { ledger, posted, round, forced_end };
+        // What lies beyond stays there until the wait is over, so that a second start finds it too.
+        let committed = CommitPoint { posted, ..point };
+        let is_provisional = committed != CommitPoint { ledger, posted, round, forced_end };
         let mut batches = BatchWriter::new(stores, headers.clone(), tree);
         batches.commit(Vec::new(), &committed)?;
 
         let files = [rounds.rounds.clone(), rounds.forced.clone(), headers];
         let _scrubber = Scrubber::spawn(files, batches.reader().clone()).at(&dirs.data)?;
         let (dirs, unsynced_forced) = (dirs.clone(), Vec::new());
-        let disk =
-            Self { _scrubber, dirs, batches, rounds, open_start, unsynced_forced, committed };
+        let disk = Self {
+            _scrubber,
+            dirs,
+            batches,
+            rounds,
+            open_start,
+            unsynced_forced,
+            committed,
+            is_provisional,
+        };
         let state = recovery::state(&disk, committee)?;
         Ok((disk, state))
     }

@@ -120,7 +120,9 @@ impl Ledger {
         self.capacity.of(party).log_feeds.open(party, batches)
     }
 
-    async fn tip_when(&self, ready: impl FnMut(&Tip) -> bool) -> Result<Tip, Refusal> {
+    /// The first tip that is `ready`, and not provisional (G22b).
+    pub(super) async fn tip_when(&self, ready: impl Fn(&Tip) -> bool) -> Result<Tip, Refusal> {
+        let ready = |tip: &Tip| !tip.is_provisional && ready(tip);
         Ok(self.tip.clone().wait_for(ready).await.map_err(|_| Code::ShuttingDown)?.clone())
     }
 }

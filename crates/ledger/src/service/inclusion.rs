@@ -106,11 +106,12 @@ impl Ledger {
             .await
     }
 
-    /// What an old copy has is true, but it must deny nothing before witnesses can stop it (G22b).
+    /// An old copy must deny nothing before witnesses can stop it (G22b).
     async fn found_after_start<F: Future<Output = Result<Option<Inclusion>, Refusal>>>(
         &self,
         find: impl Fn() -> F,
     ) -> Result<Inclusion, Refusal> {
+        self.wait_while_provisional().await?;
         if self.wait_for_start_delay().now_or_never().transpose()?.is_none() {
             if let Some(inclusion) = find().await? {
                 return Ok(inclusion);

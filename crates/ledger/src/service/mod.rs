@@ -17,7 +17,7 @@ mod writer;
 use std::{sync::Arc, time::Duration};
 
 use axum::middleware::from_fn_with_state;
-use futures::FutureExt;
+use futures::{FutureExt, future::join};
 use larkspur_api::{
     Code, Refusal,
     server::{self, Connection, Tls},
@@ -168,7 +168,7 @@ impl Service {
         let stopped = async {
             tokio::select! {
                 () = stop => drop(ledger.commands.send(Command::Stop).await),
-                () = ledger.close_rounds(on_schedule_ms) => {}
+                _ = join(ledger.adopt_after_wait(), ledger.close_rounds(on_schedule_ms)) => {}
                 () = ledger.tick_while_in_doubt() => {}
                 () = ledger.commands.closed() => {}
             }
@@ -228,12 +228,26 @@ impl Ledger {
         tokio::select! {
             biased;
             () = self.commands.closed() => Err(Code::ShuttingDown.into()),
-            () = self.witnesses.until_started() => Ok(()),
+            () = self.witnesses.until_started() => self.wait_while_provisional().await,
         }
     }
 
-    /// What an old copy has is true, but that it `lacks` something must wait for witnesses (G22b).
+    /// Only what an old copy has committed is true, so one that holds more shows nothing (G22b).
+    async fn wait_while_provisional(&self) -> Result<(), Refusal> {
+        if self.tip.borrow().is_provisional {
+            self.tip_when(|_| true).await?;
+        }
+        Ok(())
+    }
+
+    async fn adopt_after_wait(&self) {
+        self.witnesses.until_started().await;
+        _ = self.commands.send(Command::Adopt).await;
+    }
+
+    /// That an old copy `lacks` something must wait for witnesses (G22b).
     async fn wait_before_denying(&self, lacks: impl FnOnce(&Tip) -> bool) -> Result<(), Refusal> {
+        self.wait_while_provisional().await?;
         let is_lacking = lacks(&self.tip.borrow());
         if is_lacking { self.wait_for_start_delay().await } else { Ok(()) }
     }

@@ -152,6 +152,7 @@ impl Ledger {
         if let Party::Member(member) = connection.party {
             self.witnesses.hear(member, seen.next_slot(), seen.is_complete);
         }
+        self.wait_while_provisional().await?;
         if wait && !disowned {
             _ = timeout(LONGEST_HOLD, self.until_newer_than(&seen)).await;
         }

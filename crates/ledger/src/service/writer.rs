@@ -36,6 +36,8 @@ pub(super) enum Command {
     Close(oneshot::Sender<()>),
     /// Only has the clock read, which every sync does.
     Tick,
+    /// The wait for witnesses is over, so what the start found is committed (G22b).
+    Adopt,
     /// Stalls, or resumes.
     Stall(bool, oneshot::Sender<()>),
     /// The ledger has signed this, and the directory does not have it (G22).
@@ -72,6 +74,8 @@ pub(super) struct Tip {
     /// When the last scheduled round closed, or else when the ledger started.
     pub(super) open_since: Instant,
     pub(super) doubts_clock: bool,
+    /// See [`Disk::is_provisional`].
+    pub(super) is_provisional: bool,
 }
 
 impl Tip {
@@ -122,6 +126,7 @@ impl Writer {
             stalled: false,
             open_since: Instant::now(),
             doubts_clock: clock.is_in_doubt(),
+            is_provisional: disk.is_provisional,
         });
         let shares = InboxShares::new(state.committee().parameters(), state.inbox_usage());
         let answers = Vec::new();
@@ -152,6 +157,7 @@ impl Writer {
                         self.answer(to, ());
                     }
                     Command::Tick => {}
+                    Command::Adopt => self.adopt()?,
                     Command::Stall(stalled, to) => {
                         self.stall(stalled)?;
                         self.answer(to, ());
@@ -162,6 +168,13 @@ impl Writer {
             }
             self.sync()?;
         }
+        Ok(())
+    }
+
+    fn adopt(&mut self) -> Result<(), DiskError> {
+        self.disk.is_provisional = false;
+        self.disk.sync()?;
+        self.tip.send_if_modified(|tip| std::mem::take(&mut tip.is_provisional));
         Ok(())
     }
 

@@ -1,12 +1,14 @@
 //! Either directory restores the other (G23), and either store of batches repairs the other (G24).
 //! No test here has a poster or a witness to help.
 
-use std::fs;
+use std::{fs, time::Duration};
 
-use larkspur_api::Code;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use larkspur_api::{Code, v1};
 use larkspur_ledger::{DiskError, ServiceError};
 use larkspur_proof::{fixtures::Log, *};
 use larkspur_store::fixtures::FailingReads;
+use tokio::time::timeout;
 
 use crate::{
     repair::LOG_FILE,
@@ -244,6 +246,36 @@ async fn a_record_that_never_left_is_set_aside_if_the_other_directory_went_on_wi
         assert_eq!(fs::read_dir(stage.ledger.file(late).join("set-aside")).unwrap().count(), 1);
         stage.play_round().await;
         stage.assert_nothing_is_lost().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_record_beyond_the_commit_point_leaves_only_once_a_wait_for_witnesses_is_over() {
+    for step in [Step::Force(0), Step::Close] {
+        let mut ledger = TestLedger::new();
+        let [earlier] = ledger.transactions();
+        ledger.force(&earlier).await.unwrap();
+        uncommitted(&mut ledger, &[step]).await.put_back(&mut ledger);
+        ledger.signing_delay = BY_HAND;
+        for start in 0..2 {
+            ledger.restart();
+            let witness =
+                async { drop(ledger.client().witness(v1::WitnessRequest::default()).await) };
+            let mut answers = FuturesUnordered::from_iter([
+                witness.boxed_local(),
+                ledger.inclusion(&earlier).map(drop).boxed_local(),
+                ledger.inclusion_at(at(1, 0)).map(drop).boxed_local(),
+                ledger.inbox(Round(1)).map(drop).boxed_local(),
+            ]);
+            let answer = timeout(Duration::from_millis(500), answers.next()).await;
+            assert!(answer.is_err(), "{step:?}: start {start} answered too soon");
+        }
+        // What has left is committed, so no later start waits for it.
+        for signing_delay in [Duration::ZERO, BY_HAND] {
+            ledger.signing_delay = signing_delay;
+            ledger.restart();
+            timeout(Duration::from_secs(45), ledger.inclusion(&earlier)).await.unwrap().unwrap();
+        }
     }
 }
 
