@@ -9,7 +9,4 @@ in spite of [261](261-a-quorums-clocks-jumped-ahead.md) and [265](265-a-correcte
 
 **Cost.** If all clocks jump back before a member has seen a block commit since its start, it may doubt their return for 30 s.
 
-**What is left.** The tester also restarted f+1 members during such a jump. Each believed its clock, and together they ended the others' doubt. That is a known issue, and we did not try a fix.
-A starting member could doubt a clock that is ahead of 2f others, but peers may ask for its time before it has heard theirs. So it would also need a way to answer that it does not know yet.
-
 **Test.** `a_time_that_the_log_never_reached_is_doubted_again`.

@@ -252,6 +252,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [265](265-a-corrected-clock-is-doubted-again.md) A member whose clock had once been ahead never doubted such a jump again.
 - [266](266-a-small-round-behind-a-large-one.md) A small round behind a large one deposed honest leaders.
 - [267](267-a-time-that-the-log-never-reached.md) Members trusted a time that the log had never reached.
+- [268](268-a-start-during-a-jump.md) Members that started during a jump of all clocks ended the others' doubt.
 - [270](270-documents-that-misled.md) Four documents understated what fails, and four limits had no test.
 - [275](275-two-old-disks-in-turn.md) Open: two old disks in turn contradict an early certificate. Three rules against it failed.
 - [276](276-a-dropped-batch-awaited-repair.md) A batch that a start had dropped awaited repair for ever, which kept the member from catching up.

@@ -138,7 +138,8 @@ messages! {
     26 => RoundsHeld(through: Round),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
-    /// That number, the sender's own wall clock, and the highest header that it may have signed.
+    /// That number, the sender's own wall clock (or 1 for none, T5), and the highest header that it
+    /// may have signed.
     31 => Time(asked_ms: u64, unix_ms: u64, signed: Height),
 }
 

@@ -4,7 +4,8 @@
 //! anyway, so this gives Byzantine members no new power.
 //!
 //! Log time never goes back, so a member also doubts a jump forward of its own clock for a while.
-//! That covers a brief error of a time source that a quorum shares.
+//! That covers a brief error of a time source that a quorum shares. A member that starts during such
+//! an error sees no jump, so it reports no time until something confirms its clock.
 
 use std::cmp::Reverse;
 
@@ -27,6 +28,8 @@ const TOLERANCE_MS: i128 = 500;
 const MAX_JUMP_MS: i128 = 10_000;
 /// How long a larger one must last. It is also how late a committee follows a true correction.
 const DOUBT_MS: u64 = 30_000;
+/// What a member reports in place of a time that nothing has confirmed yet.
+const NO_TIME: u64 = 1;
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -53,6 +56,9 @@ pub struct WallClocks {
     /// this clock alone is forgotten once it has been put right.
     believed_ms: Option<i128>,
     doubted_since_ms: Option<u64>,
+    started_ms: Option<u64>,
+    /// Whether log time or f+1 others have confirmed the clock since the start, or it has lasted.
+    has_settled: bool,
     asks: Repeat,
 }
 
@@ -68,6 +74,8 @@ impl WallClocks {
             shared_ms: None,
             believed_ms: None,
             doubted_since_ms: None,
+            started_ms: None,
+            has_settled: false,
             asks: Repeat::default(),
         }
     }
@@ -79,6 +87,8 @@ impl WallClocks {
     /// Believes this member's own clock, unless it has jumped ahead only lately.
     pub fn watch_own(&mut self, clock: &Clock) {
         let own_ms = zero_ms(clock.now());
+        self.has_settled |= clock.passed(*self.started_ms.get_or_insert(clock.now_ms), DOUBT_MS)
+            || self.confirmed_ms.max(Some(self.log_ms)) >= Some(own_ms - MAX_JUMP_MS);
         let is_doubted = self.has_jumped(own_ms)
             && !clock.passed(*self.doubted_since_ms.get_or_insert(clock.now_ms), DOUBT_MS);
         if !is_doubted {
@@ -99,6 +109,12 @@ impl WallClocks {
         before_ms.map_or(now.unix_ms, |zero_ms| time_ms(zero_ms, now))
     }
 
+    /// What it tells its peers. f+1 members that started during a jump would end everyone's doubt.
+    /// An empty log, whose time is 0, gives no reason to doubt a clock.
+    pub fn reported_ms(&self, now: Now, log_time_ms: u64) -> u64 {
+        if self.has_settled || log_time_ms == 0 { self.own_ms(now) } else { NO_TIME }
+    }
+
     /// Whether it is time to ask everyone again.
     pub fn should_ask(&mut self, clock: &Clock) -> bool {
         let is_due = self.asks.due(clock, TIME_REQUEST_MS);
@@ -110,7 +126,9 @@ impl WallClocks {
 
     /// Notes a peer's answer to a question asked at `asked_ms`. A false one spoils only its own reading.
     pub fn note(&mut self, peer: MemberId, asked_ms: u64, unix_ms: u64, now_ms: u64) {
-        if let Some(trip_ms) = now_ms.checked_sub(asked_ms).filter(|&ms| ms <= MAX_ROUND_TRIP_MS) {
+        if let Some(trip_ms) = now_ms.checked_sub(asked_ms).filter(|&ms| ms <= MAX_ROUND_TRIP_MS)
+            && unix_ms != NO_TIME
+        {
             let zero_ms = i128::from(unix_ms) - i128::from(now_ms - trip_ms / 2);
             self.readings[peer.index()] = Some(Reading { zero_ms, taken_ms: now_ms });
             self.find_bounds(now_ms);
@@ -244,14 +262,24 @@ mod tests {
         assert_eq!(time.agreed_ms(cx), right);
     }
 
-    /// All clocks have just jumped, and the others doubt theirs. f+1 such reports end their doubt.
+    /// What a member reports `after_ms` after it started at noon.
+    fn reported_after_start(mut clocks: WallClocks, log_time_ms: u64, after_ms: u64) -> u64 {
+        let at = |ms| Now { steady_ms: 1_000 + ms, unix_ms: NOON_MS + ms };
+        clocks.note_log_time(log_time_ms, 1_000);
+        [0, after_ms].into_iter().for_each(|ms| clocks.watch_own(&Clock::new(at(ms))));
+        clocks.reported_ms(at(after_ms), log_time_ms)
+    }
+
     #[test]
-    #[should_panic(expected = "it reports a time that all its peers doubt")]
-    fn known_issue_a_member_that_starts_during_a_jump_of_all_clocks_vouches_for_it() {
-        let mut clocks = told([NOON_MS; 6], 0);
-        let ahead = Now { steady_ms: 1_000, unix_ms: NOON_MS + HOUR_MS };
-        clocks.watch_own(&Clock::new(ahead));
-        assert_eq!(clocks.own_ms(ahead), NOON_MS, "it reports a time that all its peers doubt");
+    fn a_starting_member_reports_no_time_until_its_clock_is_confirmed_or_has_lasted() {
+        let (old, new) = (NOON_MS - HOUR_MS, NOON_MS);
+        let two_liars = || told([new, new, old, old, old, old], 0);
+        assert_eq!(reported_after_start(two_liars(), old, DOUBT_MS - 1), NO_TIME);
+        assert_eq!(reported_after_start(two_liars(), old, DOUBT_MS), new + DOUBT_MS);
+        assert_eq!(reported_after_start(two_liars(), new - 5_000, 0), new);
+        assert_eq!(reported_after_start(told([new, new, new, old, old, old], 0), old, 0), new);
+        // After an outage all report no time, and each goes by its own clock.
+        assert_eq!(a_second_later(&told([NO_TIME; 6], 0), new + 1_000), new);
     }
 
     /// After a pause, all that a member reads is old, and would make its own clock look fast.
