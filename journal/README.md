@@ -274,6 +274,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [296](296-a-posted-preconfirmation-lacked-its-transaction.md) The ledger's pre-confirmations lacked their transaction.
 - [297](297-payments-said-pruned-too-soon.md) Payments said `pruned` of a transaction that it had yet to execute.
 - [298](298-an-old-copy-signed-a-record-that-never-left.md) An old directory signed a record that had never left, within its wait.
+- [299](299-members-vouched-with-a-doubtful-memory.md) Members vouched with a memory that they had reason to distrust.
 - [300](300-openings-outlast-a-bad-disk.md) The file `openings` now outlasts a failed read, damage and a full disk, and covers fetched batches.
 - [301](301-the-ledger-keeps-its-last-certificate.md) The ledger keeps its last certificate apart from its batches, so R5 holds when those are lost.
 - [302](302-pruned-openings-and-halted-members.md) Evidence takes from the ledger what a member has pruned, and the watcher asks halted members.

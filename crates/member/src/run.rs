@@ -9,12 +9,12 @@ use std::{
     time::Duration,
 };
 
-use larkspur_ledger::BaseLedger;
+use larkspur_ledger::{BaseLedger, witness::Memory};
 use larkspur_proof::{Committee, Height, MemberId, codec::Codec};
 use larkspur_protocol::{
     Halt, IdIndex, Load, Now, Recovered, Replica, Setup, Verifier, initial_safety_state,
 };
-use larkspur_store::{Ids, OpenError, OpeningsFile, Store};
+use larkspur_store::{Ids, OpenError, Opening, OpeningsFile, Store};
 use prometheus_client::registry::Registry;
 use tokio::{
     net::TcpListener,
@@ -78,7 +78,7 @@ pub enum RunError {
 /// never signed: a member that has lost its disk must start on an empty one instead.
 pub fn init_data(dir: &Path, committee: &Committee) -> Result<(), OpenError> {
     Store::create(dir, committee, initial_safety_state())?;
-    larkspur_ledger::witness::Memory::create(dir, committee);
+    Memory::create(dir, committee);
     Ok(())
 }
 
@@ -101,7 +101,13 @@ pub fn run_with<E: Engine>(
     let member = Member { config, committee, keys, me };
     let options = larkspur_store::Options { owner: Some(me), ..Default::default() };
     let mirror = config.mirror.as_deref();
-    let open = || Store::open_with_mirror(&config.data, mirror, member.committee.clone(), options);
+    let open = || {
+        let opening = Opening::begin_with_mirror(&config.data, mirror, &member.committee, options)?;
+        if opening.is_behind_mirror() {
+            Memory::distrust(&config.data, &member.committee);
+        }
+        opening.finish(None)
+    };
     loop {
         let store = open()?;
         let ids = store.ids.clone();

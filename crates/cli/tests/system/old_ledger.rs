@@ -9,7 +9,7 @@ use larkspur_harness::{
     faults::{Action, Target},
 };
 use larkspur_proof::{FinalRound, MemberId, Round, codec::Codec};
-use tokio::process::Command;
+use tokio::{process::Command, time::timeout};
 
 use crate::stage::{BINARY, Stage, committee_of, until, within};
 
@@ -100,6 +100,32 @@ async fn members_stop_an_old_ledger_that_lacks_only_a_receipt() {
     stage.hit_all(Action::Kill).await;
     stage.hit_all(Action::Restart).await;
     assert_ledger_stops(&stage).await;
+}
+
+#[tokio::test]
+async fn members_whose_data_is_older_than_their_mirrors_do_not_vouch() {
+    let round = Duration::from_secs(3_600);
+    let mut stage = Stage::start(Options { round, ..committee_of(4) }).await;
+    let old = [MemberId(0), MemberId(1)];
+    for member in old {
+        stage.configure(member, |config| config.mirror = Some("mirror".into()));
+        stage.hit(Action::Kill, member).await;
+        stage.hit(Action::Restart, member).await;
+    }
+    stage.cluster.wait_until_ready().await.unwrap();
+    for member in old {
+        stage.hit(Action::SnapshotDisk, member).await;
+    }
+    for member in old.repeat(3) {
+        stage.till.confirm_by(1, 100, Route::Pinned(member)).await;
+    }
+    stage.cluster.kill_ledger().await;
+    for member in old {
+        stage.hit(Action::RollbackDisk, member).await;
+    }
+    // A quorum that vouches would end the wait after 2 s. Otherwise it lasts for 20 s.
+    let started = timeout(Duration::from_secs(8), start_ledger(&mut stage)).await;
+    assert!(started.is_err(), "a quorum has vouched");
 }
 
 #[tokio::test]

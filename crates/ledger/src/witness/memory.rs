@@ -96,6 +96,11 @@ impl Memory {
         Self::open(dir, committee).update(|seen| Seen { is_complete: true, ..seen });
     }
 
+    /// Records that the file in `dir` may be an old copy, so that its member does not vouch (G22b).
+    pub fn distrust(dir: &Path, committee: &Committee) {
+        Self::open(dir, committee).update(|seen| Seen { is_complete: false, ..seen });
+    }
+
     /// Reads the file in `dir`. One that is missing or damaged leaves the witness with nothing to
     /// show, until the ledger or a peer has told it again.
     pub(crate) fn open(dir: &Path, committee: &Committee) -> Self {
@@ -104,8 +109,8 @@ impl Memory {
         let intact = bytes.chunks(SLOT_BYTES).filter_map(decode_slot);
         let signed = intact.filter(|(_, seen)| seen.verify(committee).is_ok());
         let (writes, mut seen) = signed.max_by_key(|&(writes, _)| writes).unwrap_or_default();
-        // A damaged slot may have been the newer one.
-        seen.is_complete &= bytes.chunks(SLOT_BYTES).all(|slot| decode_slot(slot).is_some());
+        // A slot that is damaged or cut off may have been the newer one.
+        seen.is_complete &= bytes.chunks(SLOT_BYTES).filter_map(decode_slot).count() == 2;
         Self { seen: watch::Sender::new(seen), file: Some(SlotFile { path, writes }).into() }
     }
 
@@ -156,12 +161,15 @@ struct SlotFile {
 impl SlotFile {
     fn write(&mut self, seen: &Seen) -> io::Result<()> {
         let writes = self.writes + 1;
-        let mut rest = [vec![VERSION], writes.to_bytes(), seen.to_bytes()].concat();
-        rest.resize(SLOT_BYTES - size_of::<u32>(), 0);
-        let slot = [crc32fast::hash(&rest).to_bytes(), rest].concat();
+        let mut slots = encode_slot(writes, seen);
         let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
         let is_new = file.metadata()?.len() < 2 * SLOT_BYTES as u64;
-        file.write_all_at(&slot, self.writes % 2 * SLOT_BYTES as u64)?;
+        // The count starts again, so a slot that could not be read would outrank this one.
+        if self.writes == 0 {
+            file.set_len(0).and_then(|()| file.sync_all())?;
+            slots.extend(encode_slot(0, &Seen::default()));
+        }
+        file.write_all_at(&slots, self.writes % 2 * SLOT_BYTES as u64)?;
         file.sync_data()?;
         if is_new {
             File::open(self.path.with_file_name("."))?.sync_all()?;
@@ -169,6 +177,12 @@ impl SlotFile {
         self.writes = writes;
         Ok(())
     }
+}
+
+fn encode_slot(writes: u64, seen: &Seen) -> Vec<u8> {
+    let mut rest = [vec![VERSION], writes.to_bytes(), seen.to_bytes()].concat();
+    rest.resize(SLOT_BYTES - size_of::<u32>(), 0);
+    [crc32fast::hash(&rest).to_bytes(), rest].concat()
 }
 
 fn decode_slot(slot: &[u8]) -> Option<(u64, Seen)> {

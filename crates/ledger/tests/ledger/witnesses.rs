@@ -140,6 +140,34 @@ async fn a_member_whose_newer_slot_is_damaged_does_not_vouch_with_the_older() {
 }
 
 #[tokio::test]
+async fn a_member_whose_newer_slot_is_cut_off_does_not_vouch_with_the_older() {
+    let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    Memory::create(dir.path(), &ledger.fixture.committee);
+    ledger.close().await;
+    witness_once(&ledger, 3, dir.path()).await;
+    let file = dir.path().join("ledger-seen");
+    fs::write(&file, &fs::read(&file).unwrap()[..4096]).unwrap();
+    assert!(!is_vouched_for(&mut ledger, dir.path(), A_WHILE).await);
+}
+
+#[tokio::test]
+async fn a_member_that_once_could_not_read_its_file_does_not_vouch_with_a_stale_slot() {
+    let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    Memory::create(dir.path(), &ledger.fixture.committee);
+    for _ in 0..2 {
+        ledger.close().await;
+        witness_once(&ledger, 3, dir.path()).await;
+    }
+    let (file, away) = (dir.path().join("ledger-seen"), dir.path().join("away"));
+    // A directory cannot be read as a file.
+    fs::rename(&file, &away).and_then(|()| fs::create_dir(&file)).unwrap();
+    let memory = ledger.base().remembering(dir.path()).memory().clone();
+    fs::remove_dir(&file).and_then(|()| fs::rename(&away, &file)).unwrap();
+    memory.keep_round(ledger.close().await.round);
+    assert!(!is_vouched_for(&mut ledger, dir.path(), A_WHILE).await);
+}
+
+#[tokio::test]
 async fn a_ledger_that_has_restarted_tells_of_a_receipt_from_before() {
     let mut ledger = TestLedger::new();
     let [forced] = ledger.transactions();

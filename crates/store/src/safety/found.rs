@@ -27,6 +27,8 @@ pub struct Found {
     pub is_current: bool,
     /// The highest sequence number in any intact sector.
     pub last_sequence: u64,
+    /// Whether the first file, which is never in a mirror, has missed a write that was completed.
+    pub is_first_stale: bool,
     /// What is wrong with either file.
     pub damage: Vec<Damage>,
 }
@@ -76,7 +78,8 @@ impl SafetyFiles {
             Err(_) => Err(Error::Unreadable(self.paths[0].clone())),
         };
         let newest = newest.map(decode).transpose()?;
-        Ok(Found { newest, is_current, last_sequence, damage: damage.collect() })
+        let is_first_stale = a.is_stale(last_sequence);
+        Ok(Found { newest, is_current, last_sequence, is_first_stale, damage: damage.collect() })
     }
 }
 
