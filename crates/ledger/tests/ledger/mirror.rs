@@ -250,6 +250,23 @@ async fn a_record_that_never_left_is_set_aside_if_the_other_directory_went_on_wi
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rival_records_of_which_neither_left_are_both_set_aside() {
+    for step in [Step::Force(0), Step::Close] {
+        let mut stage = Stage::new().await;
+        let first = uncommitted(&mut stage.ledger, &[step]).await;
+        let second = uncommitted(&mut stage.ledger, &[step]).await;
+        first.put_back_only(&mut stage.ledger, DIRS[0]);
+        second.put_back_only(&mut stage.ledger, DIRS[1]);
+        stage.ledger.start().unwrap_or_else(|error| panic!("{step:?}: {error}"));
+        for dir in stage.ledger.copies("set-aside") {
+            assert_eq!(fs::read_dir(dir).unwrap().count(), 1, "{step:?}");
+        }
+        stage.play_round().await;
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_record_beyond_the_commit_point_leaves_only_once_a_wait_for_witnesses_is_over() {
     for step in [Step::Force(0), Step::Close] {
         let mut ledger = TestLedger::new();
