@@ -1,4 +1,7 @@
-# 275. Open: two old disks in turn contradict an early certificate
+# 275. Two old disks in turn contradict an early certificate
+
+This records a first attempt, which failed. [277](277-early-shares-wait-after-a-start.md) prevents the run, and renames its test. The specification had claimed that a design could act in only three ways,
+which was false: a member can withhold its early share without giving up the view.
 
 **How it showed.** The review of storage scripted four replicas. Two came back on old disks, the second after the first was voting again, while the leader was cut off from one of the others.
 The leader's client got an early certificate, and the other three then certified a rival. Nobody was Byzantine. Asking the ledger ([188](188-members-on-old-disks-did-not-ask-the-ledger.md)) does not help, as nothing had been posted.
@@ -20,9 +23,6 @@ A limit on how often a peer may end a view would leave f Byzantine members able 
 
 **What we had believed.** That nothing on one disk can prevent it. That is true once both disks are old, but the third rule shows that it is false for disks that go back in turn. We have not shown that no acceptable rule exists.
 Shares that sign a crash vector may be one, at the price of a new format for certificates.
-
-**Later.** The specification claimed that a design could act in only three ways. That was false: a member can withhold its early share without giving up the view.
-[277](277-withholding-early-shares-after-a-start.md) has that attempt, and two more runs.
 
 **Tests.** `known_issue_two_old_disks_in_turn_contradict_an_early_certificate`, with controls for current and for empty disks. `a_member_that_keeps_joining_deposes_no_leader` holds any later fix to what the third rule broke.
 

@@ -108,7 +108,8 @@ messages! {
     10 => Pong,
     /// See [`Complaint`].
     11 => Complaint(complaint: Complaint),
-    /// "How far is the committee?" The answer repeats the number.
+    /// "How far is the committee?" The answer repeats the number, which is odd only if it is the
+    /// nonce of the sender's start (R12).
     12 => ReportRequest(nonce: u128),
     /// The answer.
     13 => Report(nonce: u128, report: Arc<Report>),
@@ -136,6 +137,8 @@ messages! {
     25 => Behind(is_behind: bool),
     /// "I have absorbed, or hold, every round of the ledger up to this one" (L9).
     26 => RoundsHeld(through: Round),
+    /// "Before my start with this nonce, no block above this rank had a QC" (R13).
+    27 => Started(nonce: u128, highest_voted: Rank),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
     /// That number, the sender's own wall clock (or 1 for none, T5), and the highest header that it
@@ -209,14 +212,16 @@ pub struct Report {
     pub your_timeout: Option<Timeout>,
     /// The newest early share that it has from the member that asked.
     pub your_early_share: Option<EarlyShare>,
+    /// The rank of its own last vote, unless it may have forgotten a later one (R13).
+    pub voted: Option<Rank>,
 }
 
-codec_of_fields!(Report { progress, certified, your_vote, your_timeout, your_early_share });
+codec_of_fields!(Report { progress, certified, your_vote, your_timeout, your_early_share, voted });
 
 impl From<Progress> for Report {
     /// A report of these proofs, and of nothing else.
     fn from(progress: Progress) -> Self {
-        let (certified, your_vote, your_timeout, your_early_share) = Default::default();
-        Self { progress, certified, your_vote, your_timeout, your_early_share }
+        let (certified, your_vote, your_timeout, your_early_share, voted) = Default::default();
+        Self { progress, certified, your_vote, your_timeout, your_early_share, voted }
     }
 }

@@ -26,7 +26,8 @@
 //! | `ahead.rs` | which batches are kept from before their commit | C7 |
 //! | `certifier.rs` | how signature shares become a certificate | C3, C4, C10 |
 //! | `recovery.rs` | how a member with a lost disk comes back | R3, R4 |
-//! | `safety.rs` | the order in which the above are applied | R2 |
+//! | `starts.rs` | which early shares are withheld after a member's start | R12, R13 |
+//! | `safety.rs` | the order in which the above are applied | R2, R14 |
 //!
 //! Only this crate can make a [`Durable`], and a replica sends votes, order votes, timeouts and
 //! shares in no other form:
@@ -44,6 +45,7 @@ mod crypto;
 mod recovery;
 mod safety;
 mod signer;
+mod starts;
 pub mod tally;
 mod tree;
 mod verdicts;

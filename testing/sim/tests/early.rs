@@ -42,6 +42,26 @@ fn every_transaction_gets_an_early_certificate_a_message_delay_before_its_final_
     }
 }
 
+/// A start withholds early shares for a term at most (R12, R13), which is a second here.
+#[test]
+fn early_certificates_resume_after_a_restart_with_f_members_down() {
+    for restarted in [&[0][..], &[0, 1, 3, 4, 6]] {
+        let mut scenario = Scenario { healed_ms: 9_000, ..busy(0, 7) }
+            .with(0, 1, &[2, 5], Fault::Death)
+            .with(2_000, 300, restarted, Fault::Crash(LastWrite::Lost));
+        (scenario.delays_ms, scenario.traffic.odd_percent) = (vec![vec![20]], 0);
+        let answers = played(&scenario).answers;
+        let steady = Vec::from_iter(answers.iter().filter(|it| it.sent_ms > 5_000));
+        assert!(steady.len() > 500);
+        for answer in steady {
+            assert!(
+                answer.confirmed_early_ms.is_some(),
+                "{answer:?} after {restarted:?} restarted"
+            );
+        }
+    }
+}
+
 /// Early shares get through and order votes do not, so clients are answered while nothing commits.
 fn without_commits(seed: u64) -> Scenario {
     busy(seed, 4).with(500 + 7 * seed, 2_000, EVERYONE, Fault::Mute(Some(Kind::OrderVote)))

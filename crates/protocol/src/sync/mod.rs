@@ -6,4 +6,4 @@ mod joining;
 mod requests;
 
 pub use fetcher::{Fetcher, serve_blocks, serve_contents};
-pub use joining::{Joining, serve_batches, serve_report};
+pub use joining::{Joining, on_report_request, serve_batches, serve_report};
