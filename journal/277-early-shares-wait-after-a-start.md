@@ -17,7 +17,7 @@ They differ from what the checker proposed:
 At first any order vote ended the wait. But a member can share, go back, time out, go back again and then order-vote. So it counts only after a single start.
 
 On one commit, `a_distant_member_that_attackers_hide_makes_the_deadline_grow` failed with these rules: 20 leaders were deposed, and it allows 19. The distant member joins late, so R12 withholds some of its
-shares, and the seed then plays differently. Of 60 seeds, 11 failed with the rules and 14 without. So that test passes only narrowly, with or without them. We left it as it is.
+shares, and the seed then plays differently. Of 60 seeds, 11 failed with the rules and 14 without. The cause was [a bug in the backoff](278-a-leader-halved-a-backoff-that-it-needed.md). With that fixed, the test passes unchanged on all 60.
 
 **Tests.** In `crates/protocol/tests/old_disks.rs`. Each ends in conflicting certificates when its one rule is switched off.
 

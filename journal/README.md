@@ -243,18 +243,6 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [256](256-a-strangers-read-on-the-writer.md) One address stopped settlement by forcing old transactions.
 - [257](257-a-web-page-stalls-the-ledger.md) Any web page could stall the ledger.
 - [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year.
-- [213](213-a-closed-pipe-hid-the-verdict.md) A closed pipe turned any verdict into success.
-- [184](184-a-second-lost-disk-stopped-the-committee.md) A second lost disk stopped the committee while the first member caught up.
-- [185](185-a-wiped-member-waited-for-a-batch-that-it-did-not-need.md) A wiped member waited for a batch that it did not need.
-- [186](186-a-full-disk-could-not-be-pruned.md) A member whose disk had filled could not prune.
-- [187](187-a-repair-had-no-header-to-begin-from.md) A running member's repair had no header to begin from.
-- [188](188-members-on-old-disks-did-not-ask-the-ledger.md) Members on old disks voted although the ledger knew better.
-- [189](189-both-safety-files-were-on-one-disk.md) Both copies of the safety state were on one disk.
-- [270](270-documents-that-misled.md) Four documents understated what fails, and four limits had no test.
-- [275](275-two-old-disks-in-turn.md) Two old disks in turn contradicted an early certificate, and three rules against it failed. See 277.
-- [276](276-a-dropped-batch-awaited-repair.md) A batch that a start had dropped awaited repair for ever, which kept the member from catching up.
-- [277](277-early-shares-wait-after-a-start.md) Early shares are withheld after a start, which prevents three runs of old disks in turn. Longer ones stay open.
-- [258](258-the-ledgers-clock-jumps-ahead.md) One round closed a year ahead stopped forcing for a year
 - [259](259-probes-filled-the-ledgers-link.md) Posters' probes filled the ledger's link, and a stranger could make them all yield.
 - [260](260-a-full-inbox-closes-early.md) A few addresses could deny forcing, and so could an honest rush.
 - [261](261-a-quorums-clocks-jumped-ahead.md) A quorum's clocks were an hour ahead for two seconds.
@@ -266,9 +254,10 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [267](267-a-time-that-the-log-never-reached.md) Members trusted a time that the log had never reached.
 - [268](268-a-start-during-a-jump.md) Members that started during a jump of all clocks ended the others' doubt.
 - [270](270-documents-that-misled.md) Four documents understated what fails, and four limits had no test.
-- [275](275-two-old-disks-in-turn.md) Open: two old disks in turn contradict an early certificate. Three rules against it failed.
+- [275](275-two-old-disks-in-turn.md) Two old disks in turn contradicted an early certificate, and three rules against it failed. See 277.
 - [276](276-a-dropped-batch-awaited-repair.md) A batch that a start had dropped awaited repair for ever, which kept the member from catching up.
-- [277](277-withholding-early-shares-after-a-start.md) Open: withholding early shares after a start prevented three runs of old disks in turn. It left longer ones, and failed one test, so it is not in.
+- [277](277-early-shares-wait-after-a-start.md) Early shares are withheld after a start, which prevents three runs of old disks in turn. Longer ones stay open.
+- [278](278-a-leader-halved-a-backoff-that-it-needed.md) Each leader halved a backoff that it still needed, and then deposed the next one.
 - [280](280-two-ways-to-blame-an-honest-leader.md) A bundle from before a restart is not due without reports, and a stale guess no longer blocks a holder.
 - [281](281-campaigns-and-tests-that-hid-bugs.md) New campaigns have long terms, lasting loads and ledger reads that take bandwidth, and the oracle holds runs to the published figures.
 - [282](282-one-name-read-all-its-rivals.md) An acknowledgement that would be pushed out at once is ignored, as f members could halt the committee by repeating it.

@@ -173,3 +173,17 @@ fn work_that_stays_due_stops_skips_by_leaders_after_one_rotation_and_by_voters_a
         scene.play("x");
     }
 }
+
+#[test]
+fn a_punctual_view_halves_the_backoff_only_of_members_that_do_not_lead_it() {
+    for (leads, expected_ms) in [(false, 250), (true, 500)] {
+        let mut scene = Scene::new();
+        scene.play("xxxx");
+        scene.pacemaker.leader = if leads { scene.pacemaker.me } else { scene.peers[0] };
+        for at_ms in (0..=1_000).step_by(50) {
+            scene.seen.committed = Height(2 + at_ms);
+            scene.step(at_ms);
+        }
+        assert_eq!(scene.pacemaker.backoff_ms(), expected_ms, "{leads}");
+    }
+}

@@ -1,0 +1,23 @@
+# 278. A leader halved a backoff that it still needed
+
+**How it showed.** `a_distant_member_that_attackers_hide_makes_the_deadline_grow` failed with [the rules of 277](277-early-shares-wait-after-a-start.md): 20 honest leaders were deposed, and it allows 19.
+Other seeds failed without those rules too, so the test had passed by luck.
+
+**Cause.** Since [229](229-the-backoff-outlasted-the-outage.md), the backoff halves whenever no work has been late for 1.4 s. In a trace of the failing run, each of the four near members halved it by that rule only in a view that it led, or just after one.
+The attackers report bundles to all but the leader, so work looks punctual to the leader while it is late for the others. The former leader then had too short a deadline for its successors,
+and its one complaint, with the attackers' f, deposed them. The backoff of all grew again, and the next leader that lasted a term halved its own.
+
+**Fix.** Time in a member's own views does not count toward that halving (T6). The backoff is for judging other leaders, so only their views can show that it is not needed. Theorem 1 stands, as the backoff only halves less often.
+
+| the halving of 229 | seeds | honest leaders deposed in 40 s |
+|---|---|---|
+| in every view | 16 | 18 to 20 |
+| switched off | 16 | 12 or 13 |
+| in other members' views | 60 | 12 or 13 |
+
+**Tests.** `a_leader_keeps_the_backoff_that_the_other_members_need` plays four more seeds, and allows 15. It fails without the fix, as does `a_punctual_view_halves_the_backoff_only_of_members_that_do_not_lead_it`.
+
+**Cost.** The first leader after an outage keeps its backoff for its term. That does not delay a timeout while f+1 other honest members have halved theirs.
+
+**What remains.** The backoff still halves after a rotation in which at most f views failed, so some honest views go on failing in this attack, by design.
+Attackers that kept their reports from one follower for 1.4 s might make it halve its backoff as the leader did. We have not played that. It would cost views, and could not halt the committee (Theorem 1).
