@@ -31,9 +31,12 @@ In the simulator, `early_certificates_resume_after_a_restart_with_f_members_down
 
 **Cost.** One new message at each start, a field in each report, and 17 bytes in a few blocks. A member gives no early share for up to a term after a restart. So after a power cut of all, or a restart with f down,
 clients get final certificates for that long, which take [a message delay and a sync more](172-sign-early-with-the-order-vote.md). One Byzantine member can bring that about at will, by telling each member another nonce.
+An independent tester found that a start which only one peer hears of lasts until that peer leads, as nobody else can propose the nonce. With f down, clients got only final certificates for 5 to 30 s.
 
 **Still open.** More than f old disks in turn are not safe.
 
 - `known_issue_four_old_disks_in_turn_contradict_a_final_certificate`: two members forget timeouts, commit a block that the TC drops, and go back again. This is the price of not giving up the view.
+- `known_issue_forgotten_timeouts_of_two_views_contradict_an_early_certificate`: an independent tester found that two old disks still suffice if they forget timeouts of two views. Our argument for R12 borrowed that of R3, which needs the nonce's QC to be made
+  without the member that forgot. Under R12 it votes for its own nonce. The run also fails without R12 to R14. We have not tried a further rule.
 - `known_issue_old_disks_in_turn_contradict_the_early_certificate_of_the_first_block`: before the first QC, an old disk looks like a new network. Without that exception, a network's first term would have no early certificates.
 - Argued and not played: forgotten votes with a leader that proposes twice, and, with seven members of whom one is Byzantine, a commit that is relayed (V9) past R14.
