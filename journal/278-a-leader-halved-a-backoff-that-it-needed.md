@@ -21,3 +21,21 @@ and its one complaint, with the attackers' f, deposed them. The backoff of all g
 
 **What remains.** The backoff still halves after a rotation in which at most f views failed, so some honest views go on failing in this attack, by design.
 Attackers that kept their reports from one follower for 1.4 s might make it halve its backoff as the leader did. We have not played that. It would cost views, and could not halt the committee (Theorem 1).
+
+## Lost bundles were sent again too slowly
+
+**How it showed.** With the rules of 277, seed 5000000269 of the loaded campaign broke the liveness bound. Those rules were not the cause: of 40 other seeds of that scenario, 19 failed with them and 21 without.
+
+**Cause.** Every member is deaf for five seconds under load, so megabytes of each lane are lost on links that stay up. A lane sent one full bundle again every 250 ms (L4), which is 1 MiB a second.
+
+**Fix, in part.** It now sends two. That number is measured and not derived, on links of 100 Mbit/s:
+
+| full bundles' load at a time | 1 | 2 | 4 | 16 |
+|---|---|---|---|---|
+| seeds of 40 that fail | 19 | 1 | 1 | 12 |
+
+**Test.** `a_lane_that_has_lost_full_bundles_sends_them_again_within_the_bound`, whose four seeds failed before.
+
+**Cost.** A stuck lane sends up to 2 MiB a second to each peer that has not acknowledged its oldest bundles, where it sent 1.
+
+**Still open.** `known_issue_a_lane_that_has_lost_megabytes_of_bundles_can_recover_beyond_the_bound`. Acknowledgements should pace the copies, and not a timer.

@@ -257,7 +257,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [275](275-two-old-disks-in-turn.md) Two old disks in turn contradicted an early certificate, and three rules against it failed. See 277.
 - [276](276-a-dropped-batch-awaited-repair.md) A batch that a start had dropped awaited repair for ever, which kept the member from catching up.
 - [277](277-early-shares-wait-after-a-start.md) Early shares are withheld after a start, which prevents three runs of old disks in turn. Others stay open.
-- [278](278-a-leader-halved-a-backoff-that-it-needed.md) Each leader halved a backoff that it still needed, and then deposed the next one.
+- [278](278-a-leader-halved-a-backoff-that-it-needed.md) Each leader halved a backoff that it still needed, and then deposed the next one. Lost bundles were sent again too slowly.
 - [280](280-two-ways-to-blame-an-honest-leader.md) A bundle from before a restart is not due without reports, and a stale guess no longer blocks a holder.
 - [281](281-campaigns-and-tests-that-hid-bugs.md) New campaigns have long terms, lasting loads and ledger reads that take bandwidth, and the oracle holds runs to the published figures.
 - [282](282-one-name-read-all-its-rivals.md) An acknowledgement that would be pushed out at once is ignored, as f members could halt the committee by repeating it.

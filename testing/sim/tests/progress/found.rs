@@ -89,3 +89,25 @@ fn known_issue_nothing_is_confirmed_after_a_quorum_started_with_clocks_that_were
     let calm = Scenario::continent(0, 4, 8);
     assert_recovers(&calm.with(0, 5_000, &[0, 1, 2], Fault::WrongClock(3_600_000)));
 }
+
+/// Under load, every member drops the others' bundles for five seconds, on links that stay up. Each
+/// lane must then send its bundles again (L4).
+fn after_lost_bundles(seed: u64) -> Scenario {
+    Scenario { seed, ..Scenario::draw(5_000_000_269) }
+}
+
+#[test]
+fn a_lane_that_has_lost_full_bundles_sends_them_again_within_the_bound() {
+    for seed in [0, 1, 8, 12] {
+        assert_keeps(Promise::Liveness, &after_lost_bundles(seed), "a lane recovered too late");
+    }
+}
+
+/// The rate at which bundles are sent again is fixed, whatever the link could carry.
+#[test]
+#[should_panic(expected = "a lane recovered too late")]
+fn known_issue_a_lane_that_has_lost_megabytes_of_bundles_can_recover_beyond_the_bound() {
+    for seed in 37..137 {
+        assert_keeps(Promise::Liveness, &after_lost_bundles(seed), "a lane recovered too late");
+    }
+}
