@@ -38,4 +38,7 @@ Attackers that kept their reports from one follower for 1.4 s might make it halv
 
 **Cost.** A stuck lane sends up to 2 MiB a second to each peer that has not acknowledged its oldest bundles, where it sent 1.
 
+**What failed.** At first it sent two of any age. An independent tester then overloaded links of 12 Mbit/s, where up to 109 of 240 probes went unconfirmed, and none had before. The second is now sent only if it
+is over 3 s old: 2 and 5 s did as well. `copies_of_bundles_do_not_stall_slow_links_that_are_overloaded` confirms 4,855, as with one bundle, and confirmed 2,239. Sending the second only to a peer that has a newer bundle brought the first bug back.
+
 **Still open.** `known_issue_a_lane_that_has_lost_megabytes_of_bundles_can_recover_beyond_the_bound`. Acknowledgements should pace the copies, and not a timer.

@@ -10,3 +10,6 @@ A look-up got a second receipt for the slot after 0.1 s, well within the wait fo
 **Test.** `a_record_beyond_the_commit_point_leaves_only_once_a_wait_for_witnesses_is_over`.
 
 **Cost.** After a crash in the middle of a write, or the loss of both commit points, look-ups, feeds and answers to witnesses wait for 2 to 20 s, as the status already did.
+
+**What failed.** At first, members whose calls were held through a long wait counted as absent when it ended, so the first receipts left with no witness. Another tester then got a second receipt for
+one slot from an old copy. Every member that called during the wait now counts as present for 2 s after it, which `the_first_receipt_waits_for_a_member_that_called_early_in_a_long_wait` shows.

@@ -33,6 +33,8 @@ pub struct Args {
     #[arg(long, conflicts_with = "again")]
     committee_only: bool,
     /// The kind of certificate to wait for. With `early`, it takes whichever comes first
+    // `final` gains evidence that names the culprits of any fork, even a whole quorum. Off because
+    // it added 13 to 49 ms. Turn it on where blame matters more than that (journals 177 and 209).
     #[arg(long, value_name = "early|final", default_value_t, conflicts_with = "sign_only")]
     certificate: CertificateKind,
     /// Try this member first

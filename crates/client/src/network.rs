@@ -29,6 +29,8 @@ pub struct Options {
     pub follower_urls: Vec<String>,
     /// The kind of certificate that submissions wait for. With `Early`, the default, they take
     /// whichever comes first.
+    // `Final` gains evidence that names the culprits of any fork, even a whole quorum. Off because
+    // it added 13 to 49 ms. Turn it on where blame matters more than that (journals 177 and 209).
     pub certificate: CertificateKind,
     /// Every submission ends within this time.
     pub deadline: Duration,

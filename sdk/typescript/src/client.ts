@@ -26,6 +26,8 @@ export interface ClientOptions {
   hedgeAfterMs?: number;
   /** Submissions at once. More wait their turn, before their timeout starts. By default 10,000. */
   maxInFlight?: number;
+  // `final` gains evidence that names the culprits of any fork, even a whole quorum. Off because it
+  // added 13 to 49 ms. Turn it on where blame matters more than that (journals 177 and 209).
   /** The kind that submissions wait for. By default `early`, which takes whichever comes first. */
   certificate?: CertificateKind;
   /** The credential to send with submissions, if members ask for one. */

@@ -33,6 +33,9 @@ enum Command {
         #[arg(long, value_delimiter = ',')]
         only: Vec<Promise>,
         /// Pass even if a rare path is never taken, as some ranges of seeds cannot take all.
+        // Off because a campaign that misses a rare path tests less than it claims. Use it for a
+        // range of seeds that cannot take them all. There is no gain to measure, and no journal
+        // entry.
         #[arg(long)]
         any_paths: bool,
     },

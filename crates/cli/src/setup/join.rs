@@ -45,6 +45,9 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// A directory on another disk, for the second copy of what the member has signed
+    // Keeps what the member has signed when one disk comes back old or empty; there is no gain in
+    // speed to measure. Off because it needs a second disk, and each sync then waits for the slower
+    // one. Turn it on wherever there is a second disk (journal 189).
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
     /// Where other members connect

@@ -3,7 +3,7 @@
 
 use std::{
     cmp::Reverse,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -49,6 +49,8 @@ pub(super) struct Witnesses {
     quorum: usize,
     earliest_start: Instant,
     latest_start: Instant,
+    /// When the wait was first found to be over.
+    started_at: OnceLock<Instant>,
     receipt_delay: Duration,
     start: watch::Sender<Start>,
     /// By member number.
@@ -66,6 +68,7 @@ impl Witnesses {
             quorum: committee.quorum(),
             earliest_start: now + SHORTEST_START_DELAY.min(round / 2).min(signing_delay),
             latest_start: now + signing_delay,
+            started_at: OnceLock::new(),
             receipt_delay: LONGEST_RECEIPT_DELAY.min(round / 8),
             start: watch::Sender::default(),
             heard: Mutex::new(vec![None; committee.size()]),
@@ -84,6 +87,7 @@ impl Witnesses {
             let is_vouched = |start: &Start| start.vouching >= self.quorum && !start.is_doubted;
             _ = timeout_at(self.latest_start, start.wait_for(is_vouched)).await;
         }
+        self.started_at.get_or_init(Instant::now);
     }
 
     /// Resolves once the receipt for a slot, which is on disk, may leave.
@@ -116,7 +120,10 @@ impl Witnesses {
     /// Finds which slots a quorum has covered, or all the members that are present if they are fewer.
     fn count(&self) {
         let heard = self.heard.lock().expect(NO_PANIC);
-        let present = heard.iter().flatten().filter(|heard| heard.at.elapsed() < PRESENCE);
+        // A call may have been held throughout the wait, so that time does not count.
+        let is_just_started = self.started_at.get().is_some_and(|at| at.elapsed() < PRESENCE);
+        let present =
+            heard.iter().flatten().filter(|it| is_just_started || it.at.elapsed() < PRESENCE);
         let mut covered = Vec::from_iter(present.map(|heard| heard.next_slot));
         covered.sort_unstable_by_key(|&slot| Reverse(slot));
         covered.truncate(self.quorum);

@@ -523,3 +523,17 @@ async fn known_issue_old_copies_of_both_directories_do_not_catch_up() {
         panic!("it has stopped, and not caught up");
     }
 }
+
+/// Its call may have been held for the whole wait, as after a start with a record beyond the commit point.
+#[tokio::test]
+async fn the_first_receipt_waits_for_a_member_that_called_early_in_a_long_wait() {
+    let (mut ledger, longest) = (TestLedger::new(), 6 * A_WHILE);
+    let [forced] = ledger.transactions();
+    ledger.stop();
+    let began = Instant::now();
+    ledger.signing_delay = longest;
+    ledger.start().unwrap();
+    call(&ledger, 0, v1::WitnessRequest::default()).await.unwrap();
+    ledger.force(&forced).await.unwrap();
+    assert!(began.elapsed() >= longest + A_WHILE);
+}

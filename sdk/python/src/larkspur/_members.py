@@ -26,6 +26,8 @@ _HEALTH_CHECK_S = 1.0
 class Options:
     """How a `Client` behaves. The defaults suit a committee on one continent."""
 
+    # `FINAL` gains evidence that names the culprits of any fork, even a whole quorum. Off because
+    # it added 13 to 49 ms. Turn it on where blame matters more than that (journals 177 and 209).
     certificate: CertificateKind = CertificateKind.EARLY
     """The kind that submissions wait for. With `EARLY`, they take whichever comes first."""
     deadline_s: float = 30.0

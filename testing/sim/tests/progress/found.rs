@@ -111,3 +111,37 @@ fn known_issue_a_lane_that_has_lost_megabytes_of_bundles_can_recover_beyond_the_
         assert_keeps(Promise::Liveness, &after_lost_bundles(seed), "a lane recovered too late");
     }
 }
+
+/// Log time confirms no clock after so long an outage, and no quorum of them agrees (T5).
+#[test]
+#[should_panic(expected = "nothing was confirmed after the outage")]
+fn known_issue_two_wrong_clocks_of_four_stall_a_committee_after_an_outage() {
+    let scenario = Scenario::continent(0, 4, 35)
+        .with(2_000, 18_000, &[0, 1, 2, 3], Fault::Crash(larkspur_sim::LastWrite::Kept))
+        .with(10_000, 25_000, &[0], Fault::WrongClock(6_000))
+        .with(10_000, 25_000, &[3], Fault::WrongClock(-6_000));
+    let outcome = crate::play(&scenario);
+    let mut confirmed_ms = outcome.answers.iter().filter_map(|it| it.confirmed_ms);
+    let resumes = confirmed_ms.any(|ms| (20_000..30_000).contains(&ms));
+    assert!(resumes, "nothing was confirmed after the outage");
+}
+
+/// Copies are sent on a timer, while the originals may still be queued (L4).
+#[test]
+fn copies_of_bundles_do_not_stall_slow_links_that_are_overloaded() {
+    let calm = Scenario { bandwidth_mbit: Some(36), ..Scenario::continent(0, 4, 21) };
+    let members = calm.honest();
+    let flood = larkspur_sim::Flood {
+        at_ms: 1_000,
+        for_ms: 20_000,
+        members,
+        per_ms: 1,
+        payload_bytes: 7_400,
+    };
+    let options = larkspur_sim::Options { only: vec![Promise::Progress], trace: false };
+    let outcome = larkspur_sim::run(&Scenario { floods: vec![flood], ..calm }, options);
+    let confirmed_ms = outcome.flood_answers.iter().filter_map(|it| it.confirmed_ms);
+    // The links could carry 8,000 in that time.
+    let carried = confirmed_ms.filter(|ms| (11_000..21_000).contains(ms)).count();
+    assert!(carried > 4_000, "copies fill the links: {carried} were confirmed");
+}
