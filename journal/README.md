@@ -283,6 +283,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [310](310-a-rush-waited-minutes-for-its-proofs.md) The senders of a rush waited minutes for their proofs.
 - [311](311-a-batch-held-memory-for-its-blocks-copies.md) A batch that keeps little of its block no longer holds that block's memory.
 - [312](312-a-flood-ran-out-before-its-test-was-done.md) The test of a heavy client slows the committee until its flood is ten times too much.
+- [320](320-recover-by-a-roll-call.md) Up to 2f members that lose their disks at once recover by a roll call.
 
 ## The old words
 

@@ -55,8 +55,8 @@ pub use larkspur_chain::{
     interleave, leader, rules::PROTOCOL_VERSION,
 };
 pub use larkspur_safety::{
-    Check, Checked, EarlyBatch, EarlyShare, Keys, PendingSync, Progress, Qc, Sign, SyncKind,
-    Synced, Tc, Timeout, Verifier, Verify, Vote, batch_check, initial_safety_state,
+    Check, Checked, EarlyBatch, EarlyShare, Keys, PendingSync, Progress, Qc, Sign, Standing,
+    SyncKind, Synced, Tc, Timeout, Verifier, Verify, Vote, batch_check, initial_safety_state,
 };
 pub use message::{Acknowledgements, Message, Report};
 pub use outbox::Actions;

@@ -9,7 +9,7 @@ use larkspur_proof::{
     Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberSet, Round, Share, codec::Codec,
     codec_of_fields,
 };
-use larkspur_safety::{EarlyShare, Progress, Timeout, Vote, VotingMessage};
+use larkspur_safety::{EarlyShare, Progress, Standing, Timeout, Vote, VotingMessage};
 
 use crate::Complaint;
 
@@ -144,6 +144,10 @@ messages! {
     /// That number, the sender's own wall clock (or 1 for none, T5), and the highest header that it
     /// may have signed.
     31 => Time(asked_ms: u64, unix_ms: u64, signed: Height),
+    /// "Are you recovering too?" (R15). The answer repeats the number.
+    32 => RollCall(number: u128),
+    /// The answer.
+    33 => Standing(number: u128, standing: Standing),
 }
 
 impl From<VotingMessage> for Message {

@@ -16,7 +16,7 @@
 //!
 //! | file | decides | rules |
 //! |---|---|---|
-//! | `signer.rs` | what a member may sign, given what it has signed before | V1 to V6, C1, C2, C7 to C9, R1, R3 |
+//! | `signer.rs` | what a member may sign, given what it has signed before | V1 to V6, C1, C2, C7 to C9, R1, R3, R16 |
 //! | `write_buffer.rs` | that nothing signed leaves before it is synced | D1 |
 //! | `crypto.rs` | what counts as a QC, a TC or a certificate | |
 //! | `tree.rs` | which blocks are valid, complete and durable enough for a vote | V7 |
@@ -26,6 +26,7 @@
 //! | `ahead.rs` | which batches are kept from before their commit | C7 |
 //! | `certifier.rs` | how signature shares become a certificate | C3, C4, C10 |
 //! | `recovery.rs` | how a member with a lost disk comes back | R3, R4 |
+//! | `roll_call.rs` | how it does so when more than f have lost theirs | R15 |
 //! | `starts.rs` | which early shares are withheld after a member's start | R12, R13 |
 //! | `safety.rs` | the order in which the above are applied | R2, R14 |
 //!
@@ -43,6 +44,7 @@ mod certifier;
 mod commits;
 mod crypto;
 mod recovery;
+mod roll_call;
 mod safety;
 mod signer;
 mod starts;
@@ -56,6 +58,7 @@ mod write_buffer;
 pub use certifier::EarlyBatch;
 pub use crypto::{Authenticator, Keys, Misbehaviour, Sign, Verified, Verifier, Verify};
 pub use larkspur_proof::{Tc, Timeout};
+pub use roll_call::Standing;
 pub use safety::{Advance, Appended, Safety, SafetySetup};
 pub use signer::{Signer, initial_safety_state};
 pub use tree::{BlockTree, Gap, Node};

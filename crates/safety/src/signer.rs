@@ -142,6 +142,11 @@ impl Signer {
         self.timed_out
     }
 
+    /// The last view that a QC or TC with this member's signature can have begun (R15).
+    pub fn horizon(&self) -> View {
+        self.voted.view_after().max(self.timed_out.next())
+    }
+
     /// The QC of the highest rank seen.
     pub fn high_qc(&self) -> &Verified<Qc> {
         &self.high_qc
@@ -153,9 +158,21 @@ impl Signer {
     }
 
     /// The rank of the last header of this member's chain, tentative or not. It never falls.
-    /// Freshness (R7): the member has no share on a higher header, but for abandoned ones.
     pub fn head(&self) -> Rank {
         self.last().rank
+    }
+
+    /// Freshness (R7): no certificate above this height has a share of this member's. Its log can be
+    /// shorter than that, as a disk may keep the safety state and lose records. In the views that it
+    /// has given up it may have forgotten shares (R16), but its QC is as high as their certificates.
+    pub fn highest_signed(&self) -> Height {
+        if self.is_recovering() {
+            Height(u64::MAX)
+        } else if self.head().view <= self.timed_out {
+            self.head().height.max(self.high_qc.ballot.block.height)
+        } else {
+            self.head().height
+        }
     }
 
     fn last(&self) -> &HeaderId {
@@ -240,10 +257,28 @@ impl Signer {
             return None;
         }
         self.timed_out = self.timed_out.max(self.voted.view).max(view);
-        let (view, high) = (self.timed_out, self.high_qc.ballot.rank());
+        Some(self.timeout(self.timed_out, tc))
+    }
+
+    /// Following the survivors (R16): a recovering member gives up a view that all the survivors
+    /// have given up, once it has recorded their QCs. It then names every commit up to that view. If
+    /// nothing that it forgot can bind it in a later one, it may sign again.
+    pub fn follow_survivors(
+        &mut self,
+        view: View,
+        last_bound_view: View,
+        tc: Option<Arc<Tc>>,
+    ) -> Unsynced {
+        self.timed_out = self.timed_out.max(view);
+        self.may_sign |= view >= last_bound_view;
+        self.timeout(view, tc)
+    }
+
+    fn timeout(&self, view: View, tc: Option<Arc<Tc>>) -> Unsynced {
+        let high = self.high_qc.ballot.rank();
         let timeout = Timeout { view, high, signature: self.sign(Statement::Timeout(view, high)) };
         let progress = Progress { qc: Arc::clone(&self.high_qc), tc };
-        Some(Unsynced(VotingMessage::Timeout(timeout, progress)))
+        Unsynced(VotingMessage::Timeout(timeout, progress))
     }
 
     /// One chain of headers (C1): a member's committed headers form one chain. It may go over a

@@ -168,6 +168,12 @@ impl Views {
         self.given_up_by(self.committee.max_faulty() + 1).unwrap_or(self.current)
     }
 
+    /// The highest view, not behind the current one, that all these members have given up.
+    pub fn given_up_by_all(&self, members: MemberSet) -> Option<View> {
+        let views = members.iter().map(|member| Some(self.newest_timeout(member)?.view));
+        views.min()?.filter(|&view| view >= self.current)
+    }
+
     /// The highest view, not behind the current one, that this many members have given up.
     fn given_up_by(&self, members: usize) -> Option<View> {
         let current = self.timeouts.find(|timeout| timeout.view >= self.current);

@@ -25,6 +25,10 @@ const FOR_RECOVERY: [Rule; 5] = [
     ResumeInLaterViews,
 ];
 
+/// The rules that matter only in a roll call.
+const FOR_ROLL_CALLS: [Rule; 4] =
+    [BoundToHorizon, BoundInSkippedViews, FollowEverySurvivor, RecordSurvivorsQcs];
+
 /// The rules for early certificates, and the promise that each keeps. Journal 172 says which of the
 /// designs that fail leaves out which.
 const FOR_EARLY_SHARES: [(Rule, &str); 6] = [
@@ -38,7 +42,8 @@ const FOR_EARLY_SHARES: [(Rule, &str); 6] = [
 
 fn explore(views: u8, blocks: usize, wipes: u8, without: &[Rule]) -> Findings {
     let without = without.to_vec();
-    Voting { views, blocks, wipes, early: false, without, check_signer: false }.explore(4)
+    Voting { views, blocks, wipes, early: false, roll_calls: false, without, check_signer: false }
+        .explore(4)
 }
 
 #[test]
@@ -48,6 +53,7 @@ fn the_real_signers_commits_never_conflict_with_a_byzantine_member_and_a_wiped_d
         blocks: 3,
         wipes: 1,
         early: true,
+        roll_calls: false,
         without: Vec::new(),
         check_signer: true,
     };
@@ -80,9 +86,16 @@ fn the_real_signer_keeps_each_of_its_rules() {
     ];
     for rule in rules {
         let without = vec![rule];
-        let findings =
-            Voting { views: 3, blocks: 3, wipes: 1, early: false, without, check_signer: true }
-                .explore(1);
+        let findings = Voting {
+            views: 3,
+            blocks: 3,
+            wipes: 1,
+            early: false,
+            roll_calls: false,
+            without,
+            check_signer: true,
+        }
+        .explore(1);
         assert!(findings.broken.contains_key("the real signer agrees"), "without {rule:?}");
     }
 }
@@ -91,6 +104,7 @@ fn the_real_signer_keeps_each_of_its_rules() {
 fn each_voting_rule_prevents_a_fork() {
     let rules = Rule::value_variants().iter();
     let rules = rules.filter(|rule| FOR_EARLY_SHARES.iter().all(|(early, _)| early != *rule));
+    let rules = rules.filter(|rule| !FOR_ROLL_CALLS.contains(rule));
     for rule in rules.filter(|rule| !SPARE.contains(rule) && !FOR_RECOVERY.contains(rule)) {
         assert!(!explore(3, 3, 0, &[*rule]).broken.is_empty(), "no fork without {rule:?}");
     }
@@ -131,7 +145,8 @@ fn no_spare_rule_is_needed_alone() {
 
 fn explore_early(without: Rule, check_signer: bool) -> Findings {
     let without = vec![without];
-    Voting { views: 3, blocks: 3, wipes: 0, early: true, without, check_signer }.explore(1)
+    Voting { views: 3, blocks: 3, wipes: 0, early: true, roll_calls: false, without, check_signer }
+        .explore(1)
 }
 
 #[test]
@@ -146,5 +161,25 @@ fn the_real_signer_keeps_the_rules_for_early_shares() {
     for rule in [RecordBeforeEarlyShare, NoEarlyShareAfterTimeout] {
         let findings = explore_early(rule, true);
         assert!(findings.broken.contains_key("the real signer agrees"), "without {rule:?}");
+    }
+}
+
+fn explore_roll_calls(views: u8, blocks: usize, without: &[Rule]) -> Findings {
+    let (check_signer, without) = (without.is_empty(), without.to_vec());
+    Voting { views, blocks, wipes: 1, early: true, roll_calls: true, without, check_signer }
+        .explore(4)
+}
+
+#[test]
+fn a_roll_call_is_safe_with_one_lost_disk_and_a_byzantine_member_or_with_two_lost_disks() {
+    let findings = explore_roll_calls(4, 2, &[]);
+    assert!(findings.broken.is_empty(), "{findings:#?}");
+    assert!(!findings.unreached.contains(&"a member votes again before any commit"));
+}
+
+#[test]
+fn each_rule_for_roll_calls_prevents_a_fork() {
+    for rule in FOR_ROLL_CALLS {
+        assert!(!explore_roll_calls(3, 3, &[rule]).broken.is_empty(), "no fork without {rule:?}");
     }
 }

@@ -146,6 +146,8 @@ pub enum Fault {
     Death,
     /// The targets come back with empty disks, as far as f allows.
     Wipe,
+    /// The same, however many they are.
+    LostDisk,
     /// The targets come back with damaged logs, as far as every record survives on an honest disk
     /// or the ledger.
     DamagedLog(Damage),

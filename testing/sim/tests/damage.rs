@@ -61,11 +61,14 @@ fn a_member_that_loses_only_its_safety_state_keeps_its_log_and_signs_again() {
 }
 
 #[test]
-fn the_committee_stops_safely_when_more_than_f_lose_their_safety_state() {
-    for (seed, size, victims) in [(0, 4, &[0, 1][..]), (1, 4, EVERYONE), (2, 7, &[1, 3, 5])] {
+fn the_committee_stops_safely_when_a_quorum_loses_its_safety_state() {
+    for (seed, size, victims) in
+        [(0, 4, &[0, 1, 2][..]), (1, 4, EVERYONE), (2, 7, &[1, 2, 3, 5, 6])]
+    {
         let scenario = Scenario::calm(seed, size).with(1_500, 50, victims, Fault::LostSafetyState);
         let outcome = run(&scenario, Options::default());
         assert_eq!(outcome.violation.map(|it| it.promise), Some(Promise::Progress));
+        assert_eq!(outcome.followed_survivors, 0);
         let latest_ms = outcome.published.values().map(|it| it.header.log_time_ms);
         assert!(latest_ms.clone().max().unwrap() - latest_ms.min().unwrap() <= 1_500);
     }

@@ -178,8 +178,8 @@ async fn members_on_old_disks_catch_up_with_the_ledger_before_they_vote() {
         assert!(!stage.status_once(member, "catches up", is_done).await.voting);
     }
     stage.hit(Action::Restart, current).await;
-    stage.until_refusing(current, Some(Code::Stalled)).await;
-    assert_eq!(stage.cluster.take_exits(), [""; 0]);
+    // Every member is up, so the two recover by a roll call (R15).
+    stage.finish().await;
 }
 
 /// More than f members lose their logs, in whole or in part, but none forgets what it has signed.

@@ -30,16 +30,16 @@ pub struct Offer {
 /// Whether the real signer refuses the offer when `expected` is `None`, and otherwise takes it
 /// and ends in that state. Few offers differ, so each is put to the signer only once.
 pub fn signer_agrees(offer: Offer, expected: Option<SafetyState>) -> bool {
-    type Outcome = Option<(bool, Ballot, chain::View, chain::Rank)>;
+    type Outcome = Option<(bool, Ballot, chain::View, chain::Rank, chain::View)>;
     thread_local!(static ASKED: RefCell<HashMap<(Offer, Option<SafetyState>), bool>> = RefCell::default());
     let ask = || {
         let summary = |signer: Signer| {
             let high = signer.high_qc().ballot.rank();
-            (signer.is_recovering(), *signer.voted(), signer.timed_out(), high)
+            (signer.is_recovering(), *signer.voted(), signer.timed_out(), high, signer.horizon())
         };
         let expected: Outcome = expected.map(|me| {
             let is_recovering = matches!(me.disk, Disk::Lost(_));
-            (is_recovering, ballot(me.voted), view(me.timed_out), rank(me.high))
+            (is_recovering, ballot(me.voted), view(me.timed_out), rank(me.high), view(me.horizon()))
         });
         take(offer).map(summary) == expected
     };
@@ -86,6 +86,12 @@ fn take(Offer { me, step, parent_has_qc, tcs }: Offer) -> Option<Signer> {
             let named = (signer.timed_out(), rank(me.high));
             matches!(timeout, VotingMessage::Timeout(it, _) if (it.view, it.high) == named)
         }
+        Step::CallRoll(_) => true,
+        Step::Follow(given_up, high) => {
+            let timeout = signer.follow_survivors(view(given_up), view(me.last_bound_view?), None);
+            let named = (view(given_up), rank(high));
+            matches!(timeout.peek(), VotingMessage::Timeout(it, _) if (it.view, it.high) == named)
+        }
         Step::Wipe => return Some(new_signer(false)),
         Step::Recover { nonce_block, qc: recorded } => {
             let height = Height(nonce_block.height().into());
@@ -110,6 +116,9 @@ fn signer_in(me: SafetyState) -> Option<Signer> {
     }
     if me.timed_out >= me.voted.view() {
         time_out(&mut signer);
+    }
+    if me.last_bound_view.is_some() {
+        signer.follow_survivors(view(me.timed_out), view(u8::MAX), None);
     }
     signer.record(&qc_at(me.high));
     Some(signer)

@@ -50,6 +50,11 @@ pub struct Voting {
     // is coverage, and was not measured (journal 172).
     #[arg(long)]
     pub early: bool,
+    /// Wiped members may also recover by a roll call, and a block skips one view at most.
+    // Off because a member needs three views to recover that way, and longer skips go untried. Use it
+    // after changing a rule of recovery. The gain is coverage, and was not measured (journal 320).
+    #[arg(long)]
+    pub roll_calls: bool,
     /// The rules left out.
     #[arg(long, value_delimiter = ',')]
     pub without: Vec<Rule>,
@@ -70,6 +75,10 @@ impl Voting {
         crate::explore(self.checker().symmetry_fn(State::renumbered), threads)
     }
 
+    fn max_skip(&self) -> u8 {
+        if self.roll_calls { 1 } else { MAX_SKIPPED_VIEWS }
+    }
+
     /// Every block that a leader could offer: those known, and any child of one.
     fn proposals(&self, state: &State) -> Vec<Block> {
         let known = state.blocks();
@@ -77,7 +86,7 @@ impl Voting {
         for parent in known.iter().filter(|_| known.len() <= self.blocks) {
             for view in 1..=self.views {
                 // A block may hand over to any later view that B1 allows.
-                for views_ended in 0..=(self.views - view).min(1 + MAX_SKIPPED_VIEWS) {
+                for views_ended in 0..=(self.views - view).min(1 + self.max_skip()) {
                     let link = |contents| Link { view, views_ended, wipes: state.wipes, contents };
                     let mut children = (0..).map(|contents| parent.child(link(contents)));
                     let new = children.find(|child| !known.contains(child));
@@ -105,6 +114,14 @@ impl Voting {
                     me.timed_out = me.timed_out.max(nonce_block.view());
                 }
                 (me.disk, me.high) = (Disk::Recovered, me.high.max(qc.rank()));
+                me.last_bound_view = None;
+            }
+            Step::CallRoll(view) => me.last_bound_view = Some(view),
+            Step::Follow(view, high) => {
+                (me.timed_out, me.high) = (me.timed_out.max(view), me.high.max(high));
+                if me.last_bound_view.take_if(|last| view >= *last).is_some() {
+                    me.disk = Disk::Recovered;
+                }
             }
         }
         me
@@ -133,7 +150,7 @@ impl Voting {
             };
             let recovers = |&nonce_block: &Block| {
                 qcs.iter().all(|&qc| {
-                    agrees(Step::Recover { nonce_block, qc }, self.may_recover(nonce_block, qc))
+                    agrees(Step::Recover { nonce_block, qc }, self.may_recover(me, nonce_block, qc))
                 })
             };
             proposals.iter().all(|&it| agrees(Step::Vote(it), self.may_vote(state, &qcs, me, it)))
@@ -142,6 +159,8 @@ impl Voting {
                     .all(|view| agrees(Step::TimeOut(view), self.may_sign(me)))
                 && nonce_block.iter().all(recovers)
                 && agrees(Step::Wipe, true)
+                && (me.last_bound_view.is_none()
+                    || (1..self.views).all(|view| agrees(Step::Follow(view, me.high), true)))
                 && (!self.early || self.early_shares_match_signer(state, me))
         })
     }
@@ -198,8 +217,11 @@ impl Model for Voting {
                 actions.extend(late.map(|&qc| (who, Step::Record(qc))));
             }
             let Disk::Lost(wipe) = me.disk else { continue };
+            if self.roll_calls {
+                actions.extend(self.roll_call_steps(state, who).into_iter().map(|it| (who, it)));
+            }
             for nonce_block in self.nonce_blocks(state, &qcs, wipe) {
-                let adopted = qcs.iter().filter(|&&qc| self.may_recover(nonce_block, qc));
+                let adopted = qcs.iter().filter(|&&qc| self.may_recover(me, nonce_block, qc));
                 actions.extend(adopted.map(|&qc| (who, Step::Recover { nonce_block, qc })));
             }
         }
@@ -214,14 +236,18 @@ impl Model for Voting {
             Step::OrderVote(qc) => sent.order_vote(qc.rank()),
             Step::TimeOut(_) => sent.time_out(me.timed_out, me.high),
             Step::Wipe => next.wipes += 1,
-            Step::Record(_) | Step::Recover { .. } => {}
+            Step::Follow(view, _) => sent.time_out(view, me.high),
+            Step::Record(_) | Step::Recover { .. } | Step::CallRoll(_) => {}
         }
         if self.early && !matches!(step, Step::TimeOut(_) | Step::Wipe) {
             self.send_early_shares(&mut next);
         }
         // A message that adds nothing only binds its sender, so no attack needs it.
         let is_idle = next.members[who].sent == state.members[who].sent
-            && !matches!(step, Step::Wipe | Step::Recover { .. });
+            && !matches!(
+                step,
+                Step::Wipe | Step::Recover { .. } | Step::CallRoll(_) | Step::Follow(..)
+            );
         (!is_idle).then(|| self.with_quorums_shared(next))
     }
 
@@ -296,6 +322,15 @@ impl Voting {
                     safety_state.disk == Disk::Recovered
                         && model.commits(state, |block| block == safety_state.voted)
                 })
+            }));
+        }
+        if self.roll_calls {
+            let name = "a member votes again before any commit";
+            properties.push(Property::sometimes(name, |model: &Self, state: &State| {
+                !model.commits(state, |_| true)
+                    && state.members.iter().any(|Member { safety_state: it, .. }| {
+                        it.disk == Disk::Recovered && it.voted != Block::GENESIS
+                    })
             }));
         }
         properties

@@ -5,7 +5,7 @@ use arrayvec::ArrayVec;
 use super::{
     Voting,
     block::{Block, Height, Rank, View},
-    state::{Blocks, Disk, Member, SafetyState, State},
+    state::{Blocks, Disk, Member, SafetyState, State, Step},
 };
 
 /// A rule that the model can leave out.
@@ -73,6 +73,14 @@ pub enum Rule {
     RecordNonceQc,
     /// Recovery nonce (R3): it then signs only in views after that block's.
     ResumeInLaterViews,
+    /// Roll call (R15): the member may be bound as far as the survivors' horizons.
+    BoundToHorizon,
+    /// Roll call (R15): and in the views that a block there can skip.
+    BoundInSkippedViews,
+    /// Following the survivors (R16): every one of them has given up the view.
+    FollowEverySurvivor,
+    /// Following the survivors (R16): the member has recorded their QCs.
+    RecordSurvivorsQcs,
     /// Tentative headers (C7): the block has a QC, or is an ancestor of one that has.
     TentativeOnAQc,
     /// Tentative headers (C7): a block that contains a TC must commit first.
@@ -225,8 +233,33 @@ impl Voting {
 
     /// Recovery nonce (R3): whether a member whose nonce is in `nonce_block` may sign again, having
     /// recorded `qc`.
-    pub(super) fn may_recover(&self, nonce_block: Block, qc: Block) -> bool {
-        self.obeys(Rule::RecordNonceQc, qc.rank() >= nonce_block.rank())
+    pub(super) fn may_recover(&self, me: SafetyState, nonce_block: Block, qc: Block) -> bool {
+        self.obeys(Rule::RecordNonceQc, me.high.max(qc.rank()) >= nonce_block.rank())
+    }
+
+    /// Roll call (R15) and following the survivors (R16): a recovering member's next steps. The
+    /// Byzantine member says that it is recovering too, so the survivors are the other two. That
+    /// also covers a second lost disk with nobody Byzantine. The earliest answers are the worst.
+    pub(super) fn roll_call_steps(&self, state: &State, who: usize) -> Vec<Step> {
+        let me = state.members[who].safety_state;
+        let others = [1, 2].map(|nth| &state.members[(who + nth) % 3]);
+        if me.last_bound_view.is_none() {
+            let [a, b] = others.map(|it| it.safety_state);
+            let horizon =
+                if self.keeps(Rule::BoundToHorizon) { a.horizon().max(b.horizon()) } else { 0 };
+            let skips = if self.keeps(Rule::BoundInSkippedViews) { self.max_skip() } else { 0 };
+            let step = Step::CallRoll(horizon + skips);
+            return Vec::from_iter((self.may_sign(a) && self.may_sign(b)).then_some(step));
+        }
+        let follow = |view| {
+            let high = match others.map(|it| it.sent.oldest_high(view)) {
+                [Some(a), Some(b)] => a.max(b),
+                [a, b] => a.or(b).filter(|_| !self.keeps(Rule::FollowEverySurvivor))?,
+            };
+            let high = if self.keeps(Rule::RecordSurvivorsQcs) { high } else { me.high };
+            Some(Step::Follow(view, high))
+        };
+        (1..self.views).filter_map(follow).collect()
     }
 
     /// A member with an empty disk signs nothing (R1).

@@ -38,6 +38,10 @@ pub enum Step {
         /// The newest QC that it has recorded.
         qc: Block,
     },
+    /// Ends a roll call, with the last view in which it may be bound.
+    CallRoll(View),
+    /// Gives up a view as the survivors have, and names the highest rank that they do.
+    Follow(View, Rank),
 }
 
 /// What is on a member's disk. It is synced before anything is sent, so a crash changes nothing.
@@ -48,6 +52,14 @@ pub struct SafetyState {
     pub timed_out: View,
     /// The rank of its newest QC.
     pub high: Rank,
+    /// What its roll call has found, if it is recovering. This is not on disk.
+    pub last_bound_view: Option<View>,
+}
+
+impl SafetyState {
+    pub fn horizon(&self) -> View {
+        self.voted.view_after().max(self.timed_out + 1)
+    }
 }
 
 /// A member's messages. The network may deliver each to anyone, at any later time, or never.

@@ -3,10 +3,10 @@
 //! The promises about positions are checked on the final log. An early certificate inherits them by
 //! being for the same header, so that is what is checked here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_proof::{Committee, Digest, Header, Height, MemberId, MemberSet, Tc, codec::Codec};
-use larkspur_protocol::{Rank, UncertifiedBatch};
+use larkspur_protocol::{Rank, Timeout, UncertifiedBatch, View};
 
 use super::{Promise, Verdict, ensure};
 
@@ -17,12 +17,15 @@ pub struct EarlyShares {
     signers: BTreeMap<Height, BTreeMap<(Rank, Digest), MemberSet>>,
     /// The headers that could have an early certificate.
     certified: BTreeMap<Height, (Rank, Digest)>,
+    /// The timeouts of members that had lost their disks: the view, and the rank that each names.
+    timeouts_after_loss: BTreeSet<(MemberId, View, Rank)>,
 }
 
 impl EarlyShares {
     pub fn new(committee: &Committee, dishonest: MemberSet) -> Self {
         let enough = committee.quorum().saturating_sub(dishonest.len());
-        Self { enough, signers: BTreeMap::new(), certified: BTreeMap::new() }
+        let (signers, certified, timeouts_after_loss) = Default::default();
+        Self { enough, signers, certified, timeouts_after_loss }
     }
 
     /// The highest header that could have an early certificate.
@@ -48,6 +51,23 @@ impl EarlyShares {
         if signers.len() >= self.enough {
             let first = *self.certified.entry(rank.height).or_insert(header);
             ensure!(first == header, Promise::Unique, "two early certificates at {}", rank.height);
+            self.check_not_dropped(header)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a timeout of a member that may have forgotten early shares (R16).
+    pub fn on_timeout_after_loss(&mut self, member: MemberId, timeout: &Timeout) -> Verdict {
+        self.timeouts_after_loss.insert((member, timeout.view, timeout.high));
+        self.certified.values().try_for_each(|&header| self.check_not_dropped(header))
+    }
+
+    /// Evidence (A2) would name a signer of this certificate for a timeout that drops it.
+    fn check_not_dropped(&self, header @ (rank, _): (Rank, Digest)) -> Verdict {
+        for &(member, view, high) in &self.timeouts_after_loss {
+            let has_signed = self.signers[&rank.height][&header].contains(member);
+            let drops = has_signed && view >= rank.view && high < rank;
+            ensure!(!drops, Promise::Blameless, "{member} hid its early share at {rank:?}");
         }
         Ok(())
     }

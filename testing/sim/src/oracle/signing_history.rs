@@ -19,6 +19,11 @@ pub struct SigningHistory {
 }
 
 impl SigningHistory {
+    /// No longer holds the member to the QCs that it has order-voted or signed early for (R16).
+    pub fn forget_qcs(&mut self) {
+        (self.signed_early, self.ordered) = Default::default();
+    }
+
     /// Takes in a message as it leaves the member.
     pub fn observe(&mut self, member: MemberId, message: &Message) -> Verdict {
         match *message {

@@ -51,7 +51,9 @@ impl World<'_> {
                     self.crash(host, LastWrite::Lost);
                     self.hosts[host].is_dead = true;
                 }
-                Fault::Wipe => self.replace_disk(host, Disk::default(), Amnesia::Wiped),
+                Fault::Wipe | Fault::LostDisk => {
+                    self.replace_disk(host, Disk::default(), Amnesia::Wiped)
+                }
                 Fault::DamagedLog(damage) => self.damage_log(host, damage),
                 Fault::LostLog => self.lose_log(host),
                 Fault::LostSafetyState | Fault::LostSafetyStateWithinF => {
@@ -73,6 +75,8 @@ impl World<'_> {
                 _ => {}
             }
         }
+        let forgetful = self.hosts.iter().filter(|it| !it.is_honest || it.amnesia != Amnesia::None);
+        self.may_call_roll |= forgetful.count() > self.scenario.max_faulty();
         self.trace(format_args!("begins: {fault:?} of {:?}", Vec::from_iter(targets.iter())));
         self.restart_liveness_bound(fault);
         self.conditions.push(Condition { number, fault, targets });
@@ -236,6 +240,7 @@ fn keeps_down(fault: Fault) -> bool {
         fault,
         Fault::Crash(_)
             | Fault::Wipe
+            | Fault::LostDisk
             | Fault::DamagedLog(_)
             | Fault::LostLog
             | Fault::LostSafetyState

@@ -88,6 +88,8 @@ pub struct Outcome {
     pub damaged_logs: u64,
     /// How many damaged batches were replaced.
     pub repaired_batches: u64,
+    /// How many timeouts members sent while they were recovering (R16).
+    pub followed_survivors: u64,
     /// Depends on every step of every member.
     pub fingerprint: u64,
 }
@@ -159,6 +161,8 @@ struct World<'a> {
     /// Set when the faults heal.
     goal: Option<Goal>,
     is_over: bool,
+    /// Whether more than f members have been forgetful or dishonest at one time (R15).
+    may_call_roll: bool,
     outcome: Outcome,
 }
 
@@ -195,6 +199,7 @@ impl<'a> World<'a> {
             disturbed_until_ms: 0,
             goal: None,
             is_over: false,
+            may_call_roll: false,
             outcome: Outcome::default(),
             keyring,
             hosts,

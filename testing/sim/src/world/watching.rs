@@ -1,9 +1,9 @@
 //! What the oracle makes of each step, message, write and published batch of an honest member.
 
 use larkspur_proof::{Batch, CertificateKind, EarlyHeader, Height, MemberSet};
-use larkspur_protocol::{EarlyBatch, Message, Reason, Status, leader};
+use larkspur_protocol::{EarlyBatch, Message, Reason, Status, Timeout, leader};
 
-use super::World;
+use super::{World, host::Amnesia};
 use crate::{
     Path, Promise,
     disk::Disk,
@@ -79,6 +79,9 @@ impl World<'_> {
     }
 
     pub(super) fn observe(&mut self, host: usize, message: &Message) {
+        if let Message::Timeout(timeout, _) = message {
+            self.observe_timeout(host, timeout);
+        }
         let target = &mut self.hosts[host];
         let member = target.address.member;
         target.observe(message, self.now_ms, &mut self.outcome.coverage);
@@ -105,6 +108,19 @@ impl World<'_> {
             let before = self.log.height();
             let verdict =
                 self.log.on_share(member, header).and_then(|()| self.check_durable(before));
+            self.judge(verdict);
+        }
+    }
+
+    /// Following the survivors (R16): a QC that only a lost disk held is gone, so that member's timeouts
+    /// cannot name it. They must still name every early certificate that has its share.
+    fn observe_timeout(&mut self, host: usize, timeout: &Timeout) {
+        let target = &mut self.hosts[host];
+        if self.may_call_roll && target.amnesia == Amnesia::Wiped {
+            target.signing_history.forget_qcs();
+            let is_voting = target.process.as_ref().is_some_and(|it| it.status.voting);
+            self.outcome.followed_survivors += u64::from(!is_voting);
+            let verdict = self.log.early.on_timeout_after_loss(target.address.member, timeout);
             self.judge(verdict);
         }
     }
