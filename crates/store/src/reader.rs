@@ -12,6 +12,10 @@ use crate::{
     record::BatchInfo,
 };
 
+/// A program that copies a directory lists it first. Of those files, only the newest and the spare
+/// can still change.
+const FILES_IN_FLUX: usize = 2;
+
 /// Serves the batches whose certificates have been committed. `None` means not yet, or pruned.
 /// [`Error::Damaged`] means that the batch awaits repair: see [`crate::Repairer`].
 #[derive(Clone)]
@@ -51,6 +55,23 @@ impl Reader {
     /// The header at `height`. It is stored twice, so it outlasts damage to the certificate.
     pub fn header(&self, height: Height) -> Result<Option<Header>, Error> {
         self.0.read(height, |stored| self.0.header(stored))
+    }
+
+    /// Marks for repair what a copy of a running store can lack. A missing file or index was found by
+    /// the start. This reads the last batch of each file, and all of a file that was cut short, or
+    /// that may have been written to meanwhile. What the disk fails to read is left to the scrubber.
+    pub fn find_holes(&self) {
+        let files: Vec<_> = {
+            let catalog = self.0.catalog();
+            let recent = catalog.recent.first().zip(catalog.recent.last());
+            let finished = catalog.summaries.iter().map(|it| (it.first.height, it.last.height));
+            finished.chain(recent.map(|(first, last)| (first.height(), last.height()))).collect()
+        };
+        for (age, (first, last)) in files.into_iter().rev().enumerate() {
+            if self.batch_bytes(last).is_err() || age < FILES_IN_FLUX {
+                (first.0..last.0).for_each(|height| _ = self.batch_bytes(Height(height)));
+            }
+        }
     }
 
     /// The batch that has the entry with this running index.

@@ -1,4 +1,4 @@
-//! Opening both stores, and appending to the shorter one what only the other has (G24).
+//! Opening both stores, and giving each what only the other has (G24).
 
 use std::{
     path::{Path, PathBuf},
@@ -8,7 +8,12 @@ use std::{
 use larkspur_proof::{Batch, Committee, Height};
 use larkspur_store::{Damage, Error, Opening, Options, Outline, Reader, ResumesFrom, Store};
 
-use super::{CommitPoint, DiskError, batches::HeaderRecord, mirror::Mirror, stores};
+use super::{
+    CommitPoint, DiskError,
+    batches::HeaderRecord,
+    mirror::Mirror,
+    stores::{self, StoreCopy, Stores},
+};
 use crate::poster::Source as _;
 
 /// Nearly four times what the log grows by at peak load, so that every pass ends.
@@ -85,6 +90,8 @@ pub(super) fn open_stores(
         }
         let path = shorter.path.clone();
         let mut store = shorter.open(headers, height, point)?;
+        // Before anything is appended, as holes are looked for most closely in the newest files.
+        fill_holes(&Stores([&source, &store].map(StoreCopy::of)), headers)?;
         height = append_from(&source.reader, &mut store, height, point)?;
         if height == posted {
             return Ok([source, store]);
@@ -92,6 +99,21 @@ pub(super) fn open_stores(
         drop(store);
         shorter = FoundStore::read(&path, committee)?;
     }
+}
+
+/// Gives each store what it lacks below its newest batch, and the other has. An operator who has
+/// copied a directory may give up the original as soon as the ledger answers.
+fn fill_holes(stores: &Stores, headers: &Mirror) -> Result<(), DiskError> {
+    stores.0.iter().for_each(|copy| copy.reader.find_holes());
+    for (height, source) in stores.repairable() {
+        // A batch that cannot be read must not stop the start. The scrubber tries it again.
+        if let Ok(Some(batch)) = source.batch(height)
+            && HeaderRecord::at(headers, height).is_ok_and(|it| it.header == *batch.header())
+        {
+            stores.repair(&batch)?;
+        }
+    }
+    Ok(())
 }
 
 /// Appends the batches after `height` until `source` lacks one, and returns the height reached.

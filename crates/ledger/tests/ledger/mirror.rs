@@ -79,10 +79,10 @@ impl Stage {
 
     /// Flips a bit of the posted transaction with this index, in one directory's first log file.
     fn flip(&self, dir: &str, index: usize) {
-        let part = self.posted[index].bytes();
+        let transaction = &self.posted[index];
         edit(&self.ledger, &format!("{dir}/{LOG_FILE}"), |bytes| {
-            let at = bytes.windows(part.len()).position(|window| window == part).unwrap();
-            bytes[at + part.len() - 1] ^= 1;
+            let at = start_of(transaction, bytes);
+            bytes[at + transaction.bytes().len() - 1] ^= 1;
         });
     }
 
@@ -90,6 +90,11 @@ impl Stage {
         let path = self.ledger.file(&format!("{dir}/batches/{height:012}.batch"));
         eventually("the batch is repaired", async || path.exists()).await;
     }
+}
+
+fn start_of(transaction: &Transaction, file: &[u8]) -> usize {
+    let part = transaction.bytes();
+    file.windows(part.len()).position(|window| window == part).unwrap()
 }
 
 /// Each directory, with the other.
@@ -117,6 +122,42 @@ async fn a_directory_that_is_old_empty_or_missing_is_restored_before_any_answer(
         stage.ledger.start().unwrap();
         stage.assert_nothing_is_lost().await;
         stage.play_round().await;
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+/// A copy of a running ledger can lack files, the ends of files, and any part of those that were
+/// being written. Each start begins a file, so the ninth is the newest, and the first is old.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_holes_in_a_copy_are_filled_before_any_answer() {
+    let holes: [fn(&mut Stage, &str); 3] = [
+        |stage, dir| fs::remove_file(stage.ledger.file(&format!("{dir}/{LOG_FILE}"))).unwrap(),
+        |stage, dir| {
+            edit(&stage.ledger, &format!("{dir}/{LOG_FILE}"), |bytes| {
+                let from = start_of(&stage.posted[0], bytes);
+                bytes[from..].fill(0);
+            });
+        },
+        |stage, dir| {
+            edit(&stage.ledger, &format!("{dir}/batches/{:012}.log", 8), |bytes| {
+                let at = start_of(&stage.posted[14], bytes);
+                bytes[at..at + 8].fill(0);
+            });
+        },
+    ];
+    for ([copy, other], make) in PAIRS.into_iter().flat_map(|dirs| holes.map(|it| (dirs, it))) {
+        let mut stage = Stage::new().await;
+        for _ in 0..8 {
+            stage.ledger.restart();
+            stage.post().await;
+            stage.post().await;
+        }
+        stage.rounds.push(stage.ledger.close().await);
+        stage.ledger.stop();
+        make(&mut stage, copy);
+        stage.ledger.start().unwrap();
+        stage.remove(other);
+        stage.ledger.start().unwrap();
         stage.assert_nothing_is_lost().await;
     }
 }

@@ -1,0 +1,16 @@
+# 370. The ledger answered before it had filled the holes in a copy
+
+**How it showed.** An independent tester replaced both of the ledger's disks in turn, as its page says, beginning with a copy made while it ran. That lost 232 settled batches for good,
+and an interrupted copy lost 1,264. There was no fault.
+
+**Cause.** A start appended only what lay beyond a store's newest batch. A hole below that was left to the scrubber, which reads the newest first, and may need hours.
+
+**Fix.** Before it appends anything, a start fills each store's holes from the other (G23). It reads the last batch of each log file, all of a file in which that fails, and all of the two newest files.
+Those are the only ones that can change while a directory is copied. Files that are missing were already noticed.
+
+**Test.** `the_holes_in_a_copy_are_filled_before_any_answer`.
+
+**Cost.** Every start reads one more batch for each 32 MiB of the log, and up to 64 MiB of each store. Holes are filled at about 170 batches a second, while the ledger answers nothing.
+
+**Not chosen.** Reading all of a store that is behind. One store is behind after most power cuts, and the ledger would then be down for hours.
+So damage in the middle of an older file is still found only by the scrubber. With the other disk given up meanwhile, that is a fault of both copies.
