@@ -1,7 +1,8 @@
 //! What has gone wrong, with its proof on disk. An alarm stays until its files are moved away.
 
-use std::path::{Path, PathBuf};
+use std::{fs, path::PathBuf};
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_proof::{Evidence, MemberId, Verdict, codec::Codec};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -28,7 +29,8 @@ pub struct Alarm {
 pub struct Alarms {
     dir: PathBuf,
     raised: watch::Sender<Vec<Alarm>>,
-    writing: Mutex<()>,
+    /// The files that a full or failing disk has not taken yet, by name, in the order of writing.
+    unsaved: Mutex<Vec<(String, Vec<u8>)>>,
     /// Every conflict seen since the start, including repeats.
     pub seen: Counter,
 }
@@ -47,12 +49,28 @@ impl Alarms {
             }));
         }
         raised.iter().for_each(log);
-        let (writing, seen) = Default::default();
-        Ok(Self { dir, raised: watch::Sender::new(raised), writing, seen })
+        let (unsaved, seen) = Default::default();
+        Ok(Self { dir, raised: watch::Sender::new(raised), unsaved, seen })
     }
 
-    pub fn dir(&self) -> &Path {
-        &self.dir
+    /// A file that an alarm lists.
+    pub fn file(&self, name: &str) -> Result<Vec<u8>, Error> {
+        let unsaved = self.unsaved.lock().iter().find(|it| it.0 == name).map(|it| it.1.clone());
+        let path = self.dir.join(name);
+        unsaved.map_or_else(|| fs::read(&path), Ok).map_err(|error| Error::File(path, error))
+    }
+
+    /// Writes what could not be written before.
+    pub fn save(&self) -> Result<(), Error> {
+        self.write(&mut self.unsaved.lock())
+    }
+
+    fn write(&self, unsaved: &mut Vec<(String, Vec<u8>)>) -> Result<(), Error> {
+        while let Some((name, bytes)) = unsaved.first() {
+            files::write(&self.dir, name, bytes)?;
+            unsaved.remove(0);
+        }
+        Ok(())
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Vec<Alarm>> {
@@ -68,43 +86,49 @@ impl Alarms {
     }
 
     /// For members that signed both sides of a conflict.
-    pub fn accuse(&self, evidence: &Evidence, verdict: &Verdict) -> Result<(), Error> {
+    pub fn accuse(&self, evidence: &Evidence, verdict: &Verdict) {
         let Verdict { conflict, culprits } = verdict;
         let proof = [("lkev", evidence.to_bytes())];
-        self.raise(conflict.kind(), conflict.to_string(), culprits.iter().collect(), &proof)
+        self.raise(conflict.kind(), conflict.to_string(), culprits.iter().collect(), &proof);
     }
 
     /// A fork conflicts again at every height, so only a new kind or a new culprit raises an alarm.
     /// That bounds the alarms by the kinds plus the members. `proof` is by files' extensions.
+    /// The alarm is raised even if it cannot be written, as the conflict may never be shown again.
     pub fn raise(
         &self,
         kind: &str,
         summary: String,
         culprits: Vec<MemberId>,
         proof: &[(&str, Vec<u8>)],
-    ) -> Result<(), Error> {
+    ) {
         self.seen.inc();
-        let _writing = self.writing.lock();
+        let mut unsaved = self.unsaved.lock();
         let raised = self.all();
         let is_named = |member| raised.iter().any(|alarm| alarm.culprits.contains(member));
         if raised.iter().any(|alarm| alarm.kind == kind) && culprits.iter().all(is_named) {
-            return Ok(());
+            return;
         }
         let name = |number: usize, extension: &str| format!("{number:03}.{extension}");
         let mut number = raised.len() + 1;
         // An operator may have moved some alarms away, and left later ones.
-        while self.dir.join(name(number, "json")).exists() {
+        let is_taken = |name| unsaved.iter().any(|it| it.0 == name) || self.dir.join(name).exists();
+        while is_taken(name(number, "json")) {
             number += 1;
         }
         let files = proof.iter().map(|(extension, _)| name(number, extension)).collect();
         let alarm = Alarm { kind: kind.to_owned(), summary, culprits, files };
         log(&alarm);
         let json = serde_json::to_vec_pretty(&alarm).expect("an alarm is plain data");
-        for (extension, bytes) in proof.iter().chain([&("json", json)]) {
-            files::write(&self.dir, &name(number, extension), bytes)?;
+        let files = proof.iter().cloned().chain([("json", json)]);
+        unsaved.extend(files.map(|(extension, bytes)| (name(number, extension), bytes)));
+        if let Err(error) = self.write(&mut unsaved) {
+            for (file, (_, bytes)) in alarm.files.iter().zip(proof) {
+                let base64 = BASE64_STANDARD.encode(bytes);
+                tracing::error!(?error, file, base64, "cannot write an alarm's proof");
+            }
         }
         self.raised.send_modify(|raised| raised.push(alarm));
-        Ok(())
     }
 }
 

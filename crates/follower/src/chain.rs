@@ -77,8 +77,8 @@ async fn read_feed(
                     Ok(()) => {}
                     Err(Discontinuity::Link) => return Ok(Some(batch.certified)),
                     Err(Discontinuity::History) => {
-                        shared
-                            .off_thread(move |shared| shared.report_false_history(&batch))
+                        let shared = shared.clone();
+                        tokio::task::spawn_blocking(move || shared.report_false_history(&batch))
                             .await?;
                         return Ok(None);
                     }
@@ -178,10 +178,10 @@ fn records(Batch { certified, checkpoint, entries }: Batch) -> [Record; 2] {
 
 impl Shared {
     /// Showing this to others takes the whole chain, so the alarm has no portable evidence.
-    fn report_false_history(&self, batch: &Batch) -> Result<(), Error> {
+    fn report_false_history(&self, batch: &Batch) {
         let summary = format!("batch {} commits to a false history", batch.header().height);
         let proof = [("header", batch.certified.to_bytes())];
-        self.alarms.raise("false_history", summary, Vec::new(), &proof)
+        self.alarms.raise("false_history", summary, Vec::new(), &proof);
     }
 
     /// Evidence of a duplicate goes to disk before its batch does, because a restart does not look

@@ -125,12 +125,16 @@ impl Shared {
         self.report_conflict_off_thread(settled, claim.clone()).await.map(Some)
     }
 
-    /// Judges each held claim once the chain has reached it.
+    /// Judges each held claim once the chain has reached it. It also retries the writing of alarms,
+    /// and keeps every claim until they are on disk.
     pub(crate) async fn release_held(self: &Arc<Self>) -> Result<Infallible, Error> {
+        let are_alarms_saved = || self.off_thread(|shared| shared.alarms.save());
         loop {
-            if let Some(claim) = self.off_thread(|shared| Ok(shared.held.lowest())).await?
+            if are_alarms_saved().await.is_ok()
+                && let Some(claim) = self.off_thread(|shared| Ok(shared.held.lowest())).await?
                 && let Finding::Consistent | Finding::Conflict(..) =
                     self.compare(claim.clone()).await?
+                && are_alarms_saved().await.is_ok()
             {
                 self.off_thread(move |shared| shared.held.release(&claim)).await?;
             } else {
@@ -221,7 +225,7 @@ impl Shared {
     /// Raises the alarm if this is evidence. It trusts nothing that was checked before.
     pub(crate) fn report_conflict(&self, evidence: Evidence) -> Result<Option<Finding>, Error> {
         let Ok(verdict) = evidence.verify(&self.config.committee) else { return Ok(None) };
-        self.alarms.accuse(&evidence, &verdict)?;
+        self.alarms.accuse(&evidence, &verdict);
         Ok(Some(Finding::Conflict(Box::new(evidence), verdict)))
     }
 

@@ -1,7 +1,6 @@
 //! The follower's ports. Nothing on them is secret, and it verifies everything that it receives.
 
 use std::{
-    fs,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -109,16 +108,11 @@ async fn alarm_file(
     Extension(connection): Extension<Connection>,
     Path(name): Path<String>,
 ) -> Result<Bytes, Refusal> {
-    let alarms = &api.shared.alarms;
-    if !alarms.all().iter().any(|alarm| alarm.files.contains(&name)) {
+    if !api.shared.alarms.all().iter().any(|alarm| alarm.files.contains(&name)) {
         return Err(Refusal::new(Code::NotFound, "no alarm has such a file"));
     }
-    let (path, payer) = (alarms.dir().join(name), connection.clone());
-    let read = move || match fs::read(&path) {
-        Ok(file) => Ok(payer.hold(file.into())),
-        Err(error) => Err(Error::File(path, error).into()),
-    };
-    connection.work(read).await
+    let payer = connection.clone();
+    connection.work(move || Ok(payer.hold(api.shared.alarms.file(&name)?.into()))).await
 }
 
 async fn metrics(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse, Refusal> {

@@ -22,6 +22,7 @@ use larkspur_api::{
         member_server::{Member, MemberServer},
     },
 };
+use larkspur_chain::rules::LOG_TIME_AHEAD_MS;
 use larkspur_client::IN_SYNC_WITHIN;
 use larkspur_logserver::{Host, forensics, grpc, http, log::Log};
 use larkspur_proof::{Committee, FinalRound, codec::Codec};
@@ -80,9 +81,11 @@ impl Host for Shared {
     fn behind(&self) -> Option<Code> {
         if self.staleness() <= IN_SYNC_WITHIN {
             // On an old copy of its directory, it lacks batches that it served before it started.
+            // A leader may have put their log time ahead (V7).
             let started = SystemTime::now() - Uptime::now().since(self.started);
-            let newest = UNIX_EPOCH + Duration::from_millis(self.log.head().log_time_ms);
-            return (newest < started).then_some(Code::CatchingUp);
+            let made_after_ms = self.log.head().log_time_ms.saturating_sub(LOG_TIME_AHEAD_MS);
+            let made_after = UNIX_EPOCH + Duration::from_millis(made_after_ms);
+            return (made_after < started).then_some(Code::CatchingUp);
         }
         let is_recent = |at| Uptime::now().since(at) <= IN_SYNC_WITHIN;
         let advances = self.published_at.lock().is_some_and(is_recent);

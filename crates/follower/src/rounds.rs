@@ -94,7 +94,8 @@ impl Shared {
         let (number, height) = (round_header.round, certified.header.height);
         let summary = format!("round {number} settles a log that contradicts height {height}");
         let proof = [("round", round.to_bytes()), ("header", certified.to_bytes())];
-        self.alarms.raise("ledger_settlement", summary, Vec::new(), &proof)
+        self.alarms.raise("ledger_settlement", summary, Vec::new(), &proof);
+        Ok(())
     }
 
     /// A segment must name the round that opened it, and begin with just what that round forced.
@@ -110,7 +111,8 @@ impl Shared {
         let (number, height) = (round_header.round, header.height);
         let summary = format!("height {height} does not absorb the ledger's round {number}");
         let proof = [("inbox", inbox.to_bytes()), ("batch", batch.to_bytes())];
-        self.alarms.raise("ledger_inbox", summary, Vec::new(), &proof)
+        self.alarms.raise("ledger_inbox", summary, Vec::new(), &proof);
+        Ok(())
     }
 
     /// By bisection, as an empty batch has no position to look up. `None` if it is not kept.

@@ -203,6 +203,19 @@ async fn it_denies_nothing_until_it_has_a_batch_from_after_its_start() {
     assert!(code == "stalled" || code == "catching_up", "{code}");
 }
 
+/// A leader may put log time 2 s ahead (V7), so this batch may be from before the start.
+#[tokio::test]
+async fn a_log_time_just_after_its_start_does_not_prove_that_it_has_caught_up() {
+    let (mut stage, mut ours) = follower_stage().await;
+    ours.batches.push(ours.log.append(now_ms() + 1_900, Vec::new()));
+    stage.serve(0..4, &ours);
+    stage.start();
+    stage.until_height(Height(1)).await;
+    let id = *ours.fixture.transaction(1, now_ms() + 200_000).id();
+    let code = get(&stage, &format!("/v1/transactions/{id}")).await["code"].take();
+    assert!(code == "stalled" || code == "catching_up", "{code}");
+}
+
 /// The log is several times what the sockets and the windows of HTTP/2 can hold.
 #[tokio::test]
 async fn readers_that_stop_reading_hold_up_no_other_and_miss_nothing() {
