@@ -145,6 +145,18 @@ test("a wallet pays once, whatever goes wrong before it is tried again", async (
     assert.equal(new Set(sent).size, 2);
   });
 
+  await t.test("closing a payment twice does not let go of the next one", async () => {
+    const sent = [];
+    const silent = { committee, submit: (it) => new Promise(() => sent.push(it.id)) };
+    const wallet = new Wallet(bank, join(network.dir, "closed twice"), silent, ledger);
+    const proof = await wallet.force("once more");
+    for (const _ of ["force", "the pay that it overtook"]) {
+      wallet.close(proof);
+      wallet.pay("once more");
+    }
+    assert.equal(sent.length, 1);
+  });
+
   await t.test("a withdrawal does not wait for an earlier payment", async () => {
     const walletOf = (client, ledger) =>
       new Wallet(bank, join(network.dir, "both"), client, ledger);

@@ -52,6 +52,8 @@ export class Wallet {
 
   /** Call it once a proof has been handed over. Paying that payload again is then a new payment. */
   close({ transaction }) {
+    // It has been closed before, and what is under way for its payload is another payment.
+    if (!fs.existsSync(this.#pathOf(transaction))) return;
     this.#paying.delete(keyOf(transaction.payload));
     this.#forget(transaction);
   }

@@ -378,6 +378,31 @@ async def test_the_token_is_sent_and_then_renewed_within_the_stream(connect):
     assert seen == ["Bearer first", "", "second", "", ""]
 
 
+async def test_a_token_function_that_fails_leaves_no_stream_anonymous(connect):
+    """A member ties a stream to its first client, and would refuse the token for ever."""
+    opened_with, token = [], ""
+
+    async def submit(requests, context):
+        opened_with.append(dict(context.invocation_metadata()).get("authorization"))
+        async for response in confirms()["Submit"].stream_stream(until_third(requests), context):
+            yield response
+
+    async def until_third(requests):
+        async for request in requests:
+            if token is None and len(opened_with) == 2:
+                return
+            yield request
+
+    member = {"Submit": grpc.stream_stream_rpc_method_handler(submit)}
+    client = await connect(
+        member, DOWN, DOWN, DOWN, token=lambda url: token.strip(), hedge_after_s=60
+    )
+    # With None the function raises, and the member ends the second stream.
+    for token in ("", "first", None):  # noqa: B007
+        assert isinstance(await client.submit(TRANSACTION), Confirmed)
+    assert opened_with == [None, "Bearer first", "Bearer first"]
+
+
 async def test_a_loop_of_sends_lets_the_event_loop_run(connect):
     client = await connect(*[confirms()] * 4, max_in_flight=1_000_000)
     first = await client.send(TRANSACTION)

@@ -162,6 +162,18 @@ function defineTests(fakes, transport) {
     assert.deepEqual(tokens, ["first", "second"]);
   });
 
+  test("a stream that began without a token is not used with one", async (t) => {
+    let token = "";
+    const callers = [];
+    const notes = (call, ...rest) => (callers.push(call), confirms(call, ...rest));
+    const { client, tokens } = await clientOf(t, [notes], 60_000, { token: () => token });
+    await client.submit(good.transaction);
+    token = "first";
+    assert.equal((await client.submit(good.transaction)).status, "confirmed");
+    assert.equal(tokens.at(-1), "first");
+    assert.notEqual(callers[0], callers.at(-1));
+  });
+
   test("each member is shown the token that the function gives for it", async (t) => {
     const token = async (url) => `for-${new URL(url).port}`;
     const { client, urls, tokens } = await clientOf(t, [refuses("overloaded"), confirms], 60_000, {

@@ -65,6 +65,7 @@ class Stream:
         self._wants_final = CertificateKind(kind) == CertificateKind.FINAL
         self._server = server
         self._token = token
+        self._last_token = ""
         self._verifier = verifier
         self._queued: dict[Attempt, None] = {}
         self._sent: dict[int, Attempt] = {}
@@ -146,7 +147,11 @@ class Stream:
                 await self._server.channel.channel_ready()
             while True:
                 await self._wake.wait()
-                token = await self._current_token(or_else=sent_token)
+                token = await self._current_token()
+                if token and not sent_token:
+                    # A member ties a stream to its first client, even to the anonymous one.
+                    await call.done_writing()
+                    return
                 if transactions := self._take(count):
                     count += len(transactions)
                     renewed, sent_token = "" if token == sent_token else token, token
@@ -157,8 +162,8 @@ class Stream:
         except (grpc.RpcError, asyncio.InvalidStateError):
             return  # The reader learns why, and answers everyone.
 
-    async def _current_token(self, or_else: str = "") -> str:
-        """If the caller's function fails, the old token is kept until members refuse it."""
+    async def _current_token(self) -> str:
+        """If the caller's function fails or gives none, the last token is kept."""
         try:
             token = self._token(self._server.url) if callable(self._token) else self._token or ""
             token = (token if isinstance(token, str) else await token).strip()
@@ -166,8 +171,9 @@ class Stream:
                 raise ValueError("a token is printable ASCII")
         except Exception:
             logging.getLogger("larkspur").exception("the token could not be had")
-            return or_else
-        return token
+        else:
+            self._last_token = token or self._last_token
+        return self._last_token
 
     def _take(self, first_number: int) -> list[bytes]:
         taken: list[Attempt] = []

@@ -203,7 +203,9 @@ class Stream {
     while (this.#queued.size > 0) {
       // All that is submitted in this turn of the event loop travels together.
       await nextTurn();
-      const token = await this.#currentToken();
+      const token = (await this.#currentToken()) || this.#sentToken;
+      // A member ties a stream to its first client, even to the anonymous one.
+      if (token && !this.#sentToken) throw new Refusal("unreachable", "The stream had no token.");
       const transactions = this.#takeQueued();
       if (transactions.length === 0) break;
       const request = encodeRequest(
