@@ -284,6 +284,13 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [311](311-a-batch-held-memory-for-its-blocks-copies.md) A batch that keeps little of its block no longer holds that block's memory.
 - [312](312-a-flood-ran-out-before-its-test-was-done.md) The test of a heavy client slows the committee until its flood is ten times too much.
 - [320](320-recover-by-a-roll-call.md) Up to 2f members that lose their disks at once recover by a roll call.
+- [370](370-holes-in-a-copy-of-the-ledger.md) The ledger answered before it had filled the holes in a copy of its directory.
+- [371](371-a-full-disk-dropped-an-alarm.md) A watcher with a full disk dropped an alarm.
+- [372](372-log-time-ahead-fooled-a-follower.md) A log time that was ahead made a follower think that it had caught up.
+- [373](373-an-anonymous-stream-refused-a-good-token.md) A stream that began without a token refused a good one for ever.
+- [374](374-the-wallet-paid-twice-after-a-second-close.md) The wallet paid twice after a payment was closed twice.
+- [375](375-a-post-took-a-heartbeat-for-its-answer.md) A POST took a heartbeat for its answer.
+- [376](376-a-quoted-key-and-replaced-files.md) An error quoted a key, and three commands replaced files.
 
 ## The old words
 

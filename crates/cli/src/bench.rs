@@ -47,6 +47,7 @@ pub struct Args {
 // More threads would only wake one another, on cores that the members need.
 #[tokio::main(worker_threads = 6)]
 pub async fn run(args: Args, output: Output) -> Result {
+    trial::require_new(args.history.iter().chain(&args.report))?;
     let Args { members, run, history, .. } = args;
     if run.wants_attack_list() {
         return run.list_attacks(output);

@@ -43,6 +43,7 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args, output: Output) -> Result {
+    trial::require_new(args.tally.iter().chain(&args.report))?;
     let tally = match args.merge.split_first() {
         Some((first, others)) => {
             let mut tally = Tally::load(first)?;

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::{
     common::{Advise, CommitteeArg, Output, Result},
-    trial::TraceArgs,
+    trial::{self, TraceArgs},
 };
 
 /// Time to connect and to sign ahead, when no start is given.
@@ -52,6 +52,7 @@ fn part(text: &str) -> anyhow::Result<(u32, u32)> {
 
 #[tokio::main]
 pub async fn run(args: Args, output: Output) -> Result {
+    trial::require_new([&args.history])?;
     let (committee, (trace, seed)) = (args.committee.load()?, args.load.open()?);
     let given = args.start_unix_ms.map(|ms| UNIX_EPOCH + Duration::from_millis(ms));
     let start = given.unwrap_or_else(|| SystemTime::now() + LEAD);

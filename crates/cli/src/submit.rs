@@ -57,7 +57,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let options = Options {
         deadline: Duration::from_secs(args.timeout.into()),
         certificate: args.certificate,
-        token: args.token.map(Token::new),
+        token: args.token.filter(|text| !text.trim().is_empty()).map(Token::new),
         ..Options::default()
     };
     let client = user::connect(&args.committee, options)?;

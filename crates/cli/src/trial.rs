@@ -9,7 +9,7 @@ use larkspur_harness::{
 };
 use larkspur_proof::CertificateKind;
 
-use crate::common::{Exit, Failure, Output, Result};
+use crate::common::{Advise, Exit, Failure, Output, Result};
 
 /// What load to play.
 #[derive(clap::Args)]
@@ -67,6 +67,13 @@ pub fn seconds(text: &str) -> anyhow::Result<Duration> {
     let duration = Duration::try_from_secs_f64(text.parse()?)?;
     anyhow::ensure!(!duration.is_zero(), "it must be more than 0");
     Ok(duration)
+}
+
+/// Fails if a file that is to be written exists. A history may be the only record of a run.
+pub fn require_new<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> Result {
+    let Some(path) = paths.into_iter().find(|path| path.is_file()) else { return Ok(()) };
+    Err(anyhow!("{} already exists", path.display()))
+        .advise("name another file, or remove this one")
 }
 
 /// Prints a report, saves it if asked, and fails if a fault was skipped or if any promise but the

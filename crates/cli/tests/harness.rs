@@ -178,6 +178,16 @@ async fn shares_of_a_load_are_checked_apart_and_added_up_and_a_mutated_one_fails
             0,
         );
     }
+    let replacing = [
+        format!("load {committee} --rate 1 --seconds 1 --history 0.history"),
+        format!("check {committee} --tally 0.history 1.history"),
+        format!("check {committee} --report 0.history 1.history"),
+        "bench --members 4 --rate 1 --seconds 1 --history 0.history".to_owned(),
+        "bench --members 4 --rate 1 --seconds 1 --report 0.history".to_owned(),
+    ];
+    for command in replacing {
+        assert_eq!(start(dir, &command).wait().unwrap().code(), Some(1), "{command}");
+    }
     let merged = finish(start(dir, "check --merge 0.tally 1.tally"), 0);
     let whole = finish(start(dir, &format!("check {committee} 0.history 1.history")), 0);
     assert_eq!(merged, whole);

@@ -109,6 +109,7 @@ fn a_network_closed_as_the_guide_says_takes_only_good_tokens() {
         "{close}{start}{issue}
          unset LARKSPUR_TOKEN
          refused 4 token_missing larkspur submit hello
+         refused 4 token_missing env LARKSPUR_TOKEN= larkspur submit hello
          larkspur token key stranger.key
          forged=$(larkspur token issue --key stranger.key --client acme)
          refused 4 token_invalid larkspur submit hello --token $forged

@@ -152,8 +152,9 @@ pub enum ConfigError {
     #[error("cannot read the configuration file {0}")]
     Read(PathBuf, #[source] io::Error),
     /// It has an unknown key, a missing one, or a bad value.
-    #[error("the configuration file {0} is wrong")]
-    Parse(PathBuf, #[source] Box<toml::de::Error>),
+    /// The line is given by its number and not quoted, as the file may be a key given by mistake.
+    #[error("the configuration file {0} is wrong at line {1}")]
+    Parse(PathBuf, usize, #[source] Box<toml::de::Error>),
 }
 
 impl Config {
@@ -187,8 +188,12 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = larkspur_store::small_file::read_text(path)
             .map_err(|error| ConfigError::Read(path.to_owned(), error))?;
-        let mut config: Self = toml::from_str(&text)
-            .map_err(|error| ConfigError::Parse(path.to_owned(), Box::new(error)))?;
+        let mut config: Self = toml::from_str(&text).map_err(|mut error| {
+            let before = text.bytes().take(error.span().unwrap_or_default().start);
+            let line = 1 + before.filter(|&byte| byte == b'\n').count();
+            error.set_input(None);
+            ConfigError::Parse(path.to_owned(), line, Box::new(error))
+        })?;
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let own = [&mut config.committee, &mut config.key, &mut config.data];
         for named in tls.chain(own).chain(&mut config.mirror) {
@@ -228,9 +233,18 @@ mod tests {
     }
 
     #[test]
+    fn a_key_file_that_is_given_by_mistake_is_not_quoted() {
+        for text in ["certifying_seed = \"5ec12e7\"\n", "5ec12e7\n"] {
+            let error = load(text).1.unwrap_err();
+            let said = format!("{error}: {}", std::error::Error::source(&error).unwrap());
+            assert!(!said.contains("5ec12e7") && said.contains("line 1"), "{said}");
+        }
+    }
+
+    #[test]
     fn a_misspelt_key_is_named() {
         let (_, loaded) = load(&example().to_toml().unwrap().replace("max_feeds", "max_feed"));
-        let Err(ConfigError::Parse(_, error)) = loaded else { panic!("it loaded") };
+        let Err(ConfigError::Parse(_, _, error)) = loaded else { panic!("it loaded") };
         assert!(error.to_string().contains("unknown field `max_feed`"), "{error}");
     }
 }

@@ -99,7 +99,7 @@ fn write_named(folder: &Path, id: &TxId, extension: &str, bytes: &[u8]) -> anyho
 
 /// Returns once the file and its name would survive a power loss. A file is replaced whole or not
 /// at all, because it may be the only copy of a transaction.
-fn write_durably(path: &Path, bytes: &[u8], may_replace: bool) -> io::Result<()> {
+pub(super) fn write_durably(path: &Path, bytes: &[u8], may_replace: bool) -> io::Result<()> {
     let replaced = match fs::metadata(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         old => Some(old?).filter(|_| may_replace),

@@ -6,8 +6,6 @@ mod files;
 mod proofs;
 mod signing;
 
-use std::fs;
-
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Code, Contradiction, Error, Options};
 use larkspur_proof::codec::Codec;
@@ -69,9 +67,12 @@ fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
         }
     };
     let mut names = Vec::new();
+    // Not the process's id, which is the same at every start of a container.
+    let number = rand::random::<u32>();
     for (side, (extension, bytes)) in ('a'..).zip(files) {
-        let name = format!("contradiction-{}-{side}.{extension}", std::process::id());
-        fs::write(&name, bytes).with_context(|| format!("cannot write {name}"))?;
+        let name = format!("contradiction-{number}-{side}.{extension}");
+        files::write_durably(name.as_ref(), &bytes, false)
+            .with_context(|| format!("cannot write {name}"))?;
         names.push(name);
     }
     let next = match contradiction {

@@ -76,12 +76,14 @@ pub(super) fn router(shared: &Arc<Shared>) -> Router {
 async fn submit(
     State(shared): State<Arc<Shared>>,
     Extension(connection): Extension<Connection>,
-    headers: HeaderMap,
+    mut headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<Confirmation>, Refusal> {
     let SubmitBody { transaction, certificate } =
         serde_json::from_slice(&body).map_err(malformed)?;
     let transaction = Bytes::from(from_base64(&transaction)?);
+    // There is only one response, so it cannot be a heartbeat.
+    headers.remove(larkspur_api::HEARTBEATS_HEADER);
     let mut stream = Stream::new(shared, connection, &headers);
     stream.submit(slice::from_ref(&transaction), certificate);
     let answer = timeout(SUBMIT_TIMEOUT, stream.answers()).await.map_err(|_| Code::Pending)?;

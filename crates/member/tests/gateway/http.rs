@@ -91,6 +91,21 @@ async fn one_post_returns_a_file_that_verifies_and_can_be_looked_up() {
 }
 
 #[tokio::test]
+async fn a_post_that_asks_for_heartbeats_gets_its_answer() {
+    let mut rig = Rig::new();
+    let sent = rig.transactions(1);
+    let request = Request::post("/v1/transactions").header(larkspur_api::HEARTBEATS_HEADER, "1");
+    let posting = tokio::spawn(send(rig.gateway.api_address(), request, body(&sent[0])));
+    rig.take(1).await;
+    for peer in [1, 2, 3, 1, 2, 3] {
+        rig.gateway.heard_from(larkspur_proof::MemberId(peer), tokio::time::Instant::now());
+        tokio::time::sleep(larkspur_api::HEARTBEAT_INTERVAL).await;
+    }
+    rig.certify(&sent);
+    assert_eq!(posting.await.unwrap().status(), 200);
+}
+
+#[tokio::test]
 async fn a_post_gets_an_early_certificate_unless_it_asks_for_a_final_one() {
     let mut rig = Rig::new();
     let (to, sent) = (rig.gateway.api_address(), rig.transactions(1));
