@@ -291,6 +291,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [374](374-the-wallet-paid-twice-after-a-second-close.md) The wallet paid twice after a payment was closed twice.
 - [375](375-a-post-took-a-heartbeat-for-its-answer.md) A POST took a heartbeat for its answer.
 - [376](376-a-quoted-key-and-replaced-files.md) An error quoted a key, and three commands replaced files.
+- [327](327-an-old-ledger-catches-up.md) A ledger on old copies of both directories catches up from the members.
 
 ## The old words
 

@@ -52,6 +52,7 @@ declare -A runs=(
   [old-ledger-first]="$single long_ledger_rollback_and_restart --ledger-disks first"
   [old-ledger-second]="$single long_ledger_rollback_and_restart --ledger-disks second"
   [old-ledger-control]="$single kill_all_and_ledger"
+  [old-ledger-flap]="$single long_ledger_rollback_and_flap"
   [old-receipts]="$single long_ledger_rollback"
   [old-receipts-first]="$single long_ledger_rollback --ledger-disks first"
   [old-receipts-second]="$single long_ledger_rollback --ledger-disks second"

@@ -117,8 +117,8 @@ codes! {
         "The server is full, or this connection has used its share."
         "Send the same bytes to another member, and slow down.";
     CatchingUp "catching_up" 503 Unavailable Elsewhere
-        "The member is behind the committee."
-        "Ask another member.";
+        "The member is behind the committee, or the ledger is restoring an old copy."
+        "Ask another member, or the ledger again later.";
     Stalled "stalled" 503 Unavailable Elsewhere
         "The server sees no progress: it is cut off, or too many members are down."
         "Ask another member. If all say so, force the transaction through the ledger.";

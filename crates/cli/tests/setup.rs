@@ -135,7 +135,7 @@ fn a_transaction_that_no_member_takes_is_saved_and_can_be_forced() {
 }
 
 #[test]
-fn the_ledger_signs_neither_from_an_empty_directory_nor_from_an_old_copy() {
+fn the_ledger_refuses_an_empty_directory_and_catches_up_on_an_old_copy() {
     follow_guide(
         JOINED,
         "export LARKSPUR_COMMITTEE=committee.json
@@ -151,9 +151,9 @@ fn the_ledger_signs_neither_from_an_empty_directory_nor_from_an_old_copy() {
          larkspur status first.lkpc --wait
          until larkspur submit again --json | grep -E '\"[1-9][0-9]*:[0-9]+\"'; do sleep 1; done
          kill $running; wait $running
-         refused 1 'old is out of date' timeout 60 $ledger --data old
-         $ledger --data ledger/data &
-         until curl -s 127.0.1.5:7000; do sleep 0.2; done
+         $ledger --data old 2> old.log &
+         until grep 'has caught up' old.log; do sleep 0.2; done
+         larkspur status first.lkpc --wait
          larkspur submit last --out last.lkpc
          larkspur status last.lkpc --wait",
     );

@@ -28,6 +28,7 @@ use tonic::{Request, Streaming};
 
 use crate::{
     SEEN_ROUND_HEADER,
+    excerpt::{Excerpt, Wanted},
     witness::{Memory, Seen, optional},
 };
 
@@ -71,6 +72,8 @@ pub(crate) struct Witnessed {
     pub(crate) disowned: bool,
     /// The last posted header. Its certificate is not verified.
     pub(crate) posted: Option<CertifiedHeader>,
+    /// The next part for the backup, verified.
+    pub(crate) excerpt: Excerpt,
 }
 
 /// A handle on the base ledger. Every round that it returns has been verified.
@@ -133,7 +136,7 @@ impl BaseLedger {
     /// Posts encoded batches of consecutive heights. Posts may overlap in time: one that arrives
     /// early waits a little for those before it.
     pub async fn post(&self, batches: Vec<Bytes>) -> Result<Posted, Refusal> {
-        let v1::PostResponse { status, repeats } =
+        let v1::PostResponse { status, repeats, .. } =
             answer(self.bulk().post(self.request(v1::PostRequest { batches }))).await?;
         Ok(Posted { status: self.verify_status(status.unwrap_or_default())?, repeats })
     }
@@ -144,21 +147,47 @@ impl BaseLedger {
         self.verify_status(answer(self.client.clone().status(request)).await?)
     }
 
-    /// Shows its memory (G22a). `newest` is the last header of the caller's log.
+    /// The status as far as a poster needs it, also of a ledger that is catching up (G22f). That keeps
+    /// anyone but a member waiting first.
+    pub(crate) async fn status_for_posting(&self) -> Result<Status, Refusal> {
+        match self.status().await {
+            Err(Refusal { code: Code::CatchingUp, .. }) => Ok(self.post(Vec::new()).await?.status),
+            status => status,
+        }
+    }
+
+    /// Shows its memory (G22a), and any `offer` from its backup. `newest` is the last header of the
+    /// caller's log. The inner error is what a ledger wants that is catching up (G22f).
     pub(crate) async fn witness(
         &self,
         newest: Option<&CertifiedHeader>,
+        offer: &Excerpt,
         wait: bool,
-    ) -> Result<Witnessed, Refusal> {
+    ) -> Result<Result<Witnessed, Wanted>, Refusal> {
         let seen = self.memory.seen();
         let ahead = newest.filter(|newest| newest.header.round() > seen.number());
         let certified_header = ahead.map(Codec::to_bytes).unwrap_or_default().into();
-        let request = v1::WitnessRequest { seen: Some(seen.encode()), certified_header, wait };
-        let v1::WitnessResponse { newest, disowned, posted_header } =
+        let absorbed = newest.map_or(Round(0), |newest| newest.header.round());
+        let request = v1::WitnessRequest {
+            seen: Some(seen.encode()),
+            certified_header,
+            wait,
+            wanted: Some(self.memory.backup().wanted(absorbed).into()),
+            excerpt: (!offer.is_empty()).then(|| offer.encode()),
+        };
+        let v1::WitnessResponse { newest, disowned, posted_header, excerpt, wanted } =
             answer(self.client.clone().witness(self.request(request))).await?;
-        let newest = Seen::decode(newest.unwrap_or_default())?;
-        newest.verify(&self.committee)?;
-        Ok(Witnessed { newest, disowned, posted: optional(posted_header)? })
+        if let Some(wanted) = wanted {
+            return Ok(Err(wanted.into()));
+        }
+        let committee = self.committee.clone();
+        off_thread(move || {
+            let newest = Seen::decode(newest.unwrap_or_default())?;
+            newest.verify(&committee)?;
+            let excerpt = Excerpt::verified(excerpt.unwrap_or_default(), &committee)?;
+            Ok(Ok(Witnessed { newest, disowned, posted: optional(posted_header)?, excerpt }))
+        })
+        .await
     }
 
     /// One final round, in one attempt.

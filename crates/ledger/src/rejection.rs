@@ -53,6 +53,9 @@ pub enum Rejection {
         "this address has had its share: force the transaction again after the next settlement"
     )]
     ShareUsed,
+    /// The directories are an old copy, and the ledger is taking back what they lack (G22f).
+    #[error("the ledger was started on an old copy of its directories, and is catching up")]
+    CatchingUp,
     /// The archive could not be read, perhaps because a damaged batch awaits repair.
     #[error(transparent)]
     Archive(#[from] IndexFailure),
@@ -71,6 +74,7 @@ impl From<Rejection> for Refusal {
             Rejection::Expired => Code::Expired,
             Rejection::ExpiryTooFar(_) => Code::LifetimeTooLong,
             Rejection::InboxFull(_) | Rejection::ShareUsed => Code::InboxFull,
+            Rejection::CatchingUp => Code::CatchingUp,
             Rejection::Archive(_) => Code::Internal,
         };
         Self::new(code, rejection.to_string())

@@ -1,13 +1,15 @@
-//! The ledger is down, or comes back with old copies of all that it stores (G22 to G22d).
+//! The ledger is down, or comes back with old copies of all that it stores (G22 to G22f).
 
 use std::{fs, path::PathBuf, process::Stdio, time::Duration};
 
+use futures::StreamExt;
 use larkspur_api::{ledger_client, v1};
 use larkspur_client::{Code, MemberStatus, Outcome, Route, Start, Update};
 use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
 };
+use larkspur_ledger::BaseLedger;
 use larkspur_proof::{FinalRound, MemberId, Round, codec::Codec};
 use tokio::{process::Command, time::timeout};
 
@@ -47,11 +49,6 @@ fn ledger_with(stage: &Stage, flags: &[&str]) -> Command {
     command
 }
 
-async fn assert_ledger_stops(stage: &Stage) {
-    let output = within("the old copy stops", ledger_with(stage, &[]).output()).await.unwrap();
-    assert!(String::from_utf8(output.stderr).unwrap().contains("is out of date"));
-}
-
 /// Stalls the ledger once three more rounds are settled, and gives its last, which all have absorbed.
 async fn stall_three_rounds_on(stage: &mut Stage) -> Round {
     let now = stage.round().await.round;
@@ -72,34 +69,47 @@ async fn round_from(stage: &Stage, round: Round) -> FinalRound {
 }
 
 #[tokio::test]
-async fn members_that_restart_with_an_old_ledger_stop_it_and_go_on_with_the_true_one() {
+async fn members_that_restart_with_an_old_ledger_bring_it_up_to_date() {
     let mut stage = Stage::start(committee_of(4)).await;
     save(&mut stage, "old").await;
     start_ledger(&mut stage).await;
     stage.till.confirm(10).await;
+    let forced = stage.till.sign(2, 100);
+    stage.client.force(&forced[0]).await.unwrap();
     stall_three_rounds_on(&mut stage).await;
+    let (last, receipt) = (stage.round().await, stage.client.force(&forced[1]).await.unwrap());
     stage.hit_all(Action::Kill).await;
-    save(&mut stage, "true").await;
 
     restore(&mut stage, "old").await;
     stage.hit_all(Action::Restart).await;
-    assert_ledger_stops(&stage).await;
     stage.till.confirm(10).await;
-    restore(&mut stage, "true").await;
+    start_ledger(&mut stage).await;
+    let rounds = BaseLedger::new(
+        &stage.cluster.committee().file().ledger.url,
+        stage.cluster.committee().clone(),
+    );
+    let mut rounds = rounds.unwrap().rounds(last.round);
+    assert_eq!(within("it has the round", rounds.next()).await.unwrap().round.header, last);
+    let open = within("the open round closes", rounds.next()).await.unwrap();
+    assert_eq!(open.entries.transactions(), &forced[1..], "{receipt:?}");
     stage.finish().await;
 }
 
 #[tokio::test]
-async fn members_stop_an_old_ledger_that_lacks_only_a_receipt() {
+async fn members_give_a_receipt_back_to_an_old_ledger_that_lacks_only_that() {
     let round = Duration::from_secs(3_600);
     let mut stage = Stage::start(Options { round, ..committee_of(4) }).await;
     save(&mut stage, "old").await;
     start_ledger(&mut stage).await;
-    stage.client.force(&stage.till.sign(1, 100)[0]).await.unwrap();
+    let forced = stage.till.sign(2, 100);
+    let receipt = stage.client.force(&forced[0]).await.unwrap();
     restore(&mut stage, "old").await;
     stage.hit_all(Action::Kill).await;
     stage.hit_all(Action::Restart).await;
-    assert_ledger_stops(&stage).await;
+    start_ledger(&mut stage).await;
+    // This one would take the first slot, if that were free.
+    stage.client.force(&forced[1]).await.unwrap();
+    assert_eq!(stage.client.force(&forced[0]).await.unwrap(), receipt);
 }
 
 #[tokio::test]

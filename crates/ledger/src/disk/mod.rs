@@ -26,6 +26,7 @@ mod restore;
 mod rounds;
 mod scrub;
 mod stores;
+mod target;
 mod validity;
 
 use std::{

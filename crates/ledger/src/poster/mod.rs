@@ -93,7 +93,7 @@ pub async fn run(ledger: BaseLedger, source: impl Source, role: Role) -> Infalli
 async fn reach(ledger: &BaseLedger) -> (Status, Duration) {
     loop {
         let asked = Instant::now();
-        match ledger.status().await {
+        match ledger.status_for_posting().await {
             Ok(status) => return (status, asked.elapsed()),
             Err(refusal) => tracing::debug!(%refusal, "cannot reach the ledger"),
         }
@@ -126,7 +126,7 @@ impl<S: Source> Poster<S> {
         let due = self.source.newest();
         sleep(schedule.grace).await;
         let asked = Instant::now();
-        self.status = self.ledger.status().await?;
+        self.status = self.ledger.status_for_posting().await?;
         let now = progress(&self.status, &*self.source);
         let before = self.rivals.note_poll(now, asked.elapsed());
         self.repost_damaged().await?;

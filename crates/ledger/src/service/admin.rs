@@ -20,6 +20,7 @@ use prometheus_client::{
 };
 
 use super::{Ledger, writer::Command};
+use crate::Rejection;
 
 /// A round is overdue after two rounds' time and this much more, which allows for slow syncs.
 const OVERDUE_MARGIN: Duration = Duration::from_secs(5);
@@ -54,7 +55,8 @@ impl Ledger {
         }
         let tip = self.tip.borrow();
         if tip.stalled || tip.open_since.elapsed() > 2 * self.round_length + OVERDUE_MARGIN {
-            return Err(Refusal::new(Code::Stalled, "the ledger's rounds do not close"));
+            let stalled = Refusal::new(Code::Stalled, "the ledger's rounds do not close");
+            return Err(if tip.wanted.is_some() { Rejection::CatchingUp.into() } else { stalled });
         }
         if tip.doubts_clock {
             return Err(Refusal::new(Code::Stalled, "the ledger's wall clock has jumped ahead"));
@@ -103,6 +105,7 @@ async fn metrics(State(ledger): State<Arc<Ledger>>) -> Result<impl IntoResponse,
         ("settled_height", "The last batch settled", tip.settled_height().0),
         ("settled_ahead_transactions", "Forced, final, and ahead of the head", tip.settled_ahead),
         ("stalled", "1 while a test has stalled the ledger", tip.stalled.into()),
+        ("catching_up", "1 while old directories catch up", tip.wanted.is_some().into()),
         ("free_disk_bytes", "Free space on the fuller disk", ledger.batches.free_bytes()?),
         ("damaged_batches", "Batches that await repair", damaged),
     ] {

@@ -120,9 +120,9 @@ impl Ledger {
         self.capacity.of(party).log_feeds.open(party, batches)
     }
 
-    /// The first tip that is `ready`, and not provisional (G22b).
+    /// The first tip that is `ready`, and may be shown.
     pub(super) async fn tip_when(&self, ready: impl Fn(&Tip) -> bool) -> Result<Tip, Refusal> {
-        let ready = |tip: &Tip| !tip.is_provisional && ready(tip);
+        let ready = |tip: &Tip| tip.is_shown() && ready(tip);
         Ok(self.tip.clone().wait_for(ready).await.map_err(|_| Code::ShuttingDown)?.clone())
     }
 }

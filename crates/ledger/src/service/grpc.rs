@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use larkspur_api::{
     Code, MAX_MESSAGE_BYTES, Refusal,
+    fair_share::Party,
     server::{Connection, health_and_reflection},
     v1::{
         self, follow_request, follow_response, force_response::Outcome, ledger_server,
@@ -20,8 +21,12 @@ use super::{
     Ledger,
     feeds::{Item, Start},
     inclusion::{ForceAnswer, Inclusion},
+    witnesses::Told,
 };
-use crate::witness::{Seen, optional};
+use crate::{
+    Rejection,
+    witness::{Seen, optional},
+};
 
 pub(super) fn router(ledger: Arc<Ledger>) -> Router {
     let server = ledger_server::LedgerServer::new(Grpc(ledger.clone()));
@@ -55,11 +60,13 @@ impl ledger_server::Ledger for Grpc {
     type ReadStream = BoxStream<'static, Result<v1::ReadResponse>>;
 
     async fn post(&self, request: Request<v1::PostRequest>) -> Result<Response<v1::PostResponse>> {
-        // The answer has the status.
-        self.0.wait_for_start_delay().await?;
+        // The answer has the status. But a ledger that is catching up needs the batches (G22f).
+        self.0.unless_catching_up(self.0.wait_for_start_delay()).await?;
         let posted = self.0.post(&Connection::of(&request)?, request.into_inner().batches).await;
         let repeats = posted.inspect_err(|_| _ = self.0.metrics.refused_posts.inc())?;
-        Ok(Response::new(v1::PostResponse { status: Some(self.ledger_status()), repeats }))
+        let catching_up = self.0.tip.borrow().wanted.is_some();
+        let status = Some(self.ledger_status());
+        Ok(Response::new(v1::PostResponse { status, repeats, catching_up }))
     }
 
     async fn force(
@@ -152,20 +159,40 @@ impl ledger_server::Ledger for Grpc {
         request: Request<v1::WitnessRequest>,
     ) -> Result<Response<v1::WitnessResponse>> {
         let connection = &Connection::of(&request)?;
-        let v1::WitnessRequest { seen, certified_header, wait } = request.into_inner();
+        let v1::WitnessRequest { seen, certified_header, wait, wanted, excerpt } =
+            request.into_inner();
         let seen = Seen::decode(seen.unwrap_or_default()).map_err(Refusal::from)?;
         let header = optional(certified_header).map_err(Refusal::from)?;
-        let (newest, disowned) = self.0.witness(connection, seen, header, wait).await?;
-        let posted = self.0.tip.borrow().certified.clone();
-        let posted_header = posted.as_deref().map(encode).unwrap_or_default();
-        let newest = Some(newest.encode());
-        Ok(Response::new(v1::WitnessResponse { newest, disowned, posted_header }))
+        let seen = self.0.hear(connection, seen, header).await?;
+        if let Some(excerpt) = excerpt {
+            self.0.restore(connection, excerpt).await?;
+        }
+        Ok(Response::new(
+            match self.0.tell(connection, seen, wanted.map(Into::into), wait).await? {
+                Told::Lacking(wanted) => {
+                    v1::WitnessResponse { wanted: Some(wanted.into()), ..Default::default() }
+                }
+                Told::Newest { newest, excerpt, disowned } => {
+                    let posted = self.0.tip.borrow().certified.clone();
+                    let posted_header = posted.as_deref().map(encode).unwrap_or_default();
+                    let (newest, excerpt) = (Some(newest.encode()), Some(excerpt.encode()));
+                    v1::WitnessResponse { newest, disowned, posted_header, excerpt, wanted: None }
+                }
+            },
+        ))
     }
 
     async fn status(
         &self,
-        _: Request<v1::LedgerStatusRequest>,
+        request: Request<v1::LedgerStatusRequest>,
     ) -> Result<Response<v1::LedgerStatus>> {
+        // A member's poster must not wait for the catch-up that needs its batches (G22f).
+        if let Party::Member(_) = Connection::of(&request)?.party {
+            self.0.unless_catching_up(self.0.wait_for_start_delay()).await?;
+            if self.0.tip.borrow().wanted.is_some() {
+                return Err(Refusal::from(Rejection::CatchingUp).into());
+            }
+        }
         self.0.wait_for_start_delay().await?;
         Ok(Response::new(self.ledger_status()))
     }

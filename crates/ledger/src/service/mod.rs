@@ -10,6 +10,7 @@ mod inbox_shares;
 mod inclusion;
 mod json;
 mod posting;
+mod recent_slots;
 mod rollback;
 mod witnesses;
 mod writer;
@@ -36,10 +37,17 @@ use self::{
     admin::Metrics,
     capacity::Capacity,
     clock::Reading,
+    recent_slots::RecentSlots,
     witnesses::Witnesses,
     writer::{Command, Tip, Writer},
 };
-use crate::disk::{Batches, Directories, Disk, DiskError, Rounds};
+use crate::{
+    Rejection,
+    disk::{Batches, Directories, Disk, DiskError, Rounds},
+};
+
+/// How long a call waits for a catch-up (G22f). It is less than a client waits for an answer.
+const LONGEST_CATCH_UP_WAIT: Duration = Duration::from_secs(20);
 
 /// How a ledger is set up.
 pub struct Config {
@@ -114,9 +122,12 @@ impl Service {
         let on_schedule_ms = rounds.last_on_schedule_ms(committee.parameters(), round_length)?;
         let witnesses = Witnesses::new(&committee, round_length, signing_delay);
         if let Some((slot, id)) = state.newest_slot() {
-            witnesses.announce(slot, id);
+            witnesses.publish(slot, id);
         }
-        let writer = Writer::new(state, disk, key.clone(), round_length, min_free_disk_bytes)?;
+        let mut writer = Writer::new(state, disk, key.clone(), round_length, min_free_disk_bytes)?;
+        if let Some(receipt) = writer.resume_catch_up(disowned_through)?.and_then(|it| it.receipt) {
+            witnesses.publish(receipt.position, receipt.id);
+        }
         let (sender, commands) = mpsc::channel(writer::QUEUE_LEN);
         let options = capacity::server_options(&committee, tls);
         let ledger = Ledger {
@@ -129,6 +140,7 @@ impl Service {
             min_free_disk_bytes,
             batches,
             rounds,
+            slots: writer.slots(),
             tip: writer.tip(),
             commands: sender,
             queued,
@@ -200,6 +212,7 @@ struct Ledger {
     min_free_disk_bytes: u64,
     batches: Batches,
     rounds: Arc<Rounds>,
+    slots: Arc<RecentSlots>,
     tip: watch::Receiver<Tip>,
     commands: mpsc::Sender<Command>,
     /// The greatest height that has been handed to the writer.
@@ -223,26 +236,54 @@ impl Ledger {
         Ok(answer.await.map_err(|_| Code::ShuttingDown)?)
     }
 
-    /// Gives witnesses time to show that the directory is an old copy (G22b). It fails if one has.
+    /// Gives witnesses time to show that the directory is an old copy (G22b), and that time to catch up.
     async fn wait_for_start_delay(&self) -> Result<(), Refusal> {
         tokio::select! {
             biased;
             () = self.commands.closed() => Err(Code::ShuttingDown.into()),
             () = self.witnesses.until_started() => self.wait_while_provisional().await,
+            refusal = self.refuse_late() => Err(refusal),
         }
     }
 
-    /// Only what an old copy has committed is true, so one that holds more shows nothing (G22b).
+    /// Only what an old copy has committed is true, so one that holds more shows nothing (G22b). Nor
+    /// does one that is catching up (G22f).
     async fn wait_while_provisional(&self) -> Result<(), Refusal> {
-        if self.tip.borrow().is_provisional {
-            self.tip_when(|_| true).await?;
+        if self.tip.borrow().is_shown() {
+            return Ok(());
         }
-        Ok(())
+        tokio::select! {
+            tip = self.tip_when(|_| true) => tip.map(drop),
+            refusal = self.refuse_late() => Err(refusal),
+        }
+    }
+
+    /// Resolves once a call has waited long enough for a catch-up.
+    async fn refuse_late(&self) -> Refusal {
+        if self.tip.clone().wait_for(|tip| tip.wanted.is_some()).await.is_err() {
+            return Code::ShuttingDown.into();
+        }
+        sleep(LONGEST_CATCH_UP_WAIT).await;
+        Rejection::CatchingUp.into()
+    }
+
+    /// For the calls that a catch-up needs (G22f): `wait` ends as soon as there is one.
+    async fn unless_catching_up(
+        &self,
+        wait: impl Future<Output = Result<(), Refusal>>,
+    ) -> Result<(), Refusal> {
+        let mut tip = self.tip.clone();
+        tokio::select! {
+            waited = wait => waited,
+            true = tip.wait_for(|tip| tip.wanted.is_some()).map(|found| found.is_ok()) => Ok(()),
+        }
     }
 
     async fn adopt_after_wait(&self) {
         self.witnesses.until_started().await;
         _ = self.commands.send(Command::Adopt).await;
+        self.witnesses.until_vouched_for().await;
+        _ = self.commands.send(Command::Vouched).await;
     }
 
     /// That an old copy `lacks` something must wait for witnesses (G22b).
@@ -280,8 +321,12 @@ impl Ledger {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            if self.ask(Command::Close).await.is_err() {
-                return;
+            while self.ask(Command::Close).await.is_err() {
+                // The ledger is stopping, or else the round closes once it has caught up.
+                if self.commands.is_closed() || self.tip_when(|_| true).await.is_err() {
+                    return;
+                }
+                ticks.reset();
             }
         }
     }

@@ -83,7 +83,9 @@ impl Ledger {
         self.commands.send(Command::Post(batches, to)).await.map_err(|_| Code::ShuttingDown)?;
         self.queued.send_modify(|queued| *queued = last.max(*queued));
         let answer = answer.await.map_err(|_| Code::ShuttingDown)?;
-        if let Err(rejection) = &answer {
+        if let Err(rejection) = &answer
+            && *rejection != Rejection::CatchingUp
+        {
             // This takes more than f faulty members, or damage to the ledger's own disk.
             tracing::error!(%rejection, "rejected a certified batch");
         }

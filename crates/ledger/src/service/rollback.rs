@@ -11,10 +11,14 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
-use larkspur_api::{Code, Refusal, server::Connection};
+use larkspur_api::{Code, Refusal, server::Connection, v1};
 use larkspur_proof::{FinalRound, ForcedReceipt, Round, RoundHeader, codec::Codec};
 
-use super::{Ledger, writer::Command};
+use super::{
+    Ledger,
+    writer::{Command, Tip},
+};
+use crate::{excerpt::Excerpt, witness::Seen};
 
 /// The header in which a caller shows the newest [`FinalRound`] that it has, in base64.
 pub const SEEN_ROUND_HEADER: &str = "larkspur-seen-round";
@@ -24,7 +28,7 @@ pub const SEEN_RECEIPT_HEADER: &str = "larkspur-seen-receipt";
 /// What the ledger makes of its own signature, unless that stops it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Shown {
-    /// The directory has it.
+    /// The directory has it, or will before the ledger signs anything (G22f).
     Known,
     /// It is from a copy of the directory that has been abandoned (G22c).
     Disowned,
@@ -74,19 +78,18 @@ impl Ledger {
         if self.tip.borrow().final_round.as_ref() == Some(&shown) {
             return Ok(Shown::Known);
         }
-        let number = shown.header.round;
+        let (number, seen) =
+            (shown.header.round, Seen { round: Some(shown.clone()), ..Seen::default() });
         let judge = move |ledger: &Self| {
             shown.verify(&ledger.committee)?;
-            if ledger.is_final(number) && ledger.rounds.get(number)?.header == shown.header {
+            let tip = ledger.tip.borrow().clone();
+            if tip.is_final(number) && ledger.rounds.get(number)?.header == shown.header {
                 return Ok(Some(Shown::Known));
             }
-            let is_abandoned = ledger.is_decided(number) || ledger.log_excludes(&shown.header)?;
-            Ok(is_abandoned.then_some(Shown::Disowned))
+            Ok(ledger.is_abandoned(&tip, &shown.header)?.then_some(Shown::Disowned))
         };
-        match self.blocking(connection, judge).await? {
-            Some(shown) => Ok(shown),
-            None => Err(self.halt(format!("round {number}")).await),
-        }
+        let judge = || self.blocking(connection, judge.clone());
+        self.judge_or_catch_up(seen, judge, format!("round {number}")).await
     }
 
     pub(super) async fn check_receipt(
@@ -94,48 +97,96 @@ impl Ledger {
         connection: &Connection,
         shown: ForcedReceipt,
     ) -> Result<Shown, Refusal> {
-        let id = shown.id;
+        let (id, seen) = (shown.id, Seen { receipt: Some(shown.clone()), ..Seen::default() });
         let verify = move |ledger: &Self| Ok(shown.verify(&ledger.committee)?);
         let slot = self.blocking(connection, verify).await?;
-        // The slot first: if the writer has forgotten it, the tip that is read next has its round.
-        if self.ask(|to| Command::Slot(id, to)).await? == Some(slot) {
+        let judge_by_rounds = move |ledger: &Self| {
+            let tip = ledger.tip.borrow().clone();
+            if tip.is_final(slot.round) {
+                let entries = ledger.rounds.inbox(slot.round)?.entries;
+                if entries.transactions().get(slot.offset as usize).is_some_and(|it| *it.id() == id)
+                {
+                    return Ok(Some(Shown::Known));
+                }
+            }
+            Ok(ledger.is_decided(&tip, slot.round).then_some(Shown::Disowned))
+        };
+        let judge = || async move {
+            // The slot first: if the writer has forgotten it, the tip that is read next has its round.
+            if self.ask(|to| Command::Slot(id, to)).await? == Some(slot) {
+                return Ok(Some(Shown::Known));
+            }
+            self.blocking(connection, judge_by_rounds).await
+        };
+        let judged =
+            self.judge_or_catch_up(seen, judge, format!("a receipt for slot {slot}")).await?;
+        if judged == Shown::Known {
+            self.witnesses.announce(slot, id);
+        }
+        Ok(judged)
+    }
+
+    /// What `judge` neither knows nor disowns is beyond the directory, or else contradicts it.
+    async fn judge_or_catch_up<F: Future<Output = Result<Option<Shown>, Refusal>>>(
+        &self,
+        shown: Seen,
+        judge: impl Fn() -> F,
+        what: String,
+    ) -> Result<Shown, Refusal> {
+        if let Some(judged) = judge().await? {
+            return Ok(judged);
+        }
+        if self.ask(|to| Command::Lacks(Box::new(shown), to)).await? {
             return Ok(Shown::Known);
         }
-        let is_known = move |ledger: &Self| {
-            if !ledger.is_final(slot.round) {
-                return Ok(false);
-            }
-            let entries = ledger.rounds.inbox(slot.round)?.entries;
-            Ok(entries.transactions().get(slot.offset as usize).is_some_and(|it| *it.id() == id))
-        };
-        match self.blocking(connection, is_known).await? {
-            true => Ok(Shown::Known),
-            false if self.is_decided(slot.round) => Ok(Shown::Disowned),
-            false => Err(self.halt(format!("a receipt for slot {slot}")).await),
+        // It may have been restored in the meantime.
+        match judge().await? {
+            Some(judged) => Ok(judged),
+            None => Err(self.halt(what).await),
         }
+    }
+
+    /// Catching up (G22f): hands the writer what is signed, and not of an abandoned copy.
+    pub(super) async fn restore(
+        self: &Arc<Self>,
+        connection: &Connection,
+        offered: v1::Excerpt,
+    ) -> Result<(), Refusal> {
+        if self.tip.borrow().wanted.is_none() {
+            return Ok(());
+        }
+        let check = move |ledger: &Self| {
+            let Excerpt { rounds, mut slots } = Excerpt::verified(offered, &ledger.committee)?;
+            let (tip, mut kept) = (ledger.tip.borrow().clone(), Vec::new());
+            for round in rounds {
+                if !ledger.is_abandoned(&tip, &round.header)? {
+                    kept.push(round);
+                }
+            }
+            slots.retain(|slots| !ledger.is_decided(&tip, slots.first.round));
+            Ok(Excerpt { rounds: kept, slots })
+        };
+        let excerpt = self.blocking(connection, check).await?;
+        self.ask(|to| Command::Restore(excerpt, to)).await
     }
 
     /// Abandoned copies (G22c): the committee has absorbed this directory's round of that number, or
     /// the operator has chosen this directory.
-    fn is_decided(&self, round: Round) -> bool {
-        round <= self.tip.borrow().posted.round().max(self.disowned_through)
+    fn is_decided(&self, tip: &Tip, round: Round) -> bool {
+        round <= tip.posted.round().max(self.disowned_through)
     }
 
-    /// Abandoned copies (G22c): `later` cannot descend from the last round that the posted log has
-    /// absorbed, so the committee can never absorb it.
-    fn log_excludes(&self, later: &RoundHeader) -> Result<bool, Refusal> {
-        let number = self.tip.borrow().posted.round();
-        if !self.is_final(number) {
-            return Ok(false);
+    /// Abandoned copies (G22c), for a round that the directory lacks. One that cannot descend from the
+    /// last round that the posted log has absorbed can never be absorbed itself.
+    fn is_abandoned(&self, tip: &Tip, later: &RoundHeader) -> Result<bool, Refusal> {
+        let number = tip.posted.round();
+        if self.is_decided(tip, later.round) || !tip.is_final(number) {
+            return Ok(self.is_decided(tip, later.round));
         }
         let absorbed = self.rounds.get(number)?.header;
         Ok(later.closed_ms <= absorbed.closed_ms
             || later.settled_height < absorbed.settled_height
             || (later.round == number.next() && later.parent != absorbed.digest()))
-    }
-
-    fn is_final(&self, round: Round) -> bool {
-        (Round(1)..=self.tip.borrow().round()).contains(&round)
     }
 
     /// Stops the writer for good, and with it the service.

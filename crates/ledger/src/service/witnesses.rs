@@ -16,7 +16,10 @@ use tokio::{
 };
 
 use super::{Ledger, rollback::Shown};
-use crate::witness::Seen;
+use crate::{
+    excerpt::{Excerpt, Wanted},
+    witness::Seen,
+};
 
 /// Witnesses try to reach the ledger every 250 ms, so this leaves time for a distant one to connect.
 const SHORTEST_START_DELAY: Duration = Duration::from_secs(2);
@@ -39,7 +42,8 @@ struct Heard {
 
 #[derive(Clone, Copy, Default)]
 struct Start {
-    /// The members whose first call showed a complete memory, and nothing that the directory lacks.
+    /// The members whose first call showed a complete memory, and nothing that the directory lacks
+    /// and will not take back (G22f).
     vouching: usize,
     /// A certified header has absorbed a round that the directory lacks.
     is_doubted: bool,
@@ -57,6 +61,9 @@ pub(super) struct Witnesses {
     heard: Mutex<Vec<Option<Heard>>>,
     /// The highest slot whose receipt may have left, before the start or since.
     newest_slot: watch::Sender<Option<(Position, TxId)>>,
+    /// The same, without those that still wait for members. Nobody else is told of them, because a
+    /// receipt whose transaction no member holds keeps an old copy from catching up (G22f).
+    public_slot: watch::Sender<Option<(Position, TxId)>>,
     /// Receipts for the slots before this one may leave.
     witnessed: watch::Sender<Position>,
 }
@@ -73,6 +80,7 @@ impl Witnesses {
             start: watch::Sender::default(),
             heard: Mutex::new(vec![None; committee.size()]),
             newest_slot: watch::Sender::default(),
+            public_slot: watch::Sender::default(),
             witnessed: watch::Sender::default(),
         }
     }
@@ -90,21 +98,33 @@ impl Witnesses {
         self.started_at.get_or_init(Instant::now);
     }
 
+    /// Resolves once a quorum of members has vouched, however long that takes.
+    pub(super) async fn until_vouched_for(&self) {
+        _ = self.start.subscribe().wait_for(|start| start.vouching >= self.quorum).await;
+    }
+
     /// Resolves once the receipt for a slot, which is on disk, may leave.
     pub(super) async fn until_witnessed(&self, slot: Position, id: TxId) {
         self.announce(slot, id);
         self.count();
         let mut witnessed = self.witnessed.subscribe();
         _ = timeout(self.receipt_delay, witnessed.wait_for(|&next| next > slot)).await;
+        self.publish(slot, id);
     }
 
-    /// Has witnesses told of this slot, unless they are told of a later one.
+    /// Has members told of this slot, unless they are told of a later one.
     pub(super) fn announce(&self, slot: Position, id: TxId) {
-        self.newest_slot.send_if_modified(|newest| {
-            let is_newer = newest.is_none_or(|(newest, _)| newest < slot);
-            *newest = if is_newer { Some((slot, id)) } else { *newest };
-            is_newer
-        });
+        raise(&self.newest_slot, slot, id);
+    }
+
+    /// The same, for all witnesses.
+    pub(super) fn publish(&self, slot: Position, id: TxId) {
+        self.announce(slot, id);
+        raise(&self.public_slot, slot, id);
+    }
+
+    fn slot_for(&self, party: Party) -> &watch::Sender<Option<(Position, TxId)>> {
+        if matches!(party, Party::Member(_)) { &self.newest_slot } else { &self.public_slot }
     }
 
     fn hear(&self, member: MemberId, next_slot: Position, vouches: bool) {
@@ -132,16 +152,31 @@ impl Witnesses {
     }
 }
 
+fn raise(newest: &watch::Sender<Option<(Position, TxId)>>, slot: Position, id: TxId) {
+    newest.send_if_modified(|newest| {
+        let is_newer = newest.is_none_or(|(newest, _)| newest < slot);
+        *newest = if is_newer { Some((slot, id)) } else { *newest };
+        is_newer
+    });
+}
+
+/// The ledger's answer to a witness.
+pub(super) enum Told {
+    /// The newest that the ledger has signed, the next part of it for a member's backup (G22e), and
+    /// whether the witness must forget what it showed (G22c).
+    Newest { newest: Box<Seen>, excerpt: Excerpt, disowned: bool },
+    /// It is catching up (G22f).
+    Lacking(Wanted),
+}
+
 impl Ledger {
-    /// Checks what a witness shows. Returns the newest that the ledger has signed, and whether the
-    /// witness must forget what it showed (G22c).
-    pub(super) async fn witness(
+    /// Checks what a witness shows. Returns that, or `None` if it is disowned (G22c).
+    pub(super) async fn hear(
         self: &Arc<Self>,
         connection: &Connection,
         seen: Seen,
         header: Option<CertifiedHeader>,
-        wait: bool,
-    ) -> Result<(Seen, bool), Refusal> {
+    ) -> Result<Option<Seen>, Refusal> {
         let mut disowned = false;
         if let Some(round) = seen.round.clone() {
             disowned |= self.check_round(connection, round).await? == Shown::Disowned;
@@ -153,17 +188,62 @@ impl Ledger {
             self.check_absorbed(connection, header).await?;
         }
         let seen = if disowned { Seen::default() } else { seen };
-        if let Some(receipt) = &seen.receipt {
-            self.witnesses.announce(receipt.position, receipt.id);
-        }
         if let Party::Member(member) = connection.party {
             self.witnesses.hear(member, seen.next_slot(), seen.is_complete);
         }
-        self.wait_while_provisional().await?;
-        if wait && !disowned {
-            _ = timeout(LONGEST_HOLD, self.until_newer_than(&seen)).await;
+        Ok((!disowned).then_some(seen))
+    }
+
+    /// Answers a witness that has been [heard](Self::hear). If it will `wait`, that is for news.
+    pub(super) async fn tell(
+        self: &Arc<Self>,
+        connection: &Connection,
+        seen: Option<Seen>,
+        wanted: Option<Wanted>,
+        wait: bool,
+    ) -> Result<Told, Refusal> {
+        let disowned = seen.is_none();
+        let mut unchanged = seen.filter(|_| wait);
+        let wanted = wanted.filter(|_| matches!(connection.party, Party::Member(_)));
+        loop {
+            self.unless_catching_up(self.wait_while_provisional()).await?;
+            if let Some(wanted) = self.tip.borrow().wanted {
+                return Ok(Told::Lacking(wanted));
+            }
+            let newest = self.newest_signed(connection.party);
+            let excerpt = match wanted {
+                Some(wanted) => self.excerpt(connection, wanted, &newest).await?,
+                None => Excerpt::default(),
+            };
+            let Some(seen) = unchanged.take().filter(|_| excerpt.is_empty()) else {
+                return Ok(Told::Newest { newest: Box::new(newest), excerpt, disowned });
+            };
+            _ = timeout(LONGEST_HOLD, self.until_newer_than(&seen, connection.party)).await;
         }
-        Ok((self.newest_signed(), disowned))
+    }
+
+    /// It goes no further than `newest`, so a member's memory always covers its backup.
+    async fn excerpt(
+        self: &Arc<Self>,
+        connection: &Connection,
+        wanted: Wanted,
+        newest: &Seen,
+    ) -> Result<Excerpt, Refusal> {
+        let (last, end) = (newest.number().0, newest.next_slot());
+        let first = wanted.round.0.max(last.saturating_sub(Excerpt::KEPT_ROUNDS) + 1);
+        let from = wanted.slot.filter(|&from| from < end);
+        if first > last && from.is_none() {
+            return Ok(Excerpt::default());
+        }
+        let read = move |ledger: &Self| {
+            // A damaged round must not keep a member from being a witness.
+            let rounds = (first..=last).take(Excerpt::MAX_ROUNDS);
+            let rounds = rounds.filter_map(|round| ledger.rounds.get(Round(round)).ok()).collect();
+            let sign =
+                |from| ledger.slots.sign((from, end), ledger.committee.network(), &ledger.key);
+            Ok(Excerpt { rounds, slots: from.map(sign).unwrap_or_default() })
+        };
+        self.blocking(connection, read).await
     }
 
     /// A certified header that has absorbed an unknown round means an old copy, or a Byzantine
@@ -184,18 +264,19 @@ impl Ledger {
         Ok(())
     }
 
-    async fn until_newer_than(&self, seen: &Seen) {
-        let (mut tip, mut slots) = (self.tip.clone(), self.witnesses.newest_slot.subscribe());
+    async fn until_newer_than(&self, seen: &Seen, party: Party) {
+        let (mut tip, mut slots) = (self.tip.clone(), self.witnesses.slot_for(party).subscribe());
         tokio::select! {
             _ = tip.wait_for(|tip| tip.round() > seen.number()) => {}
             _ = slots.wait_for(|newest| newest.is_some_and(|it| it.0 >= seen.next_slot())) => {}
         }
     }
 
-    fn newest_signed(&self) -> Seen {
+    fn newest_signed(&self, party: Party) -> Seen {
         // Until its own wait is over, this may be an old copy.
         let is_complete = matches!(self.wait_for_start_delay().now_or_never(), Some(Ok(())));
-        let (newest, network) = (*self.witnesses.newest_slot.borrow(), self.committee.network());
+        let (newest, network) =
+            (*self.witnesses.slot_for(party).borrow(), self.committee.network());
         let tip = self.tip.borrow().clone();
         let open = newest.filter(|(slot, _)| slot.round > tip.round());
         let receipt = open.map(|(slot, id)| ForcedReceipt::sign(network, id, slot, &self.key));

@@ -1,6 +1,8 @@
 //! The one thread that changes the ledger. It applies all queued commands, syncs once, and then
 //! answers them (group commit).
 
+mod catch_up;
+
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -13,13 +15,17 @@ use larkspur_proof::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
+use self::catch_up::CatchUp;
 use super::{
     clock::{Clock, Reading},
     inbox_shares::InboxShares,
+    recent_slots::RecentSlots,
 };
 use crate::{
     Accepted, Archive, Forced, LedgerState, Rejection,
     disk::{Disk, DiskError},
+    excerpt::{Excerpt, Wanted},
+    witness::Seen,
 };
 
 /// Callers wait for room. The server's limit on buffers bounds how many can be waiting.
@@ -40,7 +46,14 @@ pub(super) enum Command {
     Adopt,
     /// Stalls, or resumes.
     Stall(bool, oneshot::Sender<()>),
-    /// The ledger has signed this, and the directory does not have it (G22).
+    /// The ledger has signed this. Answered with whether it is beyond all that the directory has, which
+    /// then catches up (G22f).
+    Lacks(Box<Seen>, oneshot::Sender<bool>),
+    /// A verified excerpt, for a directory that is catching up.
+    Restore(Excerpt, oneshot::Sender<()>),
+    /// The wait for witnesses is over, and a quorum of members has vouched.
+    Vouched,
+    /// The ledger has signed this, and the directory has something else in its place (G22).
     Halt(String),
     Stop,
 }
@@ -76,12 +89,23 @@ pub(super) struct Tip {
     pub(super) doubts_clock: bool,
     /// See [`Disk::is_provisional`].
     pub(super) is_provisional: bool,
+    /// What it lacks next, while it is catching up (G22f).
+    pub(super) wanted: Option<Wanted>,
 }
 
 impl Tip {
     /// The last final round; 0 before the first.
     pub(super) fn round(&self) -> Round {
         self.final_round.as_ref().map_or(Round(0), |round| round.header.round)
+    }
+
+    /// Whether readers may see it: it is neither provisional (G22b) nor catching up (G22f).
+    pub(super) fn is_shown(&self) -> bool {
+        !self.is_provisional && self.wanted.is_none()
+    }
+
+    pub(super) fn is_final(&self, round: Round) -> bool {
+        (Round(1)..=self.round()).contains(&round)
     }
 
     pub(super) fn settled_height(&self) -> Height {
@@ -100,6 +124,10 @@ pub(super) struct Writer {
     min_free_disk_bytes: u64,
     clock: Clock,
     disk: Disk,
+    slots: Arc<RecentSlots>,
+    catch_up: Option<CatchUp>,
+    /// See [`Command::Vouched`].
+    is_vouched_for: bool,
     key: SecretKey,
     tip: watch::Sender<Tip>,
     /// What [`Tip::certified`] will be after the next sync.
@@ -127,10 +155,31 @@ impl Writer {
             open_since: Instant::now(),
             doubts_clock: clock.is_in_doubt(),
             is_provisional: disk.is_provisional,
+            wanted: None,
         });
         let shares = InboxShares::new(state.committee().parameters(), state.inbox_usage());
-        let answers = Vec::new();
-        Ok(Self { shares, min_free_disk_bytes, clock, state, disk, key, tip, certified, answers })
+        // Damage to the last round's transactions fails only the reads that need them.
+        let closed = state.last_round().and_then(|last| disk.rounds().inbox(last.round).ok());
+        let closed = closed.as_ref().map_or(&[][..], |inbox| inbox.entries.transactions());
+        let slots = Arc::new(RecentSlots::new(state.last_round(), closed, state.open()));
+        Ok(Self {
+            state,
+            shares,
+            min_free_disk_bytes,
+            clock,
+            disk,
+            slots,
+            catch_up: None,
+            is_vouched_for: false,
+            key,
+            tip,
+            certified,
+            answers: Vec::new(),
+        })
+    }
+
+    pub(super) fn slots(&self) -> Arc<RecentSlots> {
+        self.slots.clone()
     }
 
     pub(super) fn tip(&self) -> watch::Receiver<Tip> {
@@ -144,7 +193,7 @@ impl Writer {
             for command in waiting.drain(..) {
                 match command {
                     Command::Post(batches, to) => {
-                        let repeats = self.post(&batches);
+                        let repeats = self.post(&batches)?;
                         self.answer(to, repeats);
                     }
                     Command::Force(party, transaction, posting, to) => {
@@ -162,6 +211,15 @@ impl Writer {
                         self.stall(stalled)?;
                         self.answer(to, ());
                     }
+                    Command::Lacks(shown, to) => {
+                        let lacks = self.lacks(*shown)?;
+                        self.answer(to, lacks);
+                    }
+                    Command::Restore(excerpt, to) => {
+                        self.restore(excerpt)?;
+                        self.answer(to, ());
+                    }
+                    Command::Vouched => self.is_vouched_for = true,
                     Command::Halt(shown) => return Err(self.disk.mark_out_of_date(shown)),
                     Command::Stop => return self.sync(),
                 }
@@ -173,19 +231,29 @@ impl Writer {
 
     fn adopt(&mut self) -> Result<(), DiskError> {
         self.disk.is_provisional = false;
-        self.disk.sync()?;
+        // It also tells readers of a catch-up that has just begun.
+        self.sync()?;
         self.tip.send_if_modified(|tip| std::mem::take(&mut tip.is_provisional));
         Ok(())
     }
 
-    fn post(&mut self, batches: &[Batch]) -> Result<u32, Rejection> {
-        batches.iter().try_fold(0, |repeats, batch| {
-            let accepted = self.state.accept(batch, &mut self.disk.batches)?;
+    fn post(&mut self, batches: &[Batch]) -> Result<Result<u32, Rejection>, DiskError> {
+        let mut repeats = 0;
+        for batch in batches {
+            self.restore_from(batch)?;
+            match self.state.accept(batch, &mut self.disk.batches) {
+                Ok(accepted) => repeats += u32::from(accepted == Accepted::Repeat),
+                Err(Rejection::RoundNotFinal(_)) if self.catch_up.is_some() => {
+                    return Ok(Err(Rejection::CatchingUp));
+                }
+                Err(rejection) => return Ok(Err(rejection)),
+            }
             if batch.header().height == self.state.posted().height {
                 self.certified = Some(batch.certified.clone());
             }
-            Ok(repeats + u32::from(accepted == Accepted::Repeat))
-        })
+        }
+        self.restore_rounds()?;
+        Ok(Ok(repeats))
     }
 
     /// Early rounds (G10): a full inbox is closed for a sender who has not had its share. The
@@ -196,6 +264,9 @@ impl Writer {
         transaction: &Transaction,
         posting: Posting,
     ) -> Result<Result<Forced, Rejection>, DiskError> {
+        if self.catch_up.is_some() {
+            return Ok(Err(Rejection::CatchingUp));
+        }
         let forced = self.give_slot(party, transaction, posting);
         if !matches!(forced, Err(Rejection::InboxFull(_))) || !self.may_close_early() {
             return Ok(forced);
@@ -226,14 +297,19 @@ impl Writer {
         })?;
         if let Forced::New(_) = forced {
             self.shares.grant(party, transaction.bytes().len());
-            self.disk.force(transaction.clone());
+            self.write_slot(transaction.clone());
         }
         Ok(forced)
     }
 
+    fn write_slot(&mut self, transaction: Transaction) {
+        self.slots.push(transaction.clone());
+        self.disk.force(transaction);
+    }
+
     /// Closes a round on schedule. Only such a round settles batches, and renews senders' shares.
     fn close(&mut self) -> Result<(), DiskError> {
-        if self.tip.borrow().stalled {
+        if self.tip.borrow().stalled || self.catch_up.is_some() {
             return Ok(());
         }
         // Repair (G17): members may prune what is settled, so only what the ledger holds is settled.
@@ -251,7 +327,12 @@ impl Writer {
             true => self.state.close(time_ms, &self.key).round,
             false => self.state.close_without_settling(time_ms, &self.key).round,
         };
+        self.write_round(round)
+    }
+
+    fn write_round(&mut self, round: FinalRound) -> Result<(), DiskError> {
         self.disk.close(round.clone())?;
+        self.slots.close(&round.header);
         let (forced, head) = (round.header.forced, round.header.settled_head);
         tracing::info!(round = %round.header.round, forced, settled_head = %head, "closed a round");
         self.tip.send_modify(|tip| {
@@ -290,6 +371,8 @@ impl Writer {
             tip.certified.clone_from(&self.certified);
             std::mem::replace(&mut tip.posted, self.state.posted().clone()) != tip.posted
         });
+        let wanted = self.finish_catch_up()?;
+        self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.wanted, wanted) != wanted);
         let now = self.read_clock();
         self.clock.time_ms(&self.state, now);
         let doubts = self.clock.is_in_doubt();

@@ -5,7 +5,7 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Mutex,
+    sync::{Mutex, MutexGuard},
 };
 
 use bytes::Bytes;
@@ -14,6 +14,8 @@ use larkspur_proof::{
     Committee, Error, FinalRound, ForcedReceipt, Position, Round, codec::Codec, codec_of_fields,
 };
 use tokio::sync::watch;
+
+use super::backup::Backup;
 
 const FILE_NAME: &str = "ledger-seen";
 const VERSION: u8 = 1;
@@ -88,6 +90,7 @@ pub struct Memory {
     seen: watch::Sender<Seen>,
     /// Held during a write, which readers of `seen` do not wait for.
     file: Mutex<Option<SlotFile>>,
+    backup: Mutex<Backup>,
 }
 
 impl Memory {
@@ -111,7 +114,13 @@ impl Memory {
         let (writes, mut seen) = signed.max_by_key(|&(writes, _)| writes).unwrap_or_default();
         // A slot that is damaged or cut off may have been the newer one.
         seen.is_complete &= bytes.chunks(SLOT_BYTES).filter_map(decode_slot).count() == 2;
-        Self { seen: watch::Sender::new(seen), file: Some(SlotFile { path, writes }).into() }
+        let (file, backup) = (Some(SlotFile { path, writes }), Backup::open(dir, &seen));
+        Self { seen: watch::Sender::new(seen), file: file.into(), backup: backup.into() }
+    }
+
+    /// Only the witness uses it, so nobody waits for its writes.
+    pub(crate) fn backup(&self) -> MutexGuard<'_, Backup> {
+        self.backup.lock().expect(NO_PANIC)
     }
 
     /// The newest round.

@@ -1,6 +1,8 @@
 //! Members and followers as witnesses of the ledger (G22a). Each keeps the newest round and receipt
-//! on its disk, and shows them to the ledger, which so learns that its directory is an old copy.
+//! on its disk, and shows them to the ledger, which so learns that its directory is an old copy. Members
+//! also keep a backup, from which that copy catches up (G22e, G22f).
 
+mod backup;
 mod memory;
 
 use std::{cmp::Ordering, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -18,6 +20,7 @@ pub(crate) use self::memory::{Seen, optional};
 use crate::{
     BaseLedger,
     base_ledger::{Witnessed, off_thread},
+    excerpt::Excerpt,
 };
 
 /// Between a member's calls. It bounds the syncs that anyone can cause by forcing transactions.
@@ -60,10 +63,10 @@ impl Witness {
     }
 
     async fn call_ledger(&self) -> Infallible {
-        let mut fetched = None;
+        let (mut fetched, mut offer) = (None, Excerpt::default());
         loop {
             let before = *self.finding.borrow();
-            let now = match self.exchange(before.is_reached, &mut fetched).await {
+            let now = match self.exchange(before.is_reached, &mut fetched, &mut offer).await {
                 Ok(matches) => Finding { is_reached: true, is_mismatched: !matches },
                 Err(refusal) => {
                     tracing::debug!(%refusal, "cannot reach the ledger");
@@ -78,25 +81,41 @@ impl Witness {
             }
             self.finding.send_if_modified(|finding| std::mem::replace(finding, now) != now);
             let is_well = now.is_reached && !now.is_mismatched;
-            sleep(if is_well { self.pause } else { RETRY_PAUSE }).await;
+            sleep(if is_well || !offer.is_empty() { self.pause } else { RETRY_PAUSE }).await;
         }
     }
 
     /// Shows what it has, and keeps the answer if the ledger matches the log. Says whether it does.
+    /// A ledger that is catching up counts as down, and is sent the new `offer` with the next call.
     async fn exchange(
         &self,
         wait: bool,
         fetched: &mut Option<(Round, Digest)>,
+        offer: &mut Excerpt,
     ) -> Result<bool, Refusal> {
         // Read before the call, so that any round that it has absorbed is older than the answer.
         let newest = self.newest_header().await;
-        let Witnessed { newest: answer, disowned, posted } =
-            self.ledger.witness(newest.as_deref(), wait).await?;
+        let answer = self.ledger.witness(newest.as_deref(), &std::mem::take(offer), wait).await?;
+        let Witnessed { newest: answer, disowned, posted, excerpt } = answer.map_err(|wanted| {
+            *offer = self.ledger.memory().backup().excerpt(wanted);
+            Code::CatchingUp
+        })?;
         self.posted.send_replace(posted.clone());
         let matches = match &newest {
             Some(newest) => self.matches(answer.round.as_ref(), &newest.header, fetched).await?,
             None => true,
         };
+        // The backup first: a receipt leaves once members show it, and they must hold its transaction.
+        let memory = self.ledger.memory().clone();
+        off_thread(move || {
+            if matches && !disowned {
+                memory.backup().add(excerpt)
+            } else {
+                memory.backup().clear()
+            }
+            Ok(())
+        })
+        .await?;
         let change = move |seen: Seen| match (matches, disowned) {
             (true, false) => seen.merge(answer),
             (true, true) => answer,

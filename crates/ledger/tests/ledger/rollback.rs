@@ -12,6 +12,7 @@ use larkspur_ledger::{
 use larkspur_proof::{codec::Codec, *};
 
 use crate::{
+    catch_up::assert_stays_catching_up,
     snapshot::Snapshot,
     support::{Proven::*, *},
 };
@@ -60,6 +61,7 @@ async fn a_reader_of_rounds_stops_an_old_copy_before_it_signs_anything() {
     let mut ledger = TestLedger::new();
     let (old, [forced]) = (Snapshot::of(&ledger), ledger.transactions());
     let (base, first) = (ledger.base(), ledger.close().await);
+    let signed = Snapshot::of(&ledger);
     let mut rounds = base.rounds(Round(1));
     assert_eq!(first, rounds.next().await.unwrap());
     base.memory().keep_round(first.round);
@@ -70,10 +72,12 @@ async fn a_reader_of_rounds_stops_an_old_copy_before_it_signs_anything() {
     // Without the delay, this would be time enough for a receipt and for many rounds.
     assert!(tokio::time::timeout(Duration::from_millis(500), ledger.force(&forced)).await.is_err());
     let member = tokio::spawn(async move { rounds.next().await });
-    assert_stops_for_good(&mut ledger).await;
+    eventually("it notices", async || ledger.metric("catching_up").await == 1).await;
     member.abort();
+    assert_stays_catching_up(&mut ledger).await;
+    // It has taken back the round that it was shown, and has added nothing.
     let now = Snapshot::of(&ledger);
-    assert!(["data/rounds", "data/forced"].iter().all(|&name| now.0[name] == old.0[name]));
+    assert!(["data/rounds", "data/forced"].iter().all(|&name| now.0[name] == signed.0[name]));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

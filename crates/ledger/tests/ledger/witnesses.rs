@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use tonic::{Request, Response};
 
 use crate::{
+    catch_up::assert_stays_catching_up,
     snapshot::Snapshot,
     support::{Proven::*, *},
 };
@@ -22,13 +23,13 @@ use crate::{
 /// Longer than the shortest wait after a start, which is half of these tests' rounds.
 const A_WHILE: Duration = Duration::from_millis(500);
 
-fn seen(round: &FinalRound) -> v1::WitnessRequest {
+pub fn seen(round: &FinalRound) -> v1::WitnessRequest {
     let final_round = round.to_bytes().into();
     let seen = v1::Signed { final_round, complete: true, ..Default::default() };
     v1::WitnessRequest { seen: Some(seen), ..Default::default() }
 }
 
-async fn call(
+pub async fn call(
     ledger: &TestLedger,
     member: u8,
     request: v1::WitnessRequest,
@@ -54,7 +55,7 @@ async fn signs_within(ledger: &TestLedger, time: Duration) -> bool {
     timeout(time, ledger.force(&forced)).await.map(Result::unwrap).is_ok()
 }
 
-async fn assert_stops(ledger: &mut TestLedger) {
+pub async fn assert_stops(ledger: &mut TestLedger) {
     assert!(matches!(ledger.failure().await, ServiceError::Disk(DiskError::OutOfDate(..))));
 }
 
@@ -256,8 +257,9 @@ async fn a_receipt_waits_for_a_member_that_is_present_and_then_stops_an_old_copy
     assert_eq!((receipt.id, receipt.position), (*second.id(), at(1, 1)));
     old.put_back(&mut ledger);
     ledger.start().unwrap();
-    assert!(call(&ledger, 0, v1::WitnessRequest { seen, ..Default::default() }).await.is_err());
-    assert_stops(&mut ledger).await;
+    let answer = call(&ledger, 0, v1::WitnessRequest { seen, ..Default::default() }).await;
+    assert_eq!(answer.unwrap().newest, None);
+    assert_stays_catching_up(&mut ledger).await;
 }
 
 /// Runs a copy of the directory as it is now, and gives the first receipt and three rounds of it.
@@ -289,8 +291,8 @@ async fn what_a_copy_signed_stops_no_directory_whose_rounds_the_committee_has_ab
 
     // What may follow the absorbed round still stops it.
     let later = signed_by_a_copy(&mut ledger).await.pop().unwrap();
-    assert!(call(&ledger, 0, later).await.is_err());
-    assert_stops(&mut ledger).await;
+    assert_eq!(call(&ledger, 0, later).await.unwrap().newest, None);
+    assert_stays_catching_up(&mut ledger).await;
 }
 
 #[tokio::test]
@@ -303,8 +305,8 @@ async fn an_operator_can_disown_the_rounds_of_a_copy_and_no_later_ones() {
     for request in signed {
         assert!(call(&ledger, 0, request).await.unwrap().disowned);
     }
-    assert!(call(&ledger, 0, third_round).await.is_err());
-    assert_stops(&mut ledger).await;
+    assert_eq!(call(&ledger, 0, third_round).await.unwrap().newest, None);
+    assert_stays_catching_up(&mut ledger).await;
 }
 
 #[tokio::test]
@@ -510,10 +512,8 @@ async fn a_witness_that_is_rounds_behind_does_not_read_again_a_round_that_it_was
     }
 }
 
-/// Witnesses hold only the newest round, and nobody holds the open round's forced transactions.
 #[tokio::test]
-#[should_panic(expected = "it has stopped, and not caught up")]
-async fn known_issue_old_copies_of_both_directories_do_not_catch_up() {
+async fn old_copies_of_both_directories_catch_up() {
     let mut ledger = TestLedger::new();
     let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
     old.put_back(&mut ledger);
@@ -522,6 +522,11 @@ async fn known_issue_old_copies_of_both_directories_do_not_catch_up() {
         assert_stops(&mut ledger).await;
         panic!("it has stopped, and not caught up");
     }
+    for member in 1..3 {
+        call(&ledger, member, seen(&round)).await.unwrap();
+    }
+    assert_eq!(ledger.inbox(Round(1)).await.round, round);
+    assert_eq!(ledger.close().await.round.header.parent, round.header.digest());
 }
 
 /// Its call may have been held for the whole wait, as after a start with a record beyond the commit point.

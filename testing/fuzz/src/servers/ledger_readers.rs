@@ -56,7 +56,7 @@ fn seeds() -> Vec<Vec<u8>> {
         (ROUNDS, SAMPLE.inboxes.iter().flat_map(round).collect()),
         (BATCHES, frame(&v1::ReadResponse { batch: bytes(&SAMPLE.batches[1]) })),
         (HEADER, item(Item::CertifiedHeader(bytes(&SAMPLE.vouched())))),
-        (POST, frame(&v1::PostResponse { status: Some(status(2)), repeats: 0 })),
+        (POST, frame(&v1::PostResponse { status: Some(status(2)), ..Default::default() })),
     ];
     answers.map(|(kind, answer)| Answer::success(&answer).to(kind)).into()
 }

@@ -14,12 +14,14 @@ class PostRequest(_message.Message):
     def __init__(self, batches: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class PostResponse(_message.Message):
-    __slots__ = ("status", "repeats")
+    __slots__ = ("status", "repeats", "catching_up")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     REPEATS_FIELD_NUMBER: _ClassVar[int]
+    CATCHING_UP_FIELD_NUMBER: _ClassVar[int]
     status: LedgerStatus
     repeats: int
-    def __init__(self, status: _Optional[_Union[LedgerStatus, _Mapping]] = ..., repeats: _Optional[int] = ...) -> None: ...
+    catching_up: bool
+    def __init__(self, status: _Optional[_Union[LedgerStatus, _Mapping]] = ..., repeats: _Optional[int] = ..., catching_up: _Optional[bool] = ...) -> None: ...
 
 class ForceRequest(_message.Message):
     __slots__ = ("transaction",)
@@ -115,22 +117,46 @@ class Signed(_message.Message):
     complete: bool
     def __init__(self, final_round: _Optional[bytes] = ..., receipt: _Optional[bytes] = ..., complete: _Optional[bool] = ...) -> None: ...
 
+class Excerpt(_message.Message):
+    __slots__ = ("final_rounds", "signed_slots")
+    FINAL_ROUNDS_FIELD_NUMBER: _ClassVar[int]
+    SIGNED_SLOTS_FIELD_NUMBER: _ClassVar[int]
+    final_rounds: _containers.RepeatedScalarFieldContainer[bytes]
+    signed_slots: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, final_rounds: _Optional[_Iterable[bytes]] = ..., signed_slots: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class Wanted(_message.Message):
+    __slots__ = ("round", "slot")
+    ROUND_FIELD_NUMBER: _ClassVar[int]
+    SLOT_FIELD_NUMBER: _ClassVar[int]
+    round: int
+    slot: _common_pb2.Position
+    def __init__(self, round: _Optional[int] = ..., slot: _Optional[_Union[_common_pb2.Position, _Mapping]] = ...) -> None: ...
+
 class WitnessRequest(_message.Message):
-    __slots__ = ("seen", "certified_header", "wait")
+    __slots__ = ("seen", "certified_header", "wait", "wanted", "excerpt")
     SEEN_FIELD_NUMBER: _ClassVar[int]
     CERTIFIED_HEADER_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
+    WANTED_FIELD_NUMBER: _ClassVar[int]
+    EXCERPT_FIELD_NUMBER: _ClassVar[int]
     seen: Signed
     certified_header: bytes
     wait: bool
-    def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ...) -> None: ...
+    wanted: Wanted
+    excerpt: Excerpt
+    def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ...) -> None: ...
 
 class WitnessResponse(_message.Message):
-    __slots__ = ("newest", "disowned", "posted_header")
+    __slots__ = ("newest", "disowned", "posted_header", "excerpt", "wanted")
     NEWEST_FIELD_NUMBER: _ClassVar[int]
     DISOWNED_FIELD_NUMBER: _ClassVar[int]
     POSTED_HEADER_FIELD_NUMBER: _ClassVar[int]
+    EXCERPT_FIELD_NUMBER: _ClassVar[int]
+    WANTED_FIELD_NUMBER: _ClassVar[int]
     newest: Signed
     disowned: bool
     posted_header: bytes
-    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ..., posted_header: _Optional[bytes] = ...) -> None: ...
+    excerpt: Excerpt
+    wanted: Wanted
+    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ..., posted_header: _Optional[bytes] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ...) -> None: ...

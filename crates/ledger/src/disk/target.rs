@@ -1,0 +1,44 @@
+//! The file `catching-up`: the directories are an old copy, and must reach what it holds (G22f).
+
+use std::{fs, io};
+
+use larkspur_proof::{Committee, codec::Codec};
+
+use super::{At, Disk, DiskError, sync_with_parent};
+use crate::{replace_file, witness::Seen};
+
+/// It needs no checksum, as its signatures are verified.
+const FILE_NAME: &str = "catching-up";
+
+impl Disk {
+    /// `None` if neither directory has the file. It is empty if no copy is intact.
+    pub(crate) fn target(&self, committee: &Committee) -> Result<Option<Seen>, DiskError> {
+        let mut target = None;
+        for path in self.dirs.both().map(|dir| dir.join(FILE_NAME)) {
+            let bytes = match fs::read(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                read => read.at(&path)?,
+            };
+            let intact = Seen::from_bytes(bytes).ok().filter(|it| it.verify(committee).is_ok());
+            target = Some(intact.unwrap_or_default().merge(target.unwrap_or_default()));
+        }
+        Ok(target)
+    }
+
+    /// Every later start must know it, because the caller that showed it may not call again.
+    pub(crate) fn save_target(&self, target: &Seen) -> Result<(), DiskError> {
+        let paths = self.dirs.both().map(|dir| dir.join(FILE_NAME));
+        paths.iter().try_for_each(|path| replace_file(path, &target.to_bytes()).at(path))
+    }
+
+    pub(crate) fn remove_target(&self) -> Result<(), DiskError> {
+        for dir in self.dirs.both() {
+            let path = dir.join(FILE_NAME);
+            if path.try_exists().at(&path)? {
+                fs::remove_file(&path).at(&path)?;
+            }
+            sync_with_parent(dir)?;
+        }
+        Ok(())
+    }
+}

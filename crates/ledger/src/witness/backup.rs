@@ -1,0 +1,158 @@
+//! A member's backup of what the ledger has signed, and that its own log does not hold (G22e).
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use larkspur_proof::{FinalRound, Position, Round, codec::Codec};
+
+use super::Seen;
+use crate::excerpt::{Excerpt, SignedSlots, Wanted};
+
+const FILE_NAME: &str = "ledger-backup";
+const VERSION: u8 = 1;
+/// With this much, it asks for no more slots until the log has absorbed some.
+const MAX_SLOT_BYTES: usize = 32 << 20;
+/// The file is written anew once it is this much longer than twice what is kept.
+const SPARE_BYTES: usize = 1 << 20;
+
+/// The newest rounds, and the slots of those that the log has not absorbed. By default it has no file.
+///
+/// The file is the version, and then records: a CRC-32 and a length, both of an [`Excerpt`] that follows.
+#[derive(Debug, Default)]
+pub(crate) struct Backup {
+    rounds: BTreeMap<Round, FinalRound>,
+    /// By their first slot.
+    slots: BTreeMap<Position, SignedSlots>,
+    slot_bytes: usize,
+    path: Option<PathBuf>,
+    /// The file's length. `None` if it must be written anew, as its end may be torn or obsolete.
+    file_bytes: Option<usize>,
+}
+
+impl Backup {
+    /// Reads the file in `dir` up to its first damage. It keeps only what `seen` covers, since an old
+    /// copy of the ledger may have gone on without the rest.
+    pub(super) fn open(dir: &Path, seen: &Seen) -> Self {
+        let path = dir.join(FILE_NAME);
+        let input = &mut Bytes::from(fs::read(&path).unwrap_or_default());
+        let mut backup = Self { path: Some(path), ..Self::default() };
+        if u8::read(input) == Ok(VERSION) {
+            while let Some(mut excerpt) = read_record(input) {
+                excerpt.rounds.retain(|round| round.header.round <= seen.number());
+                excerpt.slots.retain(|slots| slots.end() <= seen.next_slot());
+                backup.insert(excerpt);
+            }
+        }
+        backup
+    }
+
+    /// What to ask the ledger for, if the log has `absorbed` this round.
+    pub(crate) fn wanted(&mut self, absorbed: Round) -> Wanted {
+        let unabsorbed = Position { round: absorbed.next(), offset: 0 };
+        while let Some(oldest) = self.slots.first_entry().filter(|it| *it.key() < unabsorbed) {
+            self.slot_bytes -= oldest.remove().bytes();
+        }
+        let slot = self.slots.values().next_back().map_or(unabsorbed, SignedSlots::end);
+        Wanted {
+            round: self.rounds.keys().next_back().map_or(Round(1), |last| last.next()),
+            slot: (self.slot_bytes < MAX_SLOT_BYTES).then_some(slot),
+        }
+    }
+
+    /// Keeps a verified excerpt. It blocks until that is synced.
+    pub(super) fn add(&mut self, excerpt: Excerpt) {
+        let follows = |round: &FinalRound| {
+            let last = self.rounds.values().next_back().map(|last| &last.header);
+            let parent = last.filter(|last| last.round.next() == round.header.round);
+            parent.is_none_or(|parent| parent.digest() == round.header.parent)
+        };
+        if !excerpt.rounds.first().is_none_or(follows) {
+            // What it holds is of an abandoned copy (G22c).
+            self.clear();
+        } else if !excerpt.is_empty() {
+            let record = record_of(&excerpt);
+            self.insert(excerpt);
+            self.save(&record);
+        }
+    }
+
+    /// Forgets everything, so that the ledger sends it again. It blocks until that is synced.
+    pub(super) fn clear(&mut self) {
+        if !self.rounds.is_empty() || !self.slots.is_empty() {
+            *self = Self { path: self.path.take(), ..Self::default() };
+            self.save(&[]);
+        }
+    }
+
+    /// What it has of that which an old copy of the ledger wants next (G22f).
+    pub(super) fn excerpt(&self, wanted: Wanted) -> Excerpt {
+        let rounds = (wanted.round.0..=u64::MAX).map_while(|it| self.rounds.get(&Round(it)));
+        let rounds = rounds.take(Excerpt::MAX_ROUNDS).cloned().collect();
+        let (mut slots, mut bytes, mut next) = (Vec::new(), 0, wanted.slot);
+        while let Some(holding) = next.and_then(|slot| self.holding(slot))
+            && bytes < Excerpt::SLOT_BYTES
+        {
+            (bytes, next) = (bytes + holding.bytes(), Some(holding.end()));
+            slots.push(holding.clone());
+        }
+        Excerpt { rounds, slots }
+    }
+
+    fn holding(&self, slot: Position) -> Option<&SignedSlots> {
+        self.slots.range(..=slot).next_back().map(|(_, it)| it).filter(|it| slot < it.end())
+    }
+
+    fn insert(&mut self, excerpt: Excerpt) {
+        self.rounds.extend(excerpt.rounds.into_iter().map(|round| (round.header.round, round)));
+        while self.rounds.len() as u64 > Excerpt::KEPT_ROUNDS {
+            self.rounds.pop_first();
+        }
+        for slots in excerpt.slots {
+            self.slot_bytes += slots.bytes();
+            self.slot_bytes -= self.slots.insert(slots.first, slots).map_or(0, |old| old.bytes());
+        }
+    }
+
+    /// If it fails, this member is as good as one that has lost the file, which is no reason to stop it.
+    fn save(&mut self, record: &[u8]) {
+        let Some(path) = &self.path else { return };
+        let kept_bytes = self.slot_bytes + self.rounds.len() * size_of::<FinalRound>();
+        let saved = match self.file_bytes.filter(|&bytes| bytes < 2 * kept_bytes + SPARE_BYTES) {
+            Some(bytes) => append(path, record).map(|()| bytes + record.len()),
+            None => self.write_anew(path),
+        };
+        let report = |error: &io::Error| {
+            tracing::error!(%error, file = %path.display(), "cannot save what the ledger signed");
+        };
+        self.file_bytes = saved.inspect_err(report).ok();
+    }
+
+    fn write_anew(&self, path: &Path) -> io::Result<usize> {
+        let rounds = self.rounds.values().cloned().collect();
+        let all = Excerpt { rounds, slots: self.slots.values().cloned().collect() };
+        let bytes = [vec![VERSION], record_of(&all)].concat();
+        crate::replace_file(path, &bytes)?;
+        Ok(bytes.len())
+    }
+}
+
+fn append(path: &Path, record: &[u8]) -> io::Result<()> {
+    let mut file = File::options().append(true).open(path)?;
+    file.write_all(record).and_then(|()| file.sync_data())
+}
+
+fn record_of(excerpt: &Excerpt) -> Vec<u8> {
+    let payload = Bytes::from(excerpt.to_bytes());
+    [crc32fast::hash(&payload).to_bytes(), payload.to_bytes()].concat()
+}
+
+fn read_record(input: &mut Bytes) -> Option<Excerpt> {
+    let (checksum, payload) = (u32::read(input).ok()?, Bytes::read(input).ok()?);
+    // A copy, so that a few transactions do not keep the whole file in memory.
+    (checksum == crc32fast::hash(&payload)).then(|| Excerpt::from_bytes(payload.to_vec()).ok())?
+}
