@@ -59,6 +59,17 @@ impl Run {
 
 #[tokio::test]
 async fn each_mutation_is_caught_by_the_checks_that_it_aims_at() -> Result<()> {
+    let aimed_at: BTreeSet<_> = mutations::ALL.iter().flat_map(|(_, checks, _)| *checks).collect();
+    assert_eq!(aimed_at, Check::ALL.iter().collect());
+    assert_caught(mutations::ALL).await
+}
+
+#[tokio::test]
+async fn early_rounds_excuse_no_mutation() -> Result<()> {
+    assert_caught(mutations::AMONG_EARLY_ROUNDS).await
+}
+
+async fn assert_caught(mutations: &[mutations::Mutation]) -> Result<()> {
     let dir = PathBuf::from(env::var("AUDIT_RUN")?);
     let committee = Committee::from_json(&fs::read_to_string(dir.join("committee.json"))?)?;
     let honest = Run::load(dir, &committee).await?;
@@ -68,7 +79,7 @@ async fn each_mutation_is_caught_by_the_checks_that_it_aims_at() -> Result<()> {
     // Speed is judged only where it is aimed at: the machine may have been busy.
     let before = honest.clone().check(&committee, &mut certificates, false)?;
 
-    let missed = mutations::ALL.par_iter().flat_map_iter(|&(name, checks, mutate)| {
+    let missed = mutations.par_iter().flat_map_iter(|&(name, checks, mutate)| {
         let mut run = honest.clone();
         mutate(&mut run);
         let judge_speed = checks.iter().any(|check| TIMED.contains(check));
@@ -79,8 +90,6 @@ async fn each_mutation_is_caught_by_the_checks_that_it_aims_at() -> Result<()> {
         unmoved.map(move |check| format!("{name}: {check:?}"))
     });
     let missed: Vec<_> = missed.collect();
-    let aimed_at: BTreeSet<_> = mutations::ALL.iter().flat_map(|(_, checks, _)| *checks).collect();
     assert!(missed.is_empty(), "not caught: {missed:#?}");
-    assert_eq!(aimed_at, Check::ALL.iter().collect());
     Ok(())
 }
