@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use larkspur_api::{Code, Refusal, v1};
 use larkspur_chain::{ChainState, RecoveryNonce};
-use larkspur_client::{Client, Options, Start, Update};
+use larkspur_client::{Client, IN_SYNC_WITHIN, Options, Start, Update};
 use larkspur_follower::{Begin, Config, Follower, Role, Upstream};
 use larkspur_proof::{Batch, Height, Preconfirmation, Tc, TransactionDraft, Via, codec::Codec};
 use serde_json::Value;
@@ -214,6 +214,27 @@ async fn a_log_time_just_after_its_start_does_not_prove_that_it_has_caught_up() 
     let id = *ours.fixture.transaction(1, now_ms() + 200_000).id();
     let code = get(&stage, &format!("/v1/transactions/{id}")).await["code"].take();
     assert!(code == "stalled" || code == "catching_up", "{code}");
+}
+
+/// An hour passes by the steady clock and none by the wall clock, as when one that was an hour ahead
+/// at the start is put right. So a batch from just before the start's wall time is from well after it.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn it_is_in_sync_once_a_clock_that_was_ahead_at_its_start_is_put_right() {
+    let (mut stage, mut ours) = follower_stage().await;
+    let id = *ours.fixture.transaction(1, now_ms() + 200_000).id();
+    // On a busy machine the batch may be stale before it is asked about.
+    let code = eventually("a batch is fresh", async || {
+        stage.stop();
+        let log_time_ms = now_ms() - 1;
+        ours.batches.push(ours.log.append(log_time_ms, Vec::new()));
+        stage.serve(0..4, &ours);
+        stage.start_and(|| larkspur_api::uptime::fixtures::suspend(Duration::from_secs(3_600)));
+        stage.until_height(Height(ours.batches.len() as u64)).await;
+        let code = get(&stage, &format!("/v1/transactions/{id}")).await["code"].take();
+        (Duration::from_millis(now_ms() - log_time_ms) < IN_SYNC_WITHIN).then_some(code)
+    });
+    assert_eq!(code.await, "not_found");
 }
 
 /// The log is several times what the sockets and the windows of HTTP/2 can hold.

@@ -149,11 +149,17 @@ impl Stage {
 
     /// Starts the watcher, after stopping it if it runs.
     pub fn start(&mut self) {
+        self.start_and(|| ());
+    }
+
+    /// The same, but runs `opened` on the watcher's thread before it serves anything.
+    pub fn start_and(&mut self, opened: fn()) {
         self.stop();
         let config = Config { poll_interval: Duration::from_millis(50), ..self.config.clone() };
         let (listener, (stop, stopped)) = (self.listener.try_clone().unwrap(), oneshot::channel());
         let run = async move {
             let watcher = Follower::open(config).unwrap();
+            opened();
             tokio::select! {
                 _ = stopped => {}
                 Err(error) = watcher.run(TcpListener::from_std(listener).unwrap()) => panic!("{error}"),
