@@ -174,6 +174,16 @@ impl BlockTree {
         inbox.into_iter().for_each(|inbox| contents.fill_inbox(inbox));
     }
 
+    /// The linked blocks that absorb this round, and lack it.
+    pub fn lacking(&self, inbox: &Inbox) -> Vec<BlockId> {
+        let lacks = |node: &Node| {
+            node.state.is_some()
+                && node.contents.lacks_inbox()
+                && node.block().round.as_ref() == Some(&inbox.round.header)
+        };
+        self.nodes.iter().filter(|(_, node)| lacks(node)).map(|(&id, _)| id).collect()
+    }
+
     /// Adds a bundle that another member relayed, and says whether the block lacked it.
     pub fn fill_relayed(&mut self, id: BlockId, bundle: &Arc<Bundle>) -> bool {
         let Some(node) = self.nodes.get_mut(&id) else { return false };
