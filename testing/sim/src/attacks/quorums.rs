@@ -81,6 +81,10 @@ impl Quorums {
         self.qcs.get(&ballot.rank()).filter(|qc| qc.ballot == ballot)
     }
 
+    pub fn count_as_public(&mut self, rank: Rank) {
+        self.public = self.public.max(rank);
+    }
+
     /// The lowest QC that no honest member is known to have. Showing it spends no other.
     pub fn hidden_qc(&self) -> Option<&Arc<Qc>> {
         self.qcs.values().find(|qc| qc.ballot.rank() > self.public)
