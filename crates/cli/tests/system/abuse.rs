@@ -36,6 +36,8 @@ const TARGET: MemberId = MemberId(0);
 const MAX_RSS_MIB: u64 = 1_024;
 /// A heavy client must have this many transactions confirmed.
 const SERVED: u64 = 100_000;
+/// How many it has to offer.
+const POOL: usize = 300_000;
 /// How long a member that is being slowed down runs between its pauses.
 const RUNNING: Duration = Duration::from_millis(25);
 
@@ -120,10 +122,11 @@ async fn slow_down(members: &[Pid], floods: &[Flood]) -> Infallible {
     }
 }
 
-/// Heavy clients each offer these members more than one can hold, again and again.
-async fn overload(members: &[u8]) {
+/// Heavy clients each offer these members more than one can hold, again and again. Returns the most
+/// that one of them had had confirmed when a light client was done.
+async fn overload(members: &[u8]) -> u64 {
     let stage = Stage::start_alone(committee_of(4)).await;
-    let pools = join_all(members.iter().map(|_| pool(&stage, 300_000))).await;
+    let pools = join_all(members.iter().map(|_| pool(&stage, POOL))).await;
     confine(&stage);
     let flood = |(&member, pool)| Flood::start(&stage.till, MemberId(member), pool);
     let (began, floods) = (Instant::now(), Vec::from_iter(members.iter().zip(pools).map(flood)));
@@ -139,6 +142,7 @@ async fn overload(members: &[u8]) {
         () = serve_a_light_client(&stage, TARGET, "under overload", is_done) => {}
         never = slow_down(&unflooded, &floods) => match never {},
     }
+    let most_confirmed = floods.iter().map(|flood| flood.tally().confirmed).max().unwrap();
     signal(&unflooded, Signal::CONT);
     for tally in join_all(floods.into_iter().map(Flood::end)).await {
         eprintln!("in {:.1?}: {tally:?}", began.elapsed());
@@ -146,6 +150,7 @@ async fn overload(members: &[u8]) {
         assert!(tally.refused.keys().all(|code| code.retry() == Retry::Elsewhere));
     }
     see_it_recover(stage).await;
+    most_confirmed
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -155,7 +160,8 @@ async fn far_beyond_its_capacity_a_committee_goes_on_confirming_and_refuses_the_
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_heavy_client_does_not_starve_a_light_one() {
-    overload(&[TARGET.0]).await;
+    let confirmed = overload(&[TARGET.0]).await;
+    assert!(confirmed < POOL as u64, "the light client was served only once the flood had run out");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

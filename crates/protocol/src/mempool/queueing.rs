@@ -127,15 +127,20 @@ mod tests {
     #[test]
     fn a_delay_that_small_messages_meet_too_is_no_queue_for_as_long_as_they_do() {
         let mut queueing = Queueing::new(&Fixture::new(4).committee);
-        let mut hear = |now_ms: u64, (route_ms, trip_ms)| {
-            for (peer, later_ms) in [(1, 0), (2, 0), (1, 100), (2, 100)] {
-                (0..ROUTE_TRIPS).for_each(|_| queueing.on_round_trip(MemberId(peer), route_ms));
-                queueing.on_acknowledged(MemberId(peer), trip_ms, now_ms + later_ms);
+        let mut hear = |now_ms: u64, (count, route_ms), trip_ms| {
+            for peer in [1, 2].map(MemberId) {
+                (0..count).for_each(|_| queueing.on_round_trip(peer, route_ms));
+                queueing.on_acknowledged(peer, trip_ms, now_ms);
+                queueing.on_acknowledged(peer, trip_ms, now_ms + 100);
             }
             queueing.on_links_ms(now_ms + 100)
         };
-        let trips = [(0, (20, 20)), (200, (70, 70)), (400, (70, 110)), (600, (20, 110))];
-        assert_eq!(trips.map(|(now_ms, trips_ms)| hear(now_ms, trips_ms)), [0, 0, 40, 90]);
+        assert_eq!(hear(0, (1, 20), 20), 0);
+        // The eighth round trip shows that the route is longer, and the first that it is shorter.
+        assert_eq!(hear(200, (7, 70), 70), 50);
+        assert_eq!(hear(400, (1, 70), 70), 0);
+        assert_eq!(hear(600, (1, 70), 110), 40);
+        assert_eq!(hear(800, (1, 20), 110), 90);
     }
 
     #[test]

@@ -98,8 +98,8 @@ pub const WATCHER_API: Target = Target {
             assert_eq!(status, Some(409));
             // A conflict and a refusal have the same status.
             let is_fork = proof.header() == SAMPLE.fork.header();
-            let wrong_field = if is_fork { "\"advice\"" } else { "\"culprits\"" };
-            assert!(!String::from_utf8_lossy(&answer).contains(wrong_field));
+            let has = |field| String::from_utf8_lossy(&answer).contains(field);
+            assert_eq!((has("\"culprits\""), has("\"advice\"")), (is_fork, !is_fork));
             if !is_fork {
                 assert_eq!(ask(UNALARMED.0.0, input), Some(200));
             }

@@ -17,7 +17,24 @@ fn most_batches(work_ms: u64) -> usize {
     made_ms.iter().map(after).max().unwrap()
 }
 
+/// Whether any view opens with an empty block. Rounds are rare, as one could give that block a reason.
+fn has_empty_opening(work_ms: u64) -> bool {
+    let mut idle = Scenario { work_ms, round_ms: 5_000, healed_ms: 8_000, ..Scenario::calm(0, 4) };
+    (idle.traffic.clients, idle.delays_ms) = (0, vec![vec![1]]);
+    let published = play(&idle).published;
+    let headers = Vec::from_iter(published.values().map(|it| &it.header));
+    let mut pairs =
+        headers.windows(2).filter(|it| it[1].log_time_ms < headers[0].log_time_ms + 6_800);
+    // An idle leader's first block is otherwise its last, a term later.
+    pairs.any(|it| {
+        it[1].view > it[0].view
+            && it[1].round() == it[0].round()
+            && it[1].log_time_ms < it[0].log_time_ms + idle.tuning.term_ms / 2
+    })
+}
+
 #[test]
 fn a_view_opens_with_an_empty_block_only_if_the_handover_is_slow_to_commit() {
     assert_eq!([2, 60].map(most_batches), [2 * 4, 3 * 4]);
+    assert_eq!([2, 60].map(has_empty_opening), [false, true]);
 }
