@@ -77,6 +77,7 @@ simulate:
     nice target/release/larkspur-sim campaign --from 2500000000 --seeds 1000 --any-paths
     nice target/release/larkspur-sim campaign --from 4000000000 --seeds 1500 --any-paths
     nice target/release/larkspur-sim campaign --from 5000000000 --seeds 300 --any-paths
+    nice target/release/larkspur-sim campaign --from 6000000000 --seeds 1000 --any-paths
     nice target/release/larkspur-sim search --runs 1000
     nice testing/sim/plant-bugs
     nice testing/fuzz/plant-bugs

@@ -292,6 +292,12 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [375](375-a-post-took-a-heartbeat-for-its-answer.md) A POST took a heartbeat for its answer.
 - [376](376-a-quoted-key-and-replaced-files.md) An error quoted a key, and three commands replaced files.
 - [327](327-an-old-ledger-catches-up.md) A ledger on old copies of both directories catches up from the members.
+- [352](352-a-hidden-qc-that-hits-every-time.md) `plant-bugs` plays each scripted attack once again.
+- [353](353-full-rounds-excused-too-much.md) The audit tells early rounds from scheduled ones by the time, and knows a true `shutting_down`.
+- [354](354-four-tests-held-to-planted-bugs.md) The tests of the heavy client, the route, the idle committee and the watcher now catch their planted bugs.
+- [355](355-a-campaign-for-the-newest-attacks.md) Seeds from 6,000,000,000 on draw the attacks that no campaign drew, and found two stalls.
+- [356](356-tests-that-passed-by-their-seed.md) Four tests that passed by their seed were wrong, and the system was not.
+- [357](357-a-test-of-the-followers-clock.md) A follower whose clock was ahead at its start is tested.
 
 ## The old words
 

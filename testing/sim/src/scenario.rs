@@ -57,6 +57,8 @@ pub struct Scenario {
 pub struct Traffic {
     /// How many clients there are. Each submission goes to a member drawn at random.
     pub clients: usize,
+    /// When they begin.
+    pub from_ms: u64,
     /// The mean time between one client's submissions.
     pub gap_ms: u64,
     /// The most transactions in one.
@@ -222,6 +224,7 @@ impl Scenario {
             traffic: Traffic {
                 lifetime_ms: u64::MAX,
                 clients: 1,
+                from_ms: 0,
                 gap_ms: 40,
                 burst: 3,
                 odd_percent: 0,

@@ -25,9 +25,22 @@ fn busy(seed: u64, size: u8) -> Scenario {
     }
 }
 
+/// At its start a member says that it is down, and rows pass over those that are (K1). So the load
+/// waits until each has heard that the others are up.
+fn busy_once_all_are_up() -> Scenario {
+    let mut scenario = busy(0, SIZE);
+    scenario.traffic.from_ms = 50;
+    scenario
+}
+
 /// These members vote and answer pings, so they count as working. But their checks reach nobody.
 fn with_silent(silent: impl Iterator<Item = u8>) -> Scenario {
-    busy(0, SIZE).with(0, BUSY_MS, &Vec::from_iter(silent), Fault::Mute(Some(Kind::Checked)))
+    busy_once_all_are_up().with(
+        0,
+        BUSY_MS,
+        &Vec::from_iter(silent),
+        Fault::Mute(Some(Kind::Checked)),
+    )
 }
 
 /// Plays it, and requires that no client waited for the faults to end.
@@ -77,7 +90,7 @@ fn assert_checkers(outcome: &Outcome, after: impl Fn(u8, Height) -> u8) {
 
 #[test]
 fn the_word_of_f_plus_one_checkers_is_enough() {
-    let mut scenario = busy(0, SIZE);
+    let mut scenario = busy_once_all_are_up();
     scenario.tuning.spare_checkers = 0;
     assert_checkers(&played(&scenario), |_, _| 10);
 }

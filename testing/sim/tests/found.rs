@@ -108,6 +108,7 @@ fn a_leader_that_wakes_among_slow_disks_does_not_keep_every_block_that_it_slept_
         work_ms: 15,
         prunes: false,
         traffic: Traffic {
+            from_ms: 0,
             clients: 1,
             gap_ms: 15,
             burst: 1,
@@ -148,6 +149,7 @@ fn a_member_that_wakes_beside_a_forger_keeps_the_blocks_that_it_has_fetched() {
         work_ms: 0,
         prunes: true,
         traffic: Traffic {
+            from_ms: 0,
             clients: 1,
             gap_ms: 200,
             burst: 6,

@@ -1,6 +1,6 @@
 //! A first few seeds. The `campaign` command plays thousands, and insists on the rare paths.
 
-use larkspur_sim::{Campaign, Options, Path, Scenario, run};
+use larkspur_sim::{Attack, Campaign, Options, Path, Scenario, run};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -25,6 +25,32 @@ fn the_first_seeds_with_limited_bandwidth_keep_every_promise() {
     let seeds = Scenario::BANDWIDTH_SEEDS.start..Scenario::BANDWIDTH_SEEDS.start + 150;
     let summary = Campaign { seeds, threads, max_failures: 1, options: Options::default() }.run();
     assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn the_first_seeds_with_the_newest_attacks_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let seeds = Scenario::NEWEST_ATTACKS_SEEDS.start..Scenario::NEWEST_ATTACKS_SEEDS.start + 30;
+    let summary = Campaign { seeds, threads, max_failures: 1, options: Options::default() }.run();
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn the_seeds_of_our_campaigns_draw_every_attack_that_is_withstood() {
+    let seeds = (Scenario::NEWEST_ATTACKS_SEEDS.start..).take(1_000);
+    let drawn = Vec::from_iter(seeds.flat_map(|seed| Scenario::draw(seed).attacks));
+    assert_eq!(Attack::withstood().find(|it| !drawn.contains(it)), None);
+}
+
+/// The first uses a field to tell its accomplices whom to address, and the others fill that field too.
+#[test]
+fn attacks_on_acknowledgements_can_be_mixed() {
+    for first in [Attack::LostAcknowledgements, Attack::UnseenDueBundles] {
+        for other in [Attack::FalseAcknowledgements, Attack::FalseComplaints] {
+            let scenario = Scenario::calm(0, 7).attacked_by(&[1, 4], &[first, other]);
+            assert_eq!(run(&scenario, Options::default()).violation, None, "{first}, {other}");
+        }
+    }
 }
 
 #[test]

@@ -115,7 +115,8 @@ impl Behavior for LostAcknowledgements {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         match event {
             Event::Message(from, Message::Acknowledgements(said)) if *from == chief(context) => {
-                let to = MemberSet(said.queue_ms.into());
+                // Another attack may have put anything there.
+                let to = MemberSet(u128::from(said.queue_ms) & context.honest.0);
                 let message = Message::Acknowledgements(said.clone());
                 context.messages.extend(to.iter().map(|to| (to, message.clone())));
             }

@@ -215,7 +215,8 @@ impl<'a> World<'a> {
         for (number, flood) in self.scenario.floods.iter().enumerate() {
             self.after(flood.at_ms, Scheduled::Flood(number));
         }
-        (0..self.scenario.traffic.clients).for_each(|_| self.after(0, Scheduled::Submission));
+        let traffic = self.scenario.traffic;
+        (0..traffic.clients).for_each(|_| self.after(traffic.from_ms, Scheduled::Submission));
         self.after(0, Scheduled::Tick);
         self.transfer();
         self.after(self.scenario.round_ms, Scheduled::RoundCloses);

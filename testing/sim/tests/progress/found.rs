@@ -145,3 +145,27 @@ fn copies_of_bundles_do_not_stall_slow_links_that_are_overloaded() {
     let carried = confirmed_ms.filter(|ms| (11_000..21_000).contains(ms)).count();
     assert!(carried > 4_000, "copies fill the links: {carried} were confirmed");
 }
+
+/// The blocks that voters have not seen committed absorb all eight rounds that they hold. A leader
+/// that has seen more committed absorbs a ninth, which they must fetch and keep with its block (L7).
+#[test]
+fn a_voter_completes_a_block_that_absorbs_a_round_beyond_those_that_it_holds() {
+    assert_keeps(Promise::Liveness, &Scenario::draw(6_000_001_365), "a round was fetched in vain");
+}
+
+/// Log time is too old to confirm a clock. So the members that restart give no time, and cannot
+/// confirm the jump with which the other's clock is put right. With one member down, it is needed (T5).
+#[test]
+#[should_panic(expected = "nothing was confirmed after the clock was put right")]
+fn known_issue_a_clock_that_is_put_right_after_an_outage_is_doubted_for_30_s() {
+    let scenario = Scenario::continent(0, 4, 35)
+        .with(1_000, 1, &[0], Fault::Death)
+        .with(2_000, 18_000, &[1, 2, 3], Fault::Crash(larkspur_sim::LastWrite::Kept))
+        .with(10_000, 12_000, &[2], Fault::WrongClock(-36_000_000));
+    let options = larkspur_sim::Options { only: vec![Promise::Progress], trace: false };
+    let outcome = larkspur_sim::run(&scenario, options);
+    let mut confirmed_ms = outcome.answers.iter().filter_map(|it| it.confirmed_ms);
+    assert!(confirmed_ms.clone().any(|ms| ms < 2_000), "it never worked");
+    let resumes = confirmed_ms.any(|ms| (22_000..32_000).contains(&ms));
+    assert!(resumes, "nothing was confirmed after the clock was put right");
+}
