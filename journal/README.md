@@ -298,6 +298,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [355](355-a-campaign-for-the-newest-attacks.md) Seeds from 6,000,000,000 on draw the attacks that no campaign drew, and found two stalls.
 - [356](356-tests-that-passed-by-their-seed.md) Four tests that passed by their seed were wrong, and the system was not.
 - [357](357-a-test-of-the-followers-clock.md) A follower whose clock was ahead at its start is tested.
+- [321](321-a-mirror-keeps-the-newest-blocks.md) A mirror keeps the newest blocks too, so a committee outlives the loss of every log.
 
 ## The old words
 

@@ -26,6 +26,10 @@ pub enum Record {
     Certificate(Arc<CertifiedHeader>),
 }
 
+/// How many of the newest bodies a mirror keeps at least (W19). A member derives at most 200 batches
+/// without a certificate (R8), so more would be of no use.
+pub const MIRRORED_BODIES: usize = 256;
+
 /// Bytes that a later batch may refer to, so that transactions are written only once.
 #[derive(Clone, Debug)]
 pub struct Body {

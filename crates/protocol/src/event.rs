@@ -138,7 +138,7 @@ pub struct Status {
     /// Freshness (R7): from this steady time on, its log may be too old for an absence to mean
     /// anything.
     pub fresh_until_ms: u64,
-    /// Whether it has caught up and may sign.
+    /// Whether it has caught up and may sign, and is not stalled for want of blocks that have QCs.
     pub voting: bool,
     /// Its view.
     pub view: View,

@@ -17,6 +17,15 @@ pub fn is_voting(safety: &Safety) -> bool {
     is_caught_up(safety) && !safety.signer().is_recovering()
 }
 
+/// Whether it lacks a block, or part of one, between its log and its highest QC. It then has nothing
+/// that it could vote for, and if every copy is lost, it never will.
+pub fn lacks_voted_blocks(safety: &Safety) -> bool {
+    let (tree, high) = (safety.tree(), safety.signer().high_qc().ballot.block);
+    let needed = high.height.0.saturating_sub(tree.height().0) as usize;
+    let held = tree.ancestry(high).take(needed).filter(|(_, node)| node.contents().is_complete());
+    held.count() < needed
+}
+
 pub fn is_far_behind(safety: &Safety) -> bool {
     is_behind_by(safety, FAR_BEHIND_BATCHES)
 }

@@ -8,7 +8,7 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
     sync::{
-        Mutex,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -30,9 +30,12 @@ pub enum Kind {
     Run,
     /// A batch that was fetched to replace a damaged one. The number is its height.
     Replacement,
+    /// The newest bodies, in the mirror (W19).
+    Bodies,
 }
 
 impl Kind {
+    /// Those in the data directory.
     pub const ALL: [Self; 3] = [Self::Log, Self::Run, Self::Replacement];
 
     fn suffix(self) -> &'static str {
@@ -40,6 +43,7 @@ impl Kind {
             Self::Log => ".log",
             Self::Run => ".ids",
             Self::Replacement => ".batch",
+            Self::Bodies => ".bodies",
         }
     }
 }
@@ -52,7 +56,7 @@ pub struct Directory {
     /// The folder in `set-aside/` that is being filled, once there is one.
     aside: Mutex<Option<PathBuf>>,
     /// Holds the second safety file in this one's place, on another disk (W18).
-    mirror: Option<Box<Directory>>,
+    mirror: Option<Arc<Directory>>,
 }
 
 impl Directory {
@@ -82,7 +86,7 @@ impl Directory {
             if fs::canonicalize(mirror).ok() == Some(fs::canonicalize(path).at(path)?) {
                 return Err(OpenError::OwnMirror(mirror.into()));
             }
-            directory.mirror = Some(Box::new(Self::lock(mirror)?));
+            directory.mirror = Some(Arc::new(Self::lock(mirror)?));
         }
         Ok(directory)
     }
@@ -98,6 +102,10 @@ impl Directory {
         let mirrored = self.of_safety_file(1).named(SAFETY_FILES[1]);
         let is_new = !mirrored.try_exists().at(&mirrored)? && second.try_exists().at(&second)?;
         Ok([first, if is_new { second } else { mirrored }])
+    }
+
+    pub fn mirror(&self) -> Option<Arc<Self>> {
+        self.mirror.clone()
     }
 
     pub fn has_mirror(&self) -> bool {

@@ -23,6 +23,7 @@ pub mod key_file;
 mod log;
 mod maintenance;
 mod manifest;
+mod mirrored_bodies;
 mod open;
 mod openings;
 mod options;

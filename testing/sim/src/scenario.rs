@@ -153,7 +153,7 @@ pub enum Fault {
     /// The targets come back with damaged logs, as far as every record survives on an honest disk
     /// or the ledger.
     DamagedLog(Damage),
-    /// The targets come back with their safety state, as from a mirror, but without their logs, however many they are.
+    /// The targets come back with what a mirror keeps, but without their logs, however many they are.
     LostLog,
     /// The targets come back with their logs but without their safety state, however many they are.
     LostSafetyState,

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use larkspur_client::{Outcome, Route};
+use larkspur_client::{Code, Outcome, Route};
 use larkspur_harness::{cluster::Options, faults::Action};
 use larkspur_proof::{MemberId, MemberSet, Preconfirmation};
 use tokio::time::timeout;
@@ -202,7 +202,9 @@ async fn three_members_whose_logs_are_cut_short_certify_no_position_twice() {
         stage.hit(Action::Restart, *member).await;
     }
     for member in &MEMBERS[..3] {
-        stage.status_once(*member, "votes", |status| status.voting).await;
+        // It has joined, and may sign. It lacks blocks, so it does not say that it votes.
+        stage.until_refusing(*member, Some(Code::Stalled)).await;
+        stage.status_once(*member, "says that it does not vote", |status| !status.voting).await;
     }
     // Each answer is checked against the earlier ones.
     let confirmed = timeout(LONG_ENOUGH_TO_CONFIRM, stage.till.confirm(50)).await;

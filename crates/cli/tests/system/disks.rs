@@ -205,6 +205,26 @@ async fn members_with_mirrors_carry_on_after_their_data_is_rolled_back_or_wiped(
     stage.finish().await;
 }
 
+/// The ledger is down, so the mirrors have the only copies of the last payments.
+#[tokio::test]
+async fn what_was_confirmed_settles_after_every_member_with_a_mirror_has_lost_its_data() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    for member in stage.everyone().iter() {
+        stage.configure(member, |config| config.mirror = Some("mirror".into()));
+    }
+    stage.hit_all(Action::Kill).await;
+    stage.hit_all(Action::Restart).await;
+    stage.cluster.wait_until_ready().await.unwrap();
+    stage.till.confirm(10).await;
+    stage.cluster.kill_ledger().await;
+    stage.till.confirm(10).await;
+    stage.hit_all(Action::Kill).await;
+    for member in stage.everyone().iter() {
+        fs::remove_dir_all(stage.config(member).data).unwrap();
+    }
+    stage.finish().await;
+}
+
 /// The network allows an hour, and only one payment asks for more than six seconds.
 #[tokio::test]
 async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_every_live_id() {

@@ -1,9 +1,10 @@
-//! The second copy of the safety state on another disk (W18).
+//! The second copy of the safety state on another disk (W18), and of the newest bodies (W19).
 
 use std::fs;
 
 use bytes::Bytes;
-use larkspur_proof::{Height, MemberId};
+use larkspur_chain::{Body, MIRRORED_BODIES, Record};
+use larkspur_proof::{Digest, Height, MemberId};
 use larkspur_store::{OpenError, Options, Store};
 
 use crate::support::*;
@@ -96,4 +97,51 @@ fn another_members_mirror_is_refused_beside_empty_data() {
     };
     open(0).unwrap();
     assert!(matches!(open(1), Err(OpenError::Owner { .. })));
+}
+
+fn write_bodies(store: &mut Store, heights: impl IntoIterator<Item = u64>) {
+    let body = |height: u64| {
+        let parts = vec![format!("body {height}").into()];
+        Record::Body(Body { height: Height(height), key: Digest::ZERO, parts })
+    };
+    store.writer.commit(&write(heights.into_iter().map(body).collect())).unwrap();
+}
+
+fn bodies_of(data: &Disk, mirror: &Disk) -> Vec<u64> {
+    let bodies = try_open(data, mirror).unwrap().recovered.bodies;
+    let is_intact = |it: &Body| it.parts.concat() == format!("body {}", it.height.0).as_bytes();
+    assert!(bodies.iter().all(is_intact));
+    bodies.iter().map(|it| it.height.0).collect()
+}
+
+#[test]
+fn a_lost_log_gets_the_newest_bodies_back_and_the_mirror_does_not_grow() {
+    let (data, mirror, file) = (Disk::new(), Disk::new(), MIRRORED_BODIES as u64);
+    for nth in 0..7 {
+        write_bodies(
+            &mut try_open(&data, &mirror).unwrap(),
+            nth * file / 2 + 1..=(nth + 1) * file / 2,
+        );
+    }
+    assert_eq!(mirror.files(".bodies").len(), 2);
+    let (empty, newest) = (Disk::new(), Vec::from_iter(2 * file + 1..=7 * file / 2));
+    assert_eq!(bodies_of(&empty, &mirror), newest);
+    // They are in the log again, so the mirror may fail next.
+    assert_eq!(bodies_of(&empty, &Disk::new()), newest);
+}
+
+#[test]
+fn a_torn_or_damaged_copy_costs_only_the_rest_of_its_file() {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    write_bodies(&mut try_open(&data, &mirror).unwrap(), 1..=2);
+    let length = fs::read(&mirror.files(".bodies")[0]).unwrap().len();
+    for (at, is_torn) in (length / 2..length).step_by(7).flat_map(|at| [(at, true), (at, false)]) {
+        let (data, mirror) = (data.copy(), mirror.copy());
+        edit(
+            &mirror.files(".bodies")[0],
+            |it| if is_torn { it.truncate(at) } else { it[at] ^= 0x80 },
+        );
+        write_bodies(&mut try_open(&data, &mirror).unwrap(), [3]);
+        assert_eq!(bodies_of(&Disk::new(), &mirror), [1, 3], "at {at}");
+    }
 }

@@ -1,7 +1,7 @@
 //! What damage leaves of a log, record by record, by the rules of `docs/spec/storage.md` (W10).
 
 use larkspur_proof::{Batch, Height};
-use larkspur_protocol::UncertifiedBatch;
+use larkspur_protocol::{MIRRORED_BODIES, UncertifiedBatch};
 
 use super::{Disk, Written};
 use crate::{Damage, rng::Rng};
@@ -90,6 +90,15 @@ impl Disk {
 
     fn clear_log(&mut self) {
         *self = Self { safety_state: self.safety_state.take(), ..Self::default() };
+    }
+
+    /// A mirror keeps the safety state (W18) and the newest bodies (W19).
+    pub fn lose_all_but_the_mirror(&mut self) {
+        let mut bodies = [&self.used_bodies[..], &self.bodies].concat();
+        self.clear_log();
+        self.bodies = bodies.split_off(bodies.len().saturating_sub(MIRRORED_BODIES));
+        self.written =
+            self.bodies.iter().map(|body| Written::Body(body.height, body.key)).collect();
     }
 
     pub fn lose_safety_state(&mut self) {
