@@ -238,27 +238,30 @@ async fn lose_safety_state(stage: &mut Stage, members: &[MemberId]) {
         fs::remove_file(data.join("safety.0")).unwrap();
         zero_block(&data.join("safety.1"), 0);
     }
+    let losses = |stage: &Stage, member| stage.log(member).matches(RECOVERING).count();
+    let earlier = Vec::from_iter(members.iter().map(|&member| (member, losses(stage, member))));
     stage.hit_all(Action::Restart).await;
-    for &member in members {
-        until("it knows that it may not sign", async || stage.log(member).contains(RECOVERING))
-            .await;
+    for (member, earlier) in earlier {
+        until("it knows that it may not sign", async || losses(stage, member) > earlier).await;
     }
 }
 
 #[tokio::test]
-async fn the_committee_outlives_f_lost_safety_states_and_stops_safely_beyond() {
+async fn the_committee_outlives_2f_lost_safety_states_and_stops_safely_beyond() {
     let mut stage = Stage::start(committee_of(4)).await;
     let _load = stage.till.keep_paying();
     stage.till.confirm(100).await;
     lose_safety_state(&mut stage, &MEMBERS[3..]).await;
     stage.prove_that_it_signs(MEMBERS[3]).await;
+    lose_safety_state(&mut stage, &MEMBERS[..2]).await;
+    stage.prove_that_it_signs(MEMBERS[0]).await;
     drop(_load);
 
     let paid = stage.till.confirm(1).await.remove(0);
     everyone_stores(&stage, &paid).await;
     let last = stage.till.confirm(1).await.remove(0);
     within("it settles", stage.client.wait_honoured(&last)).await.unwrap();
-    let lost = MemberSet::from_iter([MEMBERS[0], MEMBERS[1]]);
+    let lost = MemberSet::from_iter([MEMBERS[0], MEMBERS[1], MEMBERS[2]]);
     lose_safety_state(&mut stage, &Vec::from_iter(lost.iter())).await;
     assert!(timeout(LONG_ENOUGH_TO_CONFIRM, stage.till.confirm(1)).await.is_err());
     for member in lost.iter() {
