@@ -27,7 +27,7 @@ pub struct MemberStatus {
     pub answered_in: Duration,
     /// Why it takes no transactions, if it takes none.
     pub refusing: Option<Refusal>,
-    /// False while it catches up, or recovers from a lost disk.
+    /// False while it catches up, recovers from a lost disk, or is stalled and lacks blocks.
     pub voting: bool,
     /// The view that it is in.
     pub view: u64,

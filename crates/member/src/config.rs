@@ -22,7 +22,7 @@ pub struct Config {
     pub key: PathBuf,
     /// The directory of its log.
     pub data: PathBuf,
-    /// A directory on another disk, for the second copy of its safety state.
+    /// A directory on another disk, for the second copy of its safety state and newest blocks.
     // Keeps what the member has signed when one disk comes back old or empty; there is no gain in
     // speed to measure. Off because it needs a second disk, and each sync then waits for the slower
     // one. Turn it on wherever there is a second disk (journal 189).

@@ -10,7 +10,7 @@ pub struct Status {
     /// Why it takes no transactions: `catching_up`, `stalled`, `disk_full`, `segment_full`,
     /// `ledger_mismatch` or `shutting_down`.
     pub refusing: Option<Code>,
-    /// False while it catches up, or recovers from a lost disk.
+    /// False while it catches up, recovers from a lost disk, or is stalled and lacks blocks.
     pub voting: bool,
     /// Its view.
     pub view: u64,

@@ -34,7 +34,7 @@ pub(super) struct MemberStatus {
     fingerprint: String,
     /// Why it takes no transactions, or is not in sync. Null while all is well.
     refusing: Option<ErrorBody>,
-    /// False while it catches up, or recovers from a lost disk.
+    /// False while it catches up, recovers from a lost disk, or is stalled and lacks blocks.
     voting: bool,
     /// Its view.
     view: u64,
