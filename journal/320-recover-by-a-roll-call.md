@@ -27,6 +27,9 @@ Nothing new is on disk. A member stays recovering until its last such timeout, s
 delays, and attackers that lie in the roll call. The model has the new steps, holds the real signer to them, and finds a fork without each of four rules.
 `members_on_old_disks_catch_up_with_the_ledger_before_they_vote` now goes on until all four are ready. `old-members` keeps every promise, and the committee confirms 2 s after the last member is back.
 
+A search of 1,500 such runs, in 984 of which a roll call succeeded, found one fault in the first version. A member that had joined by forgetful peers took transactions before its log had the last early certificate,
+though it denied nothing (R7). It now waits for its log to reach the QC with which its recovery ends.
+
 The simulator used to demand that a timeout names every QC that its member has ever order-voted or signed early for. A QC that only a lost disk held cannot be named. Once more than f members have been faulty,
 it demands of a wiped member's timeouts what evidence does (A2): that they name every early certificate that could be made with its share.
 

@@ -124,3 +124,9 @@ fn random_losses_of_up_to_2f_disks_less_one_for_each_attacker_contradict_nothing
     assert!(broken.is_empty(), "{broken:#?}");
     assert!(followed.iter().all(|&runs| runs > 0), "{followed:?}");
 }
+
+/// Member 0 joins by two members that do not know of the last early certificate.
+#[test]
+fn a_member_is_not_in_sync_before_it_has_what_only_a_survivor_knew_of() {
+    play(&draw(901));
+}
