@@ -12,4 +12,4 @@ An attacker that leads gives its block to the victims too, after they have timed
 
 **Cost.** Seeds that draw `hidden-qc` play differently. The row of that attack in the threat model was measured with the older script.
 
-**What failed.** Showing the QC to every member left too few voters for the next hidden one: 7 of 15 seeds. Each of the other changes alone gave 7 of 15 or fewer.
+**What failed.** Showing the QC to every member left too few voters for the next hidden one: 7 of 15 seeds. The versions that lacked any of the later steps gave 7 of 15 or fewer.
