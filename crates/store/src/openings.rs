@@ -2,6 +2,9 @@
 //!
 //! It is a sequence of records, each with a [`ChainLink`]. The member may be the only honest one that
 //! has them, so every append holds its records twice, a block apart, and a start skips what is damaged.
+//!
+//! That search looks inside damaged records, and a leader chooses 2 KiB of a link. So each link is
+//! masked with random bytes that are drawn afterwards, and nobody can plant a record in one.
 
 use std::{
     fs::{self, File},
@@ -26,8 +29,11 @@ use crate::{
 const MAX_STALE_BYTES: usize = 1 << 20;
 /// Room that is set aside for the file, so that a disk that fills does not stop the next change of view.
 const RESERVED_BYTES: u64 = 4 << 20;
-/// A record is this marker, the length of a link, the link, and a checksum of all three.
-const MARKER: &[u8] = b"LKO1";
+/// A record is this marker, the length of a link, a mask, the masked link, and a checksum of all four.
+const MARKER: &[u8] = b"LKO2";
+const MASK_BYTES: usize = 16;
+/// Earlier builds wrote records with this marker and no mask.
+const UNMASKED_MARKER: &[u8] = b"LKO1";
 /// Zeros between the two copies, so that no block of the disk holds a part of both.
 const GAP: &[u8] = &[0; 4096];
 
@@ -50,7 +56,7 @@ impl OpeningsFile {
         let (mut kept, mut rest, mut damaged_bytes) = (Openings::default(), &bytes[..], 0);
         while let [first, others @ ..] = rest {
             if let Some((link, after)) = split_record(rest) {
-                let link = ChainLink::from_bytes(Bytes::copy_from_slice(link));
+                let link = ChainLink::from_bytes(Bytes::from(link));
                 kept.add(&link.map_err(|_| Error::Unreadable(path.clone()))?);
                 rest = after;
             } else {
@@ -122,10 +128,18 @@ impl OpeningsFile {
 
 fn records<'a>(links: impl IntoIterator<Item = &'a ChainLink>) -> Vec<u8> {
     let record = |link: &ChainLink| {
-        let link = link.to_bytes();
-        seal([MARKER, &(link.len() as u32).to_be_bytes(), &link].concat())
+        let mask: [u8; MASK_BYTES] = rand::random();
+        let link = masked(&link.to_bytes(), &mask);
+        seal([MARKER, &(link.len() as u32).to_be_bytes(), &mask, &link].concat())
     };
     links.into_iter().flat_map(record).collect()
+}
+
+/// Masks `bytes`, or unmasks them. An empty mask changes nothing.
+fn masked(bytes: &[u8], mask: &[u8]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    bytes.iter_mut().zip(mask.iter().cycle()).for_each(|(byte, mask)| *byte ^= mask);
+    bytes
 }
 
 fn twice(records: &[u8]) -> Vec<u8> {
@@ -133,12 +147,19 @@ fn twice(records: &[u8]) -> Vec<u8> {
 }
 
 /// If `bytes` begin with an intact record: its link, and what follows the record.
-fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    let length = bytes.strip_prefix(MARKER)?.first_chunk()?;
-    let start = MARKER.len() + length.len();
-    let end = start + u32::from_be_bytes(*length) as usize + CHECKSUM_BYTES;
+fn split_record(bytes: &[u8]) -> Option<(Vec<u8>, &[u8])> {
+    let (marker, rest) = bytes.split_at_checked(MARKER.len())?;
+    let mask_bytes = match marker {
+        MARKER => MASK_BYTES,
+        UNMASKED_MARKER => 0,
+        _ => return None,
+    };
+    let length = rest.first_chunk()?;
+    let start = marker.len() + length.len();
+    let end = start + mask_bytes + u32::from_be_bytes(*length) as usize + CHECKSUM_BYTES;
     let (record, after) = bytes.split_at_checked(end)?;
-    Some((&unseal(record)?[start..], after))
+    let (mask, link) = unseal(record)?[start..].split_at(mask_bytes);
+    Some((masked(link, mask), after))
 }
 
 /// Opens or creates the file, reserves room for it, and makes its name durable.

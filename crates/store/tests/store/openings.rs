@@ -94,6 +94,51 @@ fn no_bad_bit_or_lost_block_costs_an_opening_and_the_start_destroys_nothing() {
     }
 }
 
+/// A leader chooses the 2 KiB of recovery nonces in its checkpoint. Here it fills them with what a
+/// member has written: a record of a link, and a record of something that is no link.
+#[test]
+fn a_record_that_a_leader_hides_in_a_checkpoint_is_not_found_after_damage_or_a_torn_write() {
+    let (fixture, elsewhere) = (Fixture::new(4), tempfile::tempdir().unwrap());
+    let opening_with = |view, checkpoint: Vec<u8>| {
+        let mut log = fixture.log();
+        log.checkpoint = checkpoint.into();
+        let batch = log.open(View(view), None, view, Vec::new());
+        (ChainLink::new(&UncertifiedBatch::of(&batch), &Header::genesis(&fixture.committee)), batch)
+    };
+    let saved = |dir: &Path, link| {
+        let file = OpeningsFile::open(dir, Height(0)).unwrap();
+        file.add(&[link]);
+        file.save().unwrap();
+        fs::read(dir.join("openings")).unwrap()
+    };
+    let (link, hidden) = opening_with(1, Vec::new());
+    let bytes = saved(elsewhere.path(), link);
+    let record = bytes[..(bytes.len() - 4096) / 2].to_vec();
+    let mut no_link = [&b"LKO1"[..], &32_u32.to_be_bytes(), &[0; 32]].concat();
+    no_link.extend(crc32fast::hash(&no_link).to_be_bytes());
+
+    for planted in [no_link, record] {
+        let (dir, (link, batch)) = (tempfile::tempdir().unwrap(), opening_with(2, planted));
+        let intact = saved(dir.path(), link);
+        let (damaged, torn) = ([&[0], &intact[1..]].concat(), intact[..intact.len() - 1].to_vec());
+        for bytes in [damaged, torn] {
+            fs::write(dir.path().join("openings"), bytes).unwrap();
+            let file = OpeningsFile::open(dir.path(), Height(0)).unwrap();
+            assert!(has(&file, &batch) && !has(&file, &hidden));
+        }
+    }
+}
+
+#[test]
+fn a_record_without_a_mask_is_still_read() {
+    let (dir, (batch, link)) = (tempfile::tempdir().unwrap(), openings(1).remove(0));
+    let link = link.to_bytes();
+    let mut record = [&b"LKO1"[..], &(link.len() as u32).to_be_bytes(), &link].concat();
+    record.extend(crc32fast::hash(&record).to_be_bytes());
+    fs::write(dir.path().join("openings"), record).unwrap();
+    assert!(has(&OpeningsFile::open(dir.path(), Height(0)).unwrap(), &batch));
+}
+
 #[test]
 fn openings_are_saved_on_a_disk_that_has_filled_since_the_start() {
     let (dir, all) = (tempfile::tempdir().unwrap(), openings(40));
