@@ -25,7 +25,7 @@ use futures::future::{self, FutureExt};
 use larkspur_api::server;
 use larkspur_ledger::{poster, refetch, witness::Witness};
 use larkspur_proof::Header;
-use larkspur_store::{Ids, Store, Writer};
+use larkspur_store::{DirectoryRole, Ids, Store, Writer};
 use tokio::{net::TcpListener, sync::watch};
 
 pub use alarms::Alarm;
@@ -46,6 +46,7 @@ pub struct Follower {
 impl Follower {
     /// Opens the directory, and connects to nobody yet. Call it inside a tokio runtime.
     pub fn open(config: Config) -> Result<Self, Error> {
+        DirectoryRole::Follower.check(&config.data)?;
         let (dir, options) = (config.data.join("log"), larkspur_store::Options::default());
         let Store { writer, reader, ids, recovered } =
             Store::open(dir, config.committee.clone(), options)?;

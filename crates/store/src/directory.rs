@@ -16,6 +16,7 @@ use std::{
 use crate::{
     error::{At, Error, NO_PANIC, OpenError, UnlessDamaged},
     reads::read_file,
+    role::DirectoryRole,
 };
 
 pub const MANIFESTS: [&str; 2] = ["manifest", "manifest.copy"];
@@ -63,6 +64,7 @@ impl Directory {
     /// Creates the directory if need be. The lock is on the directory itself, so taking it
     /// changes nothing inside.
     pub fn lock(path: &Path) -> Result<Self, OpenError> {
+        DirectoryRole::Store.check(path)?;
         create_durably(&std::path::absolute(path).at(path)?).at(path)?;
         let handle = File::open(path).at(path)?;
         match handle.try_lock() {

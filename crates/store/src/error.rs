@@ -99,6 +99,9 @@ pub enum OpenError {
         /// The member that tried to now.
         expected: MemberId,
     },
+    /// The directory is that of another program, or of another store.
+    #[error("{} belongs to {}", .0.display(), .1)]
+    Foreign(PathBuf, String),
     /// The directory has files of several stores, and it is not clear which are misplaced.
     #[error("{} mixes the files of different stores: {}", .0.display(), .1)]
     Mixed(PathBuf, String),

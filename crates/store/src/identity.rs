@@ -14,6 +14,8 @@ use crate::{
 
 /// It takes all of the other three files to outvote one that names another store.
 const OUTVOTING: usize = 3;
+/// The manifest's generation and the safety state's sequence number as `Store::create` leaves them.
+const CREATED: (u64, u64) = (1, 2);
 
 /// Names one store for as long as it has a manifest or a safety file. It is random, so it differs
 /// between members, and between a member's store and the one that it had before.
@@ -49,15 +51,15 @@ pub(crate) struct Identified {
     pub safety: Found,
 }
 
-/// Refuses the data of another committee or member, and files of which it cannot tell which are
-/// the misplaced ones. It changes nothing.
+/// Refuses the data of another committee, member or program, and files of which it cannot tell which
+/// are the misplaced ones. It changes nothing.
 pub(crate) fn identify(
     directory: &Directory,
     committee: Digest,
     owner: Option<MemberId>,
 ) -> Result<Identified, OpenError> {
     let (manifests, safety_files) =
-        (Manifest::read_copies(directory)?, SafetyFiles::read(directory)?);
+        (Manifest::read_copies(directory)?, SafetyFiles::read(directory.safety_files()?)?);
     let named = manifests.iter().map(|copy| copy.as_ref().ok().map(|manifest| manifest.store));
     let names = MANIFESTS.into_iter().chain(SAFETY_FILES);
     let claims: Vec<_> = names
@@ -74,12 +76,31 @@ pub(crate) fn identify(
     if votes(&identified.store) >= OUTVOTING.min(claims.len())
         && mirrored.is_none_or(|store| store == identified.store)
     {
+        if directory.has_mirror() {
+            check_holds_no_other(directory, identified.store)?;
+            check_holds_no_other(directory.of_safety_file(1), identified.store)?;
+        }
         return Ok(identified);
     }
     // Another committee or member is the more useful thing to be told.
     claims.iter().try_for_each(|claim| as_store(claim.1).map(drop))?;
     let claims = claims.iter().map(|(name, store)| format!("{name} is of store {store}"));
     Err(OpenError::Mixed(directory.named(""), claims.collect::<Vec<_>>().join(", ")))
+}
+
+/// With a mirror, some files of each directory have no vote. They may be all that another member has
+/// there: the rest of its store is in its own second directory.
+fn check_holds_no_other(directory: &Directory, store: StoreId) -> Result<(), OpenError> {
+    let manifests = Manifest::read_copies(directory)?.into_iter().flatten();
+    let safety_files = SafetyFiles::read(SAFETY_FILES.map(|name| directory.named(name)))?;
+    let named = Vec::from_iter(manifests.map(|it| it.store).chain(safety_files.stores().flatten()));
+    match named.first().filter(|_| !named.contains(&store)) {
+        Some(other) => {
+            let whose = format!("store {other}, which is not in this member's other directory");
+            Err(OpenError::Foreign(directory.named(""), whose))
+        }
+        None => Ok(()),
+    }
 }
 
 /// Reads the files on the assumption that the directory holds `store`.
@@ -107,7 +128,15 @@ fn as_store(
     let safety = safety_files.find(store)?;
     let saved = safety.newest.iter().map(|(_, contents)| (contents.committee, contents.owner));
     let owners = manifest.iter().map(|it| (it.committee, it.owner)).chain(saved);
+    let (is_member, is_owned) = (owner.is_some(), owners.clone().any(|it| it.1.is_some()));
     let owner = check_owner(owners, committee, owner)?;
+    // A member names itself in its first write, so only a founding disk is a member's and has no owner.
+    let was_opened = manifest.as_ref().is_some_and(|it| it.generation > CREATED.0)
+        || safety.newest.as_ref().is_some_and(|it| it.0 > CREATED.1);
+    if is_member && was_opened && !is_owned {
+        let place = if manifest.is_some() { directory } else { directory.of_safety_file(1) };
+        return Err(OpenError::Foreign(place.named(""), "a follower or the ledger".into()));
+    }
     Ok(Identified { store, owner, manifest, manifest_damage, safety })
 }
 

@@ -7,6 +7,7 @@ use std::{
 };
 
 use larkspur_proof::PublicKey;
+use larkspur_store::DirectoryRole;
 
 use super::{
     At, Directories, DiskError, STORE,
@@ -45,6 +46,7 @@ pub(super) fn check(dirs: &Directories, key: &PublicKey) -> Result<LedgerId, Dis
         if dir.join(OLD_FORMAT).exists() {
             return Err(DiskError::OldFormat(dir.into()));
         }
+        DirectoryRole::Ledger.check(dir)?;
         let mark = dir.join(OUT_OF_DATE);
         match fs::read(&mark) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}

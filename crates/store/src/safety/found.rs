@@ -8,7 +8,6 @@ use larkspur_proof::codec::Codec;
 use super::slots::{ALWAYS_WRITTEN, Contents, FILE_BYTES, Label, Slot, assemble, read_slots};
 use crate::{
     block_file::BlockFile,
-    directory::Directory,
     error::{Damage, Error, UnlessDamaged},
     identity::StoreId,
 };
@@ -34,13 +33,12 @@ pub struct Found {
 }
 
 impl SafetyFiles {
-    pub fn read(directory: &Directory) -> Result<Self, Error> {
+    pub fn read(paths: [PathBuf; 2]) -> Result<Self, Error> {
         let read = |path| {
             let file = BlockFile::to_read(path);
             let bytes = file.and_then(|file| file.read(0, FILE_BYTES)).unless_damaged()?;
             Ok(Sectors(read_slots(&bytes.unwrap_or_else(Bytes::new))))
         };
-        let paths = directory.safety_files()?;
         let files = paths.iter().cloned().map(read).collect::<Result<_, Error>>()?;
         Ok(Self { paths, files })
     }

@@ -54,14 +54,32 @@ fn a_second_process_is_turned_away() {
 
 #[test]
 fn a_store_is_refused_to_all_but_the_first_member_that_opened_it() {
-    let disk = Disk::with(&CHAIN[..5]);
+    let disk = Disk::new();
+    Store::create(disk.path(), &FIXTURE.committee, "may vote".into()).unwrap();
     let open = |member| {
         let options = Options { owner: Some(MemberId(member)), ..Options::default() };
-        Store::open(disk.path(), FIXTURE.committee.clone(), options).map(drop)
+        Store::open(disk.path(), FIXTURE.committee.clone(), options)
     };
-    open(2).unwrap();
+    append(&mut open(2).unwrap(), &CHAIN[..5]);
     assert!(matches!(open(1), Err(OpenError::Owner { found: MemberId(2), .. })));
     open(2).unwrap();
+}
+
+#[test]
+fn a_member_takes_a_founding_disk_and_no_other_store_without_an_owner_whichever_files_are_left() {
+    for lost in [&[][..], &["manifest", "manifest.copy"], &["safety.0", "safety.1"]] {
+        let (founding, followers) = (Disk::new(), Disk::with(&CHAIN[..5]));
+        Store::create(founding.path(), &FIXTURE.committee, "may vote".into()).unwrap();
+        for disk in [&founding, &followers] {
+            lost.iter().for_each(|name| fs::remove_file(disk.file(name)).unwrap());
+        }
+        let options = Options { owner: Some(MemberId(2)), ..Options::default() };
+        let open = |disk: &Disk| Store::open(disk.path(), FIXTURE.committee.clone(), options);
+        open(&founding).unwrap();
+        let before = followers.contents();
+        assert!(matches!(open(&followers), Err(OpenError::Foreign(..))));
+        assert!(followers.contents() == before);
+    }
 }
 
 #[test]
