@@ -204,6 +204,55 @@ fn a_restored_permit_does_not_found_in_a_running_network_and_an_empty_disk_recov
 }
 
 #[test]
+fn a_restored_permit_does_not_found_if_only_the_ledger_shows_that_the_network_has_begun() {
+    let more = format!(
+        "until curl -sf 127.0.1.5:7000/v1/status | grep -E '\"posted_height\":\"?[1-9]'; do sleep 0.2; done
+         members=$(cat */pid); kill $members; wait $members
+         rm -r alder/data; touch alder/member.key.permit
+         refused 1 'already certified' {JOIN_ALDER}
+         test ! -e alder/data"
+    );
+    follow_guide(RUNNING, &more);
+}
+
+/// Each role is given a copy of each directory that is not of its kind, or is another member's.
+#[test]
+fn no_program_starts_in_or_changes_the_directory_of_another() {
+    let more = r#"
+        export LARKSPUR_COMMITTEE=committee.json
+        kill $(cat birch/pid); wait $(cat birch/pid)
+        sed -i '1i mirror = "mirror"' birch/member.toml
+        larkspur member --config birch/member.toml &
+        larkspur follower --data follower --listen 127.0.1.6:7800 &
+        until curl -sf 127.0.1.2:7300/livez && curl -s 127.0.1.6:7800; do sleep 0.2; done
+        kill $(jobs -pr); wait
+        member() {
+          sed "s|^data = .*|data = '../$1'\nmirror = '../$2'|" alder/member.toml > alder/wrong.toml
+          timeout 20 larkspur member --config alder/wrong.toml
+        }
+        ledger() {
+          timeout 20 larkspur ledger --key ledger/ledger.key --listen 127.0.1.5:7000 --data $1 --mirror $2
+        }
+        follower() { timeout 20 larkspur follower --listen 127.0.1.6:7800 --data $1; }
+        contents() { find victim -type f -printf '%p %s %T@\n' -o -print | sort; }
+        all_refused() {
+          for dir in $1; do
+            rm -rf victim; cp -a $dir victim; before=$(contents)
+            for role in "${@:2}"; do
+              refused 1 'belongs to\|of different stores' $role
+              [ "$(contents)" = "$before" ]
+            done
+          done
+        }
+        mkdir own-mirror; mv alder/data/safety.1 own-mirror
+        stores='ledger/data/batches follower/log birch/data birch/mirror'
+        all_refused "$stores ledger/data follower" 'member victim new' 'member victim own-mirror'           'member alder/data victim' 'member empty victim'
+        all_refused "$stores follower" 'ledger victim ledger/data' 'ledger ledger/data victim'
+        all_refused "$stores ledger/data" 'follower victim'"#;
+    follow_guide(RUNNING, more);
+}
+
+#[test]
 fn a_mistake_in_joining_does_not_cost_the_permit() {
     let wrong = "0".repeat(64);
     let more = format!(

@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow};
 use futures::future::join_all;
 use larkspur_client::{Client, Options};
 use larkspur_member::{Config, Keys};
-use larkspur_proof::{Committee, Digest};
+use larkspur_proof::{Committee, Digest, Height};
 use serde_json::json;
 
 use super::{committee, create, create_dir, create_json, permit};
@@ -110,12 +110,15 @@ fn require_unused(key: &Path, committee: &Arc<Committee>) -> Result {
         .into())
 }
 
-/// Whether any member shows a valid certificate. No minority can forge one to block a founding.
+/// Whether any member shows a valid certificate, or the ledger has taken one. No minority can forge
+/// one to block a founding.
 #[tokio::main(flavor = "current_thread")]
 async fn has_begun(committee: &Arc<Committee>) -> Result<bool> {
     let client = Client::new(committee.clone(), Options::default())?;
-    let answers = join_all(committee.ids().map(|member| client.member_status(member))).await;
-    Ok(answers.into_iter().flatten().any(|status| status.certified.is_some()))
+    let members = join_all(committee.ids().map(|member| client.member_status(member)));
+    let (members, ledger) = tokio::join!(members, client.ledger_status());
+    Ok(members.into_iter().flatten().any(|status| status.certified.is_some())
+        || ledger.is_ok_and(|status| status.posted_height > Height(0)))
 }
 
 /// Keeps the files that are there, so an operator may write its own, or try again.
