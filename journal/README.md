@@ -301,6 +301,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [321](321-a-mirror-keeps-the-newest-blocks.md) A mirror keeps the newest blocks too, so a committee outlives the loss of every log.
 - [380](380-a-program-in-anothers-directory.md) A member, a follower or the ledger started in another's directory, or rewrote it.
 - [381](381-join-did-not-ask-the-ledger.md) `setup join` made a second founding disk while only the ledger answered.
+- [382](382-pruned-during-an-outage-of-the-ledger.md) Payments said `pruned` during an outage of the ledger, and a forced order never reached the till.
 - [383](383-a-record-planted-in-an-opening.md) A leader could plant a record in the file of openings, and stop every later start.
 
 ## The old words

@@ -170,6 +170,23 @@ test("a wallet pays once, whatever goes wrong before it is tried again", async (
     assert.equal((await within(forced)).ledgerOnly, true);
   });
 
+  await t.test("an order that is forced past a silent committee reaches the till", async () => {
+    network.freezeCommittee();
+    const till = new Till(committee, bank.publicKey, payments);
+    const { reference, payload } = till.ringUp(450);
+    const wallet = new Wallet(bank, join(network.dir, "forced"), client, ledger);
+    try {
+      const receipt = await wallet.force(payload);
+      const proof = await within(wallet.pay(payload));
+      for (const other of [...(await wallet.resume()), await wallet.finalProof(receipt)]) {
+        assert.deepEqual([other.id, other.stage], [proof.id, proof.stage]);
+      }
+      assert.equal(till.accept(reference, proof.bytes, proof.transaction.bytes).accepted, true);
+    } finally {
+      network.resumeCommittee();
+    }
+  });
+
   await t.test("the till takes the ledger's proof with its transaction", async () => {
     const till = new Till(committee, bank.publicKey, payments);
     const { reference, payload } = till.ringUp(450);

@@ -1,7 +1,6 @@
 // One honest customer and one cheat visit a shop, and then the committee falls silent.
 
 import { join } from "node:path";
-import { setTimeout } from "node:timers/promises";
 
 import { Client, Committee, Ledger, Sender } from "@larkspur/sdk";
 
@@ -70,12 +69,8 @@ async function depositTooLate() {
 async function withdrawPastTheCommittee() {
   network.freezeCommittee();
   console.log("The whole committee falls silent. Ada forces a withdrawal of 5.50.");
-  const withdrawal = await ada.force("withdraw 550");
-  let { stage, position } = withdrawal;
-  while (stage === "accepted") {
-    await setTimeout(100);
-    ({ stage, position } = await ledger.inclusion(withdrawal.id));
-  }
+  const withdrawal = await ada.finalProof(await ada.force("withdraw 550"));
+  const { stage, position } = withdrawal;
   console.log(`  final on the ledger at ${position} (${stage})`);
   // The committee may have certified a payment of hers that the ledger has not seen yet.
   await showResult(withdrawal, 1_000);

@@ -35,10 +35,14 @@ export class Wallet {
    * It throws `NotPaid` once the payment can never be made. After any other error it may yet be.
    */
   async pay(payload, options) {
-    return this.#once(payload, () => this.#send(this.#savedOrSigned(payload, options)));
+    const send = () => this.#send(this.#savedOrSigned(payload, options));
+    return this.finalProof(await this.#once(payload, send));
   }
 
-  /** Like `pay`, but past the committee, even if `pay` is stuck. It returns the ledger's answer. */
+  /**
+   * Like `pay`, but past the committee, even if `pay` is stuck. It returns the ledger's answer at once.
+   * A till takes no mere receipt: give that to `finalProof`.
+   */
   async force(payload) {
     const paying = this.#paying.get(keyOf(payload));
     const transaction = this.#savedOrSigned(payload, { ledgerOnly: true });
@@ -48,6 +52,14 @@ export class Wallet {
       (proof) => this.#finish(transaction, proof),
       (error) => (error.code === "expired" ? paying : Promise.reject(error)),
     );
+  }
+
+  /** Any proof but a receipt is returned as it is. For a receipt, this waits until its round closes. */
+  async finalProof(proof) {
+    if (proof.stage !== "accepted") return proof;
+    const { status, inclusion } = await this.#ledger.waitFate(proof.transaction);
+    if (status !== "settled") throw new Error(`the ledger has broken its receipt for ${proof.id}`);
+    return this.#finish(proof.transaction, inclusion);
   }
 
   /** Call it once a proof has been handed over. Paying that payload again is then a new payment. */
@@ -64,10 +76,12 @@ export class Wallet {
    */
   async resume() {
     const resumed = this.#saved().map((transaction) =>
-      this.#once(transaction.payload, () => this.#send(transaction)).catch((error) => {
-        if (!(error instanceof NotPaid)) throw error;
-        console.log(`  ${transaction.id} was not paid: ${error.code}`);
-      }),
+      this.#once(transaction.payload, () => this.#send(transaction))
+        .then((proof) => this.finalProof(proof))
+        .catch((error) => {
+          if (!(error instanceof NotPaid)) throw error;
+          console.log(`  ${transaction.id} was not paid: ${error.code}`);
+        }),
     );
     return (await Promise.all(resumed)).filter(Boolean);
   }

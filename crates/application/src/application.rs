@@ -1,6 +1,7 @@
 //! What an application implements, and what it is given.
 
-use larkspur_client::proof::{self, Height, Position, Transaction};
+use larkspur_chain::Checkpoint;
+use larkspur_client::proof::{self, Height, Position, Transaction, codec::Codec};
 
 use crate::cursor::Cursor;
 
@@ -53,6 +54,13 @@ impl Batch {
     /// Unix milliseconds, rising with height. It is the only clock that an application may read.
     pub fn log_time_ms(&self) -> u64 {
         self.0.header().log_time_ms
+    }
+
+    /// No later batch has a transaction that expires before this. It is when the ledger closed the
+    /// last round that the log has absorbed, or 0. Log time gives no such bound, as a forced
+    /// transaction waits for its round however long the ledger is down.
+    pub fn complete_before_ms(&self) -> u64 {
+        Checkpoint::from_bytes(self.0.checkpoint.clone()).map_or(0, |it| it.state.closed_ms)
     }
 
     /// The entries, in order. A void slot is left out: its transaction had an earlier position,

@@ -60,6 +60,8 @@ pub struct Changes {
     pub balances: BTreeMap<PublicKey, u64>,
     pub receipts: Vec<(TxId, Receipt)>,
     pub state_hashes: Vec<(Height, Digest)>,
+    /// No transaction that expires before this is still to be executed.
+    pub complete_before_ms: u64,
 }
 
 /// Clones share the database.
@@ -69,12 +71,12 @@ pub struct Database {
     balances: Keyspace,
     receipts: Keyspace,
     state_hashes: Keyspace,
-    /// The cursor and the summary.
+    /// The cursor, the summary and `complete_before_ms`.
     meta: Keyspace,
     /// The number of the last commit.
     commits: Arc<AtomicU64>,
-    /// The log time of the last commit since the start, or 0.
-    log_time_ms: Arc<AtomicU64>,
+    /// The greatest [`Changes::complete_before_ms`] that has been committed.
+    complete_before_ms: Arc<AtomicU64>,
     /// The first damage that a read has met.
     damage: Arc<SetOnce<String>>,
 }
@@ -83,8 +85,8 @@ impl Database {
     /// Fails if part of a commit is missing. [`is_damage`] tells that from the machine's failures.
     pub fn open(dir: &Path) -> Result<Self, BoxError> {
         check_manifests(dir)?;
-        let log_time_ms = Arc::<AtomicU64>::default();
-        let filter = Arc::new(DropOldReceipts { log_time_ms: log_time_ms.clone() });
+        let complete_before_ms = Arc::<AtomicU64>::default();
+        let filter = Arc::new(DropOldReceipts { complete_before_ms: complete_before_ms.clone() });
         let inner = fjall::Database::builder(dir)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
@@ -116,10 +118,12 @@ impl Database {
             meta: keyspace("meta")?,
             inner,
             commits: Arc::default(),
-            log_time_ms,
+            complete_before_ms,
             damage: Arc::default(),
         };
         database.commits.store(database.last_commit()?, Ordering::Relaxed);
+        let complete_before_ms = database.snapshot().complete_before_ms()?;
+        database.complete_before_ms.store(complete_before_ms, Ordering::SeqCst);
         // Some damage shows only at the first write.
         database.write(database.inner.batch())?;
         Ok(database)
@@ -208,15 +212,17 @@ impl Database {
         }
         batch.insert(&self.meta, "summary", summary.to_bytes());
         batch.insert(&self.meta, "cursor", cursor.to_bytes());
+        let complete_before_ms =
+            changes.complete_before_ms.max(self.complete_before_ms.load(Ordering::SeqCst));
+        batch.insert(&self.meta, "complete_before_ms", complete_before_ms.to_be_bytes());
         self.write(batch)?;
-        self.log_time_ms.store(cursor.log_time_ms(), Ordering::SeqCst);
+        self.complete_before_ms.store(complete_before_ms, Ordering::SeqCst);
         Ok(())
     }
 
-    /// Whether the receipt of `id` may have been dropped, if the log is known to be executed so far.
-    pub fn may_have_dropped(&self, id: &TxId, log_time_ms: u64) -> bool {
-        id.expiry_ms()
-            < receipts_kept_from_ms(log_time_ms.max(self.log_time_ms.load(Ordering::SeqCst)))
+    /// Whether the receipt of `id` may have been dropped. If so, it will not be executed from now on.
+    pub fn may_have_dropped(&self, id: &TxId) -> bool {
+        id.expiry_ms() < receipts_kept_from_ms(self.complete_before_ms.load(Ordering::SeqCst))
     }
 
     /// The state as of the last commit. It stays the same while later commits go on.
@@ -242,6 +248,14 @@ impl Snapshot<'_> {
     pub fn cursor(&self) -> Result<Option<Cursor>, BoxError> {
         let bytes = self.get(&self.database.meta, "cursor")?;
         Ok(bytes.map(|bytes| Cursor::from_bytes(&bytes)).transpose()?)
+    }
+
+    /// Builds that did not store it dropped receipts by log time.
+    fn complete_before_ms(&self) -> Result<u64, BoxError> {
+        match self.get(&self.database.meta, "complete_before_ms")? {
+            Some(bytes) => Ok(u64::from_be_bytes(bytes[..].try_into()?)),
+            None => Ok(self.cursor()?.map_or(0, |cursor| cursor.log_time_ms())),
+        }
     }
 
     pub fn summary(&self) -> Result<Option<Summary>, BoxError> {
@@ -314,15 +328,16 @@ fn check_manifests(dir: &Path) -> Result<(), BoxError> {
 }
 
 /// The receipt of a transaction that expired before this may have been dropped. A copy that is behind,
-/// or whose committee is silent, may have older ones still to execute, so its log time counts too.
-fn receipts_kept_from_ms(log_time_ms: u64) -> u64 {
+/// or whose committee or ledger is down, may have older ones still to execute, so its log counts too.
+fn receipts_kept_from_ms(complete_before_ms: u64) -> u64 {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    now.min(Duration::from_millis(log_time_ms)).saturating_sub(RECEIPT_RETENTION).as_millis() as u64
+    now.min(Duration::from_millis(complete_before_ms)).saturating_sub(RECEIPT_RETENTION).as_millis()
+        as u64
 }
 
 /// Runs inside fjall's compactions, so that old receipts need no deletes.
 struct DropOldReceipts {
-    log_time_ms: Arc<AtomicU64>,
+    complete_before_ms: Arc<AtomicU64>,
 }
 
 impl Factory for DropOldReceipts {
@@ -331,8 +346,8 @@ impl Factory for DropOldReceipts {
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        let log_time_ms = self.log_time_ms.load(Ordering::SeqCst);
-        Box::new(KeepFrom(receipts_kept_from_ms(log_time_ms).to_be_bytes()))
+        let complete_before_ms = self.complete_before_ms.load(Ordering::SeqCst);
+        Box::new(KeepFrom(receipts_kept_from_ms(complete_before_ms).to_be_bytes()))
     }
 }
 
@@ -369,12 +384,16 @@ mod tests {
             let settled = [Height(0).to_bytes(), Position::default().to_bytes()].concat();
             let cursor = Cursor::from_bytes(&[header, settled].concat()).unwrap();
             let receipt = Receipt { position: Position::default(), outcome: Outcome::Succeeded };
-            let changes = Changes { receipts: vec![(id, receipt)], ..Changes::default() };
+            let changes = Changes {
+                receipts: vec![(id, receipt)],
+                complete_before_ms: log_time_ms,
+                ..Changes::default()
+            };
             database.commit(changes, &Summary::genesis(fixture.sender.public()), &cursor).unwrap();
             database.flush("receipts");
             database.receipts.major_compact().unwrap();
             assert_eq!(database.snapshot().receipt(&id).unwrap().is_none(), is_dropped);
-            assert_eq!(database.may_have_dropped(&id, 0), is_dropped);
+            assert_eq!(database.may_have_dropped(&id), is_dropped);
         }
     }
 }

@@ -83,7 +83,7 @@ async fn result(
     let mut heads = api.heads.clone();
     loop {
         // Noted before the read, so that no commit can fall between the read and the wait.
-        let Heads { executed, settled, executed_log_time_ms, .. } = *heads.borrow_and_update();
+        let Heads { executed, settled, .. } = *heads.borrow_and_update();
         if let Some(receipt) = api.read(move |state| state.receipt(&id)).await? {
             return Ok(Json(json!({
                 "id": id,
@@ -92,7 +92,7 @@ async fn result(
                 "settled": receipt.position < settled.position,
             })));
         }
-        if api.database.may_have_dropped(&id, executed_log_time_ms) {
+        if api.database.may_have_dropped(&id) {
             return Err(Refusal::new(Code::Pruned, "Results are kept for an hour after expiry."));
         }
         let committed = heads.wait_for(|heads| heads.executed != executed);
@@ -155,18 +155,29 @@ async fn status(State(api): State<Arc<Api>>) -> Answer {
 mod tests {
     use std::time::SystemTime;
 
-    use larkspur_application::client::{Options, proof::fixtures::Fixture};
+    use larkspur_application::{
+        Cursor,
+        client::{
+            Options,
+            proof::{codec::Codec, fixtures::Fixture},
+        },
+    };
 
     use super::*;
+    use crate::{database::Changes, summary::Summary};
 
     /// The answer about an id that expired two hours ago, if the executed log ended so long ago.
     async fn refusal_of_old_id(behind_ms: u64) -> Code {
         let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         let id = *fixture.transaction(0, now_ms - 7_200_000).id();
-        let client = Client::new(fixture.committee, Options::default()).unwrap();
         let heads = Heads { executed_log_time_ms: now_ms - behind_ms, ..Heads::default() };
         let (database, heads) = (Database::open(dir.path()).unwrap(), watch::channel(heads).1);
+        let changes = Changes { complete_before_ms: now_ms - behind_ms, ..Changes::default() };
+        let cursor = Cursor::from_bytes(&[fixture.log().last.to_bytes(), vec![0; 20]].concat());
+        let summary = Summary::genesis(fixture.sender.public());
+        database.commit(changes, &summary, &cursor.unwrap()).unwrap();
+        let client = Client::new(fixture.committee, Options::default()).unwrap();
         let api = State(Arc::new(Api { database, client, heads }));
         result(api, Ok(Path(id)), Ok(Query(Wait { wait_ms: 0 }))).await.unwrap_err().code
     }

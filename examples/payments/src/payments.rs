@@ -136,6 +136,7 @@ impl Application for Payments {
         self.record(before, &balances);
         self.summary.add_outcomes(&outcomes);
         self.changes.state_hashes.push((batch.height(), self.summary.state_hash()));
+        self.changes.complete_before_ms = batch.complete_before_ms();
         Ok(())
     }
 

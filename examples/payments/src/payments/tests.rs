@@ -1,7 +1,9 @@
+use larkspur_chain::ChainState;
 use larkspur_proof::{
     SecretKey, TransactionDraft, Via,
     codec::Codec,
     fixtures::{Fixture, Log},
+    merkle::History,
 };
 use tempfile::TempDir;
 
@@ -130,6 +132,31 @@ fn the_audit_finds_balances_that_were_swapped() {
     rig.payments.changes.balances.extend([(account(ADA), 2), (account(BO), 1)]);
     rig.commit();
     assert!(audit(&rig.payments.database).is_err());
+}
+
+/// A transaction that was forced just before an outage of the ledger is executed after it, and
+/// meanwhile log time goes on.
+#[test]
+fn no_result_counts_as_dropped_until_the_log_has_absorbed_a_round_an_hour_past_its_expiry() {
+    let (mut rig, fixture) = (Rig::new(), Fixture::new(4));
+    let id = *fixture.transaction(0, 1_000).id();
+    for (closed_ms, is_dropped) in [(0, false), (999, false), (3_601_000, false), (3_601_001, true)]
+    {
+        let state = ChainState { closed_ms, ..ChainState::genesis(&fixture.committee) };
+        let (no_tc, no_nonces) = (None::<u8>.to_bytes(), Vec::<u64>::new().to_bytes());
+        let fields =
+            [no_tc, state.to_bytes(), no_nonces, History::default().to_bytes(), vec![0; 8]];
+        let mut batch = rig.log.append(7_200_000 + closed_ms, Vec::new());
+        batch.checkpoint = fields.concat().into();
+        rig.payments.execute(&batch.into()).unwrap();
+        rig.commit();
+        assert_eq!(rig.payments.database.may_have_dropped(&id), is_dropped, "at {closed_ms}");
+
+        drop(rig.payments);
+        let database = Database::open(rig._dir.path()).unwrap();
+        assert_eq!(database.may_have_dropped(&id), is_dropped, "after a restart at {closed_ms}");
+        rig.payments = Payments::open(database, account(ISSUER)).unwrap();
+    }
 }
 
 mod damage;
