@@ -31,7 +31,7 @@ impl Shared {
     /// Why this member is not doing its full part.
     pub(super) fn unready(&self) -> Option<&'static str> {
         let voting = self.status.borrow().voting;
-        self.trouble().map(Code::name).or((!voting).then_some("not_voting"))
+        self.trouble().or((!voting).then_some(Code::CatchingUp)).map(Code::name)
     }
 }
 

@@ -210,7 +210,7 @@ async fn the_admin_port_tells_liveness_from_readiness_and_counts() {
         assert_eq!(gauge(&rig, &format!("larkspur_{name}")).await, value, "{name}");
     }
     rig.status.send_modify(|status| status.voting = false);
-    assert_eq!(admin(&rig, "/readyz").await, (503, "not_voting\n".into()));
+    assert_eq!(admin(&rig, "/readyz").await, (503, "catching_up\n".into()));
     rig.refuse(Some(Code::DiskFull));
     assert_eq!(admin(&rig, "/readyz").await, (503, "disk_full\n".into()));
     assert_eq!(admin(&rig, "/livez").await.0, 200);

@@ -138,7 +138,15 @@ impl<'a> Judge<'a> {
                 row.origin.is_valid()
             }
             Some(Code::Expired) => row.kind == row.origin && surely_live,
-            _ => false,
+            // No row has more than half of the greatest lifetime. But the ledger goes by its own clock,
+            // which a run may set back, and a history does not list the faults.
+            Some(Code::LifetimeTooLong) => !row.kind.goes_to_ledger(),
+            // These answer a read, a post or a wrong request, or come from a follower.
+            Some(Code::NotFound | Code::Pruned | Code::Void | Code::ReadOnly) => true,
+            Some(Code::BadCertificate | Code::Gap | Code::Fork | Code::BadData) => true,
+            Some(Code::WrongInbox | Code::BadVoid | Code::UnknownPath | Code::WrongMethod) => true,
+            Some(_) => false,
+            None => true,
         };
         if is_false {
             self.broke(Promise::Answered, row, format_args!("was falsely refused as {code}"));

@@ -221,6 +221,9 @@ fn p4_a_row_with_no_answer_or_a_false_one() {
     breaks(&[Answered], ending(Outcome::Unanswered));
     breaks(&[Answered], ending(Outcome::Refused("bad_signature".into())));
     breaks(&[], ending(Outcome::Refused("overloaded".into())));
+    for code in ["lifetime_too_long", "pruned", "read_only", "gap", "no_such_code"] {
+        breaks(&[Answered], ending(Outcome::Refused(code.into())));
+    }
 }
 
 #[test]
