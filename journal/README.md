@@ -304,6 +304,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [382](382-pruned-during-an-outage-of-the-ledger.md) Payments said `pruned` during an outage of the ledger, and a forced order never reached the till.
 - [383](383-a-record-planted-in-an-opening.md) A leader could plant a record in the file of openings, and stop every later start.
 - [384](384-false-codes-that-check-passed.md) `check` passed false refusal codes, and two documents misled.
+- [328](328-a-paused-ledger-took-its-members-for-absent.md) A ledger that had been paused gave receipts that no member held.
 
 ## The old words
 

@@ -3,7 +3,7 @@
 
 use std::{
     cmp::Reverse,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -27,7 +27,9 @@ const SHORTEST_START_DELAY: Duration = Duration::from_secs(2);
 const LONGEST_RECEIPT_DELAY: Duration = Duration::from_millis(500);
 /// How long a witness's call waits for something new.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
-/// A member that has not called for this long is not waited for.
+/// A receipt's wait is made of this many, so that a pause of the ledger uses up only one.
+const RECEIPT_DELAY_STEPS: u32 = 8;
+/// A member that has not called for this long when a receipt's wait runs out is no longer waited for.
 const PRESENCE: Duration = Duration::from_secs(2);
 const EVERY_SLOT: Position = Position { round: Round(u64::MAX), offset: u32::MAX };
 const NO_PANIC: &str = "nothing panics while the lock is held";
@@ -38,6 +40,8 @@ struct Heard {
     at: Instant,
     /// It has synced a round or receipt that covers the slots before this one.
     next_slot: Position,
+    /// Silence alone does not end this, as the ledger itself may have been paused.
+    is_present: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,8 +57,6 @@ pub(super) struct Witnesses {
     quorum: usize,
     earliest_start: Instant,
     latest_start: Instant,
-    /// When the wait was first found to be over.
-    started_at: OnceLock<Instant>,
     receipt_delay: Duration,
     start: watch::Sender<Start>,
     /// By member number.
@@ -75,7 +77,6 @@ impl Witnesses {
             quorum: committee.quorum(),
             earliest_start: now + SHORTEST_START_DELAY.min(round / 2).min(signing_delay),
             latest_start: now + signing_delay,
-            started_at: OnceLock::new(),
             receipt_delay: LONGEST_RECEIPT_DELAY.min(round / 8),
             start: watch::Sender::default(),
             heard: Mutex::new(vec![None; committee.size()]),
@@ -95,7 +96,6 @@ impl Witnesses {
             let is_vouched = |start: &Start| start.vouching >= self.quorum && !start.is_doubted;
             _ = timeout_at(self.latest_start, start.wait_for(is_vouched)).await;
         }
-        self.started_at.get_or_init(Instant::now);
     }
 
     /// Resolves once a quorum of members has vouched, however long that takes.
@@ -107,8 +107,16 @@ impl Witnesses {
     pub(super) async fn until_witnessed(&self, slot: Position, id: TxId) {
         self.announce(slot, id);
         self.count();
-        let mut witnessed = self.witnessed.subscribe();
-        _ = timeout(self.receipt_delay, witnessed.wait_for(|&next| next > slot)).await;
+        let (mut witnessed, step) =
+            (self.witnessed.subscribe(), self.receipt_delay / RECEIPT_DELAY_STEPS);
+        for _ in 0..RECEIPT_DELAY_STEPS {
+            if timeout(step, witnessed.wait_for(|&next| next > slot)).await.is_ok() {
+                return self.publish(slot, id);
+            }
+        }
+        for heard in self.heard.lock().expect(NO_PANIC).iter_mut().flatten() {
+            heard.is_present &= heard.at.elapsed() < PRESENCE;
+        }
         self.publish(slot, id);
     }
 
@@ -128,7 +136,7 @@ impl Witnesses {
     }
 
     fn hear(&self, member: MemberId, next_slot: Position, vouches: bool) {
-        let heard = Heard { at: Instant::now(), next_slot };
+        let heard = Heard { at: Instant::now(), next_slot, is_present: true };
         let before = self.heard.lock().expect(NO_PANIC)[member.index()].replace(heard);
         // A later call may show only what this directory has just told it.
         if before.is_none() && vouches {
@@ -140,10 +148,7 @@ impl Witnesses {
     /// Finds which slots a quorum has covered, or all the members that are present if they are fewer.
     fn count(&self) {
         let heard = self.heard.lock().expect(NO_PANIC);
-        // A call may have been held throughout the wait, so that time does not count.
-        let is_just_started = self.started_at.get().is_some_and(|at| at.elapsed() < PRESENCE);
-        let present =
-            heard.iter().flatten().filter(|it| is_just_started || it.at.elapsed() < PRESENCE);
+        let present = heard.iter().flatten().filter(|it| it.is_present);
         let mut covered = Vec::from_iter(present.map(|heard| heard.next_slot));
         covered.sort_unstable_by_key(|&slot| Reverse(slot));
         covered.truncate(self.quorum);

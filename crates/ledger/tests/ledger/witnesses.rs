@@ -542,3 +542,15 @@ async fn the_first_receipt_waits_for_a_member_that_called_early_in_a_long_wait()
     ledger.force(&forced).await.unwrap();
     assert!(began.elapsed() >= longest + A_WHILE);
 }
+
+/// It could not call while the ledger was paused, or waited for its disk.
+#[tokio::test]
+async fn a_receipt_waits_for_a_member_that_has_not_called_for_seconds_and_has_missed_none() {
+    let ledger = TestLedger::new();
+    let [forced] = ledger.transactions();
+    call(&ledger, 0, v1::WitnessRequest::default()).await.unwrap();
+    tokio::time::sleep(5 * A_WHILE).await;
+    let began = Instant::now();
+    ledger.force(&forced).await.unwrap();
+    assert!(began.elapsed() >= A_WHILE);
+}
