@@ -305,6 +305,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [383](383-a-record-planted-in-an-opening.md) A leader could plant a record in the file of openings, and stop every later start.
 - [384](384-false-codes-that-check-passed.md) `check` passed false refusal codes, and two documents misled.
 - [328](328-a-paused-ledger-took-its-members-for-absent.md) A ledger that had been paused gave receipts that no member held.
+- [329](329-rounds-ahead-stay-on-disk.md) The ledger's memory no longer grows with each round of a silent committee.
 
 ## The old words
 

@@ -87,7 +87,9 @@ impl Ledger {
                 forced.is_ok()
             }),
             CLOSE => {
-                self.inboxes.push(self.state.close(now_ms, &SAMPLE.fixture.ledger));
+                let inbox = self.state.close(now_ms, &SAMPLE.fixture.ledger);
+                self.archive.add_round(&inbox.round.header);
+                self.inboxes.push(inbox);
                 true
             }
             _ => self.batch(step, chosen).is_some_and(|batch| self.post(&batch)),

@@ -47,6 +47,7 @@ impl Sample {
             state.force(forced, START_MS + 5, &archive).expect("it is unexpired");
         }
         let forcing = state.close(START_MS + 10, &fixture.ledger);
+        archive.add_round(&forcing.round.header);
         let second = log.absorb(START_MS + 20, &forcing, vec![1]);
         let third = log.append(START_MS + 30, vec![transactions[4].clone()]);
         for batch in [&second, &third] {

@@ -43,7 +43,9 @@ impl Ledger {
     }
 
     pub fn close(&mut self, unix_ms: u64) {
-        self.rounds.push(self.state.close(unix_ms, &self.fixture.ledger));
+        let inbox = self.state.close(unix_ms, &self.fixture.ledger);
+        self.archive.add_round(&inbox.round.header);
+        self.rounds.push(inbox);
     }
 
     pub fn last_round(&self) -> Round {

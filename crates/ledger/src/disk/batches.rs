@@ -10,13 +10,13 @@ use std::{
 use bytes::Bytes;
 use larkspur_chain::IndexFailure;
 use larkspur_proof::{
-    Batch, CertifiedHeader, Digest, Header, Height, Position, RoundHeader, TxId, codec::Codec,
-    codec_of_fields, merkle,
+    Batch, CertifiedHeader, Digest, Header, Height, Position, Round, RoundHeader, TxId,
+    codec::Codec, codec_of_fields, merkle,
 };
 use larkspur_store::{Store, Writer};
 
 use super::{
-    CommitPoint, DiskError,
+    CommitPoint, DiskError, Rounds,
     header_tree::HeaderTree,
     mirror::{FRAME_BYTES, Mirror},
     stores::{self, StoreCopy, Stores},
@@ -185,19 +185,25 @@ fn present<T>(found: Option<T>, height: Height) -> Result<T, DiskError> {
 pub(crate) struct BatchWriter {
     writers: [Writer; 2],
     batches: Batches,
+    rounds: Arc<Rounds>,
     unsynced: Vec<Batch>,
 }
 
 impl BatchWriter {
     /// `headers` must have been resumed, and be the outline of both `stores`.
-    pub(super) fn new(stores: [Store; 2], headers: Arc<Mirror>, tree: HeaderTree) -> Self {
+    pub(super) fn new(
+        stores: [Store; 2],
+        headers: Arc<Mirror>,
+        tree: HeaderTree,
+        rounds: Arc<Rounds>,
+    ) -> Self {
         let batches = Batches {
             headers,
             stores: Stores(stores.each_ref().map(StoreCopy::of)),
             tree: Arc::new(tree),
             tree_rebuilt: Arc::default(),
         };
-        Self { writers: stores.map(|store| store.writer), batches, unsynced: Vec::new() }
+        Self { writers: stores.map(|store| store.writer), batches, rounds, unsynced: Vec::new() }
     }
 
     pub(crate) fn reader(&self) -> &Batches {
@@ -241,6 +247,10 @@ impl Archive for BatchWriter {
             return Ok(batch.header().digest());
         }
         Ok(self.batches.header(height).map_err(unreadable)?.digest())
+    }
+
+    fn round(&self, round: Round) -> Result<RoundHeader, IndexFailure> {
+        Ok(self.rounds.get(round).map_err(unreadable)?.header)
     }
 
     fn append(&mut self, batch: &Batch) -> Result<(), IndexFailure> {

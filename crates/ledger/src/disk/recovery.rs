@@ -58,7 +58,7 @@ fn posted_log(
     Ok((newest, history))
 }
 
-/// Replays the rounds that are ahead of the settled head, or hold transactions not yet expired.
+/// Replays the rounds that hold transactions not yet expired.
 fn replay_rounds(
     state: &mut LedgerState,
     disk: &Disk,
@@ -69,7 +69,7 @@ fn replay_rounds(
     let since_ms = last.closed_ms.saturating_sub(lifetime_ms);
     let first_live = rounds.first_closed_from(since_ms, last.round)?;
     // It starts one round earlier, so that the ledger state knows the first live round's number.
-    let first = (first_live.0 - 1).min(last.settled_head.round.0).max(1);
+    let first = (first_live.0 - 1).max(1);
     for round in (first..=last.round.0).map(Round) {
         if round >= first_live {
             for transaction in rounds.inbox(round)?.entries.transactions() {

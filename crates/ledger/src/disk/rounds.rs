@@ -81,6 +81,13 @@ impl Rounds {
         Ok(Inbox { round, entries: Arc::new(entries) })
     }
 
+    /// How many transactions were forced in the rounds after `after`, up to `last`. It is only
+    /// reported, so a round that cannot be read counts as empty.
+    pub(crate) fn count_forced(&self, after: Round, last: Round) -> u64 {
+        let rounds = (after.0 + 1..=last.0).filter_map(|round| self.get(Round(round)).ok());
+        rounds.map(|round| u64::from(round.header.forced)).sum()
+    }
+
     /// The proof of a slot, unless the round has fewer.
     pub(crate) fn prove(&self, round: Round, entry: u32) -> Result<Option<ForcedProof>, DiskError> {
         let slots = self.proven(round).map_or_else(|| self.read_slots(round), Ok)?;

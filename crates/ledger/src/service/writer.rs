@@ -10,8 +10,8 @@ use std::{
 
 use larkspur_api::fair_share::Party;
 use larkspur_proof::{
-    Batch, CertifiedHeader, FinalRound, Header, Height, Position, Round, SecretKey, Transaction,
-    TxId,
+    Batch, CertifiedHeader, FinalRound, Header, Height, Position, Round, RoundHeader, SecretKey,
+    Transaction, TxId,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -82,6 +82,7 @@ pub(super) struct Tip {
     /// The newest posted header whose certificate is at hand, for members that join (R5).
     pub(super) certified: Option<Arc<CertifiedHeader>>,
     pub(super) final_round: Option<FinalRound>,
+    /// How many forced transactions are final, and ahead of the settled head.
     pub(super) settled_ahead: u64,
     pub(super) stalled: bool,
     /// When the last scheduled round closed, or else when the ledger started.
@@ -146,11 +147,12 @@ impl Writer {
     ) -> Result<Self, DiskError> {
         let clock = Clock::new(round_length, &state, Reading::now());
         let certified = disk.last_certificate(state.committee());
+        let ahead = |it: &RoundHeader| disk.rounds().count_forced(it.settled_head.round, it.round);
         let tip = watch::Sender::new(Tip {
             posted: state.posted().clone(),
             certified: certified.clone(),
             final_round: disk.last_round()?,
-            settled_ahead: state.settled_ahead(),
+            settled_ahead: state.last_round().map_or(0, ahead),
             stalled: false,
             open_since: Instant::now(),
             doubts_clock: clock.is_in_doubt(),
@@ -335,10 +337,12 @@ impl Writer {
         self.slots.close(&round.header);
         let (forced, head) = (round.header.forced, round.header.settled_head);
         tracing::info!(round = %round.header.round, forced, settled_head = %head, "closed a round");
+        let before = self.tip.borrow().settled_head().round;
+        let reached = self.disk.rounds().count_forced(before, head.round);
         self.tip.send_modify(|tip| {
             tip.posted = self.state.posted().clone();
             tip.final_round = Some(round);
-            tip.settled_ahead = self.state.settled_ahead();
+            tip.settled_ahead = (tip.settled_ahead + u64::from(forced)).saturating_sub(reached);
         });
         Ok(())
     }
