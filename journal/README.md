@@ -306,6 +306,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [384](384-false-codes-that-check-passed.md) `check` passed false refusal codes, and two documents misled.
 - [328](328-a-paused-ledger-took-its-members-for-absent.md) A ledger that had been paused gave receipts that no member held.
 - [329](329-rounds-ahead-stay-on-disk.md) The ledger's memory no longer grows with each round of a silent committee.
+- [330](330-forcing-without-unsettled-batches.md) Forcing no longer waits for lost batches that are not settled.
 
 ## The old words
 

@@ -206,6 +206,15 @@ impl BatchWriter {
         Self { writers: stores.map(|store| store.writer), batches, rounds, unsynced: Vec::new() }
     }
 
+    /// As [`Archive::index_of`], but it does not wait for the repair of a batch after `settled` (G17).
+    pub(crate) fn index_for_forcing(
+        &self,
+        id: &TxId,
+        settled: Height,
+    ) -> Result<Option<u64>, IndexFailure> {
+        self.batches.stores.index_if_known(id, settled).map_err(unreadable)
+    }
+
     pub(crate) fn reader(&self) -> &Batches {
         &self.batches
     }

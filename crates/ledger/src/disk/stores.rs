@@ -3,8 +3,8 @@
 use std::thread;
 
 use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
-use larkspur_proof::{Batch, Height, codec::Codec};
-use larkspur_store::{Ids, Reader, Repairer, Store, Writer};
+use larkspur_proof::{Batch, Height, TxId, codec::Codec};
+use larkspur_store::{Error, Ids, Reader, Repairer, Store, Writer};
 
 use super::{CommitPoint, DiskError};
 
@@ -32,6 +32,21 @@ impl Stores {
     /// read that finds damage marks the batch for the scrubber to repair.
     pub(super) fn either<T, E>(&self, read: impl Fn(&StoreCopy) -> Result<T, E>) -> Result<T, E> {
         read(&self.0[0]).or_else(|_| read(&self.0[1]))
+    }
+
+    /// The running index of `id`, or `None` if it has none or could only be in a batch after `settled`
+    /// that awaits repair. Forcing treats those two alike (G9).
+    pub(crate) fn index_if_known(
+        &self,
+        id: &TxId,
+        settled: Height,
+    ) -> Result<Option<u64>, DiskError> {
+        let has_settled = |copy: &StoreCopy| copy.repairer.wanted(settled.next(), 1).is_none();
+        let is_decided = self.0.iter().any(has_settled);
+        match self.either(|it| it.ids.get(id)) {
+            Err(Error::Damaged(_)) if is_decided => Ok(None),
+            found => Ok(found?),
+        }
     }
 
     /// The highest run of batches that await repair in either store. Does not block.

@@ -22,7 +22,7 @@ use super::{
     recent_slots::RecentSlots,
 };
 use crate::{
-    Accepted, Archive, Forced, LedgerState, Rejection,
+    Accepted, Forced, LedgerState, Rejection,
     disk::{Disk, DiskError},
     excerpt::{Excerpt, Wanted},
     witness::Seen,
@@ -290,9 +290,10 @@ impl Writer {
     ) -> Result<Forced, Rejection> {
         let now = self.read_clock();
         let has_share = self.shares.allow(party, transaction.bytes().len());
+        let settled = self.tip.borrow().settled_height();
         let index_of = |id: &TxId| match posting {
             Posting::Known(index) => Ok(index),
-            Posting::Open => self.disk.batches.index_of(id),
+            Posting::Open => self.disk.batches.index_for_forcing(id, settled),
         };
         let forced = self.clock.judge(&mut self.state, now, |state, time_ms| {
             state.force_if(has_share, transaction, time_ms, index_of)

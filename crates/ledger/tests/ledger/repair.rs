@@ -380,9 +380,27 @@ async fn a_ledger_only_transaction_is_forced_once_while_both_directories_lack_a_
 }
 
 #[tokio::test]
+async fn forcing_does_not_wait_for_unsettled_batches_that_both_directories_have_lost() {
+    let (ledger, mut log, lost) = without_its_batch(now_ms() + 240_000).await;
+    let new = ledger.fixture.transaction(1, now_ms() + 120_000);
+    assert_eq!(ledger.force(&new).await, Ok(Proven::Receipt(at(1, 0))));
+    // This one is posted and not settled, so it takes a slot that will be void (G9).
+    assert_eq!(ledger.force(transaction(&lost)).await, Ok(Proven::Receipt(at(1, 1))));
+    let absorbing = log.absorb(2, &ledger.close().await, vec![1]);
+    ledger.post(&[&lost]).await.unwrap();
+    ledger.post(&[&absorbing]).await.unwrap();
+    ledger.close().await;
+    assert_eq!(ledger.inclusion(transaction(&lost)).await, Ok(Settled(at(0, 0))));
+    assert_eq!(ledger.inclusion(&new).await, Ok(Settled(at(1, 0))));
+}
+
+#[tokio::test]
 #[should_panic(expected = "forcing waits for a poster")]
-async fn known_issue_forcing_waits_for_batches_that_both_directories_have_lost() {
-    let (ledger, ..) = without_its_batch(now_ms() + 240_000).await;
+async fn known_issue_forcing_waits_for_settled_batches_that_both_directories_have_lost() {
+    let (mut ledger, _) = settled().await;
+    ledger.stop();
+    ledger.copies(LOG_FILE).iter().for_each(|it| fs::remove_file(it).unwrap());
+    ledger.start().unwrap();
     let forced = ledger.force(&ledger.fixture.transaction(1, now_ms() + 120_000)).await;
     assert_ne!(forced, Err(Code::Internal), "forcing waits for a poster");
 }
