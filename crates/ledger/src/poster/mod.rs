@@ -130,7 +130,11 @@ impl<S: Source> Poster<S> {
         let now = progress(&self.status, &*self.source);
         let before = self.rivals.note_poll(now, asked.elapsed());
         self.repost_damaged().await?;
-        if self.status.posted_height >= due || self.rivals.should_yield(before, now) {
+        if self.status.posted_height >= due {
+            self.rivals.note_level();
+            return Ok(());
+        }
+        if self.rivals.should_yield(before, now, self.status.round_length) {
             return Ok(());
         }
         // One probe first (G15), so that little is wasted if the ledger is merely catching up.

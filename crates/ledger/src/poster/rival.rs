@@ -67,11 +67,13 @@ pub(super) struct Rivals {
     round_trip: Duration,
     /// For the last probe that was lost.
     backoff: Option<Backoff>,
+    /// When the first of the slow probes began that were lost since the ledger was last level.
+    slow_since: Option<Instant>,
 }
 
 impl Rivals {
     pub(super) fn new(members: usize, now: Progress, round_trip: Duration) -> Self {
-        Self { members: members as u32, polled: now, round_trip, backoff: None }
+        Self { members: members as u32, polled: now, round_trip, backoff: None, slow_since: None }
     }
 
     /// Notes a poll, and returns the one before.
@@ -80,11 +82,18 @@ impl Rivals {
         std::mem::replace(&mut self.polled, now)
     }
 
+    /// Notes that the ledger has all that is due.
+    pub(super) fn note_level(&mut self) {
+        self.slow_since = None;
+    }
+
     /// Whether another probe would only take the link from a poster who does no worse.
-    pub(super) fn should_yield(&self, before: Progress, now: Progress) -> bool {
+    pub(super) fn should_yield(&self, before: Progress, now: Progress, round: Duration) -> bool {
         let Some(Backoff { probe, since, jitter }) = self.backoff else { return false };
         let waited = now.at - since;
-        let spacing = probe.took.min(PROBE_SPACING) * self.members;
+        // Only a link that has been slow for longer than a round is left alone for longer.
+        let slow_for = self.slow_since.map_or(Duration::ZERO, |began| since - began);
+        let spacing = (probe.took.min(PROBE_SPACING) * self.members).min(round.max(slow_for));
         if !self.is_quick(probe) && waited < spacing.mul_f64(jitter) {
             return true;
         }
@@ -105,6 +114,8 @@ impl Rivals {
 
     pub(super) fn back_off(&mut self, probe: LostProbe, since: Instant, jitter: f64) {
         self.backoff = Some(Backoff { probe, since, jitter });
+        let began = self.slow_since.or(since.checked_sub(probe.took));
+        self.slow_since = began.filter(|_| !self.is_quick(probe));
     }
 
     fn is_quick(&self, probe: LostProbe) -> bool {
@@ -119,14 +130,18 @@ mod tests {
     /// Whether a member sends no probe `after_s` after it lost one of 10 batches, if the log grew by
     /// 400 batches in the last 8 s, and the ledger by `advance`.
     fn yields(took_ms: u64, after_s: u64, advance: u64) -> bool {
-        let lost = Instant::now();
+        yields_with_round(720, took_ms, after_s, advance)
+    }
+
+    fn yields_with_round(round_s: u64, took_ms: u64, after_s: u64, advance: u64) -> bool {
+        let lost = Instant::now() + Duration::from_millis(took_ms);
         let at = lost + Duration::from_secs(after_s - 8);
         let before = Progress { at, posted: Height(0), certified: Height(1_000) };
         let at = lost + Duration::from_secs(after_s);
         let now = Progress { at, posted: Height(advance), certified: Height(1_400) };
         let mut rivals = Rivals::new(31, before, Duration::from_millis(10));
         rivals.back_off(LostProbe { batches: 10, took: Duration::from_millis(took_ms) }, lost, 0.5);
-        rivals.should_yield(before, now)
+        rivals.should_yield(before, now, Duration::from_secs(round_s))
     }
 
     #[test]
@@ -141,11 +156,18 @@ mod tests {
         assert!(!yields(400, 8, 420));
     }
 
-    /// The pause does not depend on the round, of which G14 allows two thirds.
+    #[test]
+    fn a_slow_probe_delays_posting_by_a_short_round_at_most() {
+        let yields = yields_with_round(4, 2_000, 8, 0);
+        assert!(!yields, "nobody posts, though the ledger has stood still for 8 s");
+    }
+
+    /// The member cannot tell that the link has recovered, and G14 allows two thirds of a round.
     #[test]
     #[should_panic(expected = "nobody posts")]
-    fn known_issue_a_slow_probe_delays_posting_beyond_a_short_round() {
-        assert!(!yields(2_000, 8, 0), "nobody posts, though the ledger has stood still for 8 s");
+    fn known_issue_a_long_slow_spell_delays_posting_beyond_a_short_round() {
+        let yields = yields_with_round(4, 30_000, 8, 0);
+        assert!(!yields, "nobody posts, though the ledger has stood still for 8 s");
     }
 
     #[test]
