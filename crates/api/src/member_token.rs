@@ -19,17 +19,28 @@ pub fn sign(committee: &Committee, member: MemberId, identity: &SecretKey) -> St
 
 /// The member that signed the token in `headers`, if there is a valid one.
 pub fn verify(committee: &Committee, headers: &HeaderMap) -> Option<MemberId> {
+    let (member, time_ms) = signed_time(committee, headers)?;
+    (time_ms.abs_diff(now_ms()) <= VALIDITY_MS).then_some(member)
+}
+
+/// The member that signed the token in `headers`, and the time by its clock, however old that is.
+pub fn signed_time(committee: &Committee, headers: &HeaderMap) -> Option<(MemberId, u64)> {
     let token = headers.get(AUTHORIZATION)?.to_str().ok()?.strip_prefix(SCHEME)?;
     let token = BASE64_STANDARD.decode(token).ok()?;
     let (&[member, time @ ..], signature) = token.split_first_chunk::<9>()?;
     let (member, time_ms) = (MemberId(member), u64::from_be_bytes(time));
     let (key, signature) = (committee.member(member)?.identity_key, signature.try_into().ok()?);
-    let is_valid = time_ms.abs_diff(now_ms()) <= VALIDITY_MS
-        && key.verify(DOMAIN, &message(committee, time_ms), &Signature(signature));
-    is_valid.then_some(member)
+    let is_signed = key.verify(DOMAIN, &message(committee, time_ms), &Signature(signature));
+    is_signed.then_some((member, time_ms))
 }
 
-fn sign_at(committee: &Committee, member: MemberId, identity: &SecretKey, time_ms: u64) -> String {
+/// As [`sign`], by a clock that says `time_ms`.
+pub fn sign_at(
+    committee: &Committee,
+    member: MemberId,
+    identity: &SecretKey,
+    time_ms: u64,
+) -> String {
     let signature = identity.sign(DOMAIN, &message(committee, time_ms));
     let token = [&[member.0][..], &time_ms.to_be_bytes(), &signature.0].concat();
     SCHEME.to_owned() + &BASE64_STANDARD.encode(token)

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use larkspur_api::uptime::Uptime;
 
-use crate::LedgerState;
+use crate::{Forced, LedgerState, Rejection};
 
 /// A smaller jump is believed at once. If it is wrong, it costs forcing a sixth of a usual lifetime.
 const MAX_JUMP: Duration = Duration::from_secs(10);
@@ -49,7 +49,17 @@ pub(super) struct Clock {
 struct Doubt {
     /// Since when the jump has lasted with no batch to contradict it, moved on by every pause.
     since: Uptime,
-    is_from_start: bool,
+    origin: Origin,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    /// The clock jumped while the ledger ran.
+    Jump,
+    /// It was far ahead of the last round at the start, as after an outage.
+    Start,
+    /// It was ahead of a quorum of members' clocks at the start.
+    Members,
 }
 
 impl Clock {
@@ -60,11 +70,24 @@ impl Clock {
         let mut clock =
             Self { round_length, believed, log_time_ms, doubt: None, awake: now.steady };
         if clock.jump(now) > MAX_JUMP_AT_START + round_length {
-            clock.begin_doubt(now, true);
+            clock.begin_doubt(now, Origin::Start);
         } else {
             clock.believe(now);
         }
         clock
+    }
+
+    /// Starts again, now that the clocks of a quorum of members are at least `lead_ms` behind the wall
+    /// clock. Call it only before anything new is signed, and again whenever that figure changes.
+    pub(super) fn compare_with_members(&mut self, state: &LedgerState, now: Reading, lead_ms: u64) {
+        let closed_ms = state.last_round().map_or(0, |it| it.closed_ms);
+        let known_ms = closed_ms.max(self.log_time_ms).max(now.wall_ms.saturating_sub(lead_ms));
+        if Duration::from_millis(now.wall_ms.saturating_sub(known_ms)) > MAX_JUMP {
+            self.believed = Reading { wall_ms: known_ms, ..now };
+            self.begin_doubt(now, Origin::Members);
+        } else if self.doubt.as_ref().is_some_and(|it| it.origin == Origin::Members) {
+            *self = Self::new(self.round_length, state, now);
+        }
     }
 
     pub(super) fn is_in_doubt(&self) -> bool {
@@ -96,7 +119,7 @@ impl Clock {
         if jump <= MAX_JUMP || has_lasted {
             self.believe(now);
         } else if self.doubt.is_none() {
-            self.begin_doubt(now, false);
+            self.begin_doubt(now, Origin::Jump);
         }
         now.wall_ms.min(self.steady_ms(now))
     }
@@ -104,16 +127,22 @@ impl Clock {
     /// Calls `force` with the time by which to judge an expiry.
     ///
     /// Forcing must work at once after any outage, with no committee. So at a start the wall clock
-    /// judges, and a sender whose expiry fits it confirms it.
-    pub(super) fn judge<T>(
+    /// judges, and a sender whose expiry fits it confirms it. If members have told another time, that
+    /// comes first. It refuses nothing that the wall clock allows, so no quorum can stop forcing.
+    pub(super) fn judge(
         &mut self,
         state: &mut LedgerState,
         now: Reading,
-        force: impl FnOnce(&mut LedgerState, u64) -> T,
-    ) -> T {
+        force: impl Fn(&mut LedgerState, u64) -> Result<Forced, Rejection>,
+    ) -> Result<Forced, Rejection> {
         let time_ms = self.time_ms(state, now);
-        if !self.doubt.as_ref().is_some_and(|doubt| doubt.is_from_start) {
-            return force(state, time_ms);
+        match self.doubt.as_ref().map(|doubt| doubt.origin) {
+            None | Some(Origin::Jump) => return force(state, time_ms),
+            Some(Origin::Members) => match force(state, time_ms) {
+                Err(Rejection::ExpiryTooFar(_)) => {}
+                forced => return forced,
+            },
+            Some(Origin::Start) => {}
         }
         let usage = state.inbox_usage();
         let forced = force(state, now.wall_ms);
@@ -148,13 +177,13 @@ impl Clock {
         }
     }
 
-    fn begin_doubt(&mut self, now: Reading, is_from_start: bool) {
+    fn begin_doubt(&mut self, now: Reading, origin: Origin) {
         let seconds = self.jump(now).as_secs();
         tracing::error!(
             seconds,
             "the wall clock has jumped ahead, and is not believed yet: check it"
         );
-        self.doubt = Some(Doubt { since: now.steady, is_from_start });
+        self.doubt = Some(Doubt { since: now.steady, origin });
     }
 }
 

@@ -159,6 +159,7 @@ impl ledger_server::Ledger for Grpc {
         request: Request<v1::WitnessRequest>,
     ) -> Result<Response<v1::WitnessResponse>> {
         let connection = &Connection::of(&request)?;
+        self.0.compare_clocks(request.metadata().as_ref()).await;
         let v1::WitnessRequest { seen, certified_header, wait, wanted, excerpt } =
             request.into_inner();
         let seen = Seen::decode(seen.unwrap_or_default()).map_err(Refusal::from)?;

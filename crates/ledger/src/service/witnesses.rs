@@ -7,15 +7,16 @@ use std::{
     time::Duration,
 };
 
+use axum::http::HeaderMap;
 use futures::FutureExt;
-use larkspur_api::{Refusal, fair_share::Party, server::Connection};
+use larkspur_api::{Refusal, fair_share::Party, member_token, server::Connection};
 use larkspur_proof::{CertifiedHeader, Committee, ForcedReceipt, MemberId, Position, Round, TxId};
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-use super::{Ledger, rollback::Shown};
+use super::{Ledger, clock::Reading, rollback::Shown, writer::Command};
 use crate::{
     excerpt::{Excerpt, Wanted},
     witness::Seen,
@@ -61,6 +62,8 @@ pub(super) struct Witnesses {
     start: watch::Sender<Start>,
     /// By member number.
     heard: Mutex<Vec<Option<Heard>>>,
+    /// By member number: the least by which its tokens have been behind the wall clock, during the wait.
+    clock_leads_ms: Mutex<Vec<Option<u64>>>,
     /// The highest slot whose receipt may have left, before the start or since.
     newest_slot: watch::Sender<Option<(Position, TxId)>>,
     /// The same, without those that still wait for members. Nobody else is told of them, because a
@@ -80,6 +83,7 @@ impl Witnesses {
             receipt_delay: LONGEST_RECEIPT_DELAY.min(round / 8),
             start: watch::Sender::default(),
             heard: Mutex::new(vec![None; committee.size()]),
+            clock_leads_ms: Mutex::new(vec![None; committee.size()]),
             newest_slot: watch::Sender::default(),
             public_slot: watch::Sender::default(),
             witnessed: watch::Sender::default(),
@@ -145,6 +149,23 @@ impl Witnesses {
         self.count();
     }
 
+    /// Notes a member's clock. If that changes how far a quorum's are behind at least, it calls `report`.
+    fn note_clock(&self, member: MemberId, lead_ms: u64, report: impl FnOnce(u64)) {
+        let mut leads = self.clock_leads_ms.lock().expect(NO_PANIC);
+        let of_quorum = |leads: &[Option<u64>]| {
+            let mut known = Vec::from_iter(leads.iter().flatten().copied());
+            known.sort_unstable_by_key(|&lead_ms| Reverse(lead_ms));
+            known.get(self.quorum - 1).copied()
+        };
+        let (before, least) = (of_quorum(&leads), &mut leads[member.index()]);
+        // The least, since a token can be delayed or replayed.
+        *least = Some(least.map_or(lead_ms, |least| least.min(lead_ms)));
+        // Under the lock, so that the reports stay in order.
+        if let Some(now) = of_quorum(&leads).filter(|&now| Some(now) != before) {
+            report(now);
+        }
+    }
+
     /// Finds which slots a quorum has covered, or all the members that are present if they are fewer.
     fn count(&self) {
         let heard = self.heard.lock().expect(NO_PANIC);
@@ -175,6 +196,17 @@ pub(super) enum Told {
 }
 
 impl Ledger {
+    /// During the wait after a start, members' tokens tell the time (G25), however wrong the clock is.
+    pub(super) async fn compare_clocks(&self, headers: &HeaderMap) {
+        if self.witnesses.until_started().now_or_never().is_none()
+            && let Some((member, time_ms)) = member_token::signed_time(&self.committee, headers)
+            && let Ok(room) = self.commands.reserve().await
+            && let lead_ms = Reading::now().wall_ms.saturating_sub(time_ms)
+        {
+            self.witnesses.note_clock(member, lead_ms, |it| room.send(Command::MembersBehind(it)));
+        }
+    }
+
     /// Checks what a witness shows. Returns that, or `None` if it is disowned (G22c).
     pub(super) async fn hear(
         self: &Arc<Self>,

@@ -42,6 +42,8 @@ pub(super) enum Command {
     Close(oneshot::Sender<()>),
     /// Only has the clock read, which every sync does.
     Tick,
+    /// During the wait for witnesses: the clocks of a quorum are this many milliseconds behind (G25).
+    MembersBehind(u64),
     /// The wait for witnesses is over, so what the start found is committed (G22b).
     Adopt,
     /// Stalls, or resumes.
@@ -208,6 +210,9 @@ impl Writer {
                         self.answer(to, ());
                     }
                     Command::Tick => {}
+                    Command::MembersBehind(lead_ms) => {
+                        self.clock.compare_with_members(&self.state, Reading::now(), lead_ms);
+                    }
                     Command::Adopt => self.adopt()?,
                     Command::Stall(stalled, to) => {
                         self.stall(stalled)?;

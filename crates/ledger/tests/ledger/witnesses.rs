@@ -554,3 +554,31 @@ async fn a_receipt_waits_for_a_member_that_has_not_called_for_seconds_and_has_mi
     ledger.force(&forced).await.unwrap();
     assert!(began.elapsed() >= A_WHILE);
 }
+
+/// Each case has the members that call, each with how many minutes its token is behind. The last
+/// call ends the wait.
+#[tokio::test]
+async fn at_a_start_only_a_quorum_of_members_tells_the_ledger_that_its_clock_is_ahead() {
+    let cases: [(&[(u8, u64)], _); 4] = [
+        (&[(3, 0), (0, 20), (1, 20), (2, 20), (0, 4), (1, 4)], Ok(Receipt(at(1, 0)))),
+        (&[(0, 4), (1, 4), (1, 4), (2, 0)], Err(Code::Expired)),
+        // Tokens that were delayed, and tokens that a stranger replays.
+        (&[(0, 20), (1, 20), (2, 20), (0, 4), (1, 4), (2, 0)], Err(Code::Expired)),
+        (&[(0, 0), (0, 20), (1, 4), (2, 4)], Err(Code::Expired)),
+    ];
+    for (tokens, forced) in cases {
+        let mut ledger = TestLedger::new();
+        ledger.signing_delay = BY_HAND;
+        ledger.restart();
+        for &(member, minutes) in tokens {
+            let key = SecretKey::from_seed(&Fixture::seed(member));
+            let (committee, time_ms) = (&ledger.fixture.committee, now_ms() - minutes * 60_000);
+            let token = member_token::sign_at(committee, MemberId(member), &key, time_ms);
+            let seen = Some(v1::Signed { complete: true, ..Default::default() });
+            let mut request = Request::new(v1::WitnessRequest { seen, ..Default::default() });
+            request.metadata_mut().insert("authorization", token.parse().unwrap());
+            ledger.client().witness(request).await.unwrap();
+        }
+        assert_eq!(ledger.force(&ledger.fixture.transaction(0, now_ms() - 60_000)).await, forced);
+    }
+}

@@ -158,6 +158,34 @@ fn a_clock_that_is_ahead_at_a_start_closes_no_round_in_the_future() {
 }
 
 #[test]
+fn members_correct_a_clock_that_is_ahead_at_a_start() {
+    for error_ms in [2 * MINUTE, 20 * MINUTE, YEAR] {
+        let mut world = World::new(0, true);
+        world.error_ms = error_ms;
+        world.restart();
+        world.clock.compare_with_members(&world.state, world.reading(), error_ms as u64);
+        assert_eq!(world.force(-1), Err(Rejection::Expired));
+        assert_eq!(world.force(MINUTE), Ok(()));
+        assert_eq!(world.rounds(10), 0);
+        world.error_ms = 0;
+        assert_eq!(world.force(MINUTE), Ok(()));
+    }
+}
+
+#[test]
+fn members_that_tell_an_old_time_do_not_stop_forcing() {
+    for (outage_ms, lifetime_ms) in
+        [MINUTE, HOUR].into_iter().flat_map(|it| [(it, 0), (it, 5 * MINUTE)])
+    {
+        let mut world = World::new(0, false);
+        world.wait(outage_ms);
+        world.restart();
+        world.clock.compare_with_members(&world.state, world.reading(), u64::MAX);
+        assert_eq!(world.force(lifetime_ms), Ok(()));
+    }
+}
+
+#[test]
 fn forcing_works_at_once_after_an_outage_of_any_length() {
     for outage_ms in [MINUTE, HOUR, YEAR] {
         let mut world = World::new(0, false);
