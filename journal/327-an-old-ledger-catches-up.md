@@ -16,9 +16,9 @@ because it cannot know that nobody will bring it.
 - Refusing calls at once. The fault player's audit failed that, though the catch-up took only seconds. They now wait.
 - Telling everyone of a receipt before members had it. A stranger who polled would often have held one whose transaction no member had.
 
-**Cost.** Members download each forced transaction twice, at about 5 MB/s at most, and sync a second file for each answer that has news. They hold up to 35 MiB for it.
+**Cost.** Members download each forced transaction twice, at about 5 MB/s at most, and sync a second file for each answer that has news. They hold up to 35 MiB for it, and see a forced payload before its round closes.
 **One case is less safe than before.** If the ledger signed while no member could hear it, and then comes back on a copy that is older than what members saw, it used to stop. It now catches up with the members,
 and signs those slots and rounds again, as it always did on a newer copy. [Nothing can tell it apart](../docs/spec/ledger.md#what-no-design-can-know) from a ledger that stopped with the members.
 
-**Tests.** `crates/ledger/tests/ledger/catch_up.rs`, which restarts the ledger after every piece, in random orders, and with either directory a step behind. With real processes, `members_that_restart_with_an_old_ledger_bring_it_up_to_date`.
+**Tests.** `crates/ledger/tests/ledger/catch_up.rs`, which restarts the ledger after every piece, in random orders, and with either directory a step behind. With real processes, the two runs now hold, and so does the new `old-ledger-flap`. So does `members_that_restart_with_an_old_ledger_bring_it_up_to_date`.
 Seven tests had demanded that the ledger exits. They now demand that it signs and denies nothing, also after a restart, or that it has everything back.

@@ -156,3 +156,74 @@ fn read_record(input: &mut Bytes) -> Option<Excerpt> {
     // A copy, so that a few transactions do not keep the whole file in memory.
     (checksum == crc32fast::hash(&payload)).then(|| Excerpt::from_bytes(payload.to_vec()).ok())?
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{Digest, ForcedReceipt, TxId, fixtures::Fixture};
+
+    use super::*;
+
+    fn at(round: u64, offset: u32) -> Position {
+        Position { round: Round(round), offset }
+    }
+
+    /// About 110 KB in the first slots of a round.
+    fn slots(fixture: &Fixture, round: u64) -> Excerpt {
+        let (network, all) = (fixture.committee.network(), vec![fixture.transaction(0, 0); 800]);
+        let slots = SignedSlots::sign(network, at(round, 0), Digest::ZERO, all, &fixture.ledger);
+        Excerpt { slots: vec![slots], ..Excerpt::default() }
+    }
+
+    fn seen_before(fixture: &Fixture, round: u64) -> Seen {
+        let (network, slot) = (fixture.committee.network(), at(round - 1, 799));
+        let receipt = ForcedReceipt::sign(network, TxId([0; 40]), slot, &fixture.ledger);
+        Seen { receipt: Some(receipt), ..Seen::default() }
+    }
+
+    #[test]
+    fn a_torn_end_and_what_the_memory_does_not_cover_are_asked_for_again() {
+        let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
+        let open = |round| Backup::open(dir.path(), &seen_before(&fixture, round));
+        let (mut backup, path) = (open(9), dir.path().join(FILE_NAME));
+        (1..=3).for_each(|round| backup.add(slots(&fixture, round)));
+        assert_eq!(open(9).wanted(Round(0)).slot, Some(at(3, 800)));
+        assert_eq!(open(2).wanted(Round(0)).slot, Some(at(1, 800)));
+
+        let bytes = fs::read(&path).unwrap();
+        fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+        let mut backup = open(9);
+        assert_eq!(backup.wanted(Round(0)).slot, Some(at(2, 800)));
+        backup.add(slots(&fixture, 3));
+        let wanted = Wanted { round: Round(1), slot: Some(at(3, 5)) };
+        assert_eq!(open(9).excerpt(wanted), slots(&fixture, 3));
+    }
+
+    #[test]
+    fn it_is_bounded_whether_the_log_absorbs_rounds_or_not() {
+        let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
+        let mut backup = Backup::open(dir.path(), &Seen::default());
+        for round in 1..=40 {
+            backup.wanted(Round(round - 1));
+            backup.add(slots(&fixture, round));
+        }
+        assert!(fs::metadata(dir.path().join(FILE_NAME)).unwrap().len() < 2 * SPARE_BYTES as u64);
+
+        let mut backup = Backup::default();
+        let is_full = |round| {
+            backup.add(slots(&fixture, round));
+            backup.wanted(Round(0)).slot.is_none()
+        };
+        assert!((1..1_000).any(is_full));
+        assert!(backup.wanted(Round(100)).slot.is_some());
+    }
+
+    #[test]
+    fn rounds_of_an_abandoned_copy_go_once_the_next_does_not_follow_them() {
+        let (fixture, mut backup) = (Fixture::new(4), Backup::default());
+        for round in [1, 2].map(Round) {
+            let rounds = vec![fixture.log().round(round, 0, Digest::ZERO, Vec::new()).round];
+            backup.add(Excerpt { rounds, ..Excerpt::default() });
+        }
+        assert_eq!(backup.wanted(Round(0)).round, Round(1));
+    }
+}

@@ -208,6 +208,42 @@ async fn old_copies_of_both_directories_catch_up_from_members_that_have_restarte
     with_members(&ledger, dir.path(), &past.batches, work).await;
 }
 
+/// No batch has absorbed anything, and neither the rounds nor the slots fit in one call.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_copies_take_back_hundreds_of_rounds_and_megabytes_of_slots() {
+    let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    let old = Snapshot::of(&ledger);
+    ledger.round_length = Duration::from_millis(1);
+    ledger.restart();
+    eventually("rounds close", async || ledger.metric("round").await > 300).await;
+    ledger.round_length = BY_HAND;
+    ledger.restart();
+    let (last, mut forced) = (ledger.close().await, Vec::new());
+    for _ in 0..24 {
+        let large = ledger.draft(&[0; 64 << 10]).sign(&ledger.fixture.sender);
+        forced.push((ledger.force(&large).await, large));
+    }
+    let holds_all = |member: u8| {
+        let file = fs::metadata(dir.path().join(format!("{member}/ledger-backup")));
+        file.is_ok_and(|file| file.len() > 24 * (64 << 10) + 300 * 280)
+    };
+    let backed_up = eventually("they have all", async || (0..3).all(holds_all));
+    with_members(&ledger, dir.path(), &[], backed_up).await;
+
+    old.put_back(&mut ledger);
+    ledger.signing_delay = BY_HAND;
+    ledger.start().unwrap();
+    let work = async {
+        eventually("it has every round", async || ledger.metric("round").await > 300).await;
+        eventually("it catches up", async || ledger.metric("catching_up").await == 0).await;
+        assert_eq!(ledger.inbox(last.round.header.round).await, last);
+        for (receipt, transaction) in forced.iter().rev() {
+            assert_eq!(ledger.inclusion(transaction).await, *receipt);
+        }
+    };
+    with_members(&ledger, dir.path(), &[], work).await;
+}
+
 /// The pieces come from strangers, in any order, and again and again. After each piece that changes
 /// anything the ledger restarts, and one directory may have missed the change.
 #[tokio::test]
