@@ -5,7 +5,7 @@
 **Cause.** Witnesses kept enough to expose an old copy, and too little to mend it. A log has each absorbed round's transactions but not its signed header, and nobody had the open round's transactions.
 
 **Fix.** Members keep a backup of the rounds, and of the slots that their log has not absorbed (G22e). An old copy saves what it was shown as its target, and takes back rounds, slots and batches from anyone,
-each under its own signature or a certificate (G22f). It signs again only at the target, and once a quorum has vouched. It still stops if it has contradicted itself. If something is gone it stays up and refuses,
+each under its own signature or a certificate (G22f). It signs again only at the target, and once a quorum has vouched ([334](334-five-faults-of-the-catch-up.md) changed that). It still stops if it has contradicted itself. If something is gone it stays up and refuses,
 because it cannot know that nobody will bring it.
 
 **What we rejected, or had to change.**
@@ -16,7 +16,7 @@ because it cannot know that nobody will bring it.
 - Refusing calls at once. The fault player's audit failed that, though the catch-up took only seconds. They now wait.
 - Telling everyone of a receipt before members had it. A stranger who polled would often have held one whose transaction no member had.
 
-**Cost.** Members download each forced transaction twice, at about 5 MB/s at most, and sync a second file for each answer that has news. They hold up to 35 MiB for it, and see a forced payload before its round closes.
+**Cost.** Members download each forced transaction twice, and sync a second file for each answer that has news. They hold up to 35 MiB for it, and see a forced payload before its round closes.
 **One case is less safe than before.** If the ledger signed while no member could hear it, and then comes back on a copy that is older than what members saw, it used to stop. It now catches up with the members,
 and signs those slots and rounds again, as it always did on a newer copy. [Nothing can tell it apart](../docs/spec/ledger.md#what-no-design-can-know) from a ledger that stopped with the members.
 

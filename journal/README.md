@@ -310,6 +310,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [331](331-a-pause-no-longer-than-the-slow-spell.md) After a slow probe, a poster pauses for a round at most, unless the link has been slow for longer.
 - [332](332-members-tell-the-time-at-a-start.md) At a start, a quorum of members tells the ledger that its clock is ahead.
 - [333](333-large-rounds-two-ideas-rejected.md) Two known issues of large rounds stay, because each easy fix makes the other worse.
+- [334](334-five-faults-of-the-catch-up.md) A tester found five faults in the ledger's catch-up. Four are fixed.
 
 ## The old words
 

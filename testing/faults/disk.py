@@ -80,6 +80,7 @@ class Disk:
     def roll_back(self, keep=False):
         """With `keep`, it can be undone by `restore`."""
         if keep:
+            shutil.rmtree(self.displaced, ignore_errors=True)
             self.data.rename(self.displaced)
         self._replace_with(self.snapshot)
 

@@ -83,8 +83,7 @@ codec_of_fields!(Excerpt { rounds, slots });
 impl Excerpt {
     /// The most rounds in one call.
     pub(crate) const MAX_ROUNDS: usize = 256;
-    /// No more slots are added to a call that has this much. With [`crate::witness::MEMBER_PAUSE`],
-    /// it limits them to about 5 MB/s of a member's link.
+    /// No more slots are added to a run, or to a request, that has this much. So a request stays within its limit.
     pub(crate) const SLOT_BYTES: usize = 128 << 10;
     /// How many of the newest rounds a member keeps. They reach further back than its batches do.
     pub(crate) const KEPT_ROUNDS: u64 = 8_192;

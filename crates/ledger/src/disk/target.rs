@@ -25,6 +25,10 @@ impl Disk {
         Ok(target)
     }
 
+    pub(crate) fn has_target_twice(&self) -> bool {
+        self.dirs.both().iter().all(|dir| dir.join(FILE_NAME).exists())
+    }
+
     /// Every later start must know it, because the caller that showed it may not call again.
     pub(crate) fn save_target(&self, target: &Seen) -> Result<(), DiskError> {
         let paths = self.dirs.both().map(|dir| dir.join(FILE_NAME));

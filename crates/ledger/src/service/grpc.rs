@@ -164,23 +164,22 @@ impl ledger_server::Ledger for Grpc {
             request.into_inner();
         let seen = Seen::decode(seen.unwrap_or_default()).map_err(Refusal::from)?;
         let header = optional(certified_header).map_err(Refusal::from)?;
-        let seen = self.0.hear(connection, seen, header).await?;
+        let wanted = wanted.map(Into::into);
+        let seen = self.0.hear(connection, seen, header, wanted).await?;
         if let Some(excerpt) = excerpt {
             self.0.restore(connection, excerpt).await?;
         }
-        Ok(Response::new(
-            match self.0.tell(connection, seen, wanted.map(Into::into), wait).await? {
-                Told::Lacking(wanted) => {
-                    v1::WitnessResponse { wanted: Some(wanted.into()), ..Default::default() }
-                }
-                Told::Newest { newest, excerpt, disowned } => {
-                    let posted = self.0.tip.borrow().certified.clone();
-                    let posted_header = posted.as_deref().map(encode).unwrap_or_default();
-                    let (newest, excerpt) = (Some(newest.encode()), Some(excerpt.encode()));
-                    v1::WitnessResponse { newest, disowned, posted_header, excerpt, wanted: None }
-                }
-            },
-        ))
+        Ok(Response::new(match self.0.tell(connection, seen, wanted, wait).await? {
+            Told::Lacking(wanted) => {
+                v1::WitnessResponse { wanted: Some(wanted.into()), ..Default::default() }
+            }
+            Told::Newest { newest, excerpt, disowned } => {
+                let posted = self.0.tip.borrow().certified.clone();
+                let posted_header = posted.as_deref().map(encode).unwrap_or_default();
+                let (newest, excerpt) = (Some(newest.encode()), Some(excerpt.encode()));
+                v1::WitnessResponse { newest, disowned, posted_header, excerpt, wanted: None }
+            }
+        }))
     }
 
     async fn status(

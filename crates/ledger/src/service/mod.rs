@@ -282,8 +282,8 @@ impl Ledger {
     async fn adopt_after_wait(&self) {
         self.witnesses.until_started().await;
         _ = self.commands.send(Command::Adopt).await;
-        self.witnesses.until_vouched_for().await;
-        _ = self.commands.send(Command::Vouched).await;
+        self.witnesses.until_quorum_has_called().await;
+        _ = self.commands.send(Command::QuorumHeard).await;
     }
 
     /// That an old copy `lacks` something must wait for witnesses (G22b).

@@ -18,7 +18,7 @@ use tokio::{
 
 use super::{Ledger, clock::Reading, rollback::Shown, writer::Command};
 use crate::{
-    excerpt::{Excerpt, Wanted},
+    excerpt::{Excerpt, SignedSlots, Wanted},
     witness::Seen,
 };
 
@@ -32,6 +32,8 @@ const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const RECEIPT_DELAY_STEPS: u32 = 8;
 /// A member that has not called for this long when a receipt's wait runs out is no longer waited for.
 const PRESENCE: Duration = Duration::from_secs(2);
+/// Runs of slots in one answer. At 70 ms a round trip that is 5 MB/s, and G10 allows 2.9 on average.
+const RUNS_IN_AN_ANSWER: usize = 4;
 const EVERY_SLOT: Position = Position { round: Round(u64::MAX), offset: u32::MAX };
 const NO_PANIC: &str = "nothing panics while the lock is held";
 
@@ -47,6 +49,8 @@ struct Heard {
 
 #[derive(Clone, Copy, Default)]
 struct Start {
+    /// The members that have called.
+    calling: usize,
     /// The members whose first call showed a complete memory, and nothing that the directory lacks
     /// and will not take back (G22f).
     vouching: usize,
@@ -102,9 +106,9 @@ impl Witnesses {
         }
     }
 
-    /// Resolves once a quorum of members has vouched, however long that takes.
-    pub(super) async fn until_vouched_for(&self) {
-        _ = self.start.subscribe().wait_for(|start| start.vouching >= self.quorum).await;
+    /// Resolves once a quorum of members has called, however long that takes.
+    pub(super) async fn until_quorum_has_called(&self) {
+        _ = self.start.subscribe().wait_for(|start| start.calling >= self.quorum).await;
     }
 
     /// Resolves once the receipt for a slot, which is on disk, may leave.
@@ -143,8 +147,11 @@ impl Witnesses {
         let heard = Heard { at: Instant::now(), next_slot, is_present: true };
         let before = self.heard.lock().expect(NO_PANIC)[member.index()].replace(heard);
         // A later call may show only what this directory has just told it.
-        if before.is_none() && vouches {
-            self.start.send_modify(|start| start.vouching += 1);
+        if before.is_none() {
+            self.start.send_modify(|start| {
+                start.calling += 1;
+                start.vouching += usize::from(vouches);
+            });
         }
         self.count();
     }
@@ -213,6 +220,7 @@ impl Ledger {
         connection: &Connection,
         seen: Seen,
         header: Option<CertifiedHeader>,
+        wanted: Option<Wanted>,
     ) -> Result<Option<Seen>, Refusal> {
         let mut disowned = false;
         if let Some(round) = seen.round.clone() {
@@ -226,7 +234,9 @@ impl Ledger {
         }
         let seen = if disowned { Seen::default() } else { seen };
         if let Party::Member(member) = connection.party {
-            self.witnesses.hear(member, seen.next_slot(), seen.is_complete);
+            // A receipt is of no use to an old copy without its transaction (G22e).
+            let backed_up = wanted.and_then(|wanted| wanted.slot).unwrap_or(EVERY_SLOT);
+            self.witnesses.hear(member, seen.next_slot().min(backed_up), seen.is_complete);
         }
         Ok((!disowned).then_some(seen))
     }
@@ -276,9 +286,12 @@ impl Ledger {
             // A damaged round must not keep a member from being a witness.
             let rounds = (first..=last).take(Excerpt::MAX_ROUNDS);
             let rounds = rounds.filter_map(|round| ledger.rounds.get(Round(round)).ok()).collect();
-            let sign =
-                |from| ledger.slots.sign((from, end), ledger.committee.network(), &ledger.key);
-            Ok(Excerpt { rounds, slots: from.map(sign).unwrap_or_default() })
+            let (network, mut slots) = (ledger.committee.network(), Vec::<SignedSlots>::new());
+            for _ in 0..RUNS_IN_AN_ANSWER {
+                let Some(from) = slots.last().map(SignedSlots::end).or(from) else { break };
+                slots.extend(ledger.slots.sign((from, end), network, &ledger.key));
+            }
+            Ok(Excerpt { rounds, slots })
         };
         self.blocking(connection, read).await
     }

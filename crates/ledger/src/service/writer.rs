@@ -53,8 +53,8 @@ pub(super) enum Command {
     Lacks(Box<Seen>, oneshot::Sender<bool>),
     /// A verified excerpt, for a directory that is catching up.
     Restore(Excerpt, oneshot::Sender<()>),
-    /// The wait for witnesses is over, and a quorum of members has vouched.
-    Vouched,
+    /// The wait for witnesses is over, and a quorum of members has called.
+    QuorumHeard,
     /// The ledger has signed this, and the directory has something else in its place (G22).
     Halt(String),
     Stop,
@@ -129,8 +129,8 @@ pub(super) struct Writer {
     disk: Disk,
     slots: Arc<RecentSlots>,
     catch_up: Option<CatchUp>,
-    /// See [`Command::Vouched`].
-    is_vouched_for: bool,
+    /// See [`Command::QuorumHeard`].
+    has_heard_quorum: bool,
     key: SecretKey,
     tip: watch::Sender<Tip>,
     /// What [`Tip::certified`] will be after the next sync.
@@ -174,7 +174,7 @@ impl Writer {
             disk,
             slots,
             catch_up: None,
-            is_vouched_for: false,
+            has_heard_quorum: false,
             key,
             tip,
             certified,
@@ -226,7 +226,7 @@ impl Writer {
                         self.restore(excerpt)?;
                         self.answer(to, ());
                     }
-                    Command::Vouched => self.is_vouched_for = true,
+                    Command::QuorumHeard => self.has_heard_quorum = true,
                     Command::Halt(shown) => return Err(self.disk.mark_out_of_date(shown)),
                     Command::Stop => return self.sync(),
                 }

@@ -26,6 +26,8 @@ const SPARE_BYTES: usize = 1 << 20;
 #[derive(Debug, Default)]
 pub(crate) struct Backup {
     rounds: BTreeMap<Round, FinalRound>,
+    /// The ledger has sent the rounds up to this one. Later ones came from blocks or peers.
+    sent: Round,
     /// By their first slot.
     slots: BTreeMap<Position, SignedSlots>,
     slot_bytes: usize,
@@ -48,6 +50,8 @@ impl Backup {
                 backup.insert(excerpt);
             }
         }
+        let has_no_child = |round: &&Round| !backup.rounds.contains_key(&round.next());
+        backup.sent = backup.rounds.keys().find(has_no_child).copied().unwrap_or_default();
         backup
     }
 
@@ -58,27 +62,35 @@ impl Backup {
             self.slot_bytes -= oldest.remove().bytes();
         }
         let slot = self.slots.values().next_back().map_or(unabsorbed, SignedSlots::end);
-        Wanted {
-            round: self.rounds.keys().next_back().map_or(Round(1), |last| last.next()),
-            slot: (self.slot_bytes < MAX_SLOT_BYTES).then_some(slot),
-        }
+        Wanted { round: self.sent.next(), slot: (self.slot_bytes < MAX_SLOT_BYTES).then_some(slot) }
     }
 
-    /// Keeps a verified excerpt. It blocks until that is synced.
+    /// Keeps a verified excerpt from the ledger. It blocks until that is synced.
     pub(super) fn add(&mut self, excerpt: Excerpt) {
         let follows = |round: &FinalRound| {
-            let last = self.rounds.values().next_back().map(|last| &last.header);
-            let parent = last.filter(|last| last.round.next() == round.header.round);
-            parent.is_none_or(|parent| parent.digest() == round.header.parent)
+            let parent = self.rounds.get(&Round(round.header.round.0.saturating_sub(1)));
+            parent.is_none_or(|parent| parent.header.digest() == round.header.parent)
         };
         if !excerpt.rounds.first().is_none_or(follows) {
             // What it holds is of an abandoned copy (G22c).
             self.clear();
         } else if !excerpt.is_empty() {
-            let record = record_of(&excerpt);
-            self.insert(excerpt);
-            self.save(&record);
+            self.sent = excerpt.rounds.last().map_or(self.sent, |last| last.header.round);
+            self.keep(excerpt);
         }
+    }
+
+    /// Keeps a verified round that did not come from the ledger. It blocks until that is synced.
+    pub(super) fn add_round(&mut self, round: FinalRound) {
+        if !self.rounds.contains_key(&round.header.round) {
+            self.keep(Excerpt { rounds: vec![round], ..Excerpt::default() });
+        }
+    }
+
+    fn keep(&mut self, excerpt: Excerpt) {
+        let record = record_of(&excerpt);
+        self.insert(excerpt);
+        self.save(&record);
     }
 
     /// Forgets everything, so that the ledger sends it again. It blocks until that is synced.

@@ -118,7 +118,7 @@ impl Memory {
         Self { seen: watch::Sender::new(seen), file: file.into(), backup: backup.into() }
     }
 
-    /// Only the witness uses it, so nobody waits for its writes.
+    /// It is held during a write.
     pub(crate) fn backup(&self) -> MutexGuard<'_, Backup> {
         self.backup.lock().expect(NO_PANIC)
     }
@@ -135,8 +135,10 @@ impl Memory {
         self.round()
     }
 
-    /// Keeps a verified round if it is the newest. It blocks until that is synced.
+    /// Keeps a verified round in the backup, and to be shown if it is the newest. It blocks until
+    /// that is synced.
     pub fn keep_round(&self, round: FinalRound) {
+        self.backup().add_round(round.clone());
         if round.header.round > self.seen().number() {
             self.update(|seen| seen.merge(Seen { round: Some(round), ..Seen::default() }));
         }

@@ -208,7 +208,12 @@ impl Witness {
         if !agrees_with(&round, &newest.header).unwrap_or(is_vouched_for) {
             return Err(Refusal::new(Code::NotFound, "its round is not the one of this log"));
         }
-        self.update(|seen| seen.merge(Seen { round: Some(round), ..Seen::default() })).await
+        let memory = self.ledger.memory().clone();
+        off_thread(move || {
+            memory.keep_round(round);
+            Ok(())
+        })
+        .await
     }
 
     async fn update(

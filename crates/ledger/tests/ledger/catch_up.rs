@@ -457,3 +457,77 @@ async fn known_issue_an_old_copy_does_not_catch_up_without_a_transaction_that_no
     vouch(&ledger, &[0, 1, 2], &seen(&round)).await;
     assert_ne!(ledger.force(&second).await, Err(Code::CatchingUp), "it has not caught up");
 }
+
+#[tokio::test]
+async fn members_that_have_lost_their_memories_end_a_catch_up_after_the_bounded_wait() {
+    let mut ledger = TestLedger::new();
+    let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    vouch(&ledger, &[0], &seen(&round)).await;
+    vouch(&ledger, &[1], &Default::default()).await;
+    assert_is_catching_up(&ledger).await;
+    vouch(&ledger, &[2], &Default::default()).await;
+    eventually("it catches up", async || ledger.metric("catching_up").await == 0).await;
+}
+
+#[tokio::test]
+async fn the_true_directory_does_not_take_the_target_of_an_old_mirror() {
+    let mut ledger = TestLedger::new();
+    let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
+    let current = Snapshot::of(&ledger);
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    vouch(&ledger, &[0], &seen(&round)).await;
+    current.put_back_only(&mut ledger, DIRS[0]);
+    ledger.start().unwrap();
+    assert_eq!(ledger.metric("catching_up").await, 0);
+}
+
+#[tokio::test]
+async fn a_receipt_waits_for_a_member_that_shows_it_and_lacks_its_transaction() {
+    let ledger = TestLedger::new();
+    let [transaction] = ledger.transactions();
+    ledger.force(&transaction).await.unwrap();
+    let seen = call(&ledger, 0, Default::default()).await.unwrap().newest;
+    let wanted = Some(v1::Wanted { round: 1, slot: Some(at(1, 0).into()) });
+    call(&ledger, 0, v1::WitnessRequest { seen, wanted, ..Default::default() }).await.unwrap();
+    let began = tokio::time::Instant::now();
+    ledger.force(&transaction).await.unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(500));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_give_back_rounds_that_they_have_had_only_from_blocks() {
+    let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    let (old, own) = (Snapshot::of(&ledger), dir.path().join("0"));
+    fs::create_dir(&own).unwrap();
+    for _ in 0..3 {
+        ledger.base().remembering(&own).memory().keep_round(ledger.close().await.round);
+    }
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    let restored = eventually("it has every round", async || ledger.metric("round").await == 3);
+    with_members(&ledger, dir.path(), &[], restored).await;
+}
+
+/// `forced` has a record for each sync, and a catch-up syncs at other times.
+#[tokio::test]
+#[should_panic(expected = "they hold the same, and are called diverged")]
+async fn known_issue_a_directory_that_has_caught_up_cannot_be_paired_with_the_true_one() {
+    let mut ledger = TestLedger::new();
+    let old = Snapshot::of(&ledger);
+    for transaction in &ledger.transactions::<2>() {
+        ledger.force(transaction).await.unwrap();
+    }
+    ledger.close().await;
+    let wanted = Some(v1::Wanted { round: 1, slot: Some(at(1, 0).into()) });
+    let told = call(&ledger, 0, v1::WitnessRequest { wanted, ..Default::default() }).await;
+    let v1::WitnessResponse { newest: seen, excerpt, .. } = told.unwrap();
+    let current = Snapshot::of(&ledger);
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    vouch(&ledger, &[0], &v1::WitnessRequest { seen, excerpt, ..Default::default() }).await;
+    current.put_back_only(&mut ledger, DIRS[0]);
+    assert!(ledger.start().is_ok(), "they hold the same, and are called diverged");
+}

@@ -1,6 +1,6 @@
 //! Catching up (G22f): an old copy takes back what the ledger has signed, and signs nothing meanwhile.
 //!
-//! It writes what it takes as it wrote it the first time. So after a crash at any step the directories
+//! It writes what it takes in the usual order (G12). So after a crash at any step the directories
 //! are another old copy, which still has its target.
 
 use std::{collections::BTreeMap, time::Instant};
@@ -32,8 +32,9 @@ impl Writer {
     ) -> Result<Option<Seen>, DiskError> {
         let Some(target) = self.disk.target(self.state.committee())? else { return Ok(None) };
         let newest = target.receipt.as_ref().map_or(target.number(), |it| it.position.round);
-        // The file of a catch-up that has ended can come back with one old directory (G23).
-        let is_passed = self.state.next_slot() > target.next_slot();
+        // The file can come with one old directory, while the other never needed it, or is done (G23).
+        let (has, signed) = (self.state.next_slot(), target.next_slot());
+        let is_passed = has > signed || (has == signed && !self.disk.has_target_twice());
         if target != Seen::default() && (is_passed || newest <= disowned_through) {
             return self.disk.remove_target().map(|()| None);
         }
@@ -94,7 +95,7 @@ impl Writer {
     pub(super) fn finish_catch_up(&mut self) -> Result<Option<Wanted>, DiskError> {
         let Some(catch_up) = &self.catch_up else { return Ok(None) };
         let slot = self.state.next_slot();
-        if !self.is_vouched_for || slot < catch_up.target.next_slot() {
+        if !self.has_heard_quorum || slot < catch_up.target.next_slot() {
             let mut round = slot.round;
             while catch_up.rounds.contains_key(&round) {
                 round = round.next();
