@@ -12,6 +12,9 @@ And a stalled member that lacks a block under its highest QC now says that it do
 
 **Cost.** A member with a mirror writes each block twice, at the same time, and its vote waits for both. The mirror needs about 300 MiB where it needed 40 KiB, and a start reads that. We have not measured the latency.
 
+**What failed.** An independent tester took `data` from two members in turn, and then from all. The two kept the floor of their earlier start (R4), and waited for certificates that were gone. An empty log now has no floor.
+The test is `mirrors_keep_a_committee_going_after_two_members_had_lost_their_logs_before`. A member that is shown a certificate whose batch is lost afterwards still waits for it, which is a known issue.
+
 **What is left.** More than 200 batches that are not posted, as when the ledger has been down for some seconds under load, and then the loss of every copy of them. A member gives final shares only from its tip down (C2), and
 derives at most 200 batches without a certificate (R8), so more bodies would not help. The mirror would have to be a whole second log, which is what RAID 1 under `data` is.
 

@@ -345,9 +345,11 @@ impl Signer {
 
     /// A torn first write can leave a tip without its batches. A recovering member has signed
     /// nothing by that tip, and must not be made to fetch the log from its beginning (R4).
+    /// The floor belonged to the start of the log that is gone, and the next start gets its own.
     pub(crate) fn note_empty_log(&mut self) {
+        self.floor = Height(0);
         if !self.may_sign {
-            (self.tip, self.tentative, self.floor) = (HeaderId::GENESIS, Vec::new(), Height(0));
+            (self.tip, self.tentative) = (HeaderId::GENESIS, Vec::new());
         }
     }
 
