@@ -14,3 +14,7 @@ Those are the only ones that can change while a directory is copied. Files that 
 
 **Not chosen.** Reading all of a store that is behind. One store is behind after most power cuts, and the ledger would then be down for hours.
 So damage in the middle of an older file is still found only by the scrubber. With the other disk given up meanwhile, that is a fault of both copies.
+
+**What another tester broke.** A start that was stopped while it filled a hole had already replaced the file's last batch, which hid the rest from the next start. That lost 107 to 228 batches.
+A file whose last batch is replaced is now read too (`a_replaced_batch_does_not_hide_the_rest_of_a_hole`). And a power cut while one of the ledger's own files was being restored could leave it
+with its length and with holes. A mark now outlasts that, and the next start checks every record (`a_restore_that_a_power_cut_left_with_holes_is_checked_from_the_beginning`).

@@ -8,7 +8,7 @@ use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Position};
 use crate::{
     error::{Error, NO_PANIC},
     identity::StoreId,
-    log::{Log, Retention},
+    log::{Log, Retention, Stored},
     record::BatchInfo,
 };
 
@@ -68,8 +68,11 @@ impl Reader {
             finished.chain(recent.map(|(first, last)| (first.height(), last.height()))).collect()
         };
         for (age, (first, last)) in files.into_iter().rev().enumerate() {
-            if self.batch_bytes(last).is_err() || age < FILES_IN_FLUX {
-                (first.0..last.0).for_each(|height| _ = self.batch_bytes(Height(height)));
+            // A replacement says nothing of the file, and the start has read each of those.
+            let is_replaced = |height| matches!(self.0.locate(height), Ok(Stored::Replaced(_)));
+            if is_replaced(last) || self.batch_bytes(last).is_err() || age < FILES_IN_FLUX {
+                let unread = (first.0..last.0).map(Height).filter(|&height| !is_replaced(height));
+                unread.for_each(|height| _ = self.batch_bytes(height));
             }
         }
     }

@@ -89,17 +89,21 @@ impl Mirror {
 
     /// Makes both copies end at `end`, durably. What this removes is first set aside. A short copy
     /// is filled up from the other, and each record from `shared` on is repaired where it is corrupt.
+    /// After an interrupted restore that is every record, as a power cut can leave holes anywhere in it.
     ///
     /// The records from `committed` on are written again. After a failed sync, Linux may go on
     /// serving them from memory, and no later sync would take them to the disk.
     pub(super) fn resume_at(
         &self,
-        shared: u64,
+        mut shared: u64,
         mut committed: u64,
         end: u64,
     ) -> Result<(), DiskError> {
         let ([first, second], len) = (&self.copies, LABEL_BYTES as u64 + end);
         for (copy, other) in [(first, second), (second, first)] {
+            if copy.restore_mark().try_exists().at(&copy.path)? {
+                shared = 0;
+            }
             copy.restore_label(&self.label)?;
             copy.set_aside_from(len)?;
             copy.extend_from(other, len)?;
@@ -112,7 +116,12 @@ impl Mirror {
             self.copies.iter().try_for_each(|it| it.write(committed, &record).at(&it.path))?;
             committed += record.len() as u64;
         }
-        self.copies.iter().try_for_each(|copy| copy.file.sync_all().at(&copy.path))
+        for copy in &self.copies {
+            copy.file.sync_all().at(&copy.path)?;
+            // A mark that stays costs only time.
+            _ = fs::remove_file(copy.restore_mark());
+        }
+        Ok(())
     }
 
     /// Appends records, and syncs both copies at the same time. Only one thread may call it.
@@ -232,12 +241,20 @@ impl CopyFile {
         Ok(self.file.metadata().at(&self.path)?.len())
     }
 
+    /// An empty file that exists while restored bytes may not have been synced.
+    fn restore_mark(&self) -> PathBuf {
+        self.path.with_added_extension("restoring")
+    }
+
     /// Appends the bytes that only `other` has, up to `len`. They are not parsed, so that one
     /// damaged record does not keep the rest from being copied.
     fn extend_from(&self, other: &Self, len: u64) -> Result<(), DiskError> {
         let (start, end) = (self.len()?, len.min(other.len()?));
         if start < end {
             tracing::warn!(path = %self.path.display(), start, end, "restoring from the other copy");
+            let mark = self.restore_mark();
+            File::create(&mark).at(&mark)?;
+            super::sync_with_parent(mark.parent().expect("it is in a directory"))?;
         }
         for at in (start..end).step_by(COPIED_BYTES) {
             let mut bytes = vec![0; COPIED_BYTES.min((end - at) as usize)];
@@ -348,6 +365,20 @@ mod tests {
         for copy in &mirror.copies {
             assert_eq!(fs::read(&copy.path).unwrap()[LABEL_BYTES + 18..], mirror.record(9, &[2]));
         }
+    }
+
+    #[test]
+    fn a_restore_that_a_power_cut_left_with_holes_is_checked_from_the_beginning() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut interrupted = written(dir.path());
+        interrupted.copies[0].file.set_len(LABEL_BYTES as u64).unwrap();
+        fail_reads(&mut interrupted.copies[1]);
+        interrupted.resume_at(0, 18, 18).unwrap_err();
+        interrupted.copies[0].file.set_len(LABEL_BYTES as u64 + 18).unwrap();
+
+        let mirror = mirror(dir.path(), 0, Kind::Forced);
+        mirror.resume_at(9, 18, 18).unwrap();
+        assert_eq!(mirror.read_in(0, 0).unwrap().unwrap(), [1][..]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_proof::{Batch, Height, Transaction};
-use larkspur_store::{Opening, Outline, Store};
+use larkspur_store::{Opening, Options, Outline, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::support::*;
@@ -144,4 +144,20 @@ fn an_old_manifest_does_not_vouch_for_a_run_that_was_rebuilt_without_a_batch() {
     offer(&store, &CHAIN[..1]);
     wait_until(|| store.ids.get(lost.id()).is_ok());
     assert_eq!(store.ids.get(lost.id()).unwrap(), Some(0));
+}
+
+/// As after a start that was stopped when it had filled the end of a hole.
+#[test]
+fn a_replaced_batch_does_not_hide_the_rest_of_a_hole() {
+    // Each start begins a file, and the scrubber gets no further than the newest batch.
+    let (disk, options) = (Disk::new(), Options { scrub_bytes_per_s: 1, ..Options::default() });
+    let open = || Store::open(disk.path(), FIXTURE.committee.clone(), options).unwrap();
+    CHAIN[..12].chunks(3).for_each(|batches| append(&mut open(), batches));
+    for batch in &CHAIN[1..3] {
+        disk.flip_in(batch.entries.transactions()[0].bytes());
+    }
+    offer(&open(), &CHAIN[2..3]);
+    let store = open();
+    store.reader.find_holes();
+    assert_eq!(store.writer.repairer().wanted(Height(u64::MAX), 9), Some((Height(2), 1)));
 }
