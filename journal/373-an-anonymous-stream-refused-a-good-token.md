@@ -10,3 +10,6 @@ The same tester found that an empty `LARKSPUR_TOKEN` was sent as a token. It now
 **Tests.** `test_a_token_function_that_fails_leaves_no_stream_anonymous`, "a stream that began without a token is not used with one", and a line in `a_network_closed_as_the_guide_says_takes_only_good_tokens`.
 
 **Cost.** None.
+
+**What another tester found.** A member that the client had not used yet had no last token, and was called without one. A token for one member must not go to another, so such a member now counts as
+unreachable, as in TypeScript (`test_a_member_is_not_called_while_no_token_can_be_had_for_it`).

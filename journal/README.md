@@ -19,7 +19,6 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [121](121-long-terms-and-complaints.md) Terms of 10 s, and complaints that bind nobody. Its rules for slow leaders were replaced by 158.
 - [158](158-acknowledge-bundles-and-keep-one-deadline.md) Liveness rests on acknowledged bundles and one deadline. Two designs, and what broke in each proof.
 - [159](159-steer-the-window-by-the-queue.md) The window is steered by the queue at a quorum, with no fitted rate or delay.
-- [121](121-long-terms-and-complaints.md) The present pacemaker: terms of 10 s, complaints that bind nobody, and one deadline.
 - [164](164-keep-every-fault-test-as-strict.md) A review of every fault test that the new liveness design changed, and the limits on peers that it brought back.
 - [183](183-measure-faults-overload-and-attacks.md) Faults, overload, high loads and sixteen attacks on 31 machines, and what early certificates gain there.
 - [170](170-a-window-for-each-source-and-paced-lanes.md) Fetching has a window for each source, lanes share by what was certified and are paced, and why 250,000 a second is slow.

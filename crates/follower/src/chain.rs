@@ -84,6 +84,10 @@ async fn read_feed(
                     }
                 }
                 publish_when_repaired(shared, ids, &batch).await?;
+                // A restart would not find a duplicate again in a batch that is stored.
+                while shared.off_thread(|shared| shared.alarms.save()).await.is_err() {
+                    sleep(shared.config.poll_interval).await;
+                }
                 // The receiver lives as long as this task.
                 _ = unwritten.send(batch).await;
             }

@@ -403,6 +403,24 @@ async def test_a_token_function_that_fails_leaves_no_stream_anonymous(connect):
     assert opened_with == [None, "Bearer first", "Bearer first"]
 
 
+async def test_a_member_is_not_called_while_no_token_can_be_had_for_it(connect):
+    calls = []
+
+    def token(url):
+        calls.append(url)
+        return "good" if len(calls) > 4 else calls[5]
+
+    async def submit(requests, context):
+        calls.append(dict(context.invocation_metadata()).get("authorization"))
+        async for response in confirms()["Submit"].stream_stream(requests, context):
+            yield response
+
+    member = {"Submit": grpc.stream_stream_rpc_method_handler(submit)}
+    client = await connect(*[member] * 4, token=token, hedge_after_s=60)
+    assert isinstance(await client.submit(TRANSACTION), Confirmed)
+    assert None not in calls
+
+
 async def test_a_loop_of_sends_lets_the_event_loop_run(connect):
     client = await connect(*[confirms()] * 4, max_in_flight=1_000_000)
     first = await client.send(TRANSACTION)

@@ -71,6 +71,24 @@ async fn a_transaction_certified_again_after_a_restart_is_noticed() {
 }
 
 #[tokio::test]
+async fn a_duplicate_is_not_stored_before_its_alarm_is() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.serve(0..4, ours.add(0..2));
+    stage.start();
+    stage.until_height(Height(1)).await;
+    let obstacle = stage.watcher_file("alarms/temporary");
+    fs::create_dir(&obstacle).unwrap();
+    stage.serve(0..4, ours.add(1..3));
+    stage.until_alarm("two_positions").await;
+    // Time enough to store the batch.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    stage.stop();
+    fs::remove_dir(obstacle).unwrap();
+    stage.start();
+    stage.until_alarm("two_positions").await;
+}
+
+#[tokio::test]
 async fn a_transaction_twice_in_one_batch_is_noticed() {
     let (mut stage, mut ours) = Stage::new().await;
     let twice = vec![ours.fixture.transaction(0, 9_000); 2];

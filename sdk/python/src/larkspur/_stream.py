@@ -147,7 +147,7 @@ class Stream:
                 await self._server.channel.channel_ready()
             while True:
                 await self._wake.wait()
-                token = await self._current_token()
+                token = await self._current_token(or_none=True)
                 if token and not sent_token:
                     # A member ties a stream to its first client, even to the anonymous one.
                     await call.done_writing()
@@ -162,15 +162,17 @@ class Stream:
         except (grpc.RpcError, asyncio.InvalidStateError):
             return  # The reader learns why, and answers everyone.
 
-    async def _current_token(self) -> str:
+    async def _current_token(self, or_none: bool = False) -> str:
         """If the caller's function fails or gives none, the last token is kept."""
         try:
             token = self._token(self._server.url) if callable(self._token) else self._token or ""
             token = (token if isinstance(token, str) else await token).strip()
             if not (token.isascii() and token.isprintable()):
                 raise ValueError("a token is printable ASCII")
-        except Exception:
+        except Exception as error:
             logging.getLogger("larkspur").exception("the token could not be had")
+            if not (self._last_token or or_none):
+                raise Refusal("unreachable", "the token could not be had") from error
         else:
             self._last_token = token or self._last_token
         return self._last_token
