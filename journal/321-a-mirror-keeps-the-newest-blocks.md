@@ -14,6 +14,7 @@ And a stalled member that lacks a block under its highest QC now says that it do
 
 **What failed.** An independent tester took `data` from two members in turn, and then from all. The two kept the floor of their earlier start (R4), and waited for certificates that were gone. An empty log now has no floor.
 The test is `mirrors_keep_a_committee_going_after_two_members_had_lost_their_logs_before`. A member that is shown a certificate whose batch is lost afterwards still waits for it, which is a known issue.
+The same tester showed that this can also keep a roll call from ending, that 128 MiB can be far fewer than 200 blocks, and that a new mirror does not get the bodies that the log already has.
 
 **What is left.** More than 200 batches that are not posted, as when the ledger has been down for some seconds under load, and then the loss of every copy of them. A member gives final shares only from its tip down (C2), and
 derives at most 200 batches without a certificate (R8), so more bodies would not help. The mirror would have to be a whole second log, which is what RAID 1 under `data` is.
