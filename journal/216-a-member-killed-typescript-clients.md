@@ -13,4 +13,4 @@ hang, and ignore its signal. Asking that member for its status was enough.
 
 **Not explained.** In 2 of 172 runs, a member that sent endless CONTINUATION frames and an endless HTTP/1.1 body made Node 20 abort in
 `~Http2Session`, with `current_nghttp2_memory_ == 0` failing. Thirty-six variants of unfinished header blocks, with forced garbage
-collection, did not repeat it, so there is no test and no fix. With `httpOnly`, the SDK uses no HTTP/2.
+collection, did not repeat it, so there is no test and no fix. With `httpOnly`, the SDK uses no HTTP/2. [385](385-a-member-can-abort-node-20.md) has since reproduced it.

@@ -310,6 +310,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [332](332-members-tell-the-time-at-a-start.md) At a start, a quorum of members tells the ledger that its clock is ahead.
 - [333](333-large-rounds-two-ideas-rejected.md) Two known issues of large rounds stay, because each easy fix makes the other worse.
 - [334](334-five-faults-of-the-catch-up.md) A tester found five faults in the ledger's catch-up. Four are fixed.
+- [385](385-a-member-can-abort-node-20.md) One member can abort a TypeScript client on Node 20: reproduced, and not fixed.
 
 ## The old words
 

@@ -1,9 +1,12 @@
 // A member that attacks Node's own HTTP client. An exception that nobody catches fails the test.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:net";
 import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 
 import { Client, Ledger, verifyPreconfirmation } from "@larkspur/sdk";
 
@@ -61,4 +64,15 @@ test("a request that the ledger never answers is made again", { timeout: 20_000 
   t.after(() => (clearInterval(ticking), ignored.destroy()));
   server.on("connection", (socket) => socket.end(`${OK}content-length: 2\r\n\r\n{}`));
   assert.equal(await round, undefined);
+});
+
+// Whether it aborts depends on when the garbage collector runs, so a pass does not fail the build.
+test("known_issue_a_member_can_abort_node_20", { todo: true }, async (t) => {
+  const program = fileURLToPath(new URL("aborting-member.js", import.meta.url));
+  const [stop, run] = [new AbortController(), promisify(execFile)];
+  t.after(() => stop.abort());
+  const options = { timeout: 40_000, signal: stop.signal };
+  const runs = Array.from({ length: 3 }, () => run(process.execPath, [program], options));
+  const { signal, stderr } = await Promise.race(runs.map((it) => it.catch((error) => error)));
+  assert.equal(signal, "SIGTERM", stderr.match(/Assertion failed.*/)?.[0] ?? stderr);
 });
