@@ -429,19 +429,15 @@ async fn random_frames_leave_no_more_than_a_constant_uncharged() {
     assert!(steps > 2_000, "the connections ended after only {steps} steps");
 }
 
-/// Each connection sends all but the end of a frame. With 12,000 of them, the allocator's partly empty
-/// pages take a member past 2 GiB.
-#[tokio::test]
-#[should_panic(expected = "one address holds many times the server's limit")]
-async fn known_issue_the_limit_on_memory_does_not_bound_what_many_connections_hold() {
+/// Each of 400 connections sends `frames`, to a server with little memory.
+async fn many_connections_stay_near_the_limit(frames: &[u8]) {
     let _alone = ONE_AT_A_TIME.lock().await;
     let limits = Limits { buffered_bytes: 2 << 20, ..Limits::default() };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let server = Server::new(Options { limits, ..Options::default() });
     tokio::spawn(server.clone().serve(listener, router(), future::pending()));
-    let unfinished = &frame(UNKNOWN, 0, 0, &[0; 30_000])[..29_000];
-    let input = [PREFACE, &frame(SETTINGS, 0, 0, &[]), unfinished].concat();
+    let input = [PREFACE, &frame(SETTINGS, 0, 0, &[]), frames].concat();
     let (allocated_before, mut sockets) = (ALLOCATOR.allocated(), Vec::new());
     for _ in 0..400 {
         let mut socket = TcpStream::connect(address).await.unwrap();
@@ -459,4 +455,17 @@ async fn known_issue_the_limit_on_memory_does_not_bound_what_many_connections_ho
         allocated < 4 * limits.buffered_bytes,
         "one address holds many times the server's limit: {allocated}"
     );
+}
+
+/// If an unfinished frame were free, 12,000 of them and the allocator's partly empty pages would take
+/// a member past 2 GiB.
+#[tokio::test]
+async fn the_limit_on_memory_bounds_the_unfinished_frames_of_many_connections() {
+    many_connections_stay_near_the_limit(&frame(UNKNOWN, 0, 0, &[0; 30_000])[..29_000]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "one address holds many times the server's limit")]
+async fn known_issue_the_limit_on_memory_leaves_out_connections_with_one_idle_call() {
+    many_connections_stay_near_the_limit(&call(0, END_HEADERS, "/grpc.Unread", b"")).await;
 }

@@ -51,7 +51,7 @@ pub(super) struct Call {
 
 impl Call {
     pub(super) fn new(connection: Connection, head_bytes: usize, max_request_bytes: usize) -> Self {
-        let charge = Arc::new(Mutex::new(connection.buffer(CALL_BYTES)));
+        let charge = Arc::new(Mutex::new(connection.buffer_call()));
         let _head = Arc::new(connection.buffer(head_bytes));
         Self { connection, max_request_bytes, charge, _head, is_cut_short: Arc::default() }
     }

@@ -18,8 +18,9 @@ use crate::{
     fair_share::{Lease, Party, Pool, time::Account},
 };
 
-/// About what the libraries allocate for one call. Each connection may buffer this much without
-/// charge, so that the limit on connections alone bounds clients that have one idle call each.
+/// About what the libraries allocate for one call. A connection's first call is not charged for this,
+/// so that the limit on connections alone bounds clients that have one idle call each. Nothing else is
+/// free: a client that could choose the sizes of uncharged buffers would waste the allocator's pages.
 pub(super) const CALL_BYTES: usize = 32 << 10;
 /// A lease changes in steps of this size, so that most charges do not take the pool's lock.
 const LEASE_STEP_BYTES: usize = 4 << 10;
@@ -108,7 +109,7 @@ impl Pools {
         let slot = self.connections.lease(party, 1, cancel(&endings.closed))?;
         let charges = Arc::new(Charges {
             lease: self.buffers.lease(party, 0, cancel(&endings.closed))?,
-            bytes: Mutex::new(0),
+            bytes: Mutex::default(),
             share: self.share(party),
             own_threads: Arc::new(Semaphore::new(self.party_threads)),
             all_threads: self.threads.clone(),
@@ -137,11 +138,23 @@ pub struct Connection {
 
 struct Charges {
     lease: Lease,
-    bytes: Mutex<usize>,
+    bytes: Mutex<ChargedBytes>,
     share: Arc<Share>,
     own_threads: Arc<Semaphore>,
     all_threads: Arc<Semaphore>,
     dismissed: CancellationToken,
+}
+
+#[derive(Default)]
+struct ChargedBytes {
+    for_calls: usize,
+    other: usize,
+}
+
+impl ChargedBytes {
+    fn leased(&self) -> usize {
+        (self.for_calls.saturating_sub(CALL_BYTES) + self.other) & !(LEASE_STEP_BYTES - 1)
+    }
 }
 
 impl Connection {
@@ -158,8 +171,15 @@ impl Connection {
     /// Charges the connection for `bytes` of memory until the result is dropped. If the server is
     /// then over its limit, it closes the largest connection of the party that buffers the most.
     pub fn buffer(&self, bytes: usize) -> Buffered {
-        let mut buffered = Buffered { charges: self.charges.clone(), bytes: 0 };
+        let mut buffered = Buffered { charges: self.charges.clone(), bytes: 0, is_call: false };
         buffered.resize(bytes);
+        buffered
+    }
+
+    /// The charge for a new call. It may grow, and never falls below [`CALL_BYTES`].
+    pub(super) fn buffer_call(&self) -> Buffered {
+        let mut buffered = Buffered { charges: self.charges.clone(), bytes: 0, is_call: true };
+        buffered.resize(CALL_BYTES);
         buffered
     }
 
@@ -229,6 +249,7 @@ impl fmt::Debug for Connection {
 pub struct Buffered {
     charges: Arc<Charges>,
     bytes: usize,
+    is_call: bool,
 }
 
 impl Buffered {
@@ -239,12 +260,12 @@ impl Buffered {
 
     /// Changes how much is charged.
     pub fn resize(&mut self, bytes: usize) {
-        let mut total = self.charges.bytes.lock();
-        let leased = |total: usize| total.saturating_sub(CALL_BYTES) & !(LEASE_STEP_BYTES - 1);
-        let before = leased(*total);
+        let mut charged = self.charges.bytes.lock();
+        let before = charged.leased();
+        let total = if self.is_call { &mut charged.for_calls } else { &mut charged.other };
         *total = *total - self.bytes + bytes;
         self.bytes = bytes;
-        let after = leased(*total);
+        let after = charged.leased();
         if after != before {
             self.charges.lease.resize(after);
         }
