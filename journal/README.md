@@ -312,6 +312,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [334](334-five-faults-of-the-catch-up.md) A tester found five faults in the ledger's catch-up. Four are fixed.
 - [385](385-a-member-can-abort-node-20.md) One member can abort a TypeScript client on Node 20: reproduced, and not fixed.
 - [386](386-charge-a-connections-first-input.md) A connection's first input was free. Charging it takes the worst attack from 2,067 MiB to 1,877.
+- [387](387-answer-a-connection-that-cannot-wait.md) A surplus connection that cannot wait is now answered, if it speaks HTTP/1 without TLS.
 
 ## The old words
 

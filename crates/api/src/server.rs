@@ -27,6 +27,7 @@ mod session;
 mod sizes;
 mod socket;
 mod standard;
+mod surplus;
 mod tally;
 mod task;
 mod tls;

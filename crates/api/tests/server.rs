@@ -417,7 +417,8 @@ async fn an_address_that_keeps_connecting_is_turned_away_without_the_clients_thr
     let connect = |_| std::net::TcpStream::connect(&address).unwrap();
     let sockets = Vec::from_iter((0..OVERFLOW_CONNECTIONS + 100).map(connect));
     sockets[50].set_read_timeout(Some(Duration::from_secs(40))).unwrap();
-    assert_eq!(std::io::read_to_string(&sockets[50]).unwrap(), "");
+    let answer = std::io::read_to_string(&sockets[50]).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 429") && answer.contains(r#""code":"overloaded""#));
 }
 
 /// Nobody is charged for the kernel's memory, and the links between members need it too.
@@ -441,22 +442,38 @@ async fn the_kernel_holds_little_for_a_client_that_does_not_read() {
     assert!(taken.load(Relaxed) < 1 << 20, "{taken:?} bytes have left the handler");
 }
 
-/// The client has yet to send its request when the others come.
-#[tokio::test]
-#[should_panic(expected = "it was closed with no answer")]
-async fn known_issue_a_surplus_connection_is_closed_unanswered_when_256_more_wait() {
+/// What the first surplus client reads, if it sends `before` and `after` the others come.
+async fn answer_when_256_more_wait(before: &[u8], after: &[u8]) -> Vec<u8> {
     let options = Options { limits: TWO_CONNECTIONS, ..Options::default() };
     let (_, address) = start(Router::new().route("/", get("hello")), options).await;
     let mut sockets = Vec::new();
-    for _ in 0..TWO_CONNECTIONS.connections + 1 + OVERFLOW_CONNECTIONS {
+    for at in 0..TWO_CONNECTIONS.connections + 1 + OVERFLOW_CONNECTIONS {
         sockets.push(TcpStream::connect(&address).await.unwrap());
+        if at == TWO_CONNECTIONS.connections && !before.is_empty() {
+            sockets[at].write_all(before).await.unwrap();
+            _ = sockets[at].read_u8().await;
+        }
     }
     // Connections are accepted in order, so the server has seen them all once it answers one more.
     assert_eq!(check(&connect(&address, 1), None).await, Err(Code::Overloaded));
     let (mut first_surplus, mut answer) = (sockets.remove(TWO_CONNECTIONS.connections), Vec::new());
-    _ = first_surplus.write_all(b"GET / HTTP/1.1\r\n\r\n").await;
+    _ = first_surplus.write_all(after).await;
     _ = first_surplus.read_to_end(&mut answer).await;
+    answer
+}
+
+#[tokio::test]
+async fn a_surplus_connection_is_answered_in_http1_when_256_more_wait() {
+    let answer = answer_when_256_more_wait(b"", b"GET / HTTP/1.1\r\n\r\n").await;
     assert!(answer.starts_with(b"HTTP/1.1 429"), "it was closed with no answer");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it was closed with no answer")]
+async fn known_issue_a_surplus_connection_in_http2_is_closed_unanswered_when_256_more_wait() {
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let answer = answer_when_256_more_wait(preface, &call(0, END_HEADERS | 1, "/", b"")).await;
+    assert!(answer.windows(10).any(|it| it == b"overloaded"), "it was closed with no answer");
 }
 
 /// Every port listens in this way. Here its thread takes nothing, which stands for taking less than
