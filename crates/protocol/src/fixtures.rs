@@ -65,6 +65,7 @@ impl Member {
             rng: ChaCha20Rng::from_seed([0; 32]),
         };
         let mut safety = Safety::new(setup).unwrap();
+        committee.ids().for_each(|peer| safety.on_reach(peer, View(1)));
         safety.join();
         Self {
             safety,

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Rank};
+use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Rank, View};
 use larkspur_proof::{
     Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberSet, Round, Share, codec::Codec,
     codec_of_fields,
@@ -218,14 +218,25 @@ pub struct Report {
     pub your_early_share: Option<EarlyShare>,
     /// The rank of its own last vote, unless it may have forgotten a later one (R13).
     pub voted: Option<Rank>,
+    /// The last view that it has entered, or may have helped to begin (R12).
+    pub reach: View,
 }
 
-codec_of_fields!(Report { progress, certified, your_vote, your_timeout, your_early_share, voted });
+codec_of_fields!(Report {
+    progress,
+    certified,
+    your_vote,
+    your_timeout,
+    your_early_share,
+    voted,
+    reach
+});
 
 impl From<Progress> for Report {
     /// A report of these proofs, and of nothing else.
     fn from(progress: Progress) -> Self {
         let (certified, your_vote, your_timeout, your_early_share, voted) = Default::default();
-        Self { progress, certified, your_vote, your_timeout, your_early_share, voted }
+        let reach = progress.view();
+        Self { progress, certified, your_vote, your_timeout, your_early_share, voted, reach }
     }
 }

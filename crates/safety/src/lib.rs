@@ -27,7 +27,8 @@
 //! | `certifier.rs` | how signature shares become a certificate | C3, C4, C10 |
 //! | `recovery.rs` | how a member with a lost disk comes back | R3, R4 |
 //! | `roll_call.rs` | how it does so when more than f have lost theirs | R15 |
-//! | `starts.rs` | which early shares are withheld after a member's start | R12, R13 |
+//! | `own_start.rs` | in which views a member abstains after it starts, and when it is ready | R12 |
+//! | `starts.rs` | which early shares are withheld after a peer's start | R13 |
 //! | `safety.rs` | the order in which the above are applied | R2, R14 |
 //!
 //! Only this crate can make a [`Durable`], and a replica sends votes, order votes, timeouts and
@@ -43,6 +44,7 @@ pub mod batch_check;
 mod certifier;
 mod commits;
 mod crypto;
+mod own_start;
 mod recovery;
 mod roll_call;
 mod safety;

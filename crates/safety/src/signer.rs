@@ -84,6 +84,8 @@ pub struct Signer {
     voted: Ballot,
     /// The last view given up.
     timed_out: View,
+    /// The last view in which it may have signed before it started (R12). This is not on disk.
+    abstains_through: View,
     /// The QC of the highest rank seen.
     high_qc: Verified<Qc>,
     /// The last committed header of this member's one chain.
@@ -111,7 +113,18 @@ impl Signer {
         let SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor } =
             state.map_err(|_| Halt::Unreadable("safety state"))?;
         let high_qc = authenticator.qc(high_qc).ok_or(Halt::Unreadable("highest QC"))?;
-        Ok(Self { committee, keys, may_sign, voted, timed_out, high_qc, tip, tentative, floor })
+        Ok(Self {
+            committee,
+            keys,
+            may_sign,
+            voted,
+            timed_out,
+            abstains_through: View(0),
+            high_qc,
+            tip,
+            tentative,
+            floor,
+        })
     }
 
     /// What must be on disk before anything signed so far leaves the member.
@@ -145,6 +158,22 @@ impl Signer {
     /// The last view that a QC or TC with this member's signature can have begun (R15).
     pub fn horizon(&self) -> View {
         self.voted.view_after().max(self.timed_out.next())
+    }
+
+    /// Whether it may still vote, order-vote and give early shares in a view: one that it has not
+    /// given up (V1, V5, C8), and that began after it started (R12).
+    pub fn takes_part_in(&self, view: View) -> bool {
+        self.may_sign && view > self.timed_out && view > self.abstains_through
+    }
+
+    pub(crate) fn abstain_through(&mut self, view: View) {
+        self.abstains_through = view;
+    }
+
+    /// Its own start (R12): gives up the views in which it abstains, as it may have timed out in
+    /// them. They must all have begun (T3).
+    pub(crate) fn give_up_abstained_views(&mut self) {
+        self.timed_out = self.timed_out.max(self.abstains_through);
     }
 
     /// The QC of the highest rank seen.
@@ -197,9 +226,8 @@ impl Signer {
     /// Vote once (V1): vote in rising rank, never in a view given up, and never in a view after
     /// voting for a block that ends or skips it.
     pub fn may_vote_at(&self, rank: Rank) -> bool {
-        self.may_sign
+        self.takes_part_in(rank.view)
             && rank > self.voted.rank()
-            && rank.view > self.timed_out
             // Not `view_after`, which saturates at the greatest view.
             && rank.view.0 - self.voted.view.0 >= self.voted.views_ended.into()
     }
@@ -247,8 +275,7 @@ impl Signer {
     /// up.
     pub fn order_vote(&mut self) -> Option<Unsynced> {
         let rank = self.high_qc.ballot.rank();
-        (self.may_sign && rank.view > self.timed_out)
-            .then_some(Unsynced(VotingMessage::OrderVote(rank)))
+        self.takes_part_in(rank.view).then_some(Unsynced(VotingMessage::OrderVote(rank)))
     }
 
     /// Timeout (V6): a timeout gives up every view up to its own, and names the highest QC.
@@ -334,10 +361,9 @@ impl Signer {
     /// count for its block (V5), which is at or below the recorded QC, in a view not given up.
     pub fn early_share(&mut self, header: &Header) -> Option<Unsynced> {
         let id @ HeaderId { rank, digest } = HeaderId::of(header);
-        let is_allowed = self.may_sign
+        let is_allowed = self.takes_part_in(rank.view)
             && (id == self.tip || self.tentative.contains(&id))
-            && rank <= self.high_qc.ballot.rank()
-            && rank.view > self.timed_out;
+            && rank <= self.high_qc.ballot.rank();
         let share =
             is_allowed.then(|| self.keys.share(&CertificateKind::Early.message(&digest)))?;
         Some(Unsynced(VotingMessage::EarlyShare(rank, digest, share)))

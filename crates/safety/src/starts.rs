@@ -1,4 +1,4 @@
-//! What a member's start means for early shares (R12, R13).
+//! What a peer's start means for early shares (R13).
 //!
 //! Any start may be from an old disk, and nobody can tell. So each start has a random nonce, which
 //! leaders put in their blocks. A block that carries it, or extends one that does, was made after
@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_chain::{Checkpoint, Rank, RecoveryNonce, View};
+use larkspur_chain::{Checkpoint, Rank, RecoveryNonce};
 use larkspur_proof::{Committee, MemberId};
 
 use crate::tally::Recent;
@@ -29,14 +29,12 @@ pub struct Starts {
     pending: BTreeMap<MemberId, Start>,
     /// A nonce can reach the log before its member's request reaches this one.
     logged: Recent<u128>,
-    /// The last view in which this member may have signed before it started, once that is known.
-    own_start_view: Option<View>,
 }
 
 impl Starts {
     pub fn new(committee: &Committee, me: MemberId) -> Self {
         let logged = Recent::new(committee.size(), KEPT_NONCES);
-        Self { me, pending: BTreeMap::new(), logged, own_start_view: None }
+        Self { me, pending: BTreeMap::new(), logged }
     }
 
     /// Notes a member's start, and says whether it is news.
@@ -58,14 +56,9 @@ impl Starts {
         self.pending.get_mut(&member).filter(|start| start.nonce == nonce)
     }
 
-    /// The member has joined a committee that shows no sign of having begun.
-    pub fn note_first_start(&mut self) {
-        self.own_start_view = Some(View(0));
-    }
-
-    /// Whether the member knows where in the log it started.
-    pub fn is_own_start_placed(&self) -> bool {
-        self.own_start_view.is_some()
+    /// Whether this member's own nonce is in a batch that is about to join the log.
+    pub fn has_own_nonce(&self, checkpoint: &Checkpoint) -> bool {
+        self.pending().any(|it| it.member == self.me && checkpoint.recovery_nonces.contains(&it))
     }
 
     pub fn pending(&self) -> impl Iterator<Item = RecoveryNonce> {
@@ -82,9 +75,6 @@ impl Starts {
             }
             if self.find(member, nonce).is_some() {
                 self.pending.remove(&member);
-                if member == self.me {
-                    self.own_start_view.get_or_insert(checkpoint.state.ballot.view);
-                }
             }
         }
     }
@@ -92,8 +82,7 @@ impl Starts {
     /// Whether the block of this rank may have an early share. `chain` leads from the log to it, and
     /// `has_order_voted` says whether a peer has order-voted for it since it started.
     ///
-    /// Its own start (R12): a member gives none up to the view in which its own nonce commits.
-    /// A peer's start (R13): it gives none for a block that the peer may have signed and forgotten.
+    /// A peer's start (R13): a member gives none for a block that the peer may have signed and forgotten.
     pub fn allow_early_share<'a>(
         &self,
         rank: Rank,
@@ -112,13 +101,13 @@ impl Starts {
                 || (has_order_voted(member) && start.previous.is_none_or(is_before_block))
         };
         let mut peers = self.pending.iter().filter(|(member, _)| **member != self.me);
-        self.own_start_view.is_some_and(|view| rank.view > view) && peers.all(is_harmless)
+        peers.all(is_harmless)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use larkspur_proof::{Height, fixtures::Fixture};
+    use larkspur_proof::{Height, View, fixtures::Fixture};
 
     use super::*;
 
@@ -127,7 +116,6 @@ mod tests {
 
     fn after_starts(nonces: &[u128]) -> Starts {
         let mut starts = Starts::new(&Fixture::new(4).committee, MemberId(0));
-        starts.note_first_start();
         nonces.iter().for_each(|&nonce| _ = starts.add(PEER, nonce));
         starts
     }

@@ -236,9 +236,15 @@ impl WriteBuffer {
         self.held.extend(messages.into_iter().map(|Unsynced(message)| Held { message, needs }));
     }
 
-    /// Asks for a sync although no message waits for it.
-    pub(crate) fn save_safety_state(&mut self) {
+    /// Asks for a sync although no message waits for it, and returns its number.
+    pub(crate) fn save_safety_state(&mut self) -> u64 {
         self.must_save_state = true;
+        self.begun + 1
+    }
+
+    /// Whether the safety state of that sync, or of a later one, is on disk.
+    pub(crate) fn has_synced(&self, number: u64) -> bool {
+        self.synced >= number
     }
 
     pub(crate) fn begin_sync(&mut self, kind: SyncKind, safety_state: Bytes) -> PendingSync {

@@ -130,7 +130,12 @@ impl ByzantineEngine {
 
 impl Engine for ByzantineEngine {
     fn handle(&mut self, mut event: Event, now: Now) {
-        if matches!(event, Event::Submit(_) | Event::Message(_, Message::Bundle(_))) {
+        // The attack begins with the load. An empty bundle only tells of a start (R12).
+        let is_load = match &event {
+            Event::Message(_, Message::Bundle(bundle)) => !bundle.transactions().is_empty(),
+            event => matches!(event, Event::Submit(_)),
+        };
+        if is_load {
             self.tick_ms.get_or_insert(now.steady_ms);
         }
         if let Some(flooder) = &mut self.flooder {

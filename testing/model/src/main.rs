@@ -3,7 +3,11 @@
 use std::{process::ExitCode, time::Instant};
 
 use clap::{Parser, Subcommand};
-use larkspur_model::{evidence::Blame, segments::Segments, voting::Voting};
+use larkspur_model::{
+    evidence::Blame,
+    segments::Segments,
+    voting::{Starts, Voting},
+};
 
 /// Tries every run of a model within the given bounds.
 #[derive(Parser)]
@@ -19,6 +23,8 @@ struct Args {
 enum Model {
     /// The voting rules, with a Byzantine member and wiped disks.
     Voting(Voting),
+    /// The rule for starts, with old disks in turn.
+    Starts(Starts),
     /// The rules for early shares and evidence, with three Byzantine members.
     Evidence(Blame),
     /// The segment rules, with forcing.
@@ -29,6 +35,7 @@ fn main() -> ExitCode {
     let (Args { model, threads }, started) = (Args::parse(), Instant::now());
     let findings = match model {
         Model::Voting(voting) => voting.explore(threads),
+        Model::Starts(starts) => starts.explore(threads),
         Model::Evidence(blame) => blame.explore(threads),
         Model::Segments(segments) => segments.explore(threads),
     };

@@ -63,6 +63,8 @@ listed! {
         RecoveredFromWipe,
         /// A member noticed a rollback, and later signed again.
         RecoveredFromRollback,
+        /// A member whose old disk nobody exposed said that it was ready (R12).
+        ReadyAfterRollback,
         /// An empty disk started after height 1.
         MidwayStart,
         /// A member opened a second incarnation of its lane without a restart.

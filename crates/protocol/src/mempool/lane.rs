@@ -64,6 +64,15 @@ impl Lane {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.sent.is_empty()
+    }
+
+    /// Has the next bundle open a new incarnation.
+    pub fn close(&mut self) {
+        self.next = None;
+    }
+
     pub fn can_seal(&self) -> bool {
         !self.waiting.is_empty() && self.sent.len() < LANE_BUNDLES
     }

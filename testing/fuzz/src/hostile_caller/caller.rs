@@ -470,6 +470,8 @@ impl Caller {
             }
         }
         if !self.safety.has_joined() || choices.one_in(4) {
+            // The peers claim that no view has begun, so that R12 withholds nothing.
+            OTHERS.iter().for_each(|peer| self.safety.on_reach(peer, View(0)));
             self.safety.join();
         }
         let nonce = self.safety.recover()?;
@@ -487,7 +489,9 @@ impl Caller {
         _ = (safety.newest_signed_by(choices.member()), safety.tree().ancestry(id).count());
         _ = (safety.newest_early_share_of(choices.member()), safety.writes().holds_a_vote());
         _ = (safety.writes().backlog(), safety.writes().is_urgent());
-        safety.sign_bundle(Cursor::default(), &[peers::transaction(0, choices)]);
+        _ = (safety.reach(), safety.lacks_reach_of(MemberId(1)), safety.awaits_fresh_block());
+        let unused = Cursor { incarnation: u64::MAX, sequence: 0 };
+        self.safety.sign_bundle(unused, &[peers::transaction(0, choices)]);
         Some(())
     }
 }

@@ -10,14 +10,15 @@
 //!
 //! Rules that only make a member refuse more are not modelled: availability (V7), the contents of
 //! blocks (B2 to B5), joining (R5, R6), who may be skipped (T7) and all timers.
-//! Nor is an old disk (R2): a member whose disk
-//! was rolled back is the Byzantine member. The model assumes that members sync before they send
+//! Nor is an old disk (R2): here a member whose disk was rolled back is the Byzantine member, and
+//! `starts.rs` has several in turn. The model assumes that members sync before they send
 //! (D1).
 
 mod block;
 mod conformance;
 mod early;
 mod rules;
+mod starts;
 mod state;
 
 use stateright::{Model, Property};
@@ -27,7 +28,11 @@ use self::{
     conformance::{Offer, signer_agrees},
     state::{Disk, MAX_VIEWS, Member, SafetyState, State},
 };
-pub use self::{rules::Rule, state::Step};
+pub use self::{
+    rules::Rule,
+    starts::{StartRule, StartStep, Starts},
+    state::Step,
+};
 use crate::Findings;
 
 /// Twice f (B1).

@@ -66,7 +66,7 @@ impl SafetyState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Sent {
     /// Sorted.
-    votes: Blocks,
+    pub votes: Blocks,
     /// The blocks whose headers it has signed early. Sorted.
     early_shares: Blocks,
     /// For each view, the highest order vote.

@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use larkspur_proof::MemberId;
-use larkspur_protocol::{BundleRef, Complaint, Event, Message, Status, View, leader};
+use larkspur_protocol::{
+    BundleRef, Complaint, Event, Message, Progress, Qc, Report, Status, View, leader,
+};
 
 use super::{Behavior, Context};
 
@@ -151,12 +153,22 @@ impl Behavior for ResignToFew {
     }
 }
 
-/// Keeps recovering members from voting for as long as it leads.
+/// Tries to keep members that start or recover from voting. It proposes none of their nonces, and
+/// tells them that every view has begun (R3, R12).
 pub struct CensorRecovery;
 
 impl Behavior for CensorRecovery {
-    fn on_event(&mut self, _: &mut Context, event: &Event) -> bool {
-        !matches!(event, Event::Message(_, Message::RecoveryNonce(_)))
+    fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
+        match *event {
+            Event::Message(from, Message::ReportRequest(nonce)) if nonce % 2 == 1 => {
+                let progress = Progress { qc: Arc::new(Qc::GENESIS), tc: None };
+                let report = Report { reach: View(u64::MAX), ..progress.into() };
+                context.messages.push((from, Message::Report(nonce, Arc::new(report))));
+                false
+            }
+            Event::Message(_, Message::RecoveryNonce(_)) => false,
+            _ => true,
+        }
     }
 }
 

@@ -19,7 +19,7 @@ use crate::{
 pub enum Amnesia {
     None,
     Wiped,
-    /// It may never find out.
+    /// It may never find out, and counts until it is ready (R12).
     RolledBack,
     NoticedRollback,
 }

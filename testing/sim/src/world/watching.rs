@@ -1,7 +1,7 @@
 //! What the oracle makes of each step, message, write and published batch of an honest member.
 
 use larkspur_proof::{Batch, CertificateKind, EarlyHeader, Height, MemberSet};
-use larkspur_protocol::{EarlyBatch, Message, Reason, Status, Timeout, leader};
+use larkspur_protocol::{EarlyBatch, Message, Reason, Status, Timeout, View, leader};
 
 use super::{World, host::Amnesia};
 use crate::{
@@ -26,6 +26,12 @@ impl World<'_> {
         }
         if !self.hosts[host].is_honest {
             return;
+        }
+        // Once it is ready, another member may go back (R12). A blank disk in the first view looks new.
+        let is_ready = status.refusing.is_none() && status.view > View(1);
+        if is_ready && self.hosts[host].amnesia == Amnesia::RolledBack {
+            self.hosts[host].amnesia = Amnesia::None;
+            self.outcome.coverage.note(Path::ReadyAfterRollback);
         }
         if status.failed_views > before.failed_views {
             self.note_failed_view(before);

@@ -4,11 +4,10 @@ use larkspur_sim::{Attack::CensorRecovery, Duty, Fault, Scenario};
 
 use crate::play;
 
-/// A nonce is not due work, so nobody blames the leader. The limit is the threat model's for a member
+/// A nonce is not due work, but the bundle that stands for it is (R3). The limit is the threat model's for a member
 /// that has kept its disk.
 #[test]
-#[should_panic(expected = "the member stayed out for the term")]
-fn known_issue_a_leader_keeps_a_recovery_nonce_out_for_its_term() {
+fn a_leader_cannot_keep_a_wiped_member_out_for_its_term() {
     let calm = Scenario::continent(0, 7, 22);
     let (attacker, wiped) = (calm.leaders([2]), calm.leaders([0]));
     let scenario = calm.attacked_by(&attacker, &[CensorRecovery]);
