@@ -283,6 +283,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [311](311-a-batch-held-memory-for-its-blocks-copies.md) A batch that keeps little of its block no longer holds that block's memory.
 - [312](312-a-flood-ran-out-before-its-test-was-done.md) The test of a heavy client slows the committee until its flood is ten times too much.
 - [313](313-abstain-after-a-start.md) A member abstains after a start and is ready only after a fresh commit, so any number of old disks in turn are safe.
+- [314](314-the-last-gap-of-a-long-catch-up.md) After a long catch-up a member asks for the last gap at once, before bundles resume.
 - [320](320-recover-by-a-roll-call.md) Up to 2f members that lose their disks at once recover by a roll call.
 - [370](370-holes-in-a-copy-of-the-ledger.md) The ledger answered before it had filled the holes in a copy of its directory.
 - [371](371-a-full-disk-dropped-an-alarm.md) A watcher with a full disk dropped an alarm.
