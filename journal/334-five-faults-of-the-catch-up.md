@@ -9,6 +9,10 @@ An independent tester found them in [327](327-an-old-ledger-catches-up.md). None
 | Members that had two rounds only from blocks could not give the first back. | Only the ledger's answers filled the backup. | So do blocks and peers. | `members_give_back_rounds_that_they_have_had_only_from_blocks` |
 | The true directory beside the old mirror waited for a quorum. | It took the mirror's target, and was exactly at it. | A target that only one directory has ends when it is reached. | `the_true_directory_does_not_take_the_target_of_an_old_mirror` |
 
+Two more came later. The tester saw each transaction in a backup keep its whole message in memory, so they are now copied (`it_does_not_keep_the_message_that_brought_a_transaction`).
+And in our own run of five rollbacks with seven members, the audit saw the posted height fall, as the catch-up ended before the unsettled batches were back. It now waits for
+those (`a_catch_up_waits_for_batches_that_were_posted_and_not_settled`).
+
 **Cost.** In a rush, a receipt can wait its full 500 ms, and backups take more of members' links. A vote for a block that absorbs a round can wait for one more sync.
 
 **What is left.** `forced` has one record for each sync, so a directory that has caught up differs in its layout from the true one, and the pair is refused as diverged. If the numbers of records happened to agree, the

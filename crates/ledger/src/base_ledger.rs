@@ -165,7 +165,8 @@ impl BaseLedger {
         wait: bool,
     ) -> Result<Result<Witnessed, Wanted>, Refusal> {
         let seen = self.memory.seen();
-        let ahead = newest.filter(|newest| newest.header.round() > seen.number());
+        // A ledger that was not reached may be catching up, and must then learn how far the log is.
+        let ahead = newest.filter(|newest| !wait || newest.header.round() > seen.number());
         let certified_header = ahead.map(Codec::to_bytes).unwrap_or_default().into();
         let absorbed = newest.map_or(Round(0), |newest| newest.header.round());
         let request = v1::WitnessRequest {

@@ -283,6 +283,7 @@ impl Ledger {
         self.witnesses.until_started().await;
         _ = self.commands.send(Command::Adopt).await;
         self.witnesses.until_quorum_has_called().await;
+        self.until_posted_again().await;
         _ = self.commands.send(Command::QuorumHeard).await;
     }
 

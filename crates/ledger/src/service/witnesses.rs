@@ -10,13 +10,15 @@ use std::{
 use axum::http::HeaderMap;
 use futures::FutureExt;
 use larkspur_api::{Refusal, fair_share::Party, member_token, server::Connection};
-use larkspur_proof::{CertifiedHeader, Committee, ForcedReceipt, MemberId, Position, Round, TxId};
+use larkspur_proof::{
+    CertifiedHeader, Committee, ForcedReceipt, Height, MemberId, Position, Round, TxId,
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-use super::{Ledger, clock::Reading, rollback::Shown, writer::Command};
+use super::{LONGEST_CATCH_UP_WAIT, Ledger, clock::Reading, rollback::Shown, writer::Command};
 use crate::{
     excerpt::{Excerpt, SignedSlots, Wanted},
     witness::Seen,
@@ -56,6 +58,8 @@ struct Start {
     vouching: usize,
     /// A certified header has absorbed a round that the directory lacks.
     is_doubted: bool,
+    /// The newest certified header that a member has shown during a catch-up.
+    certified: Height,
 }
 
 pub(super) struct Witnesses {
@@ -230,7 +234,10 @@ impl Ledger {
             disowned |= self.check_receipt(connection, receipt).await? == Shown::Disowned;
         }
         if let Some(header) = header {
-            self.check_absorbed(connection, header).await?;
+            self.note_certified(connection, header.clone()).await?;
+            if header.header.round() > seen.number() {
+                self.check_absorbed(connection, header).await?;
+            }
         }
         let seen = if disowned { Seen::default() } else { seen };
         if let Party::Member(member) = connection.party {
@@ -294,6 +301,35 @@ impl Ledger {
             Ok(Excerpt { rounds, slots })
         };
         self.blocking(connection, read).await
+    }
+
+    async fn note_certified(
+        self: &Arc<Self>,
+        connection: &Connection,
+        certified: CertifiedHeader,
+    ) -> Result<(), Refusal> {
+        let (height, start) = (certified.header.height, &self.witnesses.start);
+        let is_catching_up = self.tip.borrow().wanted.is_some();
+        let is_member = matches!(connection.party, Party::Member(_));
+        if is_catching_up && is_member && height > start.borrow().certified {
+            let verify = move |ledger: &Self| Ok(certified.verify(&ledger.committee)?);
+            self.blocking(connection, verify).await?;
+            start.send_modify(|start| start.certified = start.certified.max(height));
+        }
+        Ok(())
+    }
+
+    /// An old copy may have acknowledged any batch that members have shown so far (G22f). It waits for
+    /// those only while posts come, because a certificate must not stop forcing.
+    pub(super) async fn until_posted_again(&self) {
+        let (certified, mut tip) = (self.witnesses.start.borrow().certified, self.tip.clone());
+        loop {
+            let posted = tip.borrow().posted.height;
+            let grows = tip.wait_for(|tip| tip.posted.height > posted).map(|found| found.is_ok());
+            if posted >= certified || timeout(LONGEST_CATCH_UP_WAIT, grows).await != Ok(true) {
+                return;
+            }
+        }
     }
 
     /// A certified header that has absorbed an unknown round means an old copy, or a Byzantine

@@ -53,7 +53,7 @@ pub(super) enum Command {
     Lacks(Box<Seen>, oneshot::Sender<bool>),
     /// A verified excerpt, for a directory that is catching up.
     Restore(Excerpt, oneshot::Sender<()>),
-    /// The wait for witnesses is over, and a quorum of members has called.
+    /// The wait for witnesses is over, a quorum of members has called, and their batches are posted.
     QuorumHeard,
     /// The ledger has signed this, and the directory has something else in its place (G22).
     Halt(String),

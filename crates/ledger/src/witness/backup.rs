@@ -124,7 +124,9 @@ impl Backup {
         while self.rounds.len() as u64 > Excerpt::KEPT_ROUNDS {
             self.rounds.pop_first();
         }
-        for slots in excerpt.slots {
+        for mut slots in excerpt.slots {
+            // Copies, as a slice would keep a whole message or file in memory.
+            slots.transactions.iter_mut().for_each(|it| *it = it.detached());
             self.slot_bytes += slots.bytes();
             self.slot_bytes -= self.slots.insert(slots.first, slots).map_or(0, |old| old.bytes());
         }
@@ -165,8 +167,7 @@ fn record_of(excerpt: &Excerpt) -> Vec<u8> {
 
 fn read_record(input: &mut Bytes) -> Option<Excerpt> {
     let (checksum, payload) = (u32::read(input).ok()?, Bytes::read(input).ok()?);
-    // A copy, so that a few transactions do not keep the whole file in memory.
-    (checksum == crc32fast::hash(&payload)).then(|| Excerpt::from_bytes(payload.to_vec()).ok())?
+    (checksum == crc32fast::hash(&payload)).then(|| Excerpt::from_bytes(payload).ok())?
 }
 
 #[cfg(test)]
@@ -227,6 +228,14 @@ mod tests {
         };
         assert!((1..1_000).any(is_full));
         assert!(backup.wanted(Round(100)).slot.is_some());
+    }
+
+    #[test]
+    fn it_does_not_keep_the_message_that_brought_a_transaction() {
+        let (message, mut backup) =
+            (Bytes::from(slots(&Fixture::new(4), 1).to_bytes()), Backup::default());
+        backup.add(Excerpt::from_bytes(message.clone()).unwrap());
+        assert!(message.is_unique());
     }
 
     #[test]

@@ -531,3 +531,18 @@ async fn known_issue_a_directory_that_has_caught_up_cannot_be_paired_with_the_tr
     current.put_back_only(&mut ledger, DIRS[0]);
     assert!(ledger.start().is_ok(), "they hold the same, and are called diverged");
 }
+
+#[tokio::test]
+async fn a_catch_up_waits_for_batches_that_were_posted_and_not_settled() {
+    let mut ledger = TestLedger::new();
+    let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
+    let batch = ledger.fixture.log().append(1, Vec::new());
+    ledger.post(&[&batch]).await.unwrap();
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    let certified_header = batch.certified.to_bytes().into();
+    vouch(&ledger, &[0, 1, 2], &v1::WitnessRequest { certified_header, ..seen(&round) }).await;
+    assert_is_catching_up(&ledger).await;
+    ledger.post(&[&batch]).await.unwrap();
+    assert_eq!(ledger.status().await.posted_height, 1);
+}
