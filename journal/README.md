@@ -341,3 +341,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 | P1 to P8 | [the promises](../README.md#the-promises); P3 is the latency promise |
 | R8, G5 and the like | rules of [the protocol](../docs/spec/protocol.md) and of [the ledger](../docs/spec/ledger.md) |
 | position `14.9902` | `14:9902` |
+- [400](400-an-ancestor-shows-a-distant-fork.md) Evidence shows a fork between distant early certificates by an ancestor and its path.
+- [401](401-one-file-and-a-tc.md) One early certificate and the TC that drops it are evidence. With no TC, the two files must meet.

@@ -16,7 +16,8 @@ use crate::{
 /// Turn conflicting pre-confirmations or certificates into one file that names the Byzantine members
 ///
 /// If the files alone show no conflict, it asks the ledger and every member for their headers at
-/// the same heights, and at the settled height. A false pre-confirmation is certain to yield evidence
+/// the same heights, and at the settled height, and then every member for what has no final
+/// certificate yet. A false pre-confirmation is certain to yield evidence
 /// once the ledger has settled its log time. Naming those behind a false early certificate may take one
 /// batch of the rival chain, which it asks for too. Without --out, it writes evidence.lkev.
 #[derive(clap::Args)]
@@ -43,17 +44,18 @@ pub async fn run(args: Args, output: Output) -> Result {
     out.check()?;
     let committee = args.committee.load()?;
     let paths = [&args.first].into_iter().chain(&args.second);
-    let claims =
-        paths.map(|path| read_claims(path, &committee)).collect::<Result<Vec<_>>>()?.concat();
-    let mut evidence = match &claims[..] {
-        [first, second] if let Some(evidence) = pair(first, second) => evidence,
+    let inputs = paths.map(|path| read_input(path, &committee)).collect::<Result<Vec<_>>>()?;
+    let mut evidence = match &inputs[..] {
+        [Input::Evidence(evidence)] => (**evidence).clone(),
+        [Input::Claim(a), Input::Claim(b)] if let Some(evidence) = pair(a, b) => evidence,
         _ if args.offline => {
             return Err(Failure::new(Exit::Unknown, anyhow!("the two files show no conflict"))
                 .advise("leave out --offline: a fork may show only in another header"));
         }
         _ => {
             output.progress("asking the ledger and the members for their headers");
-            search(&claims, &committee).await?
+            search(&Vec::from_iter(inputs.iter().flat_map(Input::claims).cloned()), &committee)
+                .await?
         }
     };
     if evidence.lacks_opening().is_some() && !args.offline {
@@ -68,12 +70,28 @@ pub async fn run(args: Args, output: Output) -> Result {
     output.print(&accusation, &accusation)
 }
 
-fn read_claims(path: &Path, committee: &Committee) -> Result<Vec<Claim>> {
+/// A verified file.
+enum Input {
+    Claim(Claim),
+    Evidence(Box<Evidence>),
+}
+
+impl Input {
+    fn claims(&self) -> Vec<&Claim> {
+        match self {
+            Self::Claim(claim) => vec![claim],
+            Self::Evidence(it) => [&it.first].into_iter().chain(it.second.claim()).collect(),
+        }
+    }
+}
+
+fn read_input(path: &Path, committee: &Committee) -> Result<Input> {
     let bytes = user::read(path)?;
     if bytes.starts_with(b"LKEV") {
-        let claims = |it: Evidence| it.verify(committee).map(|_| vec![it.first, it.second]);
-        let claims = Evidence::from_bytes(bytes).and_then(claims);
-        return claims.map_err(|error| user::invalid(path, &error));
+        let verified = |it: Evidence| it.verify(committee).map(|_| Input::Evidence(it.into()));
+        return Evidence::from_bytes(bytes)
+            .and_then(verified)
+            .map_err(|error| user::invalid(path, &error));
     }
     if !bytes.starts_with(b"LKPC") && ConfirmedHeader::from_bytes(bytes.clone()).is_err() {
         let (name, kind) = (path.display(), user::kind_of(&bytes));
@@ -87,7 +105,7 @@ fn read_claims(path: &Path, committee: &Committee) -> Result<Vec<Claim>> {
         true => Preconfirmation::from_bytes(bytes).map(Claim::from),
         false => ConfirmedHeader::from_bytes(bytes).map(Claim::from),
     };
-    let claim = claim.and_then(|claim| claim.verify(committee).map(|()| vec![claim]));
+    let claim = claim.and_then(|claim| claim.verify(committee).map(|()| Input::Claim(claim)));
     claim.map_err(|error| user::invalid(path, &error))
 }
 
@@ -112,6 +130,9 @@ async fn search(claims: &[Claim], committee: &Arc<Committee>) -> Result<Evidence
             return Ok(evidence);
         }
         agreeing += 1;
+    }
+    if let Some(evidence) = Source::find_uncertified_rival(&sources, claims, committee).await {
+        return Ok(evidence);
     }
     let error =
         anyhow!("no conflict: {agreeing} of the {asked} headers asked for came, and all agree");

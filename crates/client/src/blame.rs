@@ -3,7 +3,9 @@
 use std::{future::ready, sync::Arc};
 
 use bytes::Bytes;
-use larkspur_proof::{CertifiedHeader, Claim, Committee, Digest, Evidence, Height, Opening, View};
+use larkspur_proof::{
+    CertifiedHeader, Claim, Committee, Digest, Evidence, Height, Opening, Rival, View,
+};
 
 /// Somebody who serves one certified chain: the ledger, a member or a follower.
 pub trait ChainSource: Sync {
@@ -32,11 +34,16 @@ pub async fn name_culprits(
     let Some((early, rival)) = evidence.lacks_opening() else { return evidence };
     // A faulty source can serve anything, such as headers of several chains.
     let names = |it: &Evidence| it.verify(committee).is_ok_and(|it| !it.culprits.is_empty());
+    // It keeps its ancestor, if it has one.
+    let second =
+        if *early == evidence.first { evidence.second.clone() } else { rival.clone().into() };
     // This comes first, so that an opening which is certified meanwhile is not missed.
-    for rival in [Some(rival.clone()), voucher_of(rival)].into_iter().flatten() {
-        let (view, digest) = (early.certified.header().view, rival.certified.header().digest());
-        if let opening @ Some(_) = chain.uncertified_opening(view, digest).await
-            && let opened = (Evidence { first: early.clone(), second: rival, opening })
+    for second in [Some(second.clone()), voucher_of(rival).map(Rival::Claim)].into_iter().flatten()
+    {
+        let view = early.certified.header().view;
+        if let Some(digest) = second.claim().map(|it| it.certified.header().digest())
+            && let opening @ Some(_) = chain.uncertified_opening(view, digest).await
+            && let opened = (Evidence { first: early.clone(), second, opening })
             && names(&opened)
         {
             return opened;
@@ -46,7 +53,7 @@ pub async fn name_culprits(
     let ours = early.certified.header().height;
     let lower = rival.headers().map(|header| header.height).max().filter(|&it| it < ours);
     for height in lower.into_iter().chain([ours]) {
-        if let Some(named) = complete(early, rival, height, chain).await
+        if let Some(named) = complete(early, &second, height, chain).await
             && names(&named)
         {
             return named;
@@ -56,7 +63,7 @@ pub async fn name_culprits(
 }
 
 /// The later header that vouches for a claim, as a claim of its own. The opening may lie between the two.
-fn voucher_of(claim: &Claim) -> Option<Claim> {
+pub(crate) fn voucher_of(claim: &Claim) -> Option<Claim> {
     let header = claim.certified.voucher()?.header.clone();
     let certificate = *claim.certified.certificate();
     Some(Arc::new(CertifiedHeader { header, voucher: None, certificate }).into())
@@ -65,7 +72,7 @@ fn voucher_of(claim: &Claim) -> Option<Claim> {
 /// Compares `early` with the chain's header at `height`, which is no higher than its own.
 async fn complete(
     early: &Claim,
-    rival: &Claim,
+    rival: &Rival,
     height: Height,
     chain: &impl ChainSource,
 ) -> Option<Evidence> {
@@ -73,7 +80,7 @@ async fn complete(
     if theirs.header == *ours {
         // The early header has a final certificate too, which needs no opening.
         let upgraded = Claim { certified: theirs.into(), entry: early.entry.clone() };
-        return Some(Evidence::new(upgraded, rival.clone()));
+        return Some(Evidence { first: upgraded, second: rival.clone(), opening: None });
     }
     if theirs.header.view <= ours.view {
         return Some(Evidence::new(early.clone(), theirs.into()));

@@ -186,10 +186,11 @@ impl Client {
     /// Fails with the evidence if a verified claim conflicts with a verified
     /// pre-confirmation.
     async fn refute(&self, certified: &Preconfirmation, rival: Claim) -> Result<(), Error> {
-        let evidence = Evidence::new(certified.clone().into(), rival);
-        if evidence.first.conflict_with(&evidence.second).is_none() {
+        let held = Claim::from(certified.clone());
+        if held.conflict_with(&rival).is_none() {
             return Ok(());
         }
+        let evidence = Evidence::new(held, rival);
         let mut evidence = name_culprits(evidence, self.committee(), &SettledLog(self)).await;
         if evidence.lacks_opening().is_some() {
             let members = self.network.member_urls.iter().flat_map(|url| Source::member(url));

@@ -7,17 +7,18 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_api::{
     Channel, ChannelError, Code, Refusal,
     v1::{
-        FollowRequest, HeaderRequest, LedgerStatusRequest, OpeningRequest, follow_request::From,
-        follow_response::Item, forensics_client::ForensicsClient, ledger_client::LedgerClient,
+        AncestorRequest, FollowRequest, HeaderRequest, LedgerStatusRequest, OpeningRequest,
+        TimeoutsRequest, follow_request::From, follow_response::Item,
+        forensics_client::ForensicsClient, ledger_client::LedgerClient,
     },
 };
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, Digest, Evidence, FinalRound, Height, Opening, View,
-    codec::Codec,
+    Ancestor, Batch, CertificateKind, CertifiedHeader, Claim, Committee, Digest, Evidence,
+    FinalRound, Header, Height, Opening, Rival, Tc, View, codec::Codec,
 };
 use tokio::time::timeout;
 
-use crate::{ChainSource, name_culprits};
+use crate::{ChainSource, blame::voucher_of, name_culprits};
 
 /// The ledger says nothing of a height that it has not settled, so this is how long that takes to tell.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -102,12 +103,71 @@ impl Source {
         named.unwrap_or(evidence)
     }
 
+    /// Evidence against verified `claims`, from what members have that is in no feed: a TC that drops
+    /// one of them, or else the ancestor of one at the height of another. It may lack an opening.
+    pub async fn find_uncertified_rival(
+        sources: &[Self],
+        claims: &[Claim],
+        committee: &Committee,
+    ) -> Option<Evidence> {
+        let early = claims.iter().filter(|it| it.certified.kind() == CertificateKind::Early);
+        let mut tcs = FuturesUnordered::new();
+        for claim in early {
+            tcs.extend(sources.iter().map(|source| source.tc_against(claim)));
+        }
+        if let Some(evidence) = first_valid(tcs, committee).await {
+            return Some(evidence);
+        }
+        // A header that is signed last commits to the most.
+        let signed = Vec::from_iter(claims.iter().map(|it| voucher_of(it).unwrap_or(it.clone())));
+        let mut ancestors = FuturesUnordered::new();
+        for (lower, higher) in signed.iter().flat_map(|a| signed.iter().map(move |b| (a, b))) {
+            if lower.certified.header().height < higher.certified.header().height {
+                ancestors.extend(sources.iter().map(|it| it.ancestor_against(lower, higher)));
+            }
+        }
+        first_valid(ancestors, committee).await
+    }
+
+    /// Not verified.
+    async fn tc_against(&self, early: &Claim) -> Option<Evidence> {
+        let Self::Member(mut member) = self.clone() else { return None };
+        let Header { view, height, .. } = early.certified.header();
+        let request = TimeoutsRequest { view: view.0, height: height.0 };
+        let tc = Tc::from_bytes(answer(member.timeouts(request)).await.ok()?.tc).ok()?;
+        Some(Evidence { first: early.clone(), second: Rival::Tc(tc), opening: None })
+    }
+
+    /// Not verified.
+    async fn ancestor_against(&self, lower: &Claim, higher: &Claim) -> Option<Evidence> {
+        let Self::Member(mut member) = self.clone() else { return None };
+        let (ours, descendant) = (lower.certified.header(), higher.certified.header().digest());
+        let request =
+            AncestorRequest { height: ours.height.0, descendant: descendant.to_bytes().into() };
+        let bytes = answer(member.ancestor(request)).await.ok()?.ancestor;
+        let ancestor = Ancestor::from_bytes(bytes).ok().filter(|it| it.digest != ours.digest())?;
+        let second = Rival::Descendant(higher.clone(), ancestor);
+        Some(Evidence { first: lower.clone(), second, opening: None })
+    }
+
     /// How far the ledger says that it has settled. `None` for a member.
     async fn settled_height(&self) -> Option<Height> {
         let Self::Ledger(mut ledger) = self.clone() else { return None };
         let status = answer(ledger.status(LedgerStatusRequest::default())).await.ok()?;
         Some(FinalRound::from_bytes(status.final_round).ok()?.header.settled_height)
     }
+}
+
+async fn first_valid(
+    mut offers: FuturesUnordered<impl Future<Output = Option<Evidence>>>,
+    committee: &Committee,
+) -> Option<Evidence> {
+    while let Some(offer) = offers.next().await {
+        if let Some(evidence) = offer.filter(|it| it.verify(committee).is_ok()) {
+            return Some(evidence);
+        }
+    }
+    None
 }
 
 async fn answer<T>(

@@ -143,6 +143,33 @@ impl Shared {
         }
     }
 
+    /// While the chain stands still, asks the members about each held claim in turn, as neither side
+    /// of a fork may have a final certificate. If each claim descends from the one below, all are on one chain.
+    pub(crate) async fn examine_held(self: &Arc<Self>) -> Result<Infallible, Error> {
+        let mut examined = None;
+        loop {
+            let tip = self.tip.borrow().height;
+            sleep(self.config.poll_interval).await;
+            if self.tip.borrow().height != tip {
+                continue;
+            }
+            let last = examined.take();
+            examined = self.off_thread(move |shared| Ok(shared.held.above(last.as_ref()))).await?;
+            let Some(claim) = examined.clone() else { continue };
+            let held = claim.clone();
+            let mut below = self.off_thread(move |shared| Ok(shared.held.below(&held))).await?;
+            if below.is_none() && tip > Height(0) {
+                below = self.certified_at(tip).await?.ok().map(Claim::from);
+            }
+            let claims = Vec::from_iter(below.into_iter().chain([claim]));
+            let committee = &self.config.committee;
+            let found = Source::find_uncertified_rival(&self.sources, &claims, committee).await;
+            if let Some(evidence) = found {
+                self.complete_and_report(evidence).await?;
+            }
+        }
+    }
+
     /// An honest source never leaves its chain, so asking now and then misses no fork that it is on.
     pub(crate) async fn poll_source(self: &Arc<Self>, source: usize) -> Result<Infallible, Error> {
         let (url, mut has_warned) = (self.source_urls()[source], false);
@@ -234,7 +261,11 @@ impl Shared {
         first: Claim,
         second: Claim,
     ) -> Result<Finding, Error> {
-        let (evidence, committee) = (Evidence::new(first, second), &self.config.committee);
+        self.complete_and_report(Evidence::new(first, second)).await
+    }
+
+    async fn complete_and_report(self: &Arc<Self>, evidence: Evidence) -> Result<Finding, Error> {
+        let committee = &self.config.committee;
         let mut evidence = name_culprits(evidence, committee, &OwnChain(self)).await;
         if evidence.lacks_opening().is_some() {
             // The alarm does not wait for the sources, and is raised even if the client hangs up.

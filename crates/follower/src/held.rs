@@ -100,6 +100,18 @@ impl Held {
         self.claims.lock().values().next().cloned()
     }
 
+    /// The first claim with a higher signed header than `claim`, or the lowest if that is `None`.
+    pub fn above(&self, claim: Option<&Claim>) -> Option<Claim> {
+        let from = (claim.map_or(Height(0), signed_height).next(), Height(0));
+        self.claims.lock().range(from..).next().map(|(_, it)| it.clone())
+    }
+
+    /// The last claim with a lower signed header than `claim`.
+    pub fn below(&self, claim: &Claim) -> Option<Claim> {
+        let until = (signed_height(claim), Height(0));
+        self.claims.lock().range(..until).next_back().map(|(_, it)| it.clone())
+    }
+
     /// Removes a claim that has been compared with the chain.
     pub fn release(&self, claim: &Claim) -> Result<(), Error> {
         self.remove(&mut self.claims.lock(), key(claim))

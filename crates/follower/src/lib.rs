@@ -90,6 +90,7 @@ impl Follower {
             shared.poll_ledger().boxed(),
             shared.check_absorbed_rounds().boxed(),
             shared.release_held().boxed(),
+            shared.examine_held().boxed(),
             serve.then(|()| future::pending()).boxed(),
         ];
         tasks.extend((0..shared.source_urls().len()).map(|it| shared.poll_source(it).boxed()));

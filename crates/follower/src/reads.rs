@@ -55,7 +55,7 @@ pub fn router(shared: &Arc<Shared>) -> Router {
         .route("/v1/status", get(status))
         .route("/v1/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
         .merge(http::router(shared.clone()))
-        .merge(forensics::router(shared.log.clone(), |_, _| None))
+        .merge(forensics::router(shared.log.clone(), Arc::default()))
         .with_state(shared.clone())
 }
 

@@ -1,19 +1,20 @@
 //! The `Forensics` service of `member.proto`, which gives what evidence needs. It answers in every
 //! state, as a server that has seen one side of a fork is usually stalled or halted.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use axum::Router;
 use bytes::Bytes;
 use larkspur_api::{
-    Code,
+    Code, Refusal,
     server::Connection,
     v1::{
         self,
         forensics_server::{Forensics, ForensicsServer},
     },
 };
-use larkspur_proof::{Digest, Height, Opening, View, codec::Codec};
+use larkspur_chain::{Checkpoint, Openings};
+use larkspur_proof::{Digest, Height, Rank, View, codec::Codec, merkle::History};
 use tonic::{Request, Response, Status, server::NamedService};
 
 use crate::log::Log;
@@ -21,22 +22,39 @@ use crate::log::Log;
 /// No request has more than a number and a digest.
 const MAX_REQUEST_BYTES: usize = 1 << 10;
 
-/// Serves it. `find_opening` says where the chain that ends with a header went past a view, if that
-/// batch is not in `log`.
+/// Serves it. `openings` has what is above `log`.
 pub fn router<S: Clone + Send + Sync + 'static>(
     log: Arc<Log>,
-    find_opening: impl Fn(View, &Digest) -> Option<Opening> + Send + Sync + 'static,
+    openings: Arc<Mutex<Openings>>,
 ) -> Router<S> {
     let path = format!("/{}/{{method}}", ForensicsServer::<Service>::NAME);
-    let service = ForensicsServer::new(Service { log, find_opening: Arc::new(find_opening) });
+    let service = ForensicsServer::new(Service { log, openings });
     Router::new().route_service(&path, service.max_decoding_message_size(MAX_REQUEST_BYTES))
 }
 
-type FindOpening = dyn Fn(View, &Digest) -> Option<Opening> + Send + Sync;
-
 struct Service {
     log: Arc<Log>,
-    find_opening: Arc<FindOpening>,
+    openings: Arc<Mutex<Openings>>,
+}
+
+/// The encoding of what `look` finds.
+fn find<T: Codec>(
+    openings: &Mutex<Openings>,
+    look: impl FnOnce(&Openings) -> Option<T>,
+) -> Result<Bytes, Refusal> {
+    let found = openings.lock().ok().and_then(|openings| look(&openings));
+    Ok(found.ok_or(Code::NotFound)?.to_bytes().into())
+}
+
+/// The last height of the certified log, and the tree of its headers.
+fn history_of(log: &Log) -> Result<(Height, History), Refusal> {
+    let height = log.head().height;
+    if height == Height(0) {
+        return Ok((height, History::default()));
+    }
+    let batch = log.batch(height)?;
+    let chain = Checkpoint::from_bytes(batch.checkpoint.clone())?.chain(batch.header().clone());
+    Ok((height, chain.history().clone()))
 }
 
 #[tonic::async_trait]
@@ -67,11 +85,41 @@ impl Forensics for Service {
     ) -> Result<Response<v1::OpeningResponse>, Status> {
         let connection = Connection::of(&request)?;
         let v1::OpeningRequest { view, rival } = request.into_inner();
-        let (find_opening, payer) = (self.find_opening.clone(), connection.clone());
-        let find = move || {
-            let opening = find_opening(View(view), &Digest::from_bytes(rival)?);
-            Ok(payer.hold(opening.ok_or(Code::NotFound)?.to_bytes().into()))
+        let (openings, payer) = (self.openings.clone(), connection.clone());
+        let look = move || {
+            let rival = Digest::from_bytes(rival)?;
+            Ok(payer.hold(find(&openings, |it| it.find(View(view), &rival))?))
         };
-        Ok(Response::new(v1::OpeningResponse { opening: connection.work(find).await? }))
+        Ok(Response::new(v1::OpeningResponse { opening: connection.work(look).await? }))
+    }
+
+    async fn ancestor(
+        &self,
+        request: Request<v1::AncestorRequest>,
+    ) -> Result<Response<v1::AncestorResponse>, Status> {
+        let connection = Connection::of(&request)?;
+        let v1::AncestorRequest { height, descendant } = request.into_inner();
+        if Height(height) <= self.log.head().height {
+            return Err(Code::NotFound.into());
+        }
+        let openings = self.openings.clone();
+        let read = move |log: &Log| {
+            let (descendant, certified) = (Digest::from_bytes(descendant)?, history_of(log)?);
+            find(&openings, |it| it.ancestor(Height(height), &descendant, certified))
+        };
+        let ancestor = self.log.read(&connection, read).await?;
+        Ok(Response::new(v1::AncestorResponse { ancestor }))
+    }
+
+    async fn timeouts(
+        &self,
+        request: Request<v1::TimeoutsRequest>,
+    ) -> Result<Response<v1::TimeoutsResponse>, Status> {
+        let connection = Connection::of(&request)?;
+        let v1::TimeoutsRequest { view, height } = request.into_inner();
+        let rank = Rank { view: View(view), height: Height(height) };
+        let (openings, payer) = (self.openings.clone(), connection.clone());
+        let look = move || Ok(payer.hold(find(&openings, |it| it.tc_that_drops(rank))?));
+        Ok(Response::new(v1::TimeoutsResponse { tc: connection.work(look).await? }))
     }
 }

@@ -10,9 +10,10 @@ use std::{
 };
 
 use larkspur_ledger::{BaseLedger, witness::Memory};
-use larkspur_proof::{Committee, Height, MemberId, codec::Codec};
+use larkspur_proof::{Committee, Header, MemberId, codec::Codec};
 use larkspur_protocol::{
     Halt, IdIndex, Load, Now, Recovered, Replica, Setup, Verifier, initial_safety_state,
+    newest_headers,
 };
 use larkspur_store::{Ids, OpenError, Opening, OpeningsFile, Store};
 use prometheus_client::registry::Registry;
@@ -168,8 +169,18 @@ impl Member<'_> {
     }
 
     fn openings(&self, store: &Store) -> Result<OpeningsFile, larkspur_store::Error> {
-        let certified = store.recovered.certified.as_ref();
-        OpeningsFile::open(&self.config.data, certified.map_or(Height(0), |it| it.header().height))
+        let Recovered { certified, uncertified, safety_state, .. } = &store.recovered;
+        let genesis = Header::genesis(&self.committee);
+        let certified = certified.as_ref().map_or(&genesis, |it| it.header());
+        let file = OpeningsFile::open(&self.config.data, certified.height)?;
+        let log = [certified].into_iter().chain(uncertified.iter().map(|it| &it.header));
+        let log = (certified.height, log.map(Header::digest).collect());
+        for (first, digests) in
+            [log].into_iter().chain(safety_state.clone().and_then(newest_headers))
+        {
+            file.recall(first, &digests);
+        }
+        Ok(file)
     }
 
     fn ledger(&self, runtime: &Runtime) -> Result<BaseLedger, RunError> {

@@ -7,16 +7,20 @@
 //!
 //! There is one exception. A member may abandon an early share for a chain of a later view, if that
 //! chain contains a TC that drops the share's header (C9). Such a conflict still proves that more
-//! than f members are faulty, but naming them takes the later chain's [`Opening`] (A3).
+//! than f members are faulty, but naming them takes the later chain's [`Opening`] (A3). That TC and the
+//! early certificate are also evidence by themselves (A2).
 
 use std::{fmt, iter, sync::Arc};
 
 use bytes::Bytes;
 
 use crate::{
-    Batch, CertificateKind, CertifiedHeader, Committee, ConfirmedHeader, Error, Header, Height,
-    MemberSet, Position, Preconfirmation, Tc, TxId, View, codec::Codec, codec::file_of_fields,
-    codec_of_fields, merkle::Path,
+    Batch, CertificateKind, CertifiedHeader, Committee, ConfirmedHeader, Digest, Error, Header,
+    Height, MemberSet, Position, Preconfirmation, Tc, TxId, View,
+    codec::Codec,
+    codec::file_of_fields,
+    codec_of_fields,
+    merkle::{self, Path},
 };
 
 /// What one certificate says: a header, and perhaps one entry of its batch.
@@ -82,9 +86,7 @@ impl Claim {
 
     /// Every conflict that the two show, with whether an honest member may have signed both sides.
     fn conflicts(&self, other: &Self) -> impl Iterator<Item = (Conflict, bool)> {
-        let is_excusable = |ours: &Header, theirs: &Header| {
-            self.may_be_abandoned_for(theirs) || other.may_be_abandoned_for(ours)
-        };
+        let is_excusable = |ours, theirs| self.is_excusable(ours, other, theirs);
         let of_entries = self.placed().zip(other.placed()).and_then(|(ours, theirs)| {
             let excusable = is_excusable(self.certified.header(), other.certified.header());
             Some((Conflict::of_entries(ours, theirs)?, excusable))
@@ -93,6 +95,16 @@ impl Claim {
         let of_headers =
             pairs.filter_map(move |(a, b)| Some((Conflict::of_headers(a, b)?, is_excusable(a, b))));
         of_entries.into_iter().chain(of_headers)
+    }
+
+    /// Whether an honest member may have signed both claims, although these headers of theirs conflict.
+    fn is_excusable(&self, ours: &Header, other: &Self, theirs: &Header) -> bool {
+        self.may_be_abandoned_for(theirs) || other.may_be_abandoned_for(ours)
+    }
+
+    /// Whether the claim is early, and `tc` drops its header. No signature is checked here.
+    fn is_dropped_by(&self, tc: &Tc) -> bool {
+        self.certified.kind() == CertificateKind::Early && tc.drops(self.certified.header().rank())
     }
 
     fn may_be_abandoned_for(&self, rival: &Header) -> bool {
@@ -121,6 +133,8 @@ pub enum Conflict {
     TwoHeaders { height: Height },
     /// No chain leads from the header at the earlier height to the header at the later one.
     BrokenChain { earlier: Height, later: Height },
+    /// A TC drops a header that has an early certificate.
+    DroppedHeader { height: Height },
 }
 
 impl Conflict {
@@ -131,6 +145,7 @@ impl Conflict {
             Self::TwoPositions { .. } => "two_positions",
             Self::TwoHeaders { .. } => "two_headers",
             Self::BrokenChain { .. } => "broken_chain",
+            Self::DroppedHeader { .. } => "dropped_header",
         }
     }
 
@@ -165,6 +180,9 @@ impl fmt::Display for Conflict {
             Self::BrokenChain { earlier, later } => {
                 write!(f, "the header at height {later} cannot come after that at {earlier}")
             }
+            Self::DroppedHeader { height } => {
+                write!(f, "a quorum's timeouts drop the certified header at height {height}")
+            }
         }
     }
 }
@@ -191,6 +209,11 @@ impl Opening {
         Self { header, path: Path::default(), parent, checkpoint }
     }
 
+    /// The TC that its block contains, if that decodes. It is not verified.
+    pub fn tc(&self) -> Option<Tc> {
+        Option::<Tc>::read(&mut self.checkpoint.clone()).ok().flatten()
+    }
+
     /// Checks that this is where the chain that ends with `rival` went past `view`.
     fn check(&self, committee: &Committee, view: View, rival: &Header) -> Result<(), Error> {
         let Self { header, path, parent, checkpoint } = self;
@@ -209,9 +232,7 @@ impl Opening {
 
     /// Who is to blame for abandoning `early` for the chain of `rival` (A3).
     fn culprits(&self, committee: &Committee, early: &Claim, rival: &Claim) -> MemberSet {
-        let tc = Option::<Tc>::read(&mut self.checkpoint.clone()).ok().flatten();
-        let rank = early.certified.header().rank();
-        match tc.filter(|tc| tc.drops(rank) && tc.verify(committee).is_ok()) {
+        match self.tc().filter(|tc| early.is_dropped_by(tc) && tc.verify(committee).is_ok()) {
             // An early share needs a QC that high, which every later timeout must then name (A2).
             Some(tc) => early.signers().intersection(tc.signers),
             None => early.signers().intersection(rival.signers()),
@@ -221,19 +242,98 @@ impl Opening {
 
 const BAD_OPENING: Error = Error::Mismatch("the opening");
 
-/// Two claims that cannot both be true. The file accuses nobody: [`Self::verify`] works that out.
+/// What a header's history has at a lower height. Its signers answer for that too, as each checked
+/// the history root against its own chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ancestor {
+    /// The digest of the header at that height.
+    pub digest: Digest,
+    /// From there to the later header's history root.
+    pub path: Path,
+}
+
+codec_of_fields!(Ancestor { digest, path });
+
+impl Ancestor {
+    /// Checks that this is what the history of `later` has at `height`, which is not 0.
+    fn check(&self, height: Height, later: &Header) -> Result<(), Error> {
+        let leaf = merkle::header_leaf(&self.digest);
+        if !self.path.proves(leaf, height.0 - 1, later.height.0 - 1, &later.history_root) {
+            return Err(Error::Mismatch("the ancestor"));
+        }
+        Ok(())
+    }
+}
+
+/// What contradicts a claim.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Rival {
+    /// Another claim.
+    Claim(Claim),
+    /// A higher claim, with its ancestor at the height of the claim that it contradicts.
+    Descendant(Claim, Ancestor),
+    /// A TC that drops the header of an early claim.
+    Tc(Tc),
+}
+
+impl Rival {
+    /// Its claim, unless it is a TC.
+    pub fn claim(&self) -> Option<&Claim> {
+        match self {
+            Self::Claim(claim) | Self::Descendant(claim, _) => Some(claim),
+            Self::Tc(_) => None,
+        }
+    }
+}
+
+impl<T: Into<Claim>> From<T> for Rival {
+    fn from(claim: T) -> Self {
+        Self::Claim(claim.into())
+    }
+}
+
+impl Codec for Rival {
+    fn write(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Claim(claim) => {
+                out.push(0);
+                claim.write(out);
+            }
+            Self::Descendant(claim, ancestor) => {
+                out.push(1);
+                claim.write(out);
+                ancestor.write(out);
+            }
+            Self::Tc(tc) => {
+                out.push(2);
+                tc.write(out);
+            }
+        }
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        match u8::read(input)? {
+            0 => Claim::read(input).map(Self::Claim),
+            1 => Ok(Self::Descendant(Claim::read(input)?, Ancestor::read(input)?)),
+            2 => Tc::read(input).map(Self::Tc),
+            _ => Err(Error::Malformed("an unknown kind of rival")),
+        }
+    }
+}
+
+/// A claim, and what contradicts it. The file accuses nobody: [`Self::verify`] works that out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Evidence {
     /// One claim.
     pub first: Claim,
-    /// The other.
-    pub second: Claim,
+    /// What contradicts it.
+    pub second: Rival,
     /// Only for an early claim and a rival of a later view: where the rival's chain left the early
     /// claim's view.
     pub opening: Option<Opening>,
 }
 
-file_of_fields!(Evidence, b"LKEV", 2, "evidence", { first, second, opening });
+file_of_fields!(Evidence, b"LKEV", 3, "evidence", { first, second, opening });
 
 /// What evidence proves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -249,21 +349,31 @@ pub struct Verdict {
 impl Evidence {
     /// Two claims, with no opening.
     pub fn new(first: Claim, second: Claim) -> Self {
-        Self { first, second, opening: None }
+        Self { first, second: second.into(), opening: None }
     }
 
-    /// Checks both claims, and that they conflict.
+    /// Checks both sides, and that they conflict.
     pub fn verify(&self, committee: &Committee) -> Result<Verdict, Error> {
         let Self { first, second, opening } = self;
         first.verify(committee)?;
-        second.verify(committee)?;
+        let against = match second {
+            Rival::Claim(claim) => claim.verify(committee).map(|()| claim.signers())?,
+            Rival::Descendant(claim, ancestor) => {
+                claim.verify(committee)?;
+                ancestor.check(first.certified.header().height, claim.certified.header())?;
+                claim.signers()
+            }
+            // As in an opening, a TC that does not verify drops nothing.
+            Rival::Tc(tc) => {
+                tc.verify(committee).map(|()| tc.signers).or(Err(Error::NoConflict))?
+            }
+        };
         let (conflict, is_excusable) = self.best_conflict().ok_or(Error::NoConflict)?;
-        let culprits = match (is_excusable, opening) {
-            (false, None) => first.signers().intersection(second.signers()),
-            (false, Some(_)) => return Err(BAD_OPENING),
-            (true, None) => MemberSet::default(),
-            (true, Some(opening)) => {
-                let (early, rival) = self.early_and_rival();
+        let culprits = match (self.early_and_rival().filter(|_| is_excusable), opening) {
+            (None, None) => first.signers().intersection(against),
+            (None, Some(_)) => return Err(BAD_OPENING),
+            (Some(_), None) => MemberSet::default(),
+            (Some((early, rival)), Some(opening)) => {
                 opening.check(
                     committee,
                     early.certified.header().view,
@@ -278,17 +388,31 @@ impl Evidence {
     /// The early claim and its rival, if they conflict but name nobody without an opening.
     pub fn lacks_opening(&self) -> Option<(&Claim, &Claim)> {
         let (_, is_excusable) = self.best_conflict()?;
-        (is_excusable && self.opening.is_none()).then(|| self.early_and_rival())
+        self.early_and_rival().filter(|_| is_excusable && self.opening.is_none())
     }
 
     /// The first conflict that needs no opening, or else the first.
     fn best_conflict(&self) -> Option<(Conflict, bool)> {
-        self.first.conflicts(&self.second).min_by_key(|&(_, is_excusable)| is_excusable)
+        let (first, ours) = (&self.first, self.first.certified.header());
+        let height = ours.height;
+        let (second, of_ancestor) = match &self.second {
+            Rival::Claim(second) => (second, None),
+            Rival::Descendant(second, ancestor) => {
+                let is_excusable = first.is_excusable(ours, second, second.certified.header());
+                let differs = ancestor.digest != ours.digest();
+                (second, differs.then_some((Conflict::TwoHeaders { height }, is_excusable)))
+            }
+            Rival::Tc(tc) => {
+                let conflict = Conflict::DroppedHeader { height };
+                return first.is_dropped_by(tc).then_some((conflict, false));
+            }
+        };
+        first.conflicts(second).chain(of_ancestor).min_by_key(|&(_, is_excusable)| is_excusable)
     }
 
-    fn early_and_rival(&self) -> (&Claim, &Claim) {
-        let Self { first, second, .. } = self;
+    fn early_and_rival(&self) -> Option<(&Claim, &Claim)> {
+        let (first, second) = (&self.first, self.second.claim()?);
         let first_is_early = second.headers().any(|rival| first.may_be_abandoned_for(rival));
-        if first_is_early { (first, second) } else { (second, first) }
+        Some(if first_is_early { (first, second) } else { (second, first) })
     }
 }

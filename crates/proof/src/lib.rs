@@ -31,7 +31,7 @@ pub use certificate::{
 };
 pub use committee::{Committee, CommitteeFile, LedgerEntry, MemberEntry, Parameters};
 pub use error::Error;
-pub use evidence::{Claim, ClaimedEntry, Conflict, Evidence, Opening, Verdict};
+pub use evidence::{Ancestor, Claim, ClaimedEntry, Conflict, Evidence, Opening, Rival, Verdict};
 pub use hash::{Digest, Domain, Hasher};
 pub use header::Header;
 pub use identifiers::{Height, MemberId, MemberSet, NetworkId, Position, Rank, Round, View};

@@ -57,6 +57,7 @@ pub use larkspur_chain::{
 pub use larkspur_safety::{
     Check, Checked, EarlyBatch, EarlyShare, Keys, PendingSync, Progress, Qc, Sign, Standing,
     SyncKind, Synced, Tc, Timeout, Verifier, Verify, Vote, batch_check, initial_safety_state,
+    newest_headers,
 };
 pub use message::{Acknowledgements, Message, Report};
 pub use outbox::Actions;

@@ -62,7 +62,7 @@ pub use crypto::{Authenticator, Keys, Misbehaviour, Sign, Verified, Verifier, Ve
 pub use larkspur_proof::{Tc, Timeout};
 pub use roll_call::Standing;
 pub use safety::{Advance, Appended, Safety, SafetySetup};
-pub use signer::{Signer, initial_safety_state};
+pub use signer::{Signer, initial_safety_state, newest_headers};
 pub use tree::{BlockTree, Gap, Node};
 pub use verdicts::{Check, Checked};
 pub use votes::{EarlyShare, Progress, Qc, Vote};

@@ -74,6 +74,12 @@ pub fn initial_safety_state() -> Bytes {
     SafetyState::blank(true).to_bytes().into()
 }
 
+/// The height of the tip in a safety state, and the digests of the tip and the tentative headers (A5).
+pub fn newest_headers(safety_state: Bytes) -> Option<(Height, Vec<Digest>)> {
+    let SafetyState { tip, tentative, .. } = SafetyState::from_bytes(safety_state).ok()?;
+    Some((tip.rank.height, [tip].iter().chain(&tentative).map(|it| it.digest).collect()))
+}
+
 /// A member's keys, and its memory of what it has signed.
 pub struct Signer {
     committee: Arc<Committee>,

@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_chain::{ChainLink, Openings};
-use larkspur_proof::{Height, codec::Codec};
+use larkspur_proof::{Digest, Height, codec::Codec};
 use rustix::fs::FallocateFlags;
 
 use crate::{
@@ -85,6 +85,11 @@ impl OpeningsFile {
         let mut kept = self.kept.lock().expect(NO_PANIC);
         let added = records(links.iter().filter(|link| kept.add(link)));
         self.unsaved.lock().expect(NO_PANIC).extend(added);
+    }
+
+    /// See [`Openings::recall`].
+    pub fn recall(&self, first: Height, digests: &[Digest]) {
+        self.kept.lock().expect(NO_PANIC).recall(first, digests);
     }
 
     /// Makes all that has been added durable. Except around a change of view, there is nothing to write.

@@ -202,7 +202,7 @@ test("the feed fails once f+1 members have pruned it and none has more", async (
 test("a certified fork ends the feed with evidence", async (t) => {
   // The file's two claims are headers of 390 bytes, each followed by a flag.
   const file = vector("evidence", "another parent");
-  const headers = [file.subarray(5, 395), file.subarray(396, 786)];
+  const headers = [file.subarray(5, 395), file.subarray(397, 787)];
   const lines = headers.map((bytes) => ({ type: "batch", certified_header: base64(bytes) }));
   const options = { headersOnly: true, fromHeight: undefined };
   await assert.rejects(follow(t, [sends(...lines)], options), (error) => {

@@ -147,7 +147,12 @@ pub const EVIDENCE: Target = Target {
         let Some(evidence) = canonical::<Evidence>(input) else { return false };
         // A watcher compares claims before it checks their signatures.
         let Evidence { first, second, .. } = &evidence;
-        assert_eq!(first.conflict_with(second).is_some(), second.conflict_with(first).is_some());
+        if let Some(second) = second.claim() {
+            assert_eq!(
+                first.conflict_with(second).is_some(),
+                second.conflict_with(first).is_some()
+            );
+        }
         let Ok(verdict) = evidence.verify(committee()) else { return false };
         let culprits: Vec<_> = verdict.culprits.iter().map(|member| member.0).collect();
         assert_eq!(culprits, [1, 2], "only they signed both sides of the fork");

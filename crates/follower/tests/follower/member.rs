@@ -8,7 +8,7 @@ use larkspur_api::{
         member_server::Member,
     },
 };
-use larkspur_proof::{Batch, Digest, Opening, codec::Codec};
+use larkspur_proof::{Ancestor, Batch, Digest, Opening, Tc, codec::Codec};
 use tokio::sync::watch;
 use tonic::{Request, Response, Result, Streaming};
 
@@ -24,6 +24,10 @@ pub struct Script {
     pub pruned: usize,
     /// What it gives to whoever asks for an uncertified opening.
     pub opening: Option<Opening>,
+    /// What it gives to whoever asks for an ancestor.
+    pub ancestor: Option<Ancestor>,
+    /// What it gives to whoever asks for a TC.
+    pub tc: Option<Tc>,
 }
 
 #[derive(Clone)]
@@ -103,5 +107,21 @@ impl Forensics for Scripted {
     ) -> Result<Response<v1::OpeningResponse>> {
         let opening = self.script.borrow().opening.clone().ok_or(Code::NotFound)?;
         Ok(Response::new(v1::OpeningResponse { opening: opening.to_bytes().into() }))
+    }
+
+    async fn ancestor(
+        &self,
+        _: Request<v1::AncestorRequest>,
+    ) -> Result<Response<v1::AncestorResponse>> {
+        let ancestor = self.script.borrow().ancestor.clone().ok_or(Code::NotFound)?;
+        Ok(Response::new(v1::AncestorResponse { ancestor: ancestor.to_bytes().into() }))
+    }
+
+    async fn timeouts(
+        &self,
+        _: Request<v1::TimeoutsRequest>,
+    ) -> Result<Response<v1::TimeoutsResponse>> {
+        let tc = self.script.borrow().tc.clone().ok_or(Code::NotFound)?;
+        Ok(Response::new(v1::TimeoutsResponse { tc: tc.to_bytes().into() }))
     }
 }

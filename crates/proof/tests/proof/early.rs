@@ -137,7 +137,7 @@ fn opened(fork: &Fork) -> Vec<Trial> {
         opening: Some(Opening::of(&first, None)),
         ..fork.opened(&rival)
     };
-    let both_early = Evidence { second: fork.early(&rival[3]), ..fork.opened(&rival) };
+    let both_early = Evidence { second: fork.early(&rival[3]).into(), ..fork.opened(&rival) };
     vec![
         ("opened by a TC that drops it", fork.opened(&rival), Ok(TC)),
         ("opened by a TC that names its parent", by(2, fork.tc(1, (1, 3))), Ok(TC)),
@@ -199,18 +199,123 @@ fn framings(fork: &Fork) -> Vec<Trial> {
     .collect()
 }
 
+/// Rivals at height 7, which by themselves could follow the header at height 4 (A5).
+fn distant(fork: &Fork) -> Vec<Trial> {
+    let chain = |view, tc| {
+        let (mut log, mut batches) = (fork.log.clone(), fork.common.clone());
+        batches.push(log.open(View(view), tc, NOW_MS + 2, Vec::new()));
+        batches.push(log.append(NOW_MS + 3, transactions(&fork.story.fixture, 1..2)));
+        batches.extend([4, 5, 6].map(|at_ms| log.append(NOW_MS + at_ms, Vec::new())));
+        batches
+    };
+    let top = |chain: &[Batch]| {
+        Claim::from(ConfirmedHeader::from(fork.story.fixture.early(chain[6].header(), 1..4)))
+    };
+    let ancestor = |chain: &[Batch], at: usize| Ancestor {
+        digest: chain[at].header().digest(),
+        path: history_path(&chain[..6], at),
+    };
+    let against = |first: &Claim, chain: &[Batch], ancestor| Evidence {
+        first: first.clone(),
+        second: Rival::Descendant(top(chain), ancestor),
+        opening: None,
+    };
+    let opened = |first, chain: &[Batch]| {
+        let opening = Opening::of(&chain[2], Some(chain[1].header().clone()));
+        let opening = Some(Opening { path: history_path(&chain[..6], 2), ..opening });
+        Evidence { opening, ..against(first, chain, ancestor(chain, 3)) }
+    };
+    let (same, later, handed) =
+        (chain(1, None), chain(2, Some(fork.tc(1, (1, 2)))), chain(2, None));
+    let (ours, last) = (fork.early(&fork.abandoned), Claim::from(fork.abandoned.certified.clone()));
+    // These are the rivals' own ancestor at height 4, against which nothing may verify.
+    let (own, forged) =
+        (fork.early(&same[3]), Ancestor { digest: Digest([1; 32]), ..ancestor(&same, 3) });
+    vec![
+        (
+            "far apart, with no ancestor",
+            Evidence::new(ours.clone(), top(&same)),
+            Err("no_conflict"),
+        ),
+        ("another ancestor, in one view", against(&ours, &same, ancestor(&same, 3)), Ok(BOTH)),
+        (
+            "another ancestor, in a later view",
+            against(&ours, &later, ancestor(&later, 3)),
+            Ok(NOBODY),
+        ),
+        (
+            "another ancestor than a final header",
+            against(&last, &later, ancestor(&later, 3)),
+            Ok(BOTH),
+        ),
+        ("another ancestor, opened by a TC", opened(&ours, &later), Ok(TC)),
+        ("another ancestor, opened with no TC", opened(&ours, &handed), Ok(BOTH)),
+        ("another ancestor, and a needless opening", opened(&last, &later), Err("mismatch")),
+        ("its own descendant", against(&own, &same, ancestor(&same, 3)), Err("no_conflict")),
+        ("an ancestor from below", against(&own, &same, ancestor(&same, 2)), Err("mismatch")),
+        ("an ancestor from above", against(&own, &same, ancestor(&same, 4)), Err("mismatch")),
+        ("another chain's ancestor", against(&own, &same, ancestor(&later, 3)), Err("mismatch")),
+        ("a forged ancestor", against(&own, &same, forged), Err("mismatch")),
+        (
+            "an ancestor at its own height",
+            against(&top(&same), &same, ancestor(&same, 5)),
+            Err("mismatch"),
+        ),
+    ]
+}
+
+/// A TC alone, against the header at height 4 (A2).
+fn dropped(fork: &Fork) -> Vec<Trial> {
+    let first = fork.early(&fork.abandoned);
+    let by = |tc| Evidence { first: first.clone(), second: Rival::Tc(tc), opening: None };
+    let spoiled = |edit: fn(&mut Tc)| {
+        let mut tc = fork.tc(1, (1, 2));
+        edit(&mut tc);
+        by(tc)
+    };
+    let mut mixed = fork.tc(1, (1, 2));
+    mixed.timeouts[2] = fork.tc(1, (1, 4)).timeouts[2];
+    let of_final = Evidence { first: fork.abandoned.certified.clone().into(), ..spoiled(|_| ()) };
+    let opened = Evidence { opening: fork.opened(&fork.rival(2, None)).opening, ..spoiled(|_| ()) };
+    let two = |tc: &mut Tc| (tc.signers.0, tc.timeouts) = (0b101, tc.timeouts[..2].to_vec());
+    let none = Err("no_conflict");
+    vec![
+        ("a TC alone that drops it", by(fork.tc(1, (1, 3))), Ok(TC)),
+        ("a TC alone, for a later view", by(fork.tc(4, (0, 0))), Ok(TC)),
+        ("a TC alone that names it", by(fork.tc(1, (1, 4))), none),
+        ("a TC alone that names a later view", by(fork.tc(2, (2, 1))), none),
+        ("a TC alone, with one timeout that names it", by(mixed), none),
+        ("a TC alone, for an earlier view", by(fork.tc(0, (0, 0))), none),
+        ("a TC alone, against a final certificate", of_final, none),
+        (
+            "a TC alone, with a forged timeout",
+            spoiled(|tc| tc.timeouts[0].high.height = Height(1)),
+            none,
+        ),
+        ("a TC alone, signed beyond the committee", spoiled(|tc| tc.signers.0 = 0b10101), none),
+        ("a TC alone, with a timeout too few", spoiled(|tc| _ = tc.timeouts.pop()), none),
+        ("a TC alone, of 2f signers", spoiled(two), none),
+        ("a TC alone, with an opening", opened, Err("mismatch")),
+    ]
+}
+
 /// The published vectors have these too, and check the names of the errors.
 pub fn trials() -> Vec<Trial> {
     let fork = Fork::new();
-    [bare(&fork), opened(&fork), framings(&fork)].concat()
+    [bare(&fork), opened(&fork), framings(&fork), distant(&fork), dropped(&fork)].concat()
 }
 
 #[test]
 fn evidence_against_an_early_certificate_names_only_those_who_cannot_be_honest() {
     let committee = fixtures::Fixture::new(4).committee;
     for (name, evidence, expected) in trials() {
-        let Evidence { first, second, opening } = evidence.clone();
-        for evidence in [evidence, Evidence { first: second, second: first, opening }] {
+        let reversed = match evidence.clone() {
+            Evidence { first, second: Rival::Claim(second), opening } => {
+                Some(Evidence { first: second, second: first.into(), opening })
+            }
+            _ => None,
+        };
+        for evidence in [evidence].into_iter().chain(reversed) {
             let verdict = evidence.verify(&committee).ok();
             let culprits =
                 verdict.map(|it| Vec::from_iter(it.culprits.iter().map(|member| member.0)));

@@ -8,9 +8,11 @@ from typing import Self
 
 from ._chain import CertificateKind, ConfirmedHeader, Header, Preconfirmation
 from ._committee import Committee
-from ._crypto import EntryProof, require_ed25519, tagged, tagged_hash
+from ._crypto import EntryProof, header_leaf, proves, require_ed25519, tagged, tagged_hash
 from ._encoding import Path, Reader, encode_file, encode_optional, encode_path
 from ._errors import Invalid, require
+
+_TIMEOUT_BYTES = 88
 
 
 class Conflict(StrEnum):
@@ -20,6 +22,7 @@ class Conflict(StrEnum):
     TWO_POSITIONS = "two_positions"
     TWO_HEADERS = "two_headers"
     BROKEN_CHAIN = "broken_chain"
+    DROPPED_HEADER = "dropped_header"
 
 
 @dataclass(frozen=True)
@@ -62,6 +65,55 @@ class Claim:
 
 
 @dataclass(frozen=True)
+class Ancestor:
+    """What a header's history has at a lower height."""
+
+    digest: bytes
+    path: Path
+
+    def check(self, height: int, later: Header) -> None:
+        leaf = header_leaf(self.digest)
+        holds = proves(self.path, leaf, height - 1, later.height - 1, later.history_root)
+        require(holds, "mismatch", "the ancestor is not in that history")
+
+
+@dataclass(frozen=True)
+class Tc:
+    """A timeout certificate: a bit for each signer, and their encoded timeouts."""
+
+    bits: int
+    timeouts: tuple[bytes, ...]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        bits, count = int.from_bytes(reader.take(16)), reader.u32()
+        return cls(bits, tuple(reader.take(_TIMEOUT_BYTES) for _ in range(count)))
+
+    def encode(self) -> bytes:
+        return self.bits.to_bytes(16) + len(self.timeouts).to_bytes(4) + b"".join(self.timeouts)
+
+    def dropped_by(self, committee: Committee, early: Header) -> list[int] | None:
+        """Its signers, if it is valid and drops `early`."""
+        signers = [member for member in range(self.bits.bit_length()) if self.bits >> member & 1]
+        if not committee.quorum <= len(signers) == len(self.timeouts):
+            return None
+        prefix = committee.network + committee.epoch.to_bytes(8)
+        for signer, timeout in zip(signers, self.timeouts, strict=True):
+            reader = Reader(timeout)
+            view, high = reader.u64(), (reader.u64(), reader.u64())
+            drops = view >= early.view and high < (early.view, early.height)
+            if not drops or signer >= len(committee.members):
+                return None
+            message = tagged(b"member", tagged_hash(b"timeout", prefix + reader.since(0)))
+            key = committee.members[signer].identity_key
+            try:
+                require_ed25519(key, message, reader.take(64), "member")
+            except Invalid:
+                return None
+        return signers
+
+
+@dataclass(frozen=True)
 class Opening:
     """Where a rival chain first went past the view of an early claim."""
 
@@ -99,50 +151,50 @@ class Opening:
 
     def dropped_by(self, committee: Committee, early: Header) -> list[int] | None:
         """The signers of the checkpoint's TC, if it has a valid one that drops `early`."""
-        reader, prefix = Reader(self.checkpoint), committee.network + committee.epoch.to_bytes(8)
+        reader = Reader(self.checkpoint)
         try:
-            if not reader.flag():
-                return None
-            bits = int.from_bytes(reader.take(16))
-            signers = [member for member in range(bits.bit_length()) if bits >> member & 1]
-            if not committee.quorum <= len(signers) == reader.u32():
-                return None
-            for signer in signers:
-                start = reader.at
-                view, high = reader.u64(), (reader.u64(), reader.u64())
-                drops = view >= early.view and high < (early.view, early.height)
-                if not drops or signer >= len(committee.members):
-                    return None
-                message = tagged(b"member", tagged_hash(b"timeout", prefix + reader.since(start)))
-                key = committee.members[signer].identity_key
-                require_ed25519(key, message, reader.take(64), "member")
+            return Tc.read(reader).dropped_by(committee, early) if reader.flag() else None
         except Invalid:
             return None
-        return signers
 
 
 @dataclass(frozen=True)
 class Evidence:
-    """Two claims. They prove nothing until `Verifier.evidence` has passed `encoded`."""
+    """A claim and its rival. They prove nothing until `Verifier.evidence` has passed `encoded`."""
 
     first: Claim
-    second: Claim
+    second: Claim | Tc
     opening: Opening | None = None
+    ancestor: Ancestor | None = None
+    """What the history of the claim `second` has at the height of `first`."""
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        reader.file(b"LKEV", 2)
-        first, second = Claim.read(reader), Claim.read(reader)
-        return cls(first, second, Opening.read(reader) if reader.flag() else None)
+        reader.file(b"LKEV", 3)
+        first, kind = Claim.read(reader), reader.take(1)[0]
+        require(kind <= 2, "malformed", "an unknown kind of rival")
+        second = Tc.read(reader) if kind == 2 else Claim.read(reader)
+        ancestor = Ancestor(reader.take(32), reader.path()) if kind == 1 else None
+        return cls(first, second, Opening.read(reader) if reader.flag() else None, ancestor)
 
     @property
     def encoded(self) -> bytes:
         """The `.lkev` file."""
+        second, ancestor = self.second.encode(), self.ancestor
+        if isinstance(self.second, Tc):
+            rival = b"\2" + second
+        elif ancestor:
+            rival = b"\1" + second + ancestor.digest + encode_path(ancestor.path)
+        else:
+            rival = b"\0" + second
         opening = encode_optional(self.opening.encode() if self.opening else None)
-        return encode_file(b"LKEV", 2, self.first.encode(), self.second.encode(), opening)
+        return encode_file(b"LKEV", 3, self.first.encode(), rival, opening)
+
+    def claims(self) -> list[Claim]:
+        return [each for each in (self.first, self.second) if isinstance(each, Claim)]
 
     def conflict(self) -> Conflict | None:
-        """Checks no signature."""
+        """How two claims conflict. Checks no signature and no path."""
         return self._best_conflict()[0]
 
     def lacks_opening(self) -> bool:
@@ -150,7 +202,11 @@ class Evidence:
         return self._best_conflict()[1] and self.opening is None
 
     def judge(self, committee: Committee) -> Verdict:
-        """What it proves, if both claims have been verified."""
+        """What it proves, if its claims have been verified."""
+        if isinstance(self.second, Tc):
+            return self._judge_tc(committee, self.second)
+        if self.ancestor:
+            self.ancestor.check(self.first.certified.header.height, self.second.certified.header)
         conflict, needs_opening = self._best_conflict()
         if conflict is None:
             raise Invalid("no_conflict", "both claims may be true")
@@ -166,16 +222,25 @@ class Evidence:
             against = []
         return Verdict(conflict, tuple(m for m in early.certified.signers if m in against))
 
+    def _judge_tc(self, committee: Committee, tc: Tc) -> Verdict:
+        early = self.first.certified
+        against = tc.dropped_by(committee, early.header)
+        if against is None or early.kind != CertificateKind.EARLY:
+            raise Invalid("no_conflict", "the TC drops no early certificate")
+        require(self.opening is None, "mismatch", "a TC needs no opening")
+        return Verdict(Conflict.DROPPED_HEADER, tuple(m for m in early.signers if m in against))
+
     def _best_conflict(self) -> tuple[Conflict | None, bool]:
         """The first conflict that needs no opening, or else the first, and whether it needs one."""
+        if isinstance(self.second, Tc):
+            return None, False
         found = [
             (conflict, self.first.may_be_abandoned_for(b) or self.second.may_be_abandoned_for(a))
-            for conflict, a, b in self._conflicts()
+            for conflict, a, b in self._conflicts(self.first, self.second)
         ]
         return min(found, key=lambda each: each[1]) if found else (None, False)
 
-    def _conflicts(self) -> Iterator[tuple[Conflict, Header, Header]]:
-        a, b = self.first, self.second
+    def _conflicts(self, a: Claim, b: Claim) -> Iterator[tuple[Conflict, Header, Header]]:
         if a.slot and b.slot:
             own = (a.certified.header, b.certified.header)
             here, there = own[0].position(a.slot.entry), own[1].position(b.slot.entry)
@@ -190,3 +255,5 @@ class Evidence:
                     yield Conflict.TWO_HEADERS, *pair
             elif not low.may_lead_to(high):
                 yield Conflict.BROKEN_CHAIN, *pair
+        if self.ancestor and self.ancestor.digest != a.certified.header.digest:
+            yield Conflict.TWO_HEADERS, a.certified.header, b.certified.header

@@ -99,7 +99,7 @@ class Verifier:
     def evidence(self, data: bytes) -> Verdict:
         """Verifies a `.lkev` file, and names the members that it proves faulty."""
         evidence = decode(data, Evidence.read)
-        for claim in (evidence.first, evidence.second):
+        for claim in evidence.claims():
             header = self._certified(claim.certified.encoded).header
             if claim.slot:
                 claim.slot.check(header.count, header.entries_root)

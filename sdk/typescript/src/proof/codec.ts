@@ -12,7 +12,7 @@ export type Hex = string;
 
 export const VERSION = 1;
 /** The files whose version is not `VERSION`. */
-const FILE_VERSIONS: Record<string, number> = { LKAP: 2, LKEV: 2, LKFP: 2, LKPC: 2, LKSP: 2 };
+const FILE_VERSIONS: Record<string, number> = { LKAP: 2, LKEV: 3, LKFP: 2, LKPC: 2, LKSP: 2 };
 export const ZERO: Hex = "00".repeat(32);
 
 /** A cursor over untrusted bytes. Nothing is allocated before its bytes are known to be there. */

@@ -1,6 +1,6 @@
 // Section 10: evidence.
 
-import { decodeFile, encodeFile, type Reader } from "./codec.js";
+import { decodeFile, encodeFile, type Hex, type Reader } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { ensure } from "./error.js";
 import {
@@ -10,7 +10,17 @@ import {
   mayLeadTo,
   readConfirmedHeader,
 } from "./header.js";
-import { checkOpening, droppedBy, encodeOpening, type Opening, readOpening } from "./opening.js";
+import { headerLeaf, type Path, proves } from "./merkle.js";
+import {
+  checkOpening,
+  droppedBy,
+  drops,
+  encodeOpening,
+  type Opening,
+  readOpening,
+  readTc,
+  type Tc,
+} from "./opening.js";
 import { type Inclusion, provedPosition, readInclusion } from "./preconfirmation.js";
 
 /** Something that a quorum signed. Every `Preconfirmation` and `Batch` is one. */
@@ -19,7 +29,17 @@ export interface Claim {
   readonly inclusion?: Inclusion;
 }
 
-export type Conflict = "two_transactions" | "two_positions" | "two_headers" | "broken_chain";
+export type Conflict =
+  "two_transactions" | "two_positions" | "two_headers" | "broken_chain" | "dropped_header";
+
+/** What the history of a claim's header has at a lower height. */
+interface Ancestor {
+  readonly digest: Hex;
+  readonly path: Path;
+}
+
+/** What contradicts a claim. */
+type Rival = { readonly claim: Claim; readonly ancestor?: Ancestor } | { readonly tc: Tc };
 
 export interface Verdict {
   readonly conflict: Conflict;
@@ -44,27 +64,38 @@ export function findEvidence(
   return encodeFile(
     "LKEV",
     ...fields(first),
+    Uint8Array.of(0),
     ...fields(second),
     ...(opening ? [Uint8Array.of(1), encodeOpening(opening)] : [Uint8Array.of(0)]),
   );
 }
 
 export function verifyEvidence(committee: Committee, bytes: Uint8Array): Verdict {
-  const [first, second, opening] = decodeFile(
+  const [first, other, opening] = decodeFile(
     "LKEV",
     bytes,
     (reader) =>
       [
         readClaim(reader),
-        readClaim(reader),
+        readRival(reader),
         reader.flag() ? readOpening(reader) : undefined,
       ] as const,
   );
-  for (const { certified, inclusion } of [first, second]) {
+  for (const { certified, inclusion } of "claim" in other ? [first, other.claim] : [first]) {
     checkCertifiedHeader(committee, certified);
     if (inclusion) provedPosition(certified.header, inclusion);
   }
-  const found = conflictOf(first, second);
+  if ("tc" in other) {
+    const { kind, header, signers } = first.certified;
+    const isDropped = kind === "early" && drops(committee, other.tc, header);
+    ensure(isDropped, "no_conflict", "the TC drops no early certificate");
+    ensure(!opening, "mismatch", "a TC needs no opening");
+    const culprits = signers.filter((member) => other.tc.signers.includes(member));
+    return { conflict: "dropped_header", culprits };
+  }
+  const { claim: second, ancestor } = other;
+  if (ancestor) checkAncestor(ancestor, first.certified.header.height, second.certified.header);
+  const found = conflictOf(first, second, ancestor);
   ensure(found !== undefined, "no_conflict", "both claims may be true");
   const firstIsEarly = headersOf(second).some((header) => mayBeAbandoned(first, header));
   const [{ certified: early }, { certified: rival }] = firstIsEarly
@@ -87,8 +118,29 @@ function readClaim(reader: Reader): Claim {
   };
 }
 
+function readRival(reader: Reader): Rival {
+  const kind = reader.u8();
+  ensure(kind <= 2, "malformed", "an unknown kind of rival");
+  if (kind === 2) return { tc: readTc(reader) };
+  const claim = readClaim(reader);
+  return kind === 1
+    ? { claim, ancestor: { digest: reader.hex(32), path: reader.path() } }
+    : { claim };
+}
+
+function checkAncestor({ digest, path }: Ancestor, height: bigint, later: Header): void {
+  const proved = proves(
+    path,
+    headerLeaf(digest),
+    height - 1n,
+    later.height - 1n,
+    later.historyRoot,
+  );
+  ensure(proved, "mismatch", "the ancestor is not in that history");
+}
+
 /** The first conflict that needs no opening, or else the first. */
-function conflictOf(first: Claim, second: Claim) {
+function conflictOf(first: Claim, second: Claim, ancestor?: Ancestor) {
   const found: { conflict: Conflict; needsOpening: boolean }[] = [];
   const add = (conflict: Conflict, x: Header, y: Header) =>
     found.push({ conflict, needsOpening: mayBeAbandoned(first, y) || mayBeAbandoned(second, x) });
@@ -109,6 +161,9 @@ function conflictOf(first: Claim, second: Claim) {
         add("broken_chain", x, y);
       }
     }
+  }
+  if (ancestor && ancestor.digest !== first.certified.header.digest) {
+    add("two_headers", first.certified.header, second.certified.header);
   }
   return found.find(({ needsOpening }) => !needsOpening) ?? found.at(0);
 }

@@ -59,18 +59,27 @@ export function checkOpening(
   ensure(opens, "mismatch", "the opening is not where the rival chain left that view");
 }
 
-/** The signers of the checkpoint's TC, if it has a valid one that drops `early`. */
-export function droppedBy(
-  committee: Committee,
-  { checkpoint }: Opening,
-  early: Header,
-): number[] | undefined {
-  const reader = new Reader(checkpoint);
+/** A timeout certificate. */
+export interface Tc {
+  readonly signers: readonly number[];
+  readonly timeouts: readonly Uint8Array[];
+}
+
+const TIMEOUT_BYTES = 88;
+
+export function readTc(reader: Reader): Tc {
+  const [signers, timeouts] = [setBits(reader.u128()), [] as Uint8Array[]];
+  for (let left = reader.u32(); left > 0; left--) timeouts.push(reader.take(TIMEOUT_BYTES));
+  return { signers, timeouts };
+}
+
+/** Whether `tc` is valid, and drops `early`. */
+export function drops(committee: Committee, { signers, timeouts }: Tc, early: Header): boolean {
   const prefix = concatBytes(fromHex(committee.network), u64(committee.epoch));
-  const readsGoodTimeout = (signer: number) => {
-    const start = reader.at;
+  const hasGoodTimeout = (signer: number, index: number) => {
+    const reader = new Reader(timeouts[index]!);
     const [view, highView, highHeight] = [reader.u64(), reader.u64(), reader.u64()];
-    const statement = hash("timeout", concatBytes(prefix, reader.since(start)));
+    const statement = hash("timeout", concatBytes(prefix, reader.since(0)));
     const key = committee.members[signer]?.identityKey;
     return (
       view >= early.view &&
@@ -79,11 +88,20 @@ export function droppedBy(
       ed25519Holds(key, tagged("member", fromHex(statement)), reader.take(64))
     );
   };
+  const isQuorum = signers.length >= committee.quorum && timeouts.length === signers.length;
+  return isQuorum && signers.every(hasGoodTimeout);
+}
+
+/** The signers of the checkpoint's TC, if it has a valid one that drops `early`. */
+export function droppedBy(
+  committee: Committee,
+  { checkpoint }: Opening,
+  early: Header,
+): readonly number[] | undefined {
+  const reader = new Reader(checkpoint);
   try {
-    if (!reader.flag()) return undefined;
-    const signers = setBits(reader.u128());
-    const isQuorum = signers.length >= committee.quorum && reader.u32() === signers.length;
-    return isQuorum && signers.every(readsGoodTimeout) ? signers : undefined;
+    const tc = reader.flag() ? readTc(reader) : undefined;
+    return tc && drops(committee, tc, early) ? tc.signers : undefined;
   } catch (error) {
     if (error instanceof ProofError) return undefined;
     throw error;

@@ -122,5 +122,5 @@ pub fn dead_id(bytes: &[u8], committee: &Committee) -> Result<Id> {
 
 /// An evidence file that holds two headers of one height, and no opening.
 pub fn evidence(first: &Certified, second: &Certified) -> Vec<u8> {
-    [b"LKEV\x02", first.bytes, &[0], second.bytes, &[0], &[0]].concat()
+    [b"LKEV\x03", first.bytes, &[0], &[0], second.bytes, &[0], &[0]].concat()
 }

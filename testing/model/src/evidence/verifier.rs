@@ -62,7 +62,7 @@ fn verdicts(lower: &Claim, rival: &Claim) -> Option<Vec<MemberSet>> {
         certified(&lower_chain, lower.is_early).into(),
         certified(&chain, rival.is_early).into(),
     );
-    bare.first.conflict_with(&bare.second)?;
+    bare.first.conflict_with(bare.second.claim()?)?;
 
     let history = &chain[..chain.len() - 1];
     let tree = Tree::new(history.iter().map(|it| header_leaf(&it.header().digest())).collect());

@@ -333,5 +333,9 @@ pub fn evidence(story: &Story) -> Vec<Case> {
         case(name, &evidence, expected.err().unwrap_or(GOOD))
     };
     cases.extend(early::trials().into_iter().map(trial));
+    let plain = |name, error| headers(name, &ours[0], &theirs[0], error);
+    let kind_of_rival = 5 + header(&ours[0]).to_bytes().len();
+    cases.push(plain("an unknown kind of rival", "malformed").edit(|it| it[kind_of_rival] = 3));
+    cases.push(plain("version 2", "version").edit(|it| it[4] = 2));
     cases
 }

@@ -25,15 +25,15 @@ _sym_db = _symbol_database.Default()
 from larkspur.v1 import common_pb2 as larkspur_dot_v1_dot_common__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/member.proto\x12\x0blarkspur.v1\x1a\x18larkspur/v1/common.proto\"8\n\rHeaderRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x17\n\x0fwith_checkpoint\x18\x02 \x01(\x08\">\n\x0eHeaderResponse\x12\x18\n\x10\x63\x65rtified_header\x18\x01 \x01(\x0c\x12\x12\n\ncheckpoint\x18\x02 \x01(\x0c\"-\n\x0eOpeningRequest\x12\x0c\n\x04view\x18\x01 \x01(\x04\x12\r\n\x05rival\x18\x02 \x01(\x0c\"\"\n\x0fOpeningResponse\x12\x0f\n\x07opening\x18\x01 \x01(\x0c\"g\n\rSubmitRequest\x12\x14\n\x0ctransactions\x18\x01 \x03(\x0c\x12\r\n\x05token\x18\x02 \x01(\t\x12\x31\n\x0b\x63\x65rtificate\x18\x03 \x01(\x0e\x32\x1c.larkspur.v1.CertificateKind\"i\n\x0eSubmitResponse\x12\x30\n\tconfirmed\x18\x01 \x03(\x0b\x32\x1d.larkspur.v1.ConfirmedInBatch\x12%\n\x07refused\x18\x02 \x03(\x0b\x32\x14.larkspur.v1.Refused\"U\n\x10\x43onfirmedInBatch\x12\x18\n\x10\x63\x65rtified_header\x18\x01 \x01(\x0c\x12\'\n\x07\x65ntries\x18\x02 \x03(\x0b\x32\x16.larkspur.v1.Confirmed\"8\n\tConfirmed\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\r\n\x05\x65ntry\x18\x02 \x01(\r\x12\x0c\n\x04path\x18\x03 \x01(\x0c\"A\n\x07Refused\x12\x0f\n\x07numbers\x18\x01 \x03(\x04\x12%\n\x07refusal\x18\x02 \x01(\x0b\x32\x14.larkspur.v1.Refusal\")\n\x0eLookupResponse\x12\x17\n\x0fpreconfirmation\x18\x01 \x01(\x0c\"\x0f\n\rStatusRequest\"\xf5\x01\n\x0cMemberStatus\x12\x0e\n\x06member\x18\x01 \x01(\r\x12\x13\n\x0b\x66ingerprint\x18\x02 \x01(\x0c\x12&\n\x08refusing\x18\x03 \x01(\x0b\x32\x14.larkspur.v1.Refusal\x12\x0e\n\x06voting\x18\x04 \x01(\x08\x12\x0c\n\x04view\x18\x05 \x01(\x04\x12\x0e\n\x06leader\x18\x06 \x01(\r\x12\x18\n\x10\x63\x65rtified_header\x18\x07 \x01(\x0c\x12\x13\n\x0b\x66inal_round\x18\x08 \x01(\x0c\x12\x15\n\roldest_height\x18\t \x01(\x04\x12\x11\n\tin_flight\x18\n \x01(\x04\x12\x11\n\tconnected\x18\x0b \x03(\r*I\n\x0f\x43\x65rtificateKind\x12\x1a\n\x16\x43\x45RTIFICATE_KIND_EARLY\x10\x00\x12\x1a\n\x16\x43\x45RTIFICATE_KIND_FINAL\x10\x01\x32\x98\x02\n\x06Member\x12\x45\n\x06Submit\x12\x1a.larkspur.v1.SubmitRequest\x1a\x1b.larkspur.v1.SubmitResponse(\x01\x30\x01\x12\x41\n\x06Lookup\x12\x1a.larkspur.v1.LookupRequest\x1a\x1b.larkspur.v1.LookupResponse\x12\x43\n\x06\x46ollow\x12\x1a.larkspur.v1.FollowRequest\x1a\x1b.larkspur.v1.FollowResponse0\x01\x12?\n\x06Status\x12\x1a.larkspur.v1.StatusRequest\x1a\x19.larkspur.v1.MemberStatus2\x94\x01\n\tForensics\x12\x41\n\x06Header\x12\x1a.larkspur.v1.HeaderRequest\x1a\x1b.larkspur.v1.HeaderResponse\x12\x44\n\x07Opening\x12\x1b.larkspur.v1.OpeningRequest\x1a\x1c.larkspur.v1.OpeningResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/member.proto\x12\x0blarkspur.v1\x1a\x18larkspur/v1/common.proto\"8\n\rHeaderRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x17\n\x0fwith_checkpoint\x18\x02 \x01(\x08\">\n\x0eHeaderResponse\x12\x18\n\x10\x63\x65rtified_header\x18\x01 \x01(\x0c\x12\x12\n\ncheckpoint\x18\x02 \x01(\x0c\"-\n\x0eOpeningRequest\x12\x0c\n\x04view\x18\x01 \x01(\x04\x12\r\n\x05rival\x18\x02 \x01(\x0c\"\"\n\x0fOpeningResponse\x12\x0f\n\x07opening\x18\x01 \x01(\x0c\"5\n\x0f\x41ncestorRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x12\n\ndescendant\x18\x02 \x01(\x0c\"$\n\x10\x41ncestorResponse\x12\x10\n\x08\x61ncestor\x18\x01 \x01(\x0c\"/\n\x0fTimeoutsRequest\x12\x0c\n\x04view\x18\x01 \x01(\x04\x12\x0e\n\x06height\x18\x02 \x01(\x04\"\x1e\n\x10TimeoutsResponse\x12\n\n\x02tc\x18\x01 \x01(\x0c\"g\n\rSubmitRequest\x12\x14\n\x0ctransactions\x18\x01 \x03(\x0c\x12\r\n\x05token\x18\x02 \x01(\t\x12\x31\n\x0b\x63\x65rtificate\x18\x03 \x01(\x0e\x32\x1c.larkspur.v1.CertificateKind\"i\n\x0eSubmitResponse\x12\x30\n\tconfirmed\x18\x01 \x03(\x0b\x32\x1d.larkspur.v1.ConfirmedInBatch\x12%\n\x07refused\x18\x02 \x03(\x0b\x32\x14.larkspur.v1.Refused\"U\n\x10\x43onfirmedInBatch\x12\x18\n\x10\x63\x65rtified_header\x18\x01 \x01(\x0c\x12\'\n\x07\x65ntries\x18\x02 \x03(\x0b\x32\x16.larkspur.v1.Confirmed\"8\n\tConfirmed\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\r\n\x05\x65ntry\x18\x02 \x01(\r\x12\x0c\n\x04path\x18\x03 \x01(\x0c\"A\n\x07Refused\x12\x0f\n\x07numbers\x18\x01 \x03(\x04\x12%\n\x07refusal\x18\x02 \x01(\x0b\x32\x14.larkspur.v1.Refusal\")\n\x0eLookupResponse\x12\x17\n\x0fpreconfirmation\x18\x01 \x01(\x0c\"\x0f\n\rStatusRequest\"\xf5\x01\n\x0cMemberStatus\x12\x0e\n\x06member\x18\x01 \x01(\r\x12\x13\n\x0b\x66ingerprint\x18\x02 \x01(\x0c\x12&\n\x08refusing\x18\x03 \x01(\x0b\x32\x14.larkspur.v1.Refusal\x12\x0e\n\x06voting\x18\x04 \x01(\x08\x12\x0c\n\x04view\x18\x05 \x01(\x04\x12\x0e\n\x06leader\x18\x06 \x01(\r\x12\x18\n\x10\x63\x65rtified_header\x18\x07 \x01(\x0c\x12\x13\n\x0b\x66inal_round\x18\x08 \x01(\x0c\x12\x15\n\roldest_height\x18\t \x01(\x04\x12\x11\n\tin_flight\x18\n \x01(\x04\x12\x11\n\tconnected\x18\x0b \x03(\r*I\n\x0f\x43\x65rtificateKind\x12\x1a\n\x16\x43\x45RTIFICATE_KIND_EARLY\x10\x00\x12\x1a\n\x16\x43\x45RTIFICATE_KIND_FINAL\x10\x01\x32\x98\x02\n\x06Member\x12\x45\n\x06Submit\x12\x1a.larkspur.v1.SubmitRequest\x1a\x1b.larkspur.v1.SubmitResponse(\x01\x30\x01\x12\x41\n\x06Lookup\x12\x1a.larkspur.v1.LookupRequest\x1a\x1b.larkspur.v1.LookupResponse\x12\x43\n\x06\x46ollow\x12\x1a.larkspur.v1.FollowRequest\x1a\x1b.larkspur.v1.FollowResponse0\x01\x12?\n\x06Status\x12\x1a.larkspur.v1.StatusRequest\x1a\x19.larkspur.v1.MemberStatus2\xa6\x02\n\tForensics\x12\x41\n\x06Header\x12\x1a.larkspur.v1.HeaderRequest\x1a\x1b.larkspur.v1.HeaderResponse\x12\x44\n\x07Opening\x12\x1b.larkspur.v1.OpeningRequest\x1a\x1c.larkspur.v1.OpeningResponse\x12G\n\x08\x41ncestor\x12\x1c.larkspur.v1.AncestorRequest\x1a\x1d.larkspur.v1.AncestorResponse\x12G\n\x08Timeouts\x12\x1c.larkspur.v1.TimeoutsRequest\x1a\x1d.larkspur.v1.TimeoutsResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'larkspur.v1.member_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_CERTIFICATEKIND']._serialized_start=1004
-  _globals['_CERTIFICATEKIND']._serialized_end=1077
+  _globals['_CERTIFICATEKIND']._serialized_start=1178
+  _globals['_CERTIFICATEKIND']._serialized_end=1251
   _globals['_HEADERREQUEST']._serialized_start=67
   _globals['_HEADERREQUEST']._serialized_end=123
   _globals['_HEADERRESPONSE']._serialized_start=125
@@ -42,24 +42,32 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_OPENINGREQUEST']._serialized_end=234
   _globals['_OPENINGRESPONSE']._serialized_start=236
   _globals['_OPENINGRESPONSE']._serialized_end=270
-  _globals['_SUBMITREQUEST']._serialized_start=272
-  _globals['_SUBMITREQUEST']._serialized_end=375
-  _globals['_SUBMITRESPONSE']._serialized_start=377
-  _globals['_SUBMITRESPONSE']._serialized_end=482
-  _globals['_CONFIRMEDINBATCH']._serialized_start=484
-  _globals['_CONFIRMEDINBATCH']._serialized_end=569
-  _globals['_CONFIRMED']._serialized_start=571
-  _globals['_CONFIRMED']._serialized_end=627
-  _globals['_REFUSED']._serialized_start=629
-  _globals['_REFUSED']._serialized_end=694
-  _globals['_LOOKUPRESPONSE']._serialized_start=696
-  _globals['_LOOKUPRESPONSE']._serialized_end=737
-  _globals['_STATUSREQUEST']._serialized_start=739
-  _globals['_STATUSREQUEST']._serialized_end=754
-  _globals['_MEMBERSTATUS']._serialized_start=757
-  _globals['_MEMBERSTATUS']._serialized_end=1002
-  _globals['_MEMBER']._serialized_start=1080
-  _globals['_MEMBER']._serialized_end=1360
-  _globals['_FORENSICS']._serialized_start=1363
-  _globals['_FORENSICS']._serialized_end=1511
+  _globals['_ANCESTORREQUEST']._serialized_start=272
+  _globals['_ANCESTORREQUEST']._serialized_end=325
+  _globals['_ANCESTORRESPONSE']._serialized_start=327
+  _globals['_ANCESTORRESPONSE']._serialized_end=363
+  _globals['_TIMEOUTSREQUEST']._serialized_start=365
+  _globals['_TIMEOUTSREQUEST']._serialized_end=412
+  _globals['_TIMEOUTSRESPONSE']._serialized_start=414
+  _globals['_TIMEOUTSRESPONSE']._serialized_end=444
+  _globals['_SUBMITREQUEST']._serialized_start=446
+  _globals['_SUBMITREQUEST']._serialized_end=549
+  _globals['_SUBMITRESPONSE']._serialized_start=551
+  _globals['_SUBMITRESPONSE']._serialized_end=656
+  _globals['_CONFIRMEDINBATCH']._serialized_start=658
+  _globals['_CONFIRMEDINBATCH']._serialized_end=743
+  _globals['_CONFIRMED']._serialized_start=745
+  _globals['_CONFIRMED']._serialized_end=801
+  _globals['_REFUSED']._serialized_start=803
+  _globals['_REFUSED']._serialized_end=868
+  _globals['_LOOKUPRESPONSE']._serialized_start=870
+  _globals['_LOOKUPRESPONSE']._serialized_end=911
+  _globals['_STATUSREQUEST']._serialized_start=913
+  _globals['_STATUSREQUEST']._serialized_end=928
+  _globals['_MEMBERSTATUS']._serialized_start=931
+  _globals['_MEMBERSTATUS']._serialized_end=1176
+  _globals['_MEMBER']._serialized_start=1254
+  _globals['_MEMBER']._serialized_end=1534
+  _globals['_FORENSICS']._serialized_start=1537
+  _globals['_FORENSICS']._serialized_end=1831
 # @@protoc_insertion_point(module_scope)

@@ -45,6 +45,34 @@ class OpeningResponse(_message.Message):
     opening: bytes
     def __init__(self, opening: _Optional[bytes] = ...) -> None: ...
 
+class AncestorRequest(_message.Message):
+    __slots__ = ("height", "descendant")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    DESCENDANT_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    descendant: bytes
+    def __init__(self, height: _Optional[int] = ..., descendant: _Optional[bytes] = ...) -> None: ...
+
+class AncestorResponse(_message.Message):
+    __slots__ = ("ancestor",)
+    ANCESTOR_FIELD_NUMBER: _ClassVar[int]
+    ancestor: bytes
+    def __init__(self, ancestor: _Optional[bytes] = ...) -> None: ...
+
+class TimeoutsRequest(_message.Message):
+    __slots__ = ("view", "height")
+    VIEW_FIELD_NUMBER: _ClassVar[int]
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    view: int
+    height: int
+    def __init__(self, view: _Optional[int] = ..., height: _Optional[int] = ...) -> None: ...
+
+class TimeoutsResponse(_message.Message):
+    __slots__ = ("tc",)
+    TC_FIELD_NUMBER: _ClassVar[int]
+    tc: bytes
+    def __init__(self, tc: _Optional[bytes] = ...) -> None: ...
+
 class SubmitRequest(_message.Message):
     __slots__ = ("transactions", "token", "certificate")
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
