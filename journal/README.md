@@ -315,6 +315,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [385](385-a-member-can-abort-node-20.md) One member can abort a TypeScript client on Node 20: reproduced, and not fixed.
 - [386](386-charge-a-connections-first-input.md) A connection's first input was free. Charging it takes the worst attack from 2,067 MiB to 1,877.
 - [387](387-answer-a-connection-that-cannot-wait.md) A surplus connection that cannot wait is now answered, if it speaks HTTP/1 without TLS.
+- [388](388-one-address-that-connects-fast.md) One address that connects fast still keeps others out: two designs, and why neither is adopted.
 
 ## The old words
 
