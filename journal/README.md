@@ -316,6 +316,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [386](386-charge-a-connections-first-input.md) A connection's first input was free. Charging it takes the worst attack from 2,067 MiB to 1,877.
 - [387](387-answer-a-connection-that-cannot-wait.md) A surplus connection that cannot wait is now answered, if it speaks HTTP/1 without TLS.
 - [388](388-one-address-that-connects-fast.md) One address that connects fast still keeps others out: two designs, and why neither is adopted.
+- [340](340-a-returning-member-still-got-things-twice.md) A returning member fetches nothing that is still on its way, and asks for as many batches as its link can carry.
+- [341](341-ask-which-bundles-were-lost.md) A lane asks which of its bundles were lost, and the loaded campaign draws every tuning and load again.
+- [342](342-old-bundles-were-proposed-optimistically.md) A leader proposes optimistically only what has just come.
 
 ## The old words
 

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Rank, View};
+use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Cursor, Rank, View};
 use larkspur_proof::{
     Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberSet, Round, Share, codec::Codec,
     codec_of_fields,
@@ -139,6 +139,11 @@ messages! {
     26 => RoundsHeld(through: Round),
     /// "Before my start with this nonce, no block above this rank had a QC" (R13).
     27 => Started(nonce: u128, highest_voted: Rank),
+    /// "I have sent you my bundles at these cursors, and you have not acknowledged them" (L4). It
+    /// travels behind them. The answer repeats the number.
+    28 => Unacknowledged(attempt: u64, cursors: Vec<Cursor>),
+    /// "These of them have not come."
+    29 => Lost(attempt: u64, cursors: Vec<Cursor>),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
     /// That number, the sender's own wall clock (or 1 for none, T5), and the highest header that it
@@ -169,12 +174,16 @@ impl Message {
     /// No encoding is longer, unless the message [is bulk](Self::is_bulk).
     pub const MAX_CONTROL_BYTES: usize = LARGE_BYTES + 1;
 
-    /// Whether it carries transactions. Such messages travel on a connection of their own, so they
-    /// keep their order among themselves, but not with the other messages.
+    /// Whether it carries transactions, or must not overtake them. Such messages travel on a connection
+    /// of their own, so they keep their order among themselves, but not with the other messages.
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::Bundle(_) | Self::FetchedBundle(..) | Self::FetchedInbox(_) | Self::Batch(_)
+            Self::Bundle(_)
+                | Self::FetchedBundle(..)
+                | Self::FetchedInbox(_)
+                | Self::Batch(_)
+                | Self::Unacknowledged(..)
         )
     }
 

@@ -19,6 +19,10 @@ const TURN_BUNDLES: usize = BLOCK_BUNDLES / 8;
 /// 1 Gbit/s, twenty copies take 170 ms, which the deadline allows for.
 pub const OPTIMISTIC_BYTES: usize = 1 << 20;
 
+/// That only saves the time that acknowledgements take. A bundle that has no quorum after this long
+/// has been kept from some members, and they would have to fetch it.
+const OPTIMISTIC_MS: u64 = 500;
+
 /// One lane, as this member sees it.
 pub struct PooledLane {
     /// What came over its member's own link, and is not acknowledged yet. At the bound it loses its
@@ -35,6 +39,25 @@ impl PooledLane {
     pub fn get(&self, name: &BundleRef) -> Option<&Arc<Bundle>> {
         let held = self.acknowledged.get(name).or_else(|| self.waiting.get(name));
         held.map(|it| &it.bundle).or_else(|| self.availability.tally(name)?.fetched.as_ref())
+    }
+
+    /// Whether the lane's own member has sent a bundle at this cursor that is still here.
+    pub fn has_received(&self, cursor: Cursor) -> bool {
+        self.acknowledged.at(cursor).or_else(|| self.waiting.at(cursor)).is_some()
+    }
+
+    /// The cursor after that of the newest bundle that has come. Bundles come in order, so one before
+    /// it is not on its way.
+    pub fn awaited_cursor(&self) -> Cursor {
+        self.acknowledged
+            .newest()
+            .max(self.waiting.newest())
+            .map_or(Cursor::default(), Cursor::next)
+    }
+
+    /// Since when a quorum has acknowledged the next bundle that has yet to come.
+    pub fn awaited_since_ms(&self) -> Option<u64> {
+        self.availability.first_from(self.awaited_cursor())?.acknowledged_ms
     }
 
     /// When an acknowledged bundle arrived.
@@ -67,7 +90,10 @@ impl PooledLane {
         let next = move |cursor: Cursor| {
             let optimistic = || {
                 let held = self.acknowledged.names(cursor..).next();
+                let is_new =
+                    |name: &&_| self.arrived_ms(name) >= Some(now_ms.saturating_sub(OPTIMISTIC_MS));
                 held.filter(|name| cursor.admits(name.cursor) && self.barred_until_ms <= now_ms)
+                    .filter(is_new)
             };
             self.availability.next(cursor).or_else(optimistic)
         };

@@ -38,6 +38,10 @@ impl Queue {
         self.at(name.cursor).filter(|held| held.bundle.name() == name)
     }
 
+    pub fn newest(&self) -> Option<Cursor> {
+        self.bundles.keys().next_back().copied()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Held> {
         self.bundles.values()
     }

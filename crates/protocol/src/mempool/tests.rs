@@ -208,3 +208,86 @@ fn a_peer_that_is_behind_gets_each_bundle_afterwards_in_order_and_only_once() {
     // Its word that it has caught up was lost.
     assert_eq!(sent_to_a_peer_that_is_behind(&[None, None, None]), [0, 1, 2, 3]);
 }
+
+/// The member has sent three bundles at 1,000 ms, which nobody has acknowledged, and asks after them.
+fn with_a_stuck_lane() -> (Member, MemberId, Vec<Cursor>) {
+    let (mut member, fixture) = (Member::leader_of(1), Fixture::new(SIZE));
+    let peer = member.cx.committee.ids().find(|&it| it != member.cx.me).unwrap();
+    member.cx.peers.link_up(peer, 0);
+    member.cx.peers.survey(&member.cx.clock, false, 300);
+    for nth in 0..3 {
+        member.set_time(1_000 + 100 * nth);
+        let Member { cx, safety, mempool, .. } = &mut member;
+        mempool.on_submit(cx, safety, vec![fixture.transaction(nth, 9_000)]);
+        mempool.seal(cx, safety);
+        mempool.acknowledge(cx, safety, 200);
+    }
+    member.cx.outbox.take();
+    let cursors = member.mempool.lane.sent().map(|it| it.name().cursor).collect();
+    (member, peer, cursors)
+}
+
+/// The sequence numbers of the bundles that the member has sent since the last call.
+fn copies(member: &mut Member) -> Vec<u64> {
+    let sequence = |action| match action {
+        Action::Send(_, crate::Message::Bundle(it)) => Some(it.name().cursor.sequence),
+        _ => None,
+    };
+    member.cx.outbox.take().into_iter().filter_map(sequence).collect()
+}
+
+#[test]
+fn only_lost_bundles_are_sent_again_and_only_once_for_each_question() {
+    let (mut member, peer, cursors) = with_a_stuck_lane();
+    let mut answer = |asked_ms: Option<u64>, attempt, lost: &[Cursor]| {
+        if let Some(now_ms) = asked_ms {
+            member.set_time(now_ms);
+            member.mempool.repeat(&mut member.cx, 0);
+        }
+        member.mempool.on_lost(&mut member.cx, peer, (attempt, lost));
+        copies(&mut member)
+    };
+    // Before any question, and then in answer to one.
+    assert!(answer(None, 0, &cursors).is_empty());
+    assert_eq!(answer(Some(2_000), 0, &cursors[1..]), [1, 2]);
+    // A liar asks for more, and then a question that went before the copies is answered.
+    assert!(answer(None, 1, &cursors).is_empty());
+    assert!(answer(Some(2_250), 0, &cursors).is_empty());
+    assert_eq!(answer(None, 1, &cursors[2..]), [2]);
+}
+
+#[test]
+fn only_more_than_f_late_lanes_make_a_member_wait_longer_for_bundles() {
+    for (lanes, patience_ms) in [(2, 0), (3, 200)] {
+        let (mut member, peers) = with_large_round();
+        let cursor = Cursor { incarnation: 1, sequence: 0 };
+        let name = |&lane| BundleRef { lane, cursor, ..BundleRef::default() };
+        let held = Vec::from_iter(peers[..lanes].iter().map(name));
+        for &peer in &peers[..5] {
+            let said = Acknowledgements { held: held.clone(), ..Acknowledgements::default() };
+            member.mempool.on_acknowledgements(&member.cx, &member.safety, peer, said);
+        }
+        member.set_time(100);
+        member.mempool.review_window(&member.cx, &member.safety, 0, 0);
+        assert_eq!(member.mempool.patience_ms(&member.cx), patience_ms);
+    }
+}
+
+/// Every voter writes a block's bundles to its disk (V7), and keeps them for the whole retention.
+#[test]
+#[should_panic(expected = "members write a lane's copies to disk")]
+fn known_issue_a_lane_full_of_copies_is_written_to_every_members_disk() {
+    let (mut leader, mut attacker) = (Member::leader_of(1), Member::leader_of(2));
+    let copies = vec![Fixture::new(SIZE).transaction(0, 9_000); Load::BUNDLE_LIMIT.transactions];
+    leader.set_time(1_000);
+    let Member { cx, safety, mempool, .. } = &mut leader;
+    for sequence in 0..4 {
+        let bundle = attacker.safety.sign_bundle(Cursor { incarnation: 1, sequence }, &copies);
+        mempool.on_bundle(cx, safety, attacker.cx.me, Arc::new(bundle));
+    }
+    mempool.acknowledge(cx, safety, 200);
+    let blocks = leader.propose();
+    let names = blocks.iter().flat_map(|block| &block.bundles);
+    let proposed: usize = names.map(|name| name.load.transactions).sum();
+    assert!(proposed <= copies.len(), "members write a lane's copies to disk: {proposed}");
+}

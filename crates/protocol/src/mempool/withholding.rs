@@ -14,12 +14,18 @@ use crate::{
     Recipient,
     clock::Repeat,
     context::Context,
-    lag::{BEHIND_BATCHES, is_behind_by, is_caught_up},
+    lag::{is_behind_by, is_caught_up},
     message::NonVoting,
 };
 
 /// For how many `timeout_ms` a peer is believed. It repeats itself after each.
 const BELIEVED_TIMEOUTS: u64 = 3;
+
+/// It asks for bundles again when it lacks at most this many batches. The rest then get only what
+/// bundles leave of the link, and must come before the committee is 48 ahead.
+const CLOSE_BATCHES: u64 = 8;
+/// It tries that for no longer than this. Only Byzantine members may have those batches.
+const CLOSING_MS: u64 = 3_000;
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
@@ -32,28 +38,57 @@ pub struct Withholding {
     peers: Vec<Peer>,
     /// Paces this member's own word, while it is behind.
     repeats: Option<Repeat>,
+    /// When it was last too far behind to follow consensus.
+    outrun_ms: u64,
+    /// When it last asked for bundles again.
+    resumed_ms: Option<u64>,
 }
 
 impl Withholding {
     pub fn new(size: usize) -> Self {
-        Self { peers: vec![Peer::default(); size], repeats: None }
+        Self { peers: vec![Peer::default(); size], repeats: None, outrun_ms: 0, resumed_ms: None }
     }
 
     /// Says that this member is behind, from when it lacks many batches until it has caught up.
     pub fn announce(&mut self, cx: &mut Context, safety: &Safety) {
-        if is_behind_by(safety, BEHIND_BATCHES) {
-            self.repeats.get_or_insert_default();
+        if !is_caught_up(safety) {
+            self.outrun_ms = cx.clock.now_ms;
+            if is_behind_by(safety, CLOSE_BATCHES) {
+                self.repeats.get_or_insert_default();
+            }
         }
-        if self.repeats.take_if(|_| is_caught_up(safety)).is_some() {
+        let is_over = |_: &mut Repeat| {
+            is_caught_up(safety)
+                && (!is_behind_by(safety, CLOSE_BATCHES)
+                    || cx.clock.passed(self.outrun_ms, CLOSING_MS))
+        };
+        if self.repeats.take_if(is_over).is_some() {
+            self.resumed_ms = Some(cx.clock.now_ms);
             cx.outbox.send(Recipient::All, NonVoting::Behind(false));
         } else if self.repeats.as_mut().is_some_and(|it| it.due(&cx.clock, cx.tuning.timeout_ms)) {
             cx.outbox.send(Recipient::All, NonVoting::Behind(true));
         }
     }
 
+    pub fn says_behind(&self) -> bool {
+        self.repeats.is_some()
+    }
+
+    /// Whether it says that it is behind, or did within `timeout_ms`. In that time it learns which
+    /// batches its peers had sequenced before they resumed, and how late their bundles are.
+    pub fn is_rejoining(&self, cx: &Context) -> bool {
+        self.repeats.is_some()
+            || self.resumed_ms.is_some_and(|at_ms| !cx.clock.passed(at_ms, cx.tuning.timeout_ms))
+    }
+
     pub fn on_behind(&mut self, cx: &Context, from: MemberId, is_behind: bool) {
         let believed_ms = if is_behind { BELIEVED_TIMEOUTS * cx.tuning.timeout_ms } else { 0 };
         self.peers[from.index()].behind_until_ms = cx.clock.now_ms + believed_ms;
+    }
+
+    /// Whether some bundles are being withheld from this peer.
+    pub fn applies_to(&self, peer: MemberId) -> bool {
+        self.peers[peer.index()].withheld_from.is_some()
     }
 
     /// A new link begins with the whole lane.

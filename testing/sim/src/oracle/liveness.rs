@@ -171,7 +171,7 @@ impl Circumstances {
         // Round trips and syncs that were measured before `T` are believed for three seconds.
         let mut recovery_ms = 3_000;
         // Each faulty peer can waste one request for batches, which has a second. After that a
-        // round trip brings 32 batches at least, although 144 are asked for at a time (R10).
+        // round trip brings 32 batches at least, although up to 144 are asked for at a time (R10).
         recovery_ms += faulty * 1_000 + self.missing_batches.div_ceil(32) * 2 * hop_ms;
         // Each faulty leader can keep a recovery nonce out for its whole term (R3).
         recovery_ms + if self.is_recovering { terms_ms } else { 0 }

@@ -2,6 +2,7 @@
 //! is played with other random delays too.
 
 use clap::Parser;
+use larkspur_protocol::Tuning;
 use larkspur_sim::{Candidate, Fault, Promise, Scenario};
 
 use crate::{assert_keeps, assert_recovers};
@@ -30,17 +31,48 @@ fn a_fast_leader_that_equivocates_does_not_make_a_member_hold_over_512_blocks() 
     }
 }
 
-/// The campaign's load is at most a fifth of a link of 100 Mbit/s. With a third, a member that a fault has
-/// left behind can take longer to catch up than the bound allows.
+/// A loaded seed with the default timing, and a load of one part in `parts` of a link.
+fn loaded(seed: u64, parts: usize) -> Scenario {
+    let mut drawn = Scenario::draw(seed);
+    drawn.tuning = Tuning { term_ms: drawn.tuning.term_ms, ..Tuning::default() };
+    drawn.floods[0].payload_bytes = 100 * 1_000 / 8 / parts;
+    drawn
+}
+
+#[test]
+fn a_member_recovers_within_the_bound_under_a_load_of_a_third_of_a_slow_link() {
+    for scenario in reseeded(&loaded(5_000_000_249, 3)).take(5) {
+        assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
+    }
+}
+
+/// Three twins and three honest members of ten were cut off for 13 s. Lanes go on filling while those catch
+/// up, and then each has megabytes to send, on an uplink that also serves batches and both of each twin.
 #[test]
 #[should_panic(expected = "a member caught up too late")]
-fn known_issue_a_member_recovers_beyond_the_bound_under_a_load_of_a_third_of_a_slow_link() {
-    for seed in [5_000_000_249, 5_000_000_290] {
-        let mut drawn = Scenario::draw(seed);
-        drawn.floods[0].payload_bytes = 100 * 1_000 / 8 / 3;
-        for scenario in reseeded(&drawn).take(5) {
-            assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
-        }
+fn known_issue_a_committee_that_needs_members_which_are_far_behind_recovers_beyond_the_bound() {
+    for scenario in reseeded(&loaded(5_000_000_290, 3)).take(5) {
+        assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
+    }
+}
+
+/// The quorum needs a member that is hundreds of batches behind, and the fourth member is a pair of twins.
+/// Each run that they fail costs that member a second, and its window then begins at two batches (R10).
+#[test]
+#[should_panic(expected = "a member caught up too late")]
+fn known_issue_a_faulty_source_can_delay_a_member_that_the_quorum_needs_beyond_the_bound() {
+    for scenario in reseeded(&Scenario::draw(5_000_000_399)) {
+        assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
+    }
+}
+
+/// With `timeout_ms` at 150, the deadline is shorter than these links need for the backlog that faults
+/// have left. Honest leaders lose their views, and lanes fill further, until the backoff has grown.
+#[test]
+#[should_panic(expected = "the backlog was cleared too late")]
+fn known_issue_a_short_timeout_on_slow_links_recovers_beyond_the_bound() {
+    for scenario in reseeded(&Scenario::draw(5_000_000_352)) {
+        assert_keeps(Promise::Liveness, &scenario, "the backlog was cleared too late");
     }
 }
 
@@ -93,7 +125,7 @@ fn known_issue_nothing_is_confirmed_after_a_quorum_started_with_clocks_that_were
 /// Under load, every member drops the others' bundles for five seconds, on links that stay up. Each
 /// lane must then send its bundles again (L4).
 fn after_lost_bundles(seed: u64) -> Scenario {
-    Scenario { seed, ..Scenario::draw(5_000_000_269) }
+    Scenario { seed, ..loaded(5_000_000_269, 5) }
 }
 
 #[test]
@@ -103,10 +135,8 @@ fn a_lane_that_has_lost_full_bundles_sends_them_again_within_the_bound() {
     }
 }
 
-/// The rate at which bundles are sent again is fixed, whatever the link could carry.
 #[test]
-#[should_panic(expected = "a lane recovered too late")]
-fn known_issue_a_lane_that_has_lost_megabytes_of_bundles_can_recover_beyond_the_bound() {
+fn a_lane_that_has_lost_megabytes_of_bundles_recovers_within_the_bound() {
     for seed in 37..137 {
         assert_keeps(Promise::Liveness, &after_lost_bundles(seed), "a lane recovered too late");
     }
@@ -126,7 +156,7 @@ fn known_issue_two_wrong_clocks_of_four_stall_a_committee_after_an_outage() {
     assert!(resumes, "nothing was confirmed after the outage");
 }
 
-/// Copies are sent on a timer, while the originals may still be queued (L4).
+/// No copies may be sent while the originals are still queued (L4).
 #[test]
 fn copies_of_bundles_do_not_stall_slow_links_that_are_overloaded() {
     let calm = Scenario { bandwidth_mbit: Some(36), ..Scenario::continent(0, 4, 21) };

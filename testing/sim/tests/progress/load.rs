@@ -65,12 +65,12 @@ fn known_issue_bundles_that_half_of_the_members_lack_depose_honest_leaders_under
     assert_nobody_deposed(&play(&scenario));
 }
 
-/// With no load that takes luck: about one run in four has it.
+/// With no load that takes luck: few runs have it.
 #[test]
 #[should_panic(expected = "an honest leader was deposed")]
 fn known_issue_bundles_that_half_of_the_members_lack_sometimes_depose_a_leader_without_load() {
     let scenario = limited(300, 10, &[Halves, Abstain, FalseComplaints]);
-    for shift in 1..=40 {
+    for shift in (1..=40).rev() {
         assert_nobody_deposed(&play(&Scenario { seed: shift << 40, ..scenario.clone() }));
     }
 }
@@ -92,9 +92,8 @@ fn bundles_that_never_get_a_quorum_do_not_hold_the_window_open() {
     assert!(p50_ms < 300, "the light client was slow: {p50_ms} ms at the median");
 }
 
-/// A member that lacks them fetches on a link that is full already, and the others do not wait for it.
+/// If a leader proposed them, a member that lacks them would fetch on a link that is full already (L8).
 #[test]
-#[should_panic(expected = "a member was left behind")]
-fn known_issue_bundles_that_never_get_a_quorum_leave_a_member_behind_during_an_overload() {
+fn bundles_that_never_get_a_quorum_leave_no_member_behind_during_an_overload() {
     assert_keeps(Promise::Liveness, &stranded_under_overload(), "a member was left behind");
 }

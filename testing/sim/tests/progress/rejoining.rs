@@ -45,21 +45,27 @@ fn a_member_rejoins_within_seconds_under_a_load_of_43_percent_of_its_link() {
 }
 
 #[test]
-#[should_panic(expected = "the member has not rejoined")]
-fn known_issue_a_member_does_not_rejoin_under_a_load_of_two_thirds_of_its_link() {
+fn a_member_rejoins_under_a_load_of_two_thirds_of_its_link() {
     assert_rejoins(&restarting(100, 67, 32));
 }
 
 #[test]
-#[should_panic(expected = "the member has not rejoined")]
-fn known_issue_a_member_does_not_rejoin_under_load_behind_a_link_of_30_mbit() {
+fn a_member_rejoins_under_load_behind_a_link_of_30_mbit() {
     assert_rejoins(&restarting(30, 43, 24));
 }
 
-/// It is then under 48 batches behind, so it gets bundles, its peers' batches and the ledger's.
+/// So little of the link is spare that the few copies which it still fetches leave it behind again (L7, R11).
 #[test]
 #[should_panic(expected = "the member has not rejoined")]
-fn known_issue_a_member_does_not_rejoin_under_load_if_batches_are_few() {
+fn known_issue_a_member_does_not_rejoin_under_a_load_of_85_percent_of_its_link() {
+    let mut scenario = restarting(100, 85, 30);
+    scenario.faults[1].for_ms = 1_000;
+    assert_rejoins(&scenario);
+}
+
+/// It is then under 48 batches behind, and could get bundles, its peers' batches and the ledger's.
+#[test]
+fn a_member_rejoins_under_load_if_batches_are_few() {
     let mut scenario = restarting(100, 43, 25);
     scenario.faults.clear();
     (scenario.tuning.block_ms, scenario.ledger_takes_bandwidth) = (100, true);
