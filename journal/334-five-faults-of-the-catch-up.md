@@ -17,3 +17,6 @@ those (`a_catch_up_waits_for_batches_that_were_posted_and_not_settled`).
 
 **What is left.** `forced` has one record for each sync, so a directory that has caught up differs in its layout from the true one, and the pair is refused as diverged. If the numbers of records happened to agree, the
 start would not notice, and reads of those rounds could fail. A record for each transaction would mend both. But G23 recognises a write that never left by its being one record, so that rule must change first. It is a known issue.
+
+**What the repair for the true directory broke.** Another independent tester replaced the mirror of a copy that was at its target, and waited for a quorum. Only one directory then had the file, so the ledger
+took itself for the true one, and gave a slot twice. A directory that is behind now gets the file before it is restored (`a_copy_at_its_target_still_waits_for_a_quorum_after_one_directory_is_replaced`).

@@ -11,3 +11,6 @@
 **Cost.** `join` waits for up to 30 s for a ledger whose address drops packets.
 
 **What no design can know.** If nobody answers, a restored permit looks just like a first set-up, in which nothing runs yet. The guide says never to back it up.
+
+An independent tester then found that it still founded while the ledger was catching up, and so refused to give its status. That refusal now counts as a sign that the network has begun
+(`nor_does_it_found_while_the_ledger_is_catching_up`). A ledger that gives no answer within 30 s still counts as absent.

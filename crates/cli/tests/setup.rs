@@ -215,6 +215,19 @@ fn a_restored_permit_does_not_found_if_only_the_ledger_shows_that_the_network_ha
     follow_guide(RUNNING, &more);
 }
 
+#[test]
+fn nor_does_it_found_while_the_ledger_is_catching_up() {
+    let more = format!(
+        "kill $(jobs -pr); wait
+         touch ledger/data/catching-up alder/member.key.permit; rm -r alder/data
+         larkspur ledger --committee committee.json --key ledger/ledger.key --data ledger/data \\
+           --listen 127.0.1.5:7000 --round-seconds 2 &
+         until curl -s 127.0.1.5:7000; do sleep 0.2; done
+         refused 1 'already certified' {JOIN_ALDER}"
+    );
+    follow_guide(RUNNING, &more);
+}
+
 /// Each role is given a copy of each directory that is not of its kind, or is another member's.
 #[test]
 fn no_program_starts_in_or_changes_the_directory_of_another() {

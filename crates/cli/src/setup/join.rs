@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use futures::future::join_all;
-use larkspur_client::{Client, Options};
+use larkspur_client::{Client, Code, Error, Options};
 use larkspur_member::{Config, Keys};
 use larkspur_proof::{Committee, Digest, Height};
 use serde_json::json;
@@ -117,8 +117,12 @@ async fn has_begun(committee: &Arc<Committee>) -> Result<bool> {
     let client = Client::new(committee.clone(), Options::default())?;
     let members = join_all(committee.ids().map(|member| client.member_status(member)));
     let (members, ledger) = tokio::join!(members, client.ledger_status());
-    Ok(members.into_iter().flatten().any(|status| status.certified.is_some())
-        || ledger.is_ok_and(|status| status.posted_height > Height(0)))
+    let ledger_has_begun = match ledger {
+        Ok(status) => status.posted_height > Height(0),
+        // Only an old copy catches up (G22f).
+        Err(error) => matches!(error, Error::Refused(it) if it.code == Code::CatchingUp),
+    };
+    Ok(ledger_has_begun || members.into_iter().flatten().any(|status| status.certified.is_some()))
 }
 
 /// Keeps the files that are there, so an operator may write its own, or try again.

@@ -15,7 +15,7 @@ use super::{
     recovery,
     restore::{self, FoundStore},
     rounds::ROUND_BYTES,
-    validity,
+    target, validity,
 };
 use crate::LedgerState;
 
@@ -53,6 +53,7 @@ impl Disk {
         let forced_end = rounds.forced.find_end(open_start, committed_forced)?;
         let posted = posted_height(&headers, &stores, settled, saved)?;
 
+        target::pass_on(dirs, points)?;
         // First, as the newer commit point would make it look like a record that has left.
         [&rounds.rounds, &rounds.forced].iter().try_for_each(|file| file.cut_disregarded())?;
 

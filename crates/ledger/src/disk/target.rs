@@ -4,11 +4,28 @@ use std::{fs, io};
 
 use larkspur_proof::{Committee, codec::Codec};
 
-use super::{At, Disk, DiskError, sync_with_parent};
+use super::{At, CommitPoint, Directories, Disk, DiskError, sync_with_parent};
 use crate::{replace_file, witness::Seen};
 
 /// It needs no checksum, as its signatures are verified.
 const FILE_NAME: &str = "catching-up";
+
+/// A directory that is about to be restored from an old copy is one too. Without the file it would
+/// pass for the true directory, so it gets that first.
+pub(super) fn pass_on(
+    dirs: &Directories,
+    points: [Option<CommitPoint>; 2],
+) -> Result<(), DiskError> {
+    let reach = points.map(|point| point.map(|it| (it.round, it.forced_end)));
+    let paths = dirs.both().map(|dir| dir.join(FILE_NAME));
+    for (from, to) in [(0, 1), (1, 0)] {
+        let (source, copy) = (&paths[from], &paths[to]);
+        if reach[to] < reach[from] && source.try_exists().at(source)? {
+            replace_file(copy, &fs::read(source).at(source)?).at(copy)?;
+        }
+    }
+    Ok(())
+}
 
 impl Disk {
     /// `None` if neither directory has the file. It is empty if no copy is intact.

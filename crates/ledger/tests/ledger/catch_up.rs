@@ -472,6 +472,25 @@ async fn members_that_have_lost_their_memories_end_a_catch_up_after_the_bounded_
 }
 
 #[tokio::test]
+async fn a_copy_at_its_target_still_waits_for_a_quorum_after_one_directory_is_replaced() {
+    for replaced in DIRS {
+        let mut ledger = TestLedger::new();
+        let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
+        let wanted = Some(v1::Wanted { round: 1, slot: Some(at(1, 0).into()) });
+        let told = call(&ledger, 0, v1::WitnessRequest { wanted, ..Default::default() }).await;
+        let excerpt = told.unwrap().excerpt;
+        old.put_back(&mut ledger);
+        ledger.start().unwrap();
+        vouch(&ledger, &[0], &v1::WitnessRequest { excerpt, ..seen(&round) }).await;
+        eventually("it reaches its target", async || ledger.metric("round").await == 1).await;
+        ledger.stop();
+        fs::remove_dir_all(ledger.file(replaced)).unwrap();
+        ledger.start().unwrap();
+        assert_is_catching_up(&ledger).await;
+    }
+}
+
+#[tokio::test]
 async fn the_true_directory_does_not_take_the_target_of_an_old_mirror() {
     let mut ledger = TestLedger::new();
     let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
