@@ -16,17 +16,13 @@ use crate::{
     reads::read_file,
 };
 
-/// A file also takes no more bodies once it is this long.
-const FILE_BYTES: usize = 128 << 20;
-
 /// Appends to the newest of two files, and deletes the older when it begins a third.
 pub struct MirroredBodies {
     mirror: Arc<Directory>,
     committee: Digest,
-    /// The newest file's number, and how many bodies and bytes it has.
+    /// The newest file's number, and how many bodies it has.
     number: u64,
     count: usize,
-    bytes: usize,
     file: File,
 }
 
@@ -36,7 +32,7 @@ impl MirroredBodies {
     pub fn open(
         mirror: Arc<Directory>,
         committee: Digest,
-        wanted: impl Fn(&Body) -> bool,
+        mut wanted: impl FnMut(&Body) -> bool,
     ) -> Result<(Self, Vec<Body>), Error> {
         let (mut number, mut count, mut bytes, mut bodies) = (1, 0, 0, Vec::new());
         for found in mirror.numbers(Kind::Bodies)? {
@@ -45,28 +41,27 @@ impl MirroredBodies {
             (number, count, bytes) = (found, 0, 0);
             while let Some(body) = decode(committee, &mut rest) {
                 (count, bytes) = (count + 1, whole.len() - rest.len());
-                bodies.extend(Some(body).filter(&wanted));
+                bodies.extend(Some(body).filter(&mut wanted));
             }
         }
         let file = open_at(&mirror, number, bytes)?;
-        Ok((Self { mirror, committee, number, count, bytes, file }, bodies))
+        Ok((Self { mirror, committee, number, count, file }, bodies))
     }
 
     /// Appends the bodies among these records, and syncs them.
     pub fn append(&mut self, records: &[Record]) -> Result<(), Error> {
-        if self.count >= MIRRORED_BODIES || self.bytes >= FILE_BYTES {
+        if self.count >= MIRRORED_BODIES {
             for old in self.mirror.numbers(Kind::Bodies)?.into_iter().filter(|&it| it < self.number)
             {
                 self.mirror.remove(Kind::Bodies, old)?;
             }
-            (self.number, self.count, self.bytes) = (self.number.wrapping_add(1), 0, 0);
+            (self.number, self.count) = (self.number.wrapping_add(1), 0);
             self.file = open_at(&self.mirror, self.number, 0)?;
         }
         for record in records {
             let Record::Body(body) = record else { continue };
-            let encoded = encode(self.committee, body);
-            self.file.write_all(&encoded).at(&self.path())?;
-            (self.count, self.bytes) = (self.count + 1, self.bytes + encoded.len());
+            self.file.write_all(&encode(self.committee, body)).at(&self.path())?;
+            self.count += 1;
         }
         self.file.sync_data().at(&self.path())
     }

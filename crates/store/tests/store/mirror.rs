@@ -141,7 +141,36 @@ fn a_torn_or_damaged_copy_costs_only_the_rest_of_its_file() {
             &mirror.files(".bodies")[0],
             |it| if is_torn { it.truncate(at) } else { it[at] ^= 0x80 },
         );
+        let alone = mirror.copy();
+        write_bodies(&mut try_open(&Disk::new(), &alone).unwrap(), [3]);
+        assert_eq!(bodies_of(&Disk::new(), &alone), [1, 3], "at {at}");
+        // A log that still has the rest gives it back.
         write_bodies(&mut try_open(&data, &mirror).unwrap(), [3]);
-        assert_eq!(bodies_of(&Disk::new(), &mirror), [1, 3], "at {at}");
+        assert_eq!(bodies_of(&Disk::new(), &mirror), [1, 2, 3], "at {at}");
     }
+}
+
+#[test]
+fn a_new_or_old_mirror_gets_the_newest_bodies_of_the_log_once() {
+    let (data, mirror, file) = (Disk::new(), Disk::new(), MIRRORED_BODIES as u64);
+    write_bodies(&mut try_open(&data, &mirror).unwrap(), 1..=100);
+    let old = mirror.copy();
+    write_bodies(&mut try_open(&data, &mirror).unwrap(), 101..=file + 50);
+    for (mirror, first) in [(old, 1), (Disk::new(), 51)] {
+        let data = data.copy();
+        (0..2).for_each(|_| drop(try_open(&data, &mirror).unwrap()));
+        assert_eq!(bodies_of(&Disk::new(), &mirror), Vec::from_iter(first..=file + 50));
+    }
+}
+
+#[test]
+fn a_mirror_keeps_as_many_large_bodies_as_small_ones() {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    let (mut store, parts) = (try_open(&data, &mirror).unwrap(), vec![vec![1; 2 << 20].into()]);
+    for height in (1..=130).map(Height) {
+        let body = Body { height, key: Digest::ZERO, parts: parts.clone() };
+        store.writer.commit(&write(vec![Record::Body(body)])).unwrap();
+    }
+    drop((store, data));
+    assert_eq!(try_open(&Disk::new(), &mirror).unwrap().recovered.bodies.len(), 130);
 }

@@ -1,0 +1,13 @@
+# 324. A mirror lacked large blocks, and those from before it was set up
+
+**How it showed.** An independent tester took `data` from every member while the ledger was down. With 157 unposted batches of 270 MiB, 4,710 of 4,860 confirmations never settled. With mirrors that had just been replaced, 22 of 52 never did.
+
+**Cause.** A file of the mirror also ended at 128 MiB, so two files could hold as few as 64 full blocks. And a start copied bodies only from the mirror to the log. The simulator's mirror had neither fault, so it could not show them.
+
+**Fix.** A file ends only at 256 bodies. A start reads the log backwards, until it meets a body that the mirror has or has found 256, and copies those to the mirror, oldest first. So a crash meanwhile only leaves the rest for the next start.
+
+**Tests.** `a_mirror_keeps_as_many_large_bodies_as_small_ones` and `a_new_or_old_mirror_gets_the_newest_bodies_of_the_log_once`.
+
+**Cost.** With full blocks a mirror takes about 1.1 GiB, and not 300 MiB. A start reads all of it, a file at a time, and after the loss of the log it holds the bodies in memory. Every start reads the log's newest file once more.
+
+**What is left.** The log has no body for a batch that it fetched whole, so the mirror has none either. And more than 200 unposted batches are still [too many](321-a-mirror-keeps-the-newest-blocks.md).
