@@ -300,6 +300,10 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [356](356-tests-that-passed-by-their-seed.md) Four tests that passed by their seed were wrong, and the system was not.
 - [357](357-a-test-of-the-followers-clock.md) A follower whose clock was ahead at its start is tested.
 - [321](321-a-mirror-keeps-the-newest-blocks.md) A mirror keeps the newest blocks too, so a committee outlives the loss of every log.
+- [322](322-a-lost-certificate-held-up-recovery.md) A member that comes back no longer waits for a certificate that has been lost.
+- [323](323-the-roll-calls-tests-missed-two-rules.md) The roll call's tests now notice two more of its rules, and its oracle excuses less.
+- [324](324-a-mirror-lacked-large-and-earlier-blocks.md) A mirror keeps 256 blocks of any size, and a new one is filled from the log.
+- [325](325-a-test-of-pruning-assumed-equal-files.md) A test of pruning assumed that two members' files end at the same batch.
 - [380](380-a-program-in-anothers-directory.md) A member, a follower or the ledger started in another's directory, or rewrote it.
 - [381](381-join-did-not-ask-the-ledger.md) `setup join` made a second founding disk while only the ledger answered.
 - [382](382-pruned-during-an-outage-of-the-ledger.md) Payments said `pruned` during an outage of the ledger, and a forced order never reached the till.

@@ -31,5 +31,5 @@ pub fn is_far_behind(safety: &Safety) -> bool {
 }
 
 pub fn is_behind_by(safety: &Safety, batches: u64) -> bool {
-    safety.highest_shown_height() > safety.log().last().height.plus(batches)
+    safety.awaited_height() > safety.log().last().height.plus(batches)
 }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_chain::{Ballot, Block, Bundle, Cursor, Halt, Rank, Statement, View};
+use larkspur_chain::{Ballot, Block, Bundle, Checkpoint, Cursor, Halt, Rank, Statement, View};
 use larkspur_proof::{
     CertificateKind, Committee, Digest, Header, Height, MemberId, Signature, Transaction,
     codec::Codec, codec_of_fields,
@@ -56,6 +56,13 @@ struct SafetyState {
 codec_of_fields!(SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor });
 
 impl SafetyState {
+    /// A time follows the state only while the floor may yet fall (R4).
+    fn decode(mut bytes: Bytes) -> Option<(Self, Option<u64>)> {
+        let state = Self::read(&mut bytes).ok()?;
+        let time = (!bytes.is_empty()).then(|| u64::from_bytes(bytes));
+        Some((state, time.transpose().ok()?))
+    }
+
     fn blank(may_sign: bool) -> Self {
         Self {
             may_sign,
@@ -101,6 +108,8 @@ pub struct Signer {
     /// The batch by whose round the start of the log was chosen (R4). The member may lack ids
     /// that the batches up to there are derived with, so it must take those batches from others.
     floor: Height,
+    /// While the floor may yet fall: all the ids that the member lacks expire before this.
+    lacked_ids_expire_ms: Option<u64>,
 }
 
 impl Signer {
@@ -115,9 +124,10 @@ impl Signer {
         on_disk: Option<Bytes>,
         authenticator: &mut Authenticator,
     ) -> Result<Self, Halt> {
-        let state = on_disk.map_or(Ok(SafetyState::blank(false)), SafetyState::from_bytes);
-        let SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor } =
-            state.map_err(|_| Halt::Unreadable("safety state"))?;
+        let (state, lacked_ids_expire_ms) = on_disk
+            .map_or(Some((SafetyState::blank(false), None)), SafetyState::decode)
+            .ok_or(Halt::Unreadable("safety state"))?;
+        let SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor } = state;
         let high_qc = authenticator.qc(high_qc).ok_or(Halt::Unreadable("highest QC"))?;
         Ok(Self {
             committee,
@@ -130,6 +140,7 @@ impl Signer {
             tip,
             tentative,
             floor,
+            lacked_ids_expire_ms,
         })
     }
 
@@ -138,7 +149,9 @@ impl Signer {
         let Self { may_sign, voted, timed_out, tip, floor, .. } = *self;
         let (high_qc, tentative) = (Arc::clone(&self.high_qc), self.tentative.clone());
         let state = SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor };
-        state.to_bytes().into()
+        let mut bytes = state.to_bytes();
+        self.lacked_ids_expire_ms.iter().for_each(|it| it.write(&mut bytes));
+        bytes.into()
     }
 
     /// Whether the member may have signed something that it has forgotten, and so signs nothing.
@@ -220,8 +233,22 @@ impl Signer {
     }
 
     pub(crate) fn set_floor(&mut self, floor: Height) {
-        assert!(floor >= self.floor, "the floor never falls while the member runs");
         self.floor = floor;
+    }
+
+    /// Lowering the floor (R4): takes the checkpoint of each fetched batch. Once one has absorbed a
+    /// round by whose close all the ids from before the log have expired, the member needs no later
+    /// certificate, which may have been lost. The floor stays at `least` or above (R9).
+    pub(crate) fn lower_floor(&mut self, checkpoint: &Checkpoint, is_first: bool, least: Height) {
+        let (height, closed_ms) =
+            (checkpoint.state.ballot.block.height, checkpoint.state.closed_ms);
+        if is_first {
+            let expire_ms = checkpoint.earlier_expiry_ms.saturating_add(1);
+            self.lacked_ids_expire_ms = Some(if height == Height(1) { 0 } else { expire_ms });
+        }
+        if self.lacked_ids_expire_ms.take_if(|it| *it <= closed_ms).is_some() {
+            self.floor = self.floor.min(height.max(least));
+        }
     }
 
     /// A bundle needs no safety state, as each start opens a new incarnation of the lane.
@@ -379,7 +406,7 @@ impl Signer {
     /// nothing by that tip, and must not be made to fetch the log from its beginning (R4).
     /// The floor belonged to the start of the log that is gone, and the next start gets its own.
     pub(crate) fn note_empty_log(&mut self) {
-        self.floor = Height(0);
+        (self.floor, self.lacked_ids_expire_ms) = (Height(0), None);
         if !self.may_sign {
             (self.tip, self.tentative) = (HeaderId::GENESIS, Vec::new());
         }

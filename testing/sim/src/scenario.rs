@@ -155,6 +155,8 @@ pub enum Fault {
     DamagedLog(Damage),
     /// The targets come back with what a mirror keeps, but without their logs, however many they are.
     LostLog,
+    /// The same, with mirrors that have kept only the safety state.
+    LostLogAndBodies,
     /// The targets come back with their logs but without their safety state, however many they are.
     LostSafetyState,
     /// The same, as far as f allows.

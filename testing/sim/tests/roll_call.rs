@@ -130,3 +130,23 @@ fn random_losses_of_up_to_2f_disks_less_one_for_each_attacker_contradict_nothing
 fn a_member_is_not_in_sync_before_it_has_what_only_a_survivor_knew_of() {
     play(&draw(901));
 }
+
+/// Only member 3 has the newest certificates. Members 0 to 2 fetch a part of the log from it, and then
+/// the power fails, and it loses its disk too. Member 4 still has the batches.
+#[test]
+fn a_roll_call_ends_though_members_started_their_logs_by_a_certificate_that_is_lost() {
+    for fetching_ms in [570, 630, 690] {
+        let (everyone, cut_ms) = ([0, 1, 2, 3, 4, 5, 6], 9_050 + fetching_ms);
+        let scenario = Scenario::calm(0, 7)
+            .with(7_500, 3_000, &everyone, Fault::LedgerCutOff)
+            .with(7_800, 1_250, &[5, 6], Fault::Crash(LastWrite::Lost))
+            .with(8_700, 300, &[4], Fault::Deaf(Some(Kind::Share)))
+            .with(8_900, cut_ms - 8_900, &[4], Fault::Crash(LastWrite::Lost))
+            .with(9_000, fetching_ms + 50, &[5, 6], Fault::Deaf(Some(Kind::Fetched)))
+            .with(9_000, 50, &[0, 1, 2], Fault::LostDisk)
+            .with(9_000, fetching_ms, &[0, 1, 2], Fault::Delay(40))
+            .with(cut_ms, 50, &[0, 1, 2, 4, 5, 6], Fault::Crash(LastWrite::Lost))
+            .with(cut_ms, 50, &[3], Fault::LostDisk);
+        play(&scenario);
+    }
+}

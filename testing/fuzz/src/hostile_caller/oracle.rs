@@ -26,6 +26,10 @@ pub struct Oracle {
     recovered_in: Option<View>,
     /// The height by which the start of the log was chosen.
     search_goal: Height,
+    /// The latest expiry among the ids from before the log, if there is a log.
+    lacked_expiry_ms: Option<u64>,
+    /// The first batch that lets every member forget those ids (S5).
+    lacks_no_ids_after: Option<Height>,
 }
 
 impl Oracle {
@@ -40,6 +44,8 @@ impl Oracle {
             awaited_nonces: None,
             recovered_in: None,
             search_goal: Height(0),
+            lacked_expiry_ms: None,
+            lacks_no_ids_after: None,
         }
     }
 
@@ -54,6 +60,7 @@ impl Oracle {
         }
         if disk.batches.is_empty() {
             self.search_goal = Height(0);
+            (self.lacked_expiry_ms, self.lacks_no_ids_after) = (None, None);
         }
         // A recovering member with no log starts afresh (R4).
         if on_disk.is_recovering() && disk.batches.is_empty() {
@@ -74,7 +81,9 @@ impl Oracle {
 
     /// Up to these heights the index may not match the log, so a duplicate could go unnoticed.
     pub fn judge_derived(&self, height: Height, disk: &Disk) {
-        assert!(height > self.search_goal, "R4: it derived a batch without the earlier ids");
+        let has_ids =
+            height > self.search_goal || self.lacks_no_ids_after.is_some_and(|it| height > it);
+        assert!(has_ids, "R4: it derived a batch without the earlier ids");
         assert!(height > disk.floor, "R9: it derived a batch that its index already reflects");
     }
 
@@ -83,7 +92,12 @@ impl Oracle {
     }
 
     pub fn on_appended(&mut self, checkpoint: &Checkpoint) {
-        self.log_start.get_or_insert(checkpoint.state.ballot.block.height);
+        let height = checkpoint.state.ballot.block.height;
+        self.log_start.get_or_insert(height);
+        let lacked_ms = *self.lacked_expiry_ms.get_or_insert(checkpoint.earlier_expiry_ms);
+        if height == Height(1) || lacked_ms < checkpoint.state.closed_ms {
+            self.lacks_no_ids_after = Some(self.lacks_no_ids_after.unwrap_or(height).min(height));
+        }
         let (fresh, view) = (self.awaited_nonces.as_deref(), checkpoint.state.ballot.view);
         if checkpoint.recovery_nonces.iter().any(|it| fresh.unwrap_or(&[]).contains(&it.nonce)) {
             self.recovered_in = Some(self.recovered_in.map_or(view, |known| known.min(view)));

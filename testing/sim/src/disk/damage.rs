@@ -88,7 +88,7 @@ impl Disk {
         batch
     }
 
-    fn clear_log(&mut self) {
+    pub fn clear_log(&mut self) {
         *self = Self { safety_state: self.safety_state.take(), ..Self::default() };
     }
 

@@ -16,12 +16,43 @@ pub struct SigningHistory {
     /// The highest early share.
     signed_early: Rank,
     ordered: Rank,
+    /// The highest rank of each view that it has order-voted or signed early.
+    backed: BTreeMap<View, Rank>,
+    /// The same since it last lost its disk.
+    remembered: BTreeMap<View, Rank>,
+    /// Whether a roll call of its own has succeeded since then (R15).
+    pub follows_survivors: bool,
 }
 
 impl SigningHistory {
-    /// No longer holds the member to the QCs that it has order-voted or signed early for (R16).
-    pub fn forget_qcs(&mut self) {
-        (self.signed_early, self.ordered) = Default::default();
+    /// The member has lost its safety state, or has an old one.
+    pub fn note_loss(&mut self) {
+        (self.remembered, self.follows_survivors) = Default::default();
+    }
+
+    /// The highest rank that this member has backed in a view up to `view`, and that some `honest`
+    /// member remembers, or that `enough` of them have backed for a commit.
+    pub fn surviving_rank(&self, view: View, honest: &[&Self], enough: usize) -> Rank {
+        let surviving = |(view, &own): (&View, &Rank)| {
+            let remembered = honest.iter().filter_map(|it| it.remembered.get(view)).max();
+            let mut backed = Vec::from_iter(honest.iter().filter_map(|it| it.backed.get(view)));
+            backed.sort_unstable();
+            let committed = backed.into_iter().nth_back(enough.saturating_sub(1));
+            Some(own.min(*remembered.max(committed)?))
+        };
+        self.backed.range(..=view).rev().find_map(surviving).unwrap_or_default()
+    }
+
+    /// Holds the member's timeouts to this rank, as only lost disks held its higher QCs (R16).
+    pub fn hold_to(&mut self, rank: Rank) {
+        (self.signed_early, self.ordered) = (self.signed_early.min(rank), rank);
+    }
+
+    fn back(&mut self, rank: Rank) {
+        for ranks in [&mut self.backed, &mut self.remembered] {
+            let highest = ranks.entry(rank.view).or_default();
+            *highest = rank.max(*highest);
+        }
     }
 
     /// Takes in a message as it leaves the member.
@@ -36,6 +67,7 @@ impl SigningHistory {
             }
             Message::OrderVote(rank) => {
                 self.ordered = self.ordered.max(rank);
+                self.back(rank);
                 let is_open = rank.view > self.timed_out;
                 ensure!(
                     is_open,
@@ -58,6 +90,7 @@ impl SigningHistory {
             }
             Message::EarlyShare(rank, header, _) => {
                 self.signed_early = self.signed_early.max(rank);
+                self.back(rank);
                 let is_only = *self.early_shares.entry(rank).or_insert(header) == header;
                 ensure!(is_only, Promise::Blameless, "{member} signed two headers at {rank:?}");
                 let is_open = rank.view > self.timed_out;

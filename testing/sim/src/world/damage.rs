@@ -36,6 +36,7 @@ impl World<'_> {
         self.crash(host, LastWrite::Lost);
         self.hosts[host].disk.lose_safety_state();
         self.hosts[host].amnesia = Amnesia::Wiped;
+        self.hosts[host].signing_history.note_loss();
     }
 
     /// W11: a running member gets its damaged batches from the ledger, or from an honest peer.

@@ -56,6 +56,10 @@ impl World<'_> {
                 }
                 Fault::DamagedLog(damage) => self.damage_log(host, damage),
                 Fault::LostLog => self.lose_log(host),
+                Fault::LostLogAndBodies => {
+                    self.lose_log(host);
+                    self.hosts[host].disk.clear_log();
+                }
                 Fault::LostSafetyState | Fault::LostSafetyStateWithinF => {
                     self.lose_safety_state(host)
                 }
@@ -91,6 +95,7 @@ impl World<'_> {
         for host in targets.iter().map(|member| member.index()) {
             match fault {
                 Fault::Retire => self.crash(host, LastWrite::Kept),
+                Fault::LedgerCutOff => self.show_last_posted(host),
                 Fault::Rollback if self.may_be_faulty(host) => {
                     if let Some((disk, signing_history)) = self.hosts[host].snapshot.take() {
                         self.replace_disk(host, disk, Amnesia::RolledBack);
@@ -124,6 +129,7 @@ impl World<'_> {
         self.trace(format_args!("{host} is {amnesia:?}"));
         self.crash(host, LastWrite::Lost);
         (self.hosts[host].disk, self.hosts[host].amnesia) = (disk, amnesia);
+        self.hosts[host].signing_history.note_loss();
         let verdict = self.check_durable(self.ledger.settled_height());
         self.judge(verdict);
     }
@@ -243,6 +249,7 @@ fn keeps_down(fault: Fault) -> bool {
             | Fault::LostDisk
             | Fault::DamagedLog(_)
             | Fault::LostLog
+            | Fault::LostLogAndBodies
             | Fault::LostSafetyState
             | Fault::LostSafetyStateWithinF
     )

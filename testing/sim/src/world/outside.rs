@@ -146,7 +146,8 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Joining (R5): a member that starts hears from the ledger before its links are up.
+    /// Joining (R5): a member that starts hears from the ledger before its links are up, or else
+    /// once it reaches the ledger again.
     pub(super) fn show_last_posted(&mut self, host: usize) {
         if let Some(batch) = self.ledger.batches().last().filter(|_| self.reaches_ledger(host)) {
             let event = Event::Posted(Box::new((*batch.certified).clone()));

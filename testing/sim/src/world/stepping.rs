@@ -5,7 +5,7 @@ use larkspur_protocol::{
     Action, Block, Check, Event, Halt, Message, Recipient, Record, Source, SyncKind, Write,
 };
 
-use super::{Scheduled, World, trace::Brief};
+use super::{Scheduled, World, host::Amnesia, trace::Brief};
 use crate::{
     Fault, Path, Promise,
     bandwidth::{Connection, wire_bytes},
@@ -54,6 +54,9 @@ impl World<'_> {
             Ok(actions) => actions,
             Err(halt) => return self.on_halt(host, &halt),
         };
+        if target.amnesia == Amnesia::Wiped && process.replica.knows_survivors() {
+            target.signing_history.follows_survivors = true;
+        }
         let before = std::mem::replace(&mut process.status, process.replica.status());
         if before.lane.transactions > 0 {
             process.lane_height = process.status.derived;

@@ -118,12 +118,18 @@ impl World<'_> {
         }
     }
 
-    /// Following the survivors (R16): a QC that only a lost disk held is gone, so that member's timeouts
-    /// cannot name it. They must still name every early certificate that has its share.
+    /// Following the survivors (R16): a QC that only lost disks held is gone, so that member's timeouts
+    /// cannot name it. They must still name every other, and every commit and early certificate.
     fn observe_timeout(&mut self, host: usize, timeout: &Timeout) {
-        let target = &mut self.hosts[host];
-        if self.may_call_roll && target.amnesia == Amnesia::Wiped {
-            target.signing_history.forget_qcs();
+        if self.may_call_roll && self.hosts[host].signing_history.follows_survivors {
+            let honest = self.hosts.iter().filter(|it| it.is_honest);
+            let honest = Vec::from_iter(honest.map(|it| &it.signing_history));
+            let committee = &self.keyring.fixture.committee;
+            let enough = (committee.quorum() + honest.len()).saturating_sub(committee.size());
+            let rank =
+                self.hosts[host].signing_history.surviving_rank(timeout.view, &honest, enough);
+            let target = &mut self.hosts[host];
+            target.signing_history.hold_to(rank);
             let is_voting = target.process.as_ref().is_some_and(|it| it.status.voting);
             self.outcome.followed_survivors += u64::from(!is_voting);
             let verdict = self.log.early.on_timeout_after_loss(target.address.member, timeout);
