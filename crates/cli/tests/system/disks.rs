@@ -334,8 +334,16 @@ async fn a_member_that_cannot_catch_up_prunes_what_its_log_shows_to_be_settled()
     stage.hit(Action::Kill, VICTIM).await;
     stage.hit(Action::Restart, VICTIM).await;
     let pruned = fill_files(&stage).await;
+    let expired_ms = stage.till.sign(1, 0)[0].id().expiry_ms();
+    // The victim's file may end at a later batch than member 0's, so every id must be releasable (W5).
+    let closed =
+        stage.round_once("a round closes after that", |it| it.closed_ms > expired_ms).await;
+    let is_past =
+        |it: &MemberStatus| it.certified.iter().any(|it| it.header.round() > closed.round);
+    let past =
+        stage.status_once(VICTIM, "absorbs it", is_past).await.certified.unwrap().header.height;
     stage.status_once(MemberId(0), "prunes", |it| it.oldest_height > pruned).await;
-    let round = stage.round().await.round;
+    let round = stage.round_once("that settles", |it| it.settled_height >= past).await.round;
     let has_absorbed = |it: &MemberStatus| it.certified.iter().any(|it| it.header.round() > round);
     assert!(stage.status_once(VICTIM, "absorbs more", has_absorbed).await.oldest_height <= pruned);
     stage.hit_all(Action::Kill).await;
