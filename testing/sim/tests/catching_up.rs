@@ -40,7 +40,7 @@ fn a_peer_that_only_declines_does_not_keep_a_member_from_asking_the_others_again
 fn a_restart_does_not_let_a_midway_start_derive_what_it_has_too_few_ids_for() {
     let mut torn_midway = 0;
     for last_write in [LastWrite::Kept, LastWrite::Torn] {
-        for seed in 0..10 {
+        for seed in 0..20 {
             let mut scenario = Scenario::calm(seed, 4);
             (scenario.parameters.max_lifetime_ms, scenario.traffic.gap_ms) = (3_000, 10);
             let restart_ms = 8_500 + 20 * seed;
