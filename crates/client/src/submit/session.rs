@@ -144,7 +144,10 @@ impl Session {
         loop {
             tokio::time::sleep(pause).await;
             pause = PING_EVERY.min(pause * 2);
-            self.ping(&mut kept).await?;
+            // One that meets a connection which is being drained is lost, though the stream lives.
+            if self.ping(&mut kept).await.is_err() {
+                self.ping(&mut kept).await?;
+            }
         }
     }
 

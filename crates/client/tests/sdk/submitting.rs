@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use futures::FutureExt;
 use larkspur_client::{Answer, Client, Code, Outcome, Route, Submission};
@@ -148,6 +148,18 @@ async fn silence_costs_only_time() {
     for attacker in [Mute, Picky, Crasher] {
         survives(attacker).await;
     }
+}
+
+/// A member drains the connection of a false token, and its refusal must still get through.
+#[tokio::test]
+async fn one_lost_ping_does_not_end_a_stream() {
+    let stage = Stage::new(&[Drainer, Honest, Honest, Honest]).await;
+    let client = stage.client().await;
+    client.submit(stage.transaction(0)).await;
+    while stage.members[0].statuses.load(SeqCst) < 7 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(stage.members[0].streams_opened.load(SeqCst), 1);
 }
 
 #[tokio::test]
