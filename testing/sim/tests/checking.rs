@@ -44,7 +44,13 @@ fn with_silent(silent: impl Iterator<Item = u8>) -> Scenario {
 }
 
 /// Plays it, and requires that no client waited for the faults to end.
+/// So it does with a load that begins while members still count as down.
 fn played(scenario: &Scenario) -> Outcome {
+    if scenario.traffic.from_ms > 0 {
+        let mut at_once = scenario.clone();
+        at_once.traffic.from_ms = 0;
+        played(&at_once);
+    }
     let outcome = run(scenario, Options::default());
     assert_eq!(outcome.violation, None);
     let latencies_ms = outcome.answers.iter().filter_map(|it| Some(it.confirmed_ms? - it.sent_ms));

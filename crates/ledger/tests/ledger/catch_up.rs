@@ -122,11 +122,18 @@ async fn assert_is_catching_up(ledger: &TestLedger) {
     assert_eq!(ledger.metric("catching_up").await, 1);
 }
 
-/// The same, and a restart does not end that, though nobody shows anything again.
+/// The same, and a restart does not end that, though nobody shows anything again. Nor does it
+/// close a round that is due.
 pub async fn assert_stays_catching_up(ledger: &mut TestLedger) {
     assert_is_catching_up(ledger).await;
+    let (round, times) =
+        (ledger.metric("round").await, (ledger.round_length, ledger.signing_delay));
+    (ledger.round_length, ledger.signing_delay) = (Duration::from_millis(1), Duration::ZERO);
     ledger.restart();
     assert_is_catching_up(ledger).await;
+    assert_eq!(ledger.metric("round").await, round);
+    (ledger.round_length, ledger.signing_delay) = times;
+    ledger.restart();
 }
 
 /// Anyone may offer.
