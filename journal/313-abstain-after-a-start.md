@@ -45,3 +45,6 @@ A member that restarts also no longer repeats its last order vote, so a block th
 
 **Still open.** More than f old disks at once, and evidence that names a member whose old disk a Byzantine quorum conceals: the specification shows that no rule can prevent either.
 A disk that goes back to blank before a network's first QC can still pass for a new one (`known_issue_blank_disks_before_the_first_qc_contradict_an_early_certificate`). Without the exception for a first start, every network would lose its first view. We have not built that.
+
+**What an independent tester found.** A member says that it is ready and votes while it abstains, and nothing showed the difference. The metric `larkspur_abstaining` now does. But the promises that a ready member
+votes (D35), and that a restarted one may vote within the bound on recovery (D16), now hold only from the next view, which begins at once if its vote is needed, and otherwise within a term.

@@ -12,6 +12,8 @@ pub struct Status {
     pub refusing: Option<Code>,
     /// False while it catches up, recovers from a lost disk, or is stalled and lacks blocks.
     pub voting: bool,
+    /// Whether it casts no vote until the next view, as after a start.
+    pub abstaining: bool,
     /// Its view.
     pub view: u64,
     /// Who leads that view.
@@ -44,6 +46,7 @@ impl Default for Status {
         Self {
             refusing: Some(Code::CatchingUp),
             voting: false,
+            abstaining: false,
             view: 0,
             leader: MemberId(0),
             connected: MemberSet::default(),

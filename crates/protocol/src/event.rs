@@ -140,6 +140,8 @@ pub struct Status {
     pub fresh_until_ms: u64,
     /// Whether it has caught up and may sign, and is not stalled for want of blocks that have QCs.
     pub voting: bool,
+    /// Whether it casts no vote until the next view, as after a start (R12).
+    pub abstaining: bool,
     /// Its view.
     pub view: View,
     /// That view's leader.

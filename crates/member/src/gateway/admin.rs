@@ -70,7 +70,12 @@ impl Collector for Gauges {
                 "1 while it is in sync, takes transactions and votes",
                 shared.unready().is_none().into(),
             ),
-            ("voting", "1 while it votes", status.voting.into()),
+            (
+                "voting",
+                "1 while it may vote, at the latest from the next view",
+                status.voting.into(),
+            ),
+            ("abstaining", "1 while it casts no vote in this view", status.abstaining.into()),
             ("view", "Its view", status.view),
             ("leader", "Who leads that view", status.leader.0.into()),
             ("connected_members", "Members that it has a link to", status.connected.len() as u64),
