@@ -18,3 +18,5 @@ So damage in the middle of an older file is still found only by the scrubber. Wi
 **What another tester broke.** A start that was stopped while it filled a hole had already replaced the file's last batch, which hid the rest from the next start. That lost 107 to 228 batches.
 A file whose last batch is replaced is now read too (`a_replaced_batch_does_not_hide_the_rest_of_a_hole`). And a power cut while one of the ledger's own files was being restored could leave it
 with its length and with holes. A mark now outlasts that, and the next start checks every record (`a_restore_that_a_power_cut_left_with_holes_is_checked_from_the_beginning`).
+
+**Still open.** A third tester found that a copy may lack the replacement of a batch in the middle of an old file (`known_issue_a_copy_that_lacks_a_replacement_passes_as_whole`). The manifest could list them. We have not tried that.

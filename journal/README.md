@@ -323,6 +323,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [340](340-a-returning-member-still-got-things-twice.md) A returning member fetches nothing that is still on its way, and asks for as many batches as its link can carry.
 - [341](341-ask-which-bundles-were-lost.md) A lane asks which of its bundles were lost, and the loaded campaign draws every tuning and load again.
 - [342](342-old-bundles-were-proposed-optimistically.md) A leader proposes optimistically only what has just come.
+- [377](377-a-lost-ping-hid-a-refusal.md) A lost ping hid the refusal of a false token.
 
 ## The old words
 

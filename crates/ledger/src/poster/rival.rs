@@ -91,9 +91,10 @@ impl Rivals {
     pub(super) fn should_yield(&self, before: Progress, now: Progress, round: Duration) -> bool {
         let Some(Backoff { probe, since, jitter }) = self.backoff else { return false };
         let waited = now.at - since;
-        // Only a link that has been slow for longer than a round is left alone for longer.
+        // Only a link that has been slow for long is left alone for longer than a round.
         let slow_for = self.slow_since.map_or(Duration::ZERO, |began| since - began);
-        let spacing = (probe.took.min(PROBE_SPACING) * self.members).min(round.max(slow_for));
+        let longest = round.max(slow_for * BACKOFF_FACTOR);
+        let spacing = (probe.took.min(PROBE_SPACING) * self.members).min(longest);
         if !self.is_quick(probe) && waited < spacing.mul_f64(jitter) {
             return true;
         }
@@ -160,6 +161,11 @@ mod tests {
     fn a_slow_probe_delays_posting_by_a_short_round_at_most() {
         let yields = yields_with_round(4, 2_000, 8, 0);
         assert!(!yields, "nobody posts, though the ledger has stood still for 8 s");
+    }
+
+    #[test]
+    fn the_first_probe_that_is_slower_than_a_short_round_spreads_the_members_out() {
+        assert!(yields_with_round(4, 10_000, 8, 0));
     }
 
     /// The member cannot tell that the link has recovered, and G14 allows two thirds of a round.

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -146,18 +147,33 @@ fn an_old_manifest_does_not_vouch_for_a_run_that_was_rebuilt_without_a_batch() {
     assert_eq!(store.ids.get(lost.id()).unwrap(), Some(0));
 }
 
-/// As after a start that was stopped when it had filled the end of a hole.
-#[test]
-fn a_replaced_batch_does_not_hide_the_rest_of_a_hole() {
+/// The holes that are found in an old file of batches 1 to 3, of which `damaged` are damaged and
+/// the last of those has been replaced, after `change`.
+fn holes_found(damaged: Range<usize>, change: fn(&Disk)) -> Option<(Height, u8)> {
     // Each start begins a file, and the scrubber gets no further than the newest batch.
     let (disk, options) = (Disk::new(), Options { scrub_bytes_per_s: 1, ..Options::default() });
     let open = || Store::open(disk.path(), FIXTURE.committee.clone(), options).unwrap();
     CHAIN[..12].chunks(3).for_each(|batches| append(&mut open(), batches));
-    for batch in &CHAIN[1..3] {
+    for batch in &CHAIN[damaged.clone()] {
         disk.flip_in(batch.entries.transactions()[0].bytes());
     }
-    offer(&open(), &CHAIN[2..3]);
+    offer(&open(), &CHAIN[damaged.end - 1..damaged.end]);
+    change(&disk);
     let store = open();
     store.reader.find_holes();
-    assert_eq!(store.writer.repairer().wanted(Height(u64::MAX), 9), Some((Height(2), 1)));
+    store.writer.repairer().wanted(Height(u64::MAX), 9)
+}
+
+/// As after a start that was stopped when it had filled the end of a hole.
+#[test]
+fn a_replaced_batch_does_not_hide_the_rest_of_a_hole() {
+    assert_eq!(holes_found(1..3, |_| {}), Some((Height(2), 1)));
+}
+
+/// Only the directory lists the replacements.
+#[test]
+#[should_panic(expected = "the copy passes as whole")]
+fn known_issue_a_copy_that_lacks_a_replacement_passes_as_whole() {
+    let found = holes_found(1..2, |disk| fs::remove_file(&disk.files(".batch")[0]).unwrap());
+    assert!(found.is_some(), "the copy passes as whole");
 }
