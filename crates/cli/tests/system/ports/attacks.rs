@@ -128,10 +128,19 @@ fn of_the_log(network: &Network) -> Vec<Attack> {
     let checkpoint = Request::grpc("/larkspur.v1.Forensics/Header", &checkpoint);
     let opening = v1::OpeningRequest { view: 0, rival: header.digest().to_bytes().into() };
     let opening = Request::grpc("/larkspur.v1.Forensics/Opening", &opening);
+    // Only a height above the log makes the server read the log's history.
+    let descendant = header.digest().to_bytes().into();
+    let ancestor = v1::AncestorRequest { height: u64::MAX, descendant };
+    let ancestor = Request::grpc("/larkspur.v1.Forensics/Ancestor", &ancestor);
+    // No TC drops this, so every opening's is tried.
+    let timeouts = v1::TimeoutsRequest { view: u64::MAX, height: u64::MAX };
+    let timeouts = Request::grpc("/larkspur.v1.Forensics/Timeouts", &timeouts);
     let forensics = vec![
         Attack::new(Kind::Served, "a large batch's checkpoint", checkpoint.clone()),
         Attack::new(Kind::Unread, "a large batch's checkpoint", checkpoint),
         Attack::new(Kind::Refused, "of a certified header", opening),
+        Attack::new(Kind::Refused, "above the log", ancestor),
+        Attack::new(Kind::Refused, "that no opening has", timeouts),
     ];
     [fixed(&files), vec![unread], forensics].concat()
 }
