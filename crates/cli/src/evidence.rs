@@ -1,4 +1,5 @@
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -6,7 +7,9 @@ use std::{
 use anyhow::anyhow;
 use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_client::{Client, Options, Source};
-use larkspur_proof::{Claim, Committee, ConfirmedHeader, Evidence, Preconfirmation, codec::Codec};
+use larkspur_proof::{
+    Claim, Committee, ConfirmedHeader, Evidence, Height, Preconfirmation, codec::Codec,
+};
 
 use crate::{
     common::{Advise, CommitteeArg, Exit, Failure, Output, Result},
@@ -120,22 +123,54 @@ async fn search(claims: &[Claim], committee: &Arc<Committee>) -> Result<Evidence
     let status = Client::new(committee.clone(), Options::default())?.ledger_status().await;
     let round = status.ok().and_then(|status| status.final_round);
     let settled = round.map(|round| round.header.settled_height).filter(|height| height.0 > 0);
-    let heights = || claims.iter().flat_map(Claim::headers).map(|it| it.height).chain(settled);
-    let ask = |source| heights().map(move |height| Source::certified_at(source, height, committee));
-    let mut answers: FuturesUnordered<_> = sources.iter().flat_map(ask).collect();
-    let (asked, mut agreeing) = (answers.len(), 0);
+    let heights = BTreeSet::from_iter(heights_of(claims).chain(settled));
+    let mut answers = ask(&sources, &heights, committee);
+    let (asked, mut agreeing, mut known) = (answers.len(), 0, claims.to_vec());
     while let Some(answer) = answers.next().await {
-        let Ok(theirs) = answer.map(Claim::from) else { continue };
+        let Some(theirs) = answer else { continue };
         if let Some(evidence) = claims.iter().find_map(|claim| pair(claim, &theirs)) {
             return Ok(evidence);
         }
         agreeing += 1;
+        if !known.iter().any(|it| it.certified == theirs.certified) {
+            known.push(theirs);
+        }
     }
-    if let Some(evidence) = Source::find_uncertified_rival(&sources, claims, committee).await {
+    let against_known = |theirs: &Claim| known.iter().find_map(|claim| pair(claim, theirs));
+    if let Some(evidence) = known.iter().find_map(against_known) {
+        return Ok(evidence);
+    }
+    // A source that is behind gave its newest. Those ahead have a header there, or else an ancestor.
+    let tips = &BTreeSet::from_iter(heights_of(&known)) - &heights;
+    let mut answers = ask(&sources, &tips, committee);
+    while let Some(answer) = answers.next().await {
+        if let Some(evidence) = answer.as_ref().and_then(against_known) {
+            return Ok(evidence);
+        }
+    }
+    if let Some(evidence) = Source::find_uncertified_rival(&sources, &known, committee).await {
         return Ok(evidence);
     }
     let error =
         anyhow!("no conflict: {agreeing} of the {asked} headers asked for came, and all agree");
     Err(Failure::new(Exit::Unknown, error)
         .advise("keep the files: `larkspur status FILE --wait` ends with settlement or evidence"))
+}
+
+fn heights_of(claims: &[Claim]) -> impl Iterator<Item = Height> {
+    claims.iter().flat_map(Claim::headers).map(|it| it.height)
+}
+
+/// Each source's verified header at each height.
+fn ask(
+    sources: &[Source],
+    heights: &BTreeSet<Height>,
+    committee: &Committee,
+) -> FuturesUnordered<impl Future<Output = Option<Claim>>> {
+    let questions = sources.iter().flat_map(|it| heights.iter().map(move |&height| (it, height)));
+    questions
+        .map(|(source, height)| async move {
+            source.certified_at(height, committee).await.ok().map(Claim::from)
+        })
+        .collect()
 }
