@@ -1,6 +1,6 @@
 //! The order of the transactions that one client sends to one member (L2).
 
-use larkspur_sim::{Attack::ReverseStreams, Promise, Scenario};
+use larkspur_sim::{Attack::ReverseStreams, Path, Promise, Scenario};
 
 use crate::{assert_keeps, attacked, play};
 
@@ -11,6 +11,12 @@ fn a_lane_that_reopens_keeps_its_streams_in_order() {
     let shifted = Scenario { seed: drawn.seed ^ (5 << 40), ..drawn };
     for scenario in [Scenario::draw(2_608_001_811), Scenario::draw(3_619_007_823), shifted] {
         play(&scenario);
+    }
+    // Those first showed it, but no longer reopen a lane. These have the same faults, and do.
+    for (seed, shift) in [(3_000_000_062, 55), (2_608_001_811, 21), (2_608_001_811, 60)] {
+        let drawn = Scenario::draw(seed);
+        let outcome = play(&Scenario { seed: drawn.seed ^ (shift << 40), ..drawn });
+        assert!(outcome.coverage.count(Path::LaneReopened) > 0, "{seed} shifted by {shift}");
     }
 }
 
