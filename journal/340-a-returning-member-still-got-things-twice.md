@@ -40,3 +40,11 @@ After its link has been full, it fetches a withheld bundle up to 1.5 s later, wh
 
 **What is left.** The same happens under 85% of a link: `known_issue_a_member_does_not_rejoin_under_a_load_of_85_percent_of_its_link`. In a trace, the last connections drained more slowly than the patience faded.
 Three quarters worked in one run, and four fifths in one of two. Two thirds of 30 Mbit/s, with ten batches a second, did not. A load that only f lanes carry earns no patience, and we have not played that.
+
+**What it broke.** An independent tester found that a restarted member whose round trip is about 600 ms or more may now never rejoin, on an unlimited link under a light load. It stays 40 to 80 batches behind, and refuses
+its clients. Before, it rejoined within 14 s. `known_issue_a_member_with_a_round_trip_of_900_ms_does_not_rejoin` shows it, and the same scenario passes with 450 ms. In the simulator 600, 750 and 900 ms all fail, even with
+no restart, and all pass on the commit before this fix. A real member at 700 ms that was not restarted kept up.
+
+The tester's explanation is from reading the code. Beyond 500 ms the window counts the arrivals of just one round trip, so it grows by only two batches in each, and near the tip it shrinks to the committee's own rate.
+R11 then waits for a lag of 8, which is less than one round trip's worth, and each swing over 48 restarts its 3 s. The tester's idea is to count arrivals over twice the fastest run, or not to shrink the window while
+the heights that have been shown are what limits it. No repair has been tried yet. We keep the fix, as the old bug was worse: no rejoining under a load of half a link, at ordinary distances.

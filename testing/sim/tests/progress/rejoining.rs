@@ -1,7 +1,10 @@
-//! A member that restarts under a load that fills much of its link (R11). Nobody attacks.
+//! A member that restarts under a load that fills much of its link, or far from the others (R11).
+//! Nobody attacks.
 
 use larkspur_proof::MemberId;
 use larkspur_sim::{Fault, Flood, LastWrite, Options, Promise, Scenario, run};
+
+use crate::{assert_keeps, play};
 
 /// The member is down from 3 to 7 s.
 fn restarting(mbit: u64, load_percent: u64, seconds: u64) -> Scenario {
@@ -71,4 +74,26 @@ fn a_member_rejoins_under_load_if_batches_are_few() {
     (scenario.tuning.block_ms, scenario.ledger_takes_bandwidth) = (100, true);
     let restarted = scenario.leaders([4]);
     assert_rejoins(&scenario.with(3_000, 3_000, &restarted, Fault::Crash(LastWrite::Kept)));
+}
+
+/// One member of four is far from the others, and down from 3 to 8 s. Links are unlimited, and the load is light.
+fn restarting_far_away(round_trip_ms: u64) -> Scenario {
+    let mut calm = Scenario::continent(0, 4, 40);
+    let far = calm.leaders([4])[0];
+    let one_way_ms = |from, to| if (from == far) == (to == far) { 1 } else { round_trip_ms / 2 };
+    calm.delays_ms = (0..4).map(|from| (0..4).map(|to| one_way_ms(from, to)).collect()).collect();
+    (calm.tuning.silence_ms, calm.traffic.gap_ms) = (2_000, 10);
+    calm.with(3_000, 5_000, &[far], Fault::Crash(LastWrite::Kept))
+}
+
+#[test]
+fn a_member_with_a_round_trip_of_450_ms_rejoins() {
+    play(&restarting_far_away(450));
+}
+
+/// It stays about 50 batches behind, and refuses its clients (R10, R11).
+#[test]
+#[should_panic(expected = "the far member has not rejoined")]
+fn known_issue_a_member_with_a_round_trip_of_900_ms_does_not_rejoin() {
+    assert_keeps(Promise::Liveness, &restarting_far_away(900), "the far member has not rejoined");
 }
