@@ -174,3 +174,20 @@ fn a_mirror_keeps_as_many_large_bodies_as_small_ones() {
     drop((store, data));
     assert_eq!(try_open(&Disk::new(), &mirror).unwrap().recovered.bodies.len(), 130);
 }
+
+#[test]
+fn an_old_log_pushes_nothing_out_of_the_mirror() {
+    let (data, mirror, file) = (Disk::new(), Disk::new(), MIRRORED_BODIES as u64);
+    write_bodies(&mut try_open(&data, &mirror).unwrap(), 1..=file);
+    let old = data.copy();
+    for heights in [file + 1..=2 * file, 2 * file + 1..=2 * file + 100] {
+        write_bodies(&mut try_open(&data, &mirror).unwrap(), heights);
+    }
+    let copies = || mirror.files(".bodies").iter().map(|it| fs::read(it).unwrap()).collect();
+    let before: Vec<_> = copies();
+    for _ in 0..2 {
+        drop(try_open(&old, &mirror).unwrap());
+        assert!(copies() == before, "the start changed the mirror's bodies");
+    }
+    assert_eq!(bodies_of(&Disk::new(), &mirror), Vec::from_iter(file + 1..=2 * file + 100));
+}
