@@ -25,3 +25,5 @@ The simulator now shows a member the ledger's last certificate when their link r
 **Cost.** A member with an empty log makes one more probe, and fetches about one more round of batches. While it does, its safety state has 8 more bytes, which older builds call unreadable. R17 takes 5 s or more.
 
 **What is left.** If nothing was ever posted, an empty log has no other certificate to start by, and waits until all members are restarted. The member cannot tell that from a ledger that is down. It is a known issue.
+
+**A gap in the tests.** An independent tester planted a floor that a restart forgets, and one that falls before the lacked ids have expired. The fuzzer missed both, though it had caught the first before this change. `the_floor_outlives_restarts_and_falls_only_when_the_lacked_ids_have_expired` fails with either. The fuzzer itself is no stronger yet.

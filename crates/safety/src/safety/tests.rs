@@ -1,0 +1,76 @@
+//! The floor of a member whose log starts midway (R4).
+
+use bytes::Bytes;
+use larkspur_chain::{ChainState, Checkpoint, IdIndex, IndexFailure, Recovered, RecoveryNonce};
+use larkspur_proof::{
+    Batch, Height, MemberId, TxId, codec::Codec, fixtures::Fixture, merkle::History,
+};
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+
+use crate::{Keys, Safety, SafetySetup, Verifier};
+
+/// The latest expiry among the ids that the member lacks.
+const EXPIRY_MS: u64 = 1_000;
+
+struct NoIds;
+
+impl IdIndex for NoIds {
+    fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
+        Ok(vec![false; ids.len()])
+    }
+
+    fn claim(&mut self, _: &TxId, _: u64) -> Result<bool, IndexFailure> {
+        Ok(true)
+    }
+
+    fn may_forget_before(&mut self, _: u64) {}
+}
+
+fn start(safety_state: Option<Bytes>, certified: Option<Batch>) -> Safety {
+    let Fixture { committee, mut identities, mut certifiers, .. } = Fixture::new(4);
+    let setup = SafetySetup {
+        me: MemberId(0),
+        keys: Box::new(Keys { identity: identities.remove(0), certifying: certifiers.remove(0) }),
+        verify: Box::new(Verifier::new(committee.clone(), [0; 32])),
+        ids: Box::new(NoIds),
+        recovered: Recovered { safety_state, certified, ..Recovered::default() },
+        rng: ChaCha20Rng::from_seed([0; 32]),
+        committee,
+    };
+    Safety::new(setup).unwrap()
+}
+
+/// Batches 1, 2 and so on, whose last absorbed rounds closed at these times.
+fn batches(closes_ms: &[u64]) -> Vec<Batch> {
+    let fixture = Fixture::new(4);
+    let (mut log, mut history) = (fixture.log(), History::default());
+    let append = |&closed_ms: &u64| {
+        let batch = log.append(2 * EXPIRY_MS, Vec::new());
+        let (header, mut state) = (batch.header(), ChainState::genesis(&fixture.committee));
+        (state.ballot.view, state.ballot.block.height) = (header.view, header.height);
+        (state.log_time_ms, state.closed_ms) = (header.log_time_ms, closed_ms);
+        // No TC and no recovery nonces.
+        let mut checkpoint = vec![0];
+        state.write(&mut checkpoint);
+        Vec::<RecoveryNonce>::new().write(&mut checkpoint);
+        history.write(&mut checkpoint);
+        EXPIRY_MS.write(&mut checkpoint);
+        history.push(&header.digest());
+        Batch { checkpoint: checkpoint.into(), ..batch }
+    };
+    closes_ms.iter().map(append).collect()
+}
+
+#[test]
+fn the_floor_outlives_restarts_and_falls_only_when_the_lacked_ids_have_expired() {
+    let batches = batches(&[0, 0, EXPIRY_MS, EXPIRY_MS + 1]);
+    let mut safety = start(None, None);
+    safety.search_for_start(Height(9));
+    for (batch, floor) in batches[1..].iter().zip([9, 9, 4].map(Height)) {
+        let checkpoint = Checkpoint::from_bytes(batch.checkpoint.clone()).unwrap();
+        safety.signer.lower_floor(&checkpoint, batch.header().height == Height(2), Height(0));
+        assert_eq!(safety.signer.floor(), floor);
+        safety = start(Some(safety.signer.safety_state()), Some(batch.clone()));
+        assert_eq!(safety.signer.floor(), floor, "after a restart");
+    }
+}
