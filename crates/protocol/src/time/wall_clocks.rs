@@ -5,7 +5,7 @@
 //!
 //! Log time never goes back, so a member also doubts a jump forward of its own clock for a while.
 //! That covers a brief error of a time source that a quorum shares. A member that starts during such
-//! an error sees no jump, so it marks its time as unconfirmed until something confirms its clock.
+//! an error sees no jump, so it reports no time until something confirms its clock.
 
 use std::cmp::Reverse;
 
@@ -28,8 +28,8 @@ const TOLERANCE_MS: i128 = 500;
 const MAX_JUMP_MS: i128 = 10_000;
 /// How long a larger one must last. It is also how late a committee follows a true correction.
 const DOUBT_MS: u64 = 30_000;
-/// This bit marks a reported time that nothing has confirmed yet.
-const UNCONFIRMED: u64 = 1 << 63;
+/// What a member reports in place of a time that nothing has confirmed yet.
+const NO_TIME: u64 = 1;
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -37,7 +37,6 @@ struct Reading {
     /// change when this member's wall clock jumps, so a jump is noticed at once.
     zero_ms: i128,
     taken_ms: u64,
-    is_confirmed: bool,
 }
 
 pub struct WallClocks {
@@ -45,12 +44,9 @@ pub struct WallClocks {
     max_faulty: usize,
     readings: Vec<Option<Reading>>,
     /// A quorum of the readings are at least the first of these, and a quorum at most the second.
-    /// Unconfirmed ones count, as their members go by them.
     bounds_ms: Option<(i128, i128)>,
-    /// f+1 of the confirmed readings, so an honest member's, are at least this.
+    /// f+1 of the readings, so an honest member's, are at least this.
     confirmed_ms: Option<i128>,
-    /// The same, of all readings.
-    shown_ms: Option<i128>,
     /// The committed log time, as a `zero_ms`. Only a quorum can move it.
     log_ms: i128,
     /// The furthest ahead that this member's clock, f+1 others and log time have been together.
@@ -63,8 +59,6 @@ pub struct WallClocks {
     started_ms: Option<u64>,
     /// Whether log time or f+1 others have confirmed the clock since the start, or it has lasted.
     has_settled: bool,
-    /// Whether the believed clock has been over 10 s behind log time ever since the start.
-    is_behind_log: bool,
     asks: Repeat,
 }
 
@@ -76,14 +70,12 @@ impl WallClocks {
             readings: vec![None; committee.size()],
             bounds_ms: None,
             confirmed_ms: None,
-            shown_ms: None,
             log_ms: i128::MAX,
             shared_ms: None,
             believed_ms: None,
             doubted_since_ms: None,
             started_ms: None,
             has_settled: false,
-            is_behind_log: true,
             asks: Repeat::default(),
         }
     }
@@ -104,14 +96,11 @@ impl WallClocks {
                 self.shared_ms.max(self.confirmed_ms.min(Some(own_ms.min(self.log_ms))));
             (self.believed_ms, self.doubted_since_ms) = (self.shared_ms.max(Some(own_ms)), None);
         }
-        self.is_behind_log &= self.believed_ms.is_some_and(|ms| ms + MAX_JUMP_MS < self.log_ms);
     }
 
     fn has_jumped(&self, own_ms: i128) -> bool {
         let is_below = |known_ms: i128| known_ms + MAX_JUMP_MS < own_ms;
-        // A clock that the log has always contradicted is worth less than unconfirmed ones.
-        let others_ms = if self.is_behind_log { self.shown_ms } else { self.confirmed_ms };
-        self.believed_ms.is_some_and(is_below) && others_ms.is_none_or(is_below)
+        self.believed_ms.is_some_and(is_below) && self.confirmed_ms.is_none_or(is_below)
     }
 
     /// This member's wall clock, or what it would show without a jump that is in doubt.
@@ -123,8 +112,7 @@ impl WallClocks {
     /// What it tells its peers. f+1 members that started during a jump would end everyone's doubt.
     /// An empty log, whose time is 0, gives no reason to doubt a clock.
     pub fn reported_ms(&self, now: Now, log_time_ms: u64) -> u64 {
-        let mark = if self.has_settled || log_time_ms == 0 { 0 } else { UNCONFIRMED };
-        self.own_ms(now) | mark
+        if self.has_settled || log_time_ms == 0 { self.own_ms(now) } else { NO_TIME }
     }
 
     /// Whether it is time to ask everyone again.
@@ -138,21 +126,20 @@ impl WallClocks {
 
     /// Notes a peer's answer to a question asked at `asked_ms`. A false one spoils only its own reading.
     pub fn note(&mut self, peer: MemberId, asked_ms: u64, unix_ms: u64, now_ms: u64) {
-        if let Some(trip_ms) = now_ms.checked_sub(asked_ms).filter(|&ms| ms <= MAX_ROUND_TRIP_MS) {
-            let (is_confirmed, unix_ms) = (unix_ms & UNCONFIRMED == 0, unix_ms & !UNCONFIRMED);
+        if let Some(trip_ms) = now_ms.checked_sub(asked_ms).filter(|&ms| ms <= MAX_ROUND_TRIP_MS)
+            && unix_ms != NO_TIME
+        {
             let zero_ms = i128::from(unix_ms) - i128::from(now_ms - trip_ms / 2);
-            self.readings[peer.index()] = Some(Reading { zero_ms, taken_ms: now_ms, is_confirmed });
+            self.readings[peer.index()] = Some(Reading { zero_ms, taken_ms: now_ms });
             self.find_bounds(now_ms);
         }
     }
 
     fn find_bounds(&mut self, now_ms: u64) {
         let fresh = self.readings.iter().flatten().filter(|it| now_ms <= it.taken_ms + BELIEVED_MS);
-        let confirmed = fresh.clone().filter(|it| it.is_confirmed).map(|it| it.zero_ms);
-        self.confirmed_ms = nth_highest(confirmed, self.max_faulty + 1);
         let zeros_ms = fresh.map(|reading| reading.zero_ms);
         let at_most_ms = nth_highest(zeros_ms.clone().map(Reverse), self.quorum).map(|it| it.0);
-        self.shown_ms = nth_highest(zeros_ms.clone(), self.max_faulty + 1);
+        self.confirmed_ms = nth_highest(zeros_ms.clone(), self.max_faulty + 1);
         self.bounds_ms = nth_highest(zeros_ms, self.quorum).zip(at_most_ms);
     }
 
@@ -186,8 +173,6 @@ mod tests {
 
     const HOUR_MS: u64 = 3_600_000;
     const NOON_MS: u64 = 12 * HOUR_MS;
-    /// The latest time that a liar can report as confirmed.
-    const LATEST_MS: u64 = !UNCONFIRMED;
 
     /// Member 0 of seven, whose six peers showed these times when its steady clock was at 1,000.
     fn told(times_ms: [u64; 6], trip_ms: u64) -> WallClocks {
@@ -204,7 +189,7 @@ mod tests {
 
     #[test]
     fn a_quorum_overrules_a_clock_that_jumps_either_way_whatever_a_liar_says() {
-        for lie_ms in [0, LATEST_MS, u64::MAX] {
+        for lie_ms in [0, u64::MAX] {
             let clocks = told([NOON_MS, NOON_MS, NOON_MS, NOON_MS, NOON_MS, lie_ms], 70);
             assert_eq!(a_second_later(&clocks, NOON_MS + HOUR_MS), NOON_MS);
             assert_eq!(a_second_later(&clocks, NOON_MS - HOUR_MS), NOON_MS);
@@ -232,7 +217,7 @@ mod tests {
     #[test]
     fn a_jump_forward_is_believed_once_it_has_lasted_or_more_than_f_others_show_that_time() {
         let (old, new) = (NOON_MS - HOUR_MS, NOON_MS);
-        assert!(!follows_jump(told([new, LATEST_MS, old, old, old, old], 70), DOUBT_MS - 1));
+        assert!(!follows_jump(told([new, u64::MAX, old, old, old, old], 70), DOUBT_MS - 1));
         assert!(follows_jump(told([old; 6], 70), DOUBT_MS));
         assert!(follows_jump(told([new, new, new, old, old, old], 70), 0));
     }
@@ -240,7 +225,7 @@ mod tests {
     /// Its clock was an hour ahead at its start, and was put right. Then it jumps by as much again.
     #[test]
     fn a_clock_that_was_once_ahead_is_doubted_again_whatever_liars_say() {
-        for lie_ms in [0, LATEST_MS, u64::MAX] {
+        for lie_ms in [0, u64::MAX] {
             let mut clocks = told([NOON_MS, NOON_MS, NOON_MS, NOON_MS, lie_ms, lie_ms], 70);
             let [ahead, right] =
                 [NOON_MS + HOUR_MS, NOON_MS].map(|unix_ms| Now { steady_ms: 1_000, unix_ms });
@@ -286,47 +271,15 @@ mod tests {
     }
 
     #[test]
-    fn a_starting_member_marks_its_time_until_its_clock_is_confirmed_or_has_lasted() {
+    fn a_starting_member_reports_no_time_until_its_clock_is_confirmed_or_has_lasted() {
         let (old, new) = (NOON_MS - HOUR_MS, NOON_MS);
         let two_liars = || told([new, new, old, old, old, old], 0);
-        assert_eq!(
-            reported_after_start(two_liars(), old, DOUBT_MS - 1),
-            (new + DOUBT_MS - 1) | UNCONFIRMED
-        );
+        assert_eq!(reported_after_start(two_liars(), old, DOUBT_MS - 1), NO_TIME);
         assert_eq!(reported_after_start(two_liars(), old, DOUBT_MS), new + DOUBT_MS);
         assert_eq!(reported_after_start(two_liars(), new - 5_000, 0), new);
         assert_eq!(reported_after_start(told([new, new, new, old, old, old], 0), old, 0), new);
-        let starting = told([new | UNCONFIRMED; 6], 0);
-        assert_eq!(reported_after_start(starting, old, 0), new | UNCONFIRMED);
-    }
-
-    #[test]
-    fn it_takes_a_quorum_of_unconfirmed_times_to_move_a_clock() {
-        for error_ms in [NOON_MS - HOUR_MS, NOON_MS + HOUR_MS] {
-            let [wrong, right] = [error_ms, NOON_MS].map(|ms| ms | UNCONFIRMED);
-            let four = told([wrong, wrong, wrong, wrong, right, right], 0);
-            assert_eq!(a_second_later(&four, NOON_MS + 1_000), NOON_MS);
-            let five = told([right, right, right, right, right, wrong], 0);
-            assert_eq!(a_second_later(&five, error_ms + 1_000), NOON_MS);
-        }
-    }
-
-    /// The member starts at 11:00 with the first of `logs_ms`, and its clock jumps to noon after the last.
-    #[test]
-    fn unconfirmed_times_end_a_doubt_only_if_the_clock_has_always_been_behind_the_log() {
-        let (old, new, later) = (NOON_MS - HOUR_MS, NOON_MS | UNCONFIRMED, NOON_MS - 20_000);
-        let follows = |times_ms, logs_ms: &[u64]| {
-            let mut clocks = told(times_ms, 0);
-            for &log_time_ms in logs_ms {
-                clocks.note_log_time(log_time_ms, 1_000);
-                clocks.watch_own(&Clock::new(Now { steady_ms: 1_000, unix_ms: old }));
-            }
-            follows_jump(clocks, 0)
-        };
-        assert!(follows([new, new, new, old, old, old], &[later]));
-        assert!(!follows([new, NOON_MS, old, old, old, old], &[later]), "f liars ended it");
-        assert!(!follows([new; 6], &[old]), "members that started during the jump ended it");
-        assert!(!follows([new; 6], &[old, later]), "a log that ran ahead made it credulous");
+        // After an outage all report no time, and each goes by its own clock.
+        assert_eq!(a_second_later(&told([NO_TIME; 6], 0), new + 1_000), new);
     }
 
     /// After a pause, all that a member reads is old, and would make its own clock look fast.

@@ -102,9 +102,7 @@ impl Behavior for FalseClock {
     ) -> Option<Message> {
         if let Message::Time(_, unix_ms, signed) = &mut message {
             *signed = Height(if context.victims.contains(to) { u64::MAX } else { 0 });
-            // The top bit marks a time as unconfirmed, so only every other member is sent that.
-            let greatest_ms = if to.0.is_multiple_of(2) { u64::MAX } else { u64::MAX / 4 };
-            let error_ms = context.rng.one_of(&[4_000, 3_600_000, greatest_ms]);
+            let error_ms = context.rng.one_of(&[4_000, 3_600_000, u64::MAX]);
             *unix_ms = match context.victims.contains(to) {
                 true => unix_ms.saturating_add(error_ms),
                 false => unix_ms.saturating_sub(error_ms),
