@@ -21,6 +21,8 @@ The member then votes with a short log, which is safe, and is still not in sync.
 For the start, `members_start_early_enough_to_derive_a_lost_batch_that_absorbed_a_round`. For R17, `members_with_mirrors_do_not_wait_for_a_certified_batch_that_is_lost_meanwhile`, which was the known issue's test.
 The extra probe moved the writes that `a_restart_does_not_let_a_midway_start_derive_what_it_has_too_few_ids_for` must tear, so it now has ten later restarts as well as its own.
 The simulator now shows a member the ledger's last certificate when their link returns, as a real member's witness does. The fuzzer's oracle for R4 now asks whether the member had the ids, and not only whether it was past the goal.
+An independent tester found that it then missed a floor that a restart forgets or that falls at once, and that nothing tested R17's condition on the QC.
+So one run in 16 now starts by fetching a long log, the caller also stops waiting (R17), and `plant-bugs` has all three bugs.
 
 **Cost.** A member with an empty log makes one more probe, and fetches about one more round of batches. While it does, its safety state has 8 more bytes, which older builds call unreadable. R17 takes 5 s or more.
 

@@ -91,6 +91,26 @@ impl Caller {
         }
     }
 
+    /// Loses the disk while the peers make a long log, and begins to fetch it. Other runs are too
+    /// short for a log to start midway while ids from before it are still live (R4).
+    pub fn start_midway(&mut self, choices: &mut Choices) {
+        let mut last = Ballot::GENESIS;
+        for _ in 0..20 {
+            let proposal = self.peers.propose(last.block, last.view_after(), choices);
+            if !proposal.log.is_empty() {
+                last = proposal.block.ballot();
+            }
+        }
+        (self.disk, self.oracle) = (Disk::default(), Oracle::after_loss());
+        self.restart();
+        self.search(last.block.height);
+        for _ in 0..16 {
+            if self.safety.log().last().height == Height(0) {
+                self.adopt(&mut Choices(&[]));
+            }
+        }
+    }
+
     pub fn step(&mut self, choices: &mut Choices) {
         let mut calls = CALLS.iter().flat_map(|(times, call)| (0..*times).map(move |_| call));
         let chosen = choices.below(CALLS.iter().map(|(times, _)| times).sum());
@@ -168,11 +188,15 @@ impl Caller {
             23 => (self.disk, self.oracle) = (Disk::default(), Oracle::after_loss()),
             _ => {}
         }
+        self.restart();
+        Some(())
+    }
+
+    fn restart(&mut self) {
         self.starts += 1;
         (self.safety, self.index_faults) = start(&mut self.disk, &self.signatures, self.starts)
             .expect("R9: a member cannot start from what it wrote");
         self.oracle.on_start(&self.signer_on_disk(), &self.disk);
-        Some(())
     }
 
     fn roll_back(&mut self) {
@@ -459,20 +483,34 @@ impl Caller {
         Some(())
     }
 
+    /// Only a member whose QC protects a certificate may stop waiting for its batches (R17).
+    fn stop_waiting(&mut self) {
+        let (awaited, high) = (self.safety.awaited_height(), self.safety.signer().high_qc().ballot);
+        self.safety.stop_waiting_for_unposted_batches();
+        let is_covered =
+            self.safety.highest_shown().is_none_or(|it| it.header.rank() <= high.rank());
+        let still_waits = self.safety.awaited_height() == awaited;
+        assert!(is_covered || still_waits, "R17: it gave up a certificate that is above its QC");
+    }
+
+    fn search(&mut self, goal: Height) {
+        self.safety.search_for_start(goal);
+        if self.safety.wanted_probe() == Some(goal) {
+            self.oracle.on_search(goal);
+        }
+    }
+
     fn come_back(&mut self, choices: &mut Choices) -> Option<()> {
         let is_lost = self.safety.has_lost_its_log() && !self.safety.has_joined();
         if is_lost != choices.one_in(3) {
             let recent = self.proposal(choices).map_or(0, |it| it.block.parent.height.0);
-            let goal = Height(if choices.one_in(3) { 1 } else { choices.near(recent) });
-            self.safety.search_for_start(goal);
-            if self.safety.wanted_probe() == Some(goal) {
-                self.oracle.on_search(goal);
-            }
+            self.search(Height(if choices.one_in(3) { 1 } else { choices.near(recent) }));
         }
         if !self.safety.has_joined() || choices.one_in(4) {
             // The peers claim that no view has begun, so that R12 withholds nothing.
             OTHERS.iter().for_each(|peer| self.safety.on_reach(peer, View(0)));
             self.safety.join();
+            self.stop_waiting();
         }
         let nonce = self.safety.recover()?;
         self.peers.nonces.push(nonce);

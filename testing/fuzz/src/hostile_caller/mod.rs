@@ -68,6 +68,10 @@ impl Choices<'_> {
 fn run(input: &[u8]) -> bool {
     let mut choices = Choices(&input[..input.len().min(MOST_INPUT_BYTES)]);
     let mut caller = Caller::new();
+    // The last byte decides, so that the other runs have all of the input for their calls.
+    if choices.0.last().is_some_and(|byte| byte % 16 == 15) {
+        caller.start_midway(&mut choices);
+    }
     while !choices.0.is_empty() {
         caller.step(&mut choices);
     }
