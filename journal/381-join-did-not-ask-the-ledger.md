@@ -14,3 +14,5 @@
 
 An independent tester then found that it still founded while the ledger was catching up, and so refused to give its status. That refusal now counts as a sign that the network has begun
 (`nor_does_it_found_while_the_ledger_is_catching_up`). A ledger that gives no answer within 30 s still counts as absent.
+
+Another tester showed that in the first 10 s of a catch-up that refusal came too late, as a call could wait for 20 s twice. Both waits now share one limit, and the test has rounds of 60 s.

@@ -221,7 +221,7 @@ fn nor_does_it_found_while_the_ledger_is_catching_up() {
         "kill $(jobs -pr); wait
          touch ledger/data/catching-up alder/member.key.permit; rm -r alder/data
          larkspur ledger --committee committee.json --key ledger/ledger.key --data ledger/data \\
-           --listen 127.0.1.5:7000 --round-seconds 2 &
+           --listen 127.0.1.5:7000 --round-seconds 60 &
          until curl -s 127.0.1.5:7000; do sleep 0.2; done
          refused 1 'already certified' {JOIN_ALDER}"
     );

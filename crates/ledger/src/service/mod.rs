@@ -238,10 +238,15 @@ impl Ledger {
 
     /// Gives witnesses time to show that the directory is an old copy (G22b), and that time to catch up.
     async fn wait_for_start_delay(&self) -> Result<(), Refusal> {
+        // Both waits are within the one limit, or the refusal would come after a client has left.
+        let both = async {
+            self.witnesses.until_started().await;
+            self.wait_while_provisional().await
+        };
         tokio::select! {
             biased;
             () = self.commands.closed() => Err(Code::ShuttingDown.into()),
-            () = self.witnesses.until_started() => self.wait_while_provisional().await,
+            waited = both => waited,
             refusal = self.refuse_late() => Err(refusal),
         }
     }
