@@ -13,3 +13,5 @@
 **This fix lost data at first.** An independent tester found it. The start took every body that the mirror lacked for a newer one. With a `data` from before the mirror's oldest body, it copied 256 old bodies, which pushed the unposted ones out. If that start was killed, or `data` was lost again, on every member, 115 to 151 of about 850 confirmations never settled. Now a start copies no body that is below the highest in the mirror. The rule reads only what the mirror holds, so it also holds after a kill. `an_old_log_pushes_nothing_out_of_the_mirror` fails without it. The cost: an old or damaged mirror does not get back a body below its highest.
 
 **What is left.** The log has no body for a batch that it fetched whole, so the mirror has none either. And more than 200 unposted batches are still [too many](321-a-mirror-keeps-the-newest-blocks.md).
+
+An independent tester lost about 130 confirmations by damage to the older file on every holder, and then the loss of every log (`known_issue_a_start_does_not_repair_the_older_file_of_a_mirror`). No fix has been tried.

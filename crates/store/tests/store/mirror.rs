@@ -191,3 +191,19 @@ fn an_old_log_pushes_nothing_out_of_the_mirror() {
     }
     assert_eq!(bodies_of(&Disk::new(), &mirror), Vec::from_iter(file + 1..=2 * file + 100));
 }
+
+/// A start fills the mirror only above its highest body.
+#[test]
+#[should_panic(expected = "the mirror still lacks a body")]
+fn known_issue_a_start_does_not_repair_the_older_file_of_a_mirror() {
+    let (data, mirror, file) = (Disk::new(), Disk::new(), MIRRORED_BODIES as u64);
+    for heights in [1..=file, file + 1..=file + 10] {
+        write_bodies(&mut try_open(&data, &mirror).unwrap(), heights);
+    }
+    let older = mirror.files(".bodies").into_iter().max_by_key(|it| fs::read(it).unwrap().len());
+    fs::remove_file(older.unwrap()).unwrap();
+    drop(try_open(&data, &mirror).unwrap());
+    let kept = bodies_of(&Disk::new(), &mirror);
+    assert!(kept.contains(&(file + 10)));
+    assert!(kept.contains(&file), "the mirror still lacks a body");
+}
