@@ -77,7 +77,7 @@ simulate:
     nice target/release/larkspur-sim campaign --from 2500000000 --seeds 1000 --any-paths
     nice target/release/larkspur-sim campaign --from 4000000000 --seeds 1500 --any-paths
     nice target/release/larkspur-sim campaign --from 5000000000 --seeds 290 --any-paths
-    # Seed 5000000290 fails: known_issue_a_committee_that_needs_members_which_are_far_behind_recovers_beyond_the_bound.
+    # Seed 5000000290 fails: known_issue_one_seed_of_the_loaded_campaign_recovers_beyond_the_bound.
     nice target/release/larkspur-sim campaign --from 5000000291 --seeds 9 --any-paths
     nice target/release/larkspur-sim campaign --from 6000000000 --seeds 1000 --any-paths
     nice target/release/larkspur-sim search --runs 1000

@@ -56,6 +56,13 @@ fn known_issue_a_committee_that_needs_members_which_are_far_behind_recovers_beyo
     }
 }
 
+/// The seed that `just simulate` leaves out of the loaded campaign, just as that would play it.
+#[test]
+#[should_panic(expected = "a member caught up too late")]
+fn known_issue_one_seed_of_the_loaded_campaign_recovers_beyond_the_bound() {
+    assert_keeps(Promise::Liveness, &Scenario::draw(5_000_000_290), "a member caught up too late");
+}
+
 /// The quorum needs a member that is hundreds of batches behind, and the fourth member is a pair of twins.
 /// Each run that they fail costs that member a second, and its window then begins at two batches (R10).
 #[test]
