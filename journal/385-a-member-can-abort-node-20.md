@@ -14,3 +14,5 @@ That is too few runs to be sure. We did not ship it: grpc-js does not expose its
 
 **Test.** `known_issue_a_member_can_abort_node_20` runs three processes for at most 40 s, and showed the abort in each of three runs, within 16 s. It is marked `todo`, as a run may miss it.
 We tried no other version of Node.
+
+[450](450-the-typescript-sdk-speaks-http2-itself.md) has since fixed it.

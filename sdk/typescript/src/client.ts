@@ -32,10 +32,9 @@ export interface ClientOptions {
   certificate?: CertificateKind;
   /** The credential to send with submissions, if members ask for one. */
   token?: Token;
-  // Works behind a proxy that does not pass gRPC, and avoids Node's HTTP/2 (journal 216). Off
-  // because it is much slower: the SDK submitted 130 a second over HTTP and 31,000 over gRPC,
-  // though faster signatures are part of that, and HTTP alone was not measured (journal 105). Turn
-  // it on only if gRPC cannot get through.
+  // Works behind a proxy that does not pass gRPC. Off because it is much slower: the SDK submitted
+  // 130 a second over HTTP and 31,000 over gRPC, though faster signatures are part of that, and HTTP
+  // alone was not measured (journal 105). Turn it on only if gRPC cannot get through.
   /**
    * Submits with one HTTP request for each transaction, in place of a gRPC stream. That is much
    * slower. It is what browsers do, and what is done for a member whose URL has a path.

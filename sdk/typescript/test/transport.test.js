@@ -66,8 +66,8 @@ test("a request that the ledger never answers is made again", { timeout: 20_000 
   assert.equal(await round, undefined);
 });
 
-// Whether it aborts depends on when the garbage collector runs, so a pass does not fail the build.
-test("known_issue_a_member_can_abort_node_20", { todo: true }, async (t) => {
+// With `node:http2` it aborted within about 16 s, at a time that depended on the garbage collector.
+test("a member cannot abort Node with a header block that never ends", async (t) => {
   const program = fileURLToPath(new URL("aborting-member.js", import.meta.url));
   const [stop, run] = [new AbortController(), promisify(execFile)];
   t.after(() => stop.abort());

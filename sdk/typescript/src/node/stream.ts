@@ -1,7 +1,5 @@
 // One member's gRPC `Submit` stream, shared by all of a client's submissions.
 
-import * as grpc from "@grpc/grpc-js";
-
 import { decode } from "../proof/codec.js";
 import { ensure } from "../proof/error.js";
 import { type CertificateKind, readCertifiedHeader, readConfirmedHeader } from "../proof/header.js";
@@ -18,6 +16,7 @@ import {
   type Token,
 } from "../transport.js";
 import type { Verifier } from "../verifier.js";
+import { type GrpcCall, GrpcConnection } from "./grpc.js";
 import { SilenceDetector, TICK_MS } from "./silence.js";
 import { type Confirmed, decodeResponse, encodeRequest } from "./wire.js";
 
@@ -27,27 +26,12 @@ const REQUEST_BYTES = 512 << 10;
 const ENTRIES_PER_CHECK = 256;
 /** With this many slices being verified, the stream is not read. */
 const MAX_CHECKS = 8;
-/** An open stream keeps Node running, so one that nobody waits on is ended after this long. */
+/** A stream's timers keep Node running, so one that nobody waits on is ended after this long. */
 const IDLE_MS = 200;
 
-const CHANNEL_OPTIONS: grpc.ChannelOptions = {
-  // An honest member's responses stay below this.
-  "grpc.max_receive_message_length": 4 << 20,
-  // The default window of 64 KiB would allow only 3,000 answers a second over a 70 ms round trip.
-  "grpc-node.flow_control_window": 4 << 20,
-  // gRPC's own back-off grows to two minutes, during which a restarted member would go unused.
-  "grpc.max_reconnect_backoff_ms": 2_000,
-  "grpc.keepalive_time_ms": 20_000,
-  // The client resends, and must know of every copy that may have left.
-  "grpc.enable_retries": 0,
-  // Members share their capacity among connections, so each client has its own.
-  "grpc.use_local_subchannel_pool": 1,
-  // As with HTTP calls, the environment's proxy settings do not apply.
-  "grpc.enable_http_proxy": 0,
-};
-
 export class GrpcSubmitter implements Submitter {
-  #channel: grpc.Client | undefined;
+  /** Members share their capacity among connections, so each client has its own. */
+  #connection: GrpcConnection | undefined;
   #stream: Stream | undefined;
   readonly #silence: SilenceDetector;
 
@@ -64,35 +48,27 @@ export class GrpcSubmitter implements Submitter {
   submit(transaction: Transaction, onSilence: () => void): Call<Preconfirmation> {
     if (!this.#stream || this.#stream.ended) {
       const token = () => currentToken(this.token, this.url);
-      this.#stream = new Stream(this.verifier, this.certificate, this.#silence, token, (first) =>
-        this.#open(first),
-      );
+      this.#stream = new Stream(this.verifier, this.certificate, this.#silence, token, this.#open);
     }
     return this.#stream.submit(transaction, onSilence);
   }
 
   close(): void {
     this.#stream?.end(new Refusal("unreachable", "The client was closed."));
-    this.#channel?.close();
-    this.#channel = undefined;
+    this.#connection?.close();
   }
 
-  #open(token: string): Duplex {
-    const { protocol, hostname, port } = new URL(this.url);
-    const secure = protocol === "https:";
-    const channel = (this.#channel ??= new grpc.Client(
-      `dns:${hostname}:${port || (secure ? 443 : 80)}`,
-      secure ? grpc.credentials.createSsl() : grpc.credentials.createInsecure(),
-      CHANNEL_OPTIONS,
-    ));
-    const metadata = grpc.Metadata.fromHttp2Headers(authorization(token));
-    metadata.set("larkspur-heartbeats", "1");
-    const same = (bytes: Uint8Array) => bytes as Buffer;
-    return channel.makeBidiStreamRequest("/larkspur.v1.Member/Submit", same, same, metadata);
-  }
+  readonly #open: Open = (token, onMessage) => {
+    if (!this.#connection?.isOpen) {
+      this.#connection?.close();
+      this.#connection = new GrpcConnection(this.url);
+    }
+    const headers = { ...authorization(token), "larkspur-heartbeats": "1" };
+    return this.#connection.call("/larkspur.v1.Member/Submit", headers, onMessage);
+  };
 }
 
-type Duplex = grpc.ClientDuplexStream<Uint8Array, Uint8Array>;
+type Open = (token: string, onMessage: (message: Uint8Array) => Promise<void>) => GrpcCall;
 
 /** One transaction on its way to one member. */
 interface Attempt {
@@ -120,7 +96,7 @@ class Stream {
   readonly #idleTimer = setTimeout(() => this.#endIfIdle(), IDLE_MS);
   readonly #silence: SilenceDetector;
   readonly #silenceTimer = setInterval(() => this.#checkSilence(), TICK_MS);
-  #duplex: Duplex | undefined;
+  #call: GrpcCall | undefined;
   #writing = false;
   #nextNumber = 0;
   /** How many answers the member still owes, including those of cancelled attempts. */
@@ -131,17 +107,14 @@ class Stream {
     certificate: CertificateKind,
     silence: SilenceDetector,
     token: () => Promise<string>,
-    open: (token: string) => Duplex,
+    open: Open,
   ) {
     this.#currentToken = token;
     this.#verifier = verifier;
     this.#certificate = certificate;
     this.#silence = silence;
     silence.opened();
-    this.#run(open).then(
-      () => this.end(new Refusal("unreachable", "The stream ended.")),
-      (error) => this.end(asRefusal(error)),
-    );
+    this.#run(open).catch((error) => this.end(asRefusal(error)));
   }
 
   submit(transaction: Transaction, onSilence: () => void): Call<Preconfirmation> {
@@ -161,7 +134,7 @@ class Stream {
     this.ended = true;
     clearTimeout(this.#idleTimer);
     clearInterval(this.#silenceTimer);
-    this.#duplex?.cancel();
+    this.#call?.cancel();
     for (const attempt of [...this.#sent.values(), ...this.#queued]) attempt.reject(why);
     this.#sent.clear();
     this.#queued.clear();
@@ -182,24 +155,22 @@ class Stream {
     }
   }
 
-  async #run(open: (token: string) => Duplex): Promise<void> {
+  async #run(open: Open): Promise<void> {
     this.#sentToken = await this.#currentToken();
     if (this.ended) return;
-    const duplex = (this.#duplex = open(this.#sentToken));
-    // Cancelling raises an error, which the loop below may no longer be there to receive.
-    duplex.on("error", () => {});
+    this.#call = open(this.#sentToken, (message) => this.#read(message));
     this.#startWriting();
-    for await (const message of duplex) await this.#read(message);
+    this.end(asRefusal(await this.#call.ended));
   }
 
   #startWriting(): void {
-    if (this.#writing || !this.#duplex) return;
+    if (this.#writing || !this.#call) return;
     this.#writing = true;
-    this.#write(this.#duplex).catch((error) => this.end(asRefusal(error)));
+    this.#write(this.#call).catch((error) => this.end(asRefusal(error)));
   }
 
   /** One request is written at a time, so nothing piles up behind a member that does not read. */
-  async #write(duplex: Duplex): Promise<void> {
+  async #write(call: GrpcCall): Promise<void> {
     while (this.#queued.size > 0) {
       // All that is submitted in this turn of the event loop travels together.
       await nextTurn();
@@ -215,7 +186,7 @@ class Stream {
       );
       this.#sentToken = token;
       this.#idleTimer.refresh();
-      await new Promise((written) => duplex.write(request, written));
+      await call.write(request);
     }
     this.#writing = false;
   }
