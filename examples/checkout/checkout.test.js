@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
+import fs, { readFileSync } from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -50,6 +52,25 @@ test("the till judges a file with no committee, and reopens an order that failed
   assert.equal(till.accept(reference, bytes).accepted, true);
   network.resumeCommittee();
   assert.equal(await till.outcome(reference), "succeeded");
+});
+
+test("a wallet syncs the names of its directories, and what a crash left in them", (t) => {
+  const root = fs.mkdtempSync(join(tmpdir(), "wallet-"));
+  const [outer, own] = [join(root, "wallets"), join(root, "wallets", "ann")];
+  const synced = new Set();
+  t.mock.method(fs, "fsyncSync", (file) => synced.add(fs.fstatSync(file).ino));
+  syncBuiltinESMExports();
+  t.after(
+    () => (t.mock.restoreAll(), syncBuiltinESMExports(), fs.rmSync(root, { recursive: true })),
+  );
+  for (const expected of [
+    [own, outer, root],
+    [own, outer],
+  ]) {
+    synced.clear();
+    new Wallet(new Sender(), own);
+    assert.deepEqual(synced, new Set(expected.map((it) => fs.statSync(it).ino)));
+  }
 });
 
 test("a wallet that crashes before the answer comes resumes the same payment", async (t) => {

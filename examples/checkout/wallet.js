@@ -3,7 +3,7 @@
 // crash nor a refusal makes it pay twice.
 
 import * as fs from "node:fs";
-import { join } from "node:path";
+import { dirname, join, resolve } from "node:path";
 
 import { Refusal, verifyTransaction } from "@larkspur/sdk";
 
@@ -21,7 +21,16 @@ export class Wallet {
     this.#dir = dir;
     this.#client = client;
     this.#ledger = ledger;
-    fs.mkdirSync(dir, { recursive: true });
+    const outermost = resolve(fs.mkdirSync(dir, { recursive: true }) ?? dir);
+    // A power cut must not take a new directory's name, or a file that a crash has left unsynced.
+    syncDirectory(dir);
+    for (
+      let it = resolve(dir);
+      it.length >= outermost.length && it !== dirname(it);
+      it = dirname(it)
+    ) {
+      syncDirectory(dirname(it));
+    }
   }
 
   get account() {
@@ -112,7 +121,7 @@ export class Wallet {
     const path = this.#pathOf(transaction);
     fs.writeFileSync(`${path}.new`, transaction.bytes, { flush: true });
     fs.renameSync(`${path}.new`, path);
-    this.#syncDirectory();
+    syncDirectory(this.#dir);
     return transaction;
   }
 
@@ -167,20 +176,20 @@ export class Wallet {
   /** Synced, or a power cut could bring back a payment that has failed, or was closed. */
   #forget(transaction) {
     fs.rmSync(this.#pathOf(transaction), { force: true });
-    this.#syncDirectory();
-  }
-
-  #syncDirectory() {
-    const directory = fs.openSync(this.#dir);
-    try {
-      fs.fsyncSync(directory);
-    } finally {
-      fs.closeSync(directory);
-    }
+    syncDirectory(this.#dir);
   }
 
   #pathOf({ id }) {
     return join(this.#dir, `${id}.lktx`);
+  }
+}
+
+function syncDirectory(path) {
+  const directory = fs.openSync(path);
+  try {
+    fs.fsyncSync(directory);
+  } finally {
+    fs.closeSync(directory);
   }
 }
 
