@@ -1,8 +1,9 @@
 //! Comparing what the committee signed, whoever brings it, with the chain.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, Refusal};
 use larkspur_client::{ChainSource, Source, name_culprits};
 use larkspur_proof::{CertifiedHeader, Claim, Evidence, FinalRound, Height, Verdict};
@@ -146,10 +147,19 @@ impl Shared {
     /// While the chain stands still, asks the members about each held claim in turn, as neither side
     /// of a fork may have a final certificate. If each claim descends from the one below, all are on one chain.
     pub(crate) async fn examine_held(self: &Arc<Self>) -> Result<Infallible, Error> {
-        let mut examined = None;
+        let (mut examined, mut questions) = (None, FuturesUnordered::new());
         loop {
             let tip = self.tip.borrow().height;
-            sleep(self.config.poll_interval).await;
+            let mut pause = pin!(sleep(self.config.poll_interval));
+            loop {
+                let found = tokio::select! {
+                    () = &mut pause => break,
+                    Some(found) = questions.next() => found,
+                };
+                if let Some(evidence) = found {
+                    self.complete_and_report(evidence).await?;
+                }
+            }
             if self.tip.borrow().height != tip {
                 continue;
             }
@@ -162,11 +172,11 @@ impl Shared {
                 below = self.certified_at(tip).await?.ok().map(Claim::from);
             }
             let claims = Vec::from_iter(below.into_iter().chain([claim]));
-            let committee = &self.config.committee;
-            let found = Source::find_uncertified_rival(&self.sources, &claims, committee).await;
-            if let Some(evidence) = found {
-                self.complete_and_report(evidence).await?;
-            }
+            // The next question does not wait for this one, which lasts until every member has
+            // answered or timed out. Those timeouts bound how many are open.
+            questions.push(async move {
+                Source::find_uncertified_rival(&self.sources, &claims, &self.config.committee).await
+            });
         }
     }
 

@@ -28,6 +28,8 @@ pub struct Script {
     pub ancestor: Option<Ancestor>,
     /// What it gives to whoever asks for a TC.
     pub tc: Option<Tc>,
+    /// It never answers a request for a TC, and holds a clone of this for each.
+    pub hangs: Option<std::sync::Arc<()>>,
 }
 
 #[derive(Clone)]
@@ -121,6 +123,10 @@ impl Forensics for Scripted {
         &self,
         _: Request<v1::TimeoutsRequest>,
     ) -> Result<Response<v1::TimeoutsResponse>> {
+        let hangs = self.script.borrow().hangs.clone();
+        if hangs.is_some() {
+            std::future::pending::<()>().await;
+        }
         let tc = self.script.borrow().tc.clone().ok_or(Code::NotFound)?;
         Ok(Response::new(v1::TimeoutsResponse { tc: tc.to_bytes().into() }))
     }
