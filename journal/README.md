@@ -356,3 +356,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [450](450-the-typescript-sdk-speaks-http2-itself.md) The TypeScript SDK speaks HTTP/2 itself, so that no member's bytes reach the assertions in Node's.
 - [451](451-a-new-wallet-could-lose-its-directory.md) The example's wallet synced its files and their directory, but not that directory's own name.
 - [452](452-a-hung-member-slowed-the-watcher.md) A watcher waited for the slowest member before it asked about its next held claim.
+- [453](453-repeats-took-the-room-of-new-transactions.md) What waits for the disk has room of its own, so repeats no longer get new transactions refused. A repeat still reads its whole batch.

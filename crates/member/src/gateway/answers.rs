@@ -59,6 +59,20 @@ impl Ticket {
         self.arrived + MAX_WAIT
     }
 
+    /// Moves it among those that wait for the disk, unless its client has its share of them.
+    pub(super) fn move_to_disk(&mut self) -> bool {
+        let (intake, (destination, flow)) = (&self.queue.intake, self.route);
+        if destination != Destination::Disk && intake.admit_to_disk(flow, self.load()) {
+            intake.release(self.route, self.load());
+            self.route = (Destination::Disk, flow);
+        }
+        self.route.0 == Destination::Disk
+    }
+
+    fn load(&self) -> Load {
+        Load { transactions: 1, bytes: self.bytes }
+    }
+
     /// Tells streams apart, for grouping their answers.
     fn stream(&self) -> usize {
         Arc::as_ptr(&self.queue).addr()
@@ -75,7 +89,7 @@ impl Ticket {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.queue.intake.release(self.route, Load { transactions: 1, bytes: self.bytes });
+        self.queue.intake.release(self.route, self.load());
     }
 }
 

@@ -1,5 +1,5 @@
 //! Answers that may need the disk: to transactions that are certified already, or have expired.
-//! Each read takes one of its own client's turns there.
+//! Each read takes one of its own client's turns there, and what waits for one has room of its own.
 
 use std::{sync::Arc, time::Instant};
 
@@ -23,6 +23,8 @@ pub(super) fn answer_expired(
     connection: &Connection,
     mut submissions: Vec<Submission>,
 ) {
+    let surplus = submissions.extract_if(.., |it| !it.ticket.move_to_disk());
+    answers::refuse(surplus.map(|it| it.ticket), Code::Overloaded);
     if submissions.is_empty() {
         return;
     }
@@ -61,6 +63,8 @@ pub(super) fn answer_resubmissions(
     while let Some(batch) = tickets.last().and_then(|last| shared.log.recent_with_index(last.0)) {
         confirm_last(&batch, &mut tickets);
     }
+    let surplus = tickets.extract_if(.., |(_, ticket)| !ticket.move_to_disk());
+    answers::refuse(surplus.map(|(_, ticket)| ticket), Code::Pending);
     if !tickets.is_empty() {
         shared.runtime.spawn(answer_from_disk(shared.clone(), connection.clone(), tickets));
     }

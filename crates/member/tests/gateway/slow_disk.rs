@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, time::Duration};
 
 use larkspur_api::Code;
-use larkspur_proof::Transaction;
+use larkspur_proof::{Transaction, TransactionDraft, Via};
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use tokio::time::sleep;
 
@@ -92,6 +92,38 @@ async fn a_resubmission_gets_its_proof_from_a_slow_disk() {
 #[tokio::test]
 async fn a_resubmission_that_the_disk_never_answers_may_be_sent_again() {
     assert_eq!(resubmit_behind_a_read(None).await, Err(Code::Pending));
+}
+
+/// A stranger repeats a transaction of 32 KiB until more than a client's 64 MiB wait for the disk.
+/// Behind each request comes a new transaction, which must reach the replica.
+async fn new_transactions_pass_repeats(has_expired: bool) {
+    let (mut rig, old) = with_an_old_id().await;
+    let (network, expiry_ms) = (rig.fixture.committee.network(), rig.log_time_ms + 60_000);
+    let draft =
+        TransactionDraft { network, via: Via::Either, expiry_ms, salt: 0, payload: &[0; 32 << 10] };
+    let repeat = draft.sign(&rig.fixture.sender);
+    rig.certify(std::slice::from_ref(&repeat));
+    rig.sync();
+    rig.pass_ms(if has_expired { 70_000 } else { 10_000 }).await;
+    rig.pass_ms(1).await;
+
+    let (mut stream, _stuck) = (rig.stream().await, StuckFile::of(&rig));
+    stream.send(&[old]).await;
+    for _ in 0..80 {
+        let new = rig.transactions(1);
+        stream.send(&[vec![repeat.clone(); 30], new.clone()].concat()).await;
+        assert_eq!(rig.take(1).await, new);
+    }
+}
+
+#[tokio::test]
+async fn repeats_that_wait_for_the_disk_take_no_room_from_new_transactions() {
+    new_transactions_pass_repeats(false).await;
+}
+
+#[tokio::test]
+async fn nor_do_expired_transactions_that_wait_for_the_disk() {
+    new_transactions_pass_repeats(true).await;
 }
 
 /// How much this process has read from files.
