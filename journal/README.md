@@ -324,6 +324,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [341](341-ask-which-bundles-were-lost.md) A lane asks which of its bundles were lost, and the loaded campaign draws every tuning and load again.
 - [342](342-old-bundles-were-proposed-optimistically.md) A leader proposes optimistically only what has just come.
 - [377](377-a-lost-ping-hid-a-refusal.md) A lost ping hid the refusal of a false token.
+- [404](404-a-full-log-disk-aborted-every-node.md) A log line that could not be written aborted the process.
 
 ## The old words
 

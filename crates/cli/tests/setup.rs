@@ -160,6 +160,24 @@ fn the_ledger_refuses_an_empty_directory_and_catches_up_on_an_old_copy() {
 }
 
 #[test]
+fn nodes_go_on_though_their_logs_cannot_be_written() {
+    follow_guide(
+        JOINED,
+        "export LARKSPUR_COMMITTEE=committee.json
+         larkspur ledger --key ledger/ledger.key --data ledger/data --listen 127.0.1.5:7000 \
+           --round-seconds 1 2> /dev/full & nodes=$!
+         until curl -s 127.0.1.5:7000; do kill -0 $nodes; sleep 0.2; done
+         for me in alder birch cedar; do
+           larkspur member --config $me/member.toml 2> /dev/full & nodes=\"$nodes $!\"
+         done
+         until larkspur submit first --out first.lkpc --overwrite; do
+           for node in $nodes; do kill -0 $node; done; sleep 1
+         done
+         larkspur status first.lkpc --wait",
+    );
+}
+
+#[test]
 fn the_ledger_can_be_stalled_only_if_it_was_started_for_tests() {
     follow_guide(
         JOINED,

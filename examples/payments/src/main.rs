@@ -82,6 +82,8 @@ struct Run {
 
 fn main() -> Result<()> {
     let logs = tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false);
+    // A line that cannot be written is lost. Reporting that on stderr would abort the process.
+    let logs = logs.log_internal_errors(false);
     // Any client can make the HTTP/2 library warn, as often as it likes.
     logs.with_env_filter("warn,h2=off").init();
     match Cli::parse() {

@@ -62,6 +62,8 @@ impl LogFormat {
         // These libraries warn of what a client sends, so anyone could fill the disk with their logs.
         let filter = EnvFilter::new(format!("h2=off,rustls=off,{chosen}"));
         let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        // A line that cannot be written is lost. Reporting that on stderr would abort the process.
+        let logs = logs.log_internal_errors(false);
         match self {
             Self::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
             Self::Json => logs.json().flatten_event(true).init(),
