@@ -121,6 +121,17 @@ fn the_committee_confirms_again_after_a_quorums_clocks_were_briefly_ahead() {
     }
 }
 
+/// As when the machine that all members run on has been frozen. They doubt the step for 30 s (T5).
+#[test]
+fn the_committee_confirms_throughout_a_lasting_step_of_every_clock() {
+    let calm = Scenario::continent(0, 4, 45);
+    let outcome = crate::play(&calm.with(3_000, 42_000, &[0, 1, 2, 3], Fault::WrongClock(16_000)));
+    let confirmed_ms = Vec::from_iter(outcome.answers.iter().filter_map(|it| it.confirmed_ms));
+    for second in 1..44 {
+        assert!(confirmed_ms.iter().any(|ms| ms / 1_000 == second), "none in second {second}");
+    }
+}
+
 /// Clocks that are wrong from their members' start look just like right ones.
 #[test]
 #[should_panic(expected = "the committee did not come back")]
