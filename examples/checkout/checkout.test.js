@@ -73,6 +73,21 @@ test("a wallet syncs the names of its directories, and what a crash left in them
   }
 });
 
+test("a wallet keeps a proof that a later one contradicts", async (t) => {
+  const dir = fs.mkdtempSync(join(tmpdir(), "wallet-"));
+  t.after(() => fs.rmSync(dir, { recursive: true }));
+  const network = await startLocalNetwork(new Sender().publicKey);
+  t.after(() => network.stop());
+  const [customer, committee] = [new Sender(), Committee.parse(network.committeeFile)];
+  for (const text of ["first", "second"]) {
+    const submit = async () => ({ status: "confirmed", preconfirmation: { bytes: text } });
+    await new Wallet(customer, dir, { committee, submit }).pay("pay 5 to Bo");
+  }
+  const proofs = fs.readdirSync(dir).filter((name) => name.endsWith(".proof"));
+  const kept = proofs.map((name) => readFileSync(join(dir, name), "utf8"));
+  assert.deepEqual(kept.sort(), ["first", "second"]);
+});
+
 test("a wallet that crashes before the answer comes resumes the same payment", async (t) => {
   const bank = new Sender();
   const network = await startLocalNetwork(bank.publicKey);

@@ -2,6 +2,7 @@
 // dead, or the caller has closed the payment. Only then does it sign that payload again. So neither a
 // crash nor a refusal makes it pay twice.
 
+import { createHash } from "node:crypto";
 import * as fs from "node:fs";
 import { dirname, join, resolve } from "node:path";
 
@@ -169,7 +170,10 @@ export class Wallet {
 
   /** The ledger's proofs name only an id, so a till needs the transaction beside them. */
   #finish(transaction, proof) {
-    fs.writeFileSync(join(this.#dir, `${transaction.id}.proof`), proof.bytes, { flush: true });
+    // Named by its bytes, and never truncated: an earlier proof may be the only evidence of a fork.
+    const mark = createHash("sha256").update(proof.bytes).digest("hex").slice(0, 16);
+    const options = { flag: fs.constants.O_WRONLY | fs.constants.O_CREAT, flush: true };
+    fs.writeFileSync(join(this.#dir, `${transaction.id}.${mark}.proof`), proof.bytes, options);
     return { ...proof, transaction };
   }
 

@@ -4,6 +4,7 @@ use std::{
     cell::Cell,
     fs::{self, File},
     io::{self, Write},
+    iter,
     path::{Path, PathBuf},
 };
 
@@ -89,9 +90,14 @@ impl OutArgs {
     }
 }
 
-/// A file of that name can only be of the same kind, and about the same transaction.
+/// It takes the next free number rather than replace other bytes, which may be a stronger proof, or
+/// the only evidence of a fork.
 fn write_named(folder: &Path, id: &TxId, extension: &str, bytes: &[u8]) -> anyhow::Result<PathBuf> {
-    let path = folder.join(format!("{:.12}.{extension}", id.hash().to_string()));
+    let stem = format!("{:.12}", id.hash().to_string());
+    let stems = iter::once(stem.clone()).chain((2..).map(|number| format!("{stem}-{number}")));
+    let path = (stems.map(|stem| folder.join(format!("{stem}.{extension}"))))
+        .find(|path| !path.is_file() || read(path).is_ok_and(|old| old == bytes))
+        .expect("the numbers never end");
     write_durably(&path, bytes, true)
         .with_context(|| format!("cannot write {}", path.display()))?;
     Ok(path)

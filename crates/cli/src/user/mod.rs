@@ -21,6 +21,7 @@ use crate::common::{Advise, CommitteeArg, Exit, Failure, Result};
 
 pub const NOBODY_ANSWERS: &str =
     "see who is up with `larkspur status`, or start a local committee with `larkspur dev`";
+const AFTER_A_FORK: &str = "accept no more pre-confirmations, and tell the operators";
 
 /// A client of the committee. Call it inside the runtime.
 pub fn connect(committee: &CommitteeArg, options: Options) -> Result<Client> {
@@ -45,9 +46,7 @@ pub fn explain(error: Error) -> Failure {
         }
         Error::Contradiction(ref contradiction) => {
             let kept = keep(contradiction).unwrap_or_else(|error| format!("{error:#}"));
-            let advice =
-                format!("accept no more pre-confirmations, and tell the operators; {kept}");
-            Failure::new(Exit::Violation, error).advise(advice)
+            Failure::new(Exit::Violation, error).advise(format!("{AFTER_A_FORK}; {kept}"))
         }
     }
 }
@@ -66,15 +65,7 @@ fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
             vec![("header", earlier.to_bytes()), ("header", later.to_bytes())]
         }
     };
-    let mut names = Vec::new();
-    // Not the process's id, which is the same at every start of a container.
-    let number = rand::random::<u32>();
-    for (side, (extension, bytes)) in ('a'..).zip(files) {
-        let name = format!("contradiction-{number}-{side}.{extension}");
-        files::write_durably(name.as_ref(), &bytes, false)
-            .with_context(|| format!("cannot write {name}"))?;
-        names.push(name);
-    }
+    let names = keep_files(files)?;
     let next = match contradiction {
         Contradiction::Refuted { evidence, .. } if evidence.lacks_opening().is_some() => {
             "`larkspur status --wait` on the pre-confirmation names the Byzantine members".into()
@@ -85,6 +76,20 @@ fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
         _ => format!("`larkspur evidence {}` looks for evidence", names[0]),
     };
     Ok(format!("the proof is in {}, and {next}", names.join(" and ")))
+}
+
+/// Writes the sides of a contradiction, each with its extension, and returns their names.
+fn keep_files(files: Vec<(&str, Vec<u8>)>) -> anyhow::Result<Vec<String>> {
+    let mut names = Vec::new();
+    // Not the process's id, which is the same at every start of a container.
+    let number = rand::random::<u32>();
+    for (side, (extension, bytes)) in ('a'..).zip(files) {
+        let name = format!("contradiction-{number}-{side}.{extension}");
+        files::write_durably(name.as_ref(), &bytes, false)
+            .with_context(|| format!("cannot write {name}"))?;
+        names.push(name);
+    }
+    Ok(names)
 }
 
 /// A payload for people: quoted and escaped if it is text, and never longer than a line.
