@@ -326,6 +326,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [377](377-a-lost-ping-hid-a-refusal.md) A lost ping hid the refusal of a false token.
 - [404](404-a-full-log-disk-aborted-every-node.md) A log line that could not be written aborted the process.
 - [405](405-a-retry-overwrote-the-evidence.md) `--again` replaced the first proof with one that contradicted it.
+- [403](403-the-machines-clock-stepped-during-ci.md) A step of the wall clock failed two tests whose checkers go by the steady clock.
 
 ## The old words
 
