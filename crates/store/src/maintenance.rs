@@ -11,6 +11,7 @@ use std::{
 };
 
 use larkspur_chain::IdIndex;
+use larkspur_proof::Height;
 
 use crate::{
     block_file::BlockFile,
@@ -91,6 +92,7 @@ impl Maintenance {
                 prepare_file(&self.log.directory, next, self.options.file_bytes)?;
                 progress.prepared_file.store(next, SeqCst);
             }
+            self.list_replacements()?;
             self.exclude_what_broken_runs_lack()?;
             self.ids.rebuild_broken_runs()?;
             self.flush_ids()?;
@@ -107,6 +109,16 @@ impl Maintenance {
             }
             let _ = woken.recv_timeout(PERIOD);
         }
+    }
+
+    /// W11: has the manifest list the replacements that were written since the last pass.
+    fn list_replacements(&mut self) -> Result<(), Error> {
+        let heights = std::mem::take(&mut self.log.catalog_mut().unlisted);
+        if heights.is_empty() {
+            return Ok(());
+        }
+        self.manifest.replaced.0.extend(heights);
+        self.manifest.save(&self.log.directory)
     }
 
     /// W17: a damaged batch may be lost for good, so a damaged run is rebuilt without its ids.
@@ -170,6 +182,7 @@ impl Maintenance {
         let runs = self.manifest.flushed.forget(forget_before_ms, first_index.unwrap_or(0));
         if oldest_height > before {
             self.manifest.oldest_height = oldest_height;
+            self.manifest.replaced.0.remove(Height(0)..oldest_height);
             // A run goes only after its batches, so this covers the runs too.
             self.manifest.floor = self.manifest.floor.max(retention.settled.min(newest.height));
         } else if files.is_empty() && runs.is_empty() {

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use larkspur_proof::{Digest, Height, MemberId, codec::Codec, codec_of_fields};
+use rangemap::RangeSet;
 
 use crate::{
+    catalog,
     checksum::{seal, unseal},
     directory::{Directory, MANIFESTS},
     error::{Damage, Error, OpenError},
@@ -38,6 +40,7 @@ pub struct Manifest {
     /// be fetched. It is never above the settled height, so the ledger has them all (W5).
     pub floor: Height,
     pub flushed: Flushed,
+    pub replaced: Replaced,
 }
 
 codec_of_fields!(Manifest {
@@ -51,8 +54,30 @@ codec_of_fields!(Manifest {
     first_file,
     oldest_height,
     floor,
-    flushed
+    flushed,
+    replaced
 });
+
+/// The batches that have had a replacement. A copy of the directory that lacks such a file has only
+/// the damaged batch, which nothing else would tell (W11).
+///
+/// It is the last field and takes no bytes if it is empty, so a manifest from before it is still read.
+#[derive(Clone, Default)]
+pub struct Replaced(pub RangeSet<Height>);
+
+impl Codec for Replaced {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.0.iter().flat_map(|run| [run.start, run.end]).for_each(|height| height.write(out));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, larkspur_proof::Error> {
+        let mut heights = RangeSet::new();
+        while !input.is_empty() {
+            catalog::insert(&mut heights, Height::read(input)?..Height::read(input)?);
+        }
+        Ok(Self(heights))
+    }
+}
 
 impl Manifest {
     pub fn new(store: StoreId, committee: Digest) -> Self {
@@ -68,6 +93,7 @@ impl Manifest {
             oldest_height: Height(0),
             floor: Height(0),
             flushed: Flushed::default(),
+            replaced: Replaced::default(),
         }
     }
 

@@ -162,6 +162,29 @@ async fn the_holes_in_a_copy_are_filled_before_any_answer() {
     }
 }
 
+/// The copy was interrupted, and has the damaged batch in an old file without its replacement.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_replacement_that_a_copy_lacks_is_restored_before_any_answer() {
+    let mut stage = Stage::new().await;
+    stage.ledger.stop();
+    stage.flip("data-mirror", 0);
+    stage.ledger.start().unwrap();
+    stage.await_replacement("data-mirror", 1).await;
+    // The scrubber takes half a second for these, and only then comes to the first batch.
+    for _ in 0..4 {
+        stage.ledger.restart();
+        let empty = |_| stage.log.append(stage.log.last.log_time_ms + 1, Vec::new());
+        let batches = Vec::from_iter((0..256).map(empty));
+        stage.ledger.post(&Vec::from_iter(&batches)).await.unwrap();
+    }
+    stage.ledger.stop();
+    fs::remove_file(stage.ledger.file("data-mirror/batches/000000000001.batch")).unwrap();
+    stage.ledger.start().unwrap();
+    stage.remove("data");
+    stage.ledger.start().unwrap();
+    stage.assert_nothing_is_lost().await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_copy_that_lacks_only_a_receipt_does_not_give_its_slot_again() {
     for dir in DIRS {

@@ -170,10 +170,19 @@ fn a_replaced_batch_does_not_hide_the_rest_of_a_hole() {
     assert_eq!(holes_found(1..3, |_| {}), Some((Height(2), 1)));
 }
 
-/// Only the directory lists the replacements.
 #[test]
-#[should_panic(expected = "the copy passes as whole")]
-fn known_issue_a_copy_that_lacks_a_replacement_passes_as_whole() {
+fn a_copy_that_lacks_a_replacement_does_not_pass_as_whole() {
     let found = holes_found(1..2, |disk| fs::remove_file(&disk.files(".batch")[0]).unwrap());
     assert!(found.is_some(), "the copy passes as whole");
+}
+
+/// The first start is stopped before it has filled the hole.
+#[test]
+fn a_replacement_that_was_cut_short_is_missed_by_every_start() {
+    let found = holes_found(1..2, |disk| {
+        edit(&disk.files(".batch")[0], |bytes| bytes.truncate(100));
+        let options = Options { scrub_bytes_per_s: 1, ..Options::default() };
+        Store::open(disk.path(), FIXTURE.committee.clone(), options).unwrap();
+    });
+    assert_eq!(found, Some((Height(2), 1)));
 }
