@@ -361,3 +361,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [452](452-a-hung-member-slowed-the-watcher.md) A watcher waited for the slowest member before it asked about its next held claim.
 - [453](453-repeats-took-the-room-of-new-transactions.md) What waits for the disk has room of its own, so repeats no longer get new transactions refused. A repeat still reads its whole batch.
 - [430](430-a-copy-lacked-a-replacement.md) The manifest lists replaced batches, so a start notices a copy that lacks their files.
+- [431](431-a-record-for-each-forced-transaction.md) `forced` has a record for each transaction, so a directory that has caught up can be paired with the true one.

@@ -12,7 +12,7 @@ use super::{At, Directories, DiskError, mirror};
 
 const MAGIC: &[u8; 4] = b"LKLG";
 /// Every version keeps the label's layout, so that another version can be told from damage.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 /// The magic, the version, the kind, the ledger's id, and a checksum of those.
 pub(super) const LABEL_BYTES: usize = 4 + 1 + 1 + 16 + 4;
 

@@ -25,10 +25,28 @@ use super::{
 
 /// A record starts with its payload's length and a checksum, of four bytes each.
 pub(super) const FRAME_BYTES: u64 = 8;
-/// The largest record is a round's forced transactions, and their count.
-const MAX_PAYLOAD_BYTES: usize = Inbox::MAX_BYTES + 4;
+/// The bit of the length that stands for [`Record::continues`].
+const CONTINUES: u32 = 1 << 31;
+/// The largest record is a forced transaction, and that fits in a round.
+const MAX_PAYLOAD_BYTES: usize = Inbox::MAX_BYTES;
 /// How much of a file is restored at a time.
 const COPIED_BYTES: usize = 1 << 20;
+
+/// An intact record of one copy.
+#[derive(Clone)]
+pub(super) struct Record {
+    pub(super) payload: Bytes,
+    /// It was written and synced together with the record before it. Only in this may two copies of
+    /// the same history differ, as one that has caught up (G22f) synced at other times.
+    pub(super) continues: bool,
+}
+
+impl Record {
+    /// Its size in the file.
+    pub(super) fn bytes(&self) -> u64 {
+        FRAME_BYTES + self.payload.len() as u64
+    }
+}
 
 /// Both copies. Offsets count from the end of the label.
 #[derive(Debug)]
@@ -53,17 +71,36 @@ impl Mirror {
 
     /// The payload of a record that was synced.
     pub(super) fn read(&self, offset: u64) -> Result<Bytes, DiskError> {
-        self.read_if_intact(offset)?.ok_or_else(|| self.damaged(offset))
+        Ok(self.read_if_intact(offset)?.ok_or_else(|| self.damaged(offset))?.payload)
     }
 
-    /// The payload of the record in one directory, 0 or 1, if it is intact there.
-    pub(super) fn read_in(&self, dir: usize, offset: u64) -> Result<Option<Bytes>, DiskError> {
+    /// The payloads of the synced records between two offsets. Unless one needs repair, that takes
+    /// one read of each copy.
+    pub(super) fn read_all(&self, start: u64, end: u64) -> Result<Vec<Bytes>, DiskError> {
+        let read = |copy: &CopyFile| copy.read(LABEL_BYTES as u64 + start, (end - start) as usize);
+        let spans = self.copies.each_ref().map(|it| read(it).ok().flatten().unwrap_or_default());
+        let (mut payloads, mut offset) = (Vec::new(), start);
+        while offset < end {
+            let [first, second] = spans.each_ref().map(|span| {
+                let rest = span.slice(span.len().min((offset - start) as usize)..);
+                self.decode(offset, rest).map(|record| record.payload)
+            });
+            let intact = first.filter(|first| second.as_ref() == Some(first));
+            let payload = intact.map_or_else(|| self.read(offset), Ok)?;
+            offset += FRAME_BYTES + payload.len() as u64;
+            payloads.push(payload);
+        }
+        Ok(payloads)
+    }
+
+    /// The record in one directory, 0 or 1, if it is intact there.
+    pub(super) fn read_in(&self, dir: usize, offset: u64) -> Result<Option<Record>, DiskError> {
         self.read_copy(&self.copies[dir], offset)
     }
 
     /// Until [`Self::cut_disregarded`], one directory's copy reads as if it ended at `offset`.
     pub(super) fn disregard_from(&self, dir: usize, offset: u64) {
-        self.copies[dir].disregarded_from.store(offset, SeqCst);
+        self.copies[dir].disregarded_from.fetch_min(offset, SeqCst);
     }
 
     /// Sets aside what has been disregarded, and removes it durably.
@@ -81,8 +118,8 @@ impl Mirror {
 
     /// Where the run of intact records from `offset` ends, which must not be before `at_least`.
     pub(super) fn find_end(&self, mut offset: u64, at_least: u64) -> Result<u64, DiskError> {
-        while let Some(payload) = self.read_if_intact(offset)? {
-            offset += FRAME_BYTES + payload.len() as u64;
+        while let Some(record) = self.read_if_intact(offset)? {
+            offset += record.bytes();
         }
         if offset < at_least { Err(self.damaged(offset)) } else { Ok(offset) }
     }
@@ -112,7 +149,8 @@ impl Mirror {
         self.end.store(end, SeqCst);
         self.find_end(shared, 0)?;
         while committed < end {
-            let record = self.record(committed, &self.read(committed)?);
+            let record = self.read_if_intact(committed)?.ok_or_else(|| self.damaged(committed))?;
+            let record = self.encode(committed, &record);
             self.copies.iter().try_for_each(|it| it.write(committed, &record).at(&it.path))?;
             committed += record.len() as u64;
         }
@@ -131,7 +169,9 @@ impl Mirror {
         }
         let (start, mut records) = (self.end(), Vec::new());
         for value in values {
-            records.extend(self.record(start + records.len() as u64, &value.to_bytes()));
+            let record =
+                Record { payload: value.to_bytes().into(), continues: !records.is_empty() };
+            records.extend(self.encode(start + records.len() as u64, &record));
         }
         let write = |copy: &CopyFile| {
             copy.write(start, &records).and_then(|()| copy.file.sync_data()).at(&copy.path)
@@ -146,53 +186,64 @@ impl Mirror {
 
     /// `None` only if both copies were read, and neither has an intact record here. A copy that
     /// cannot be read is neither believed nor changed (G20).
-    fn read_if_intact(&self, offset: u64) -> Result<Option<Bytes>, DiskError> {
+    fn read_if_intact(&self, offset: u64) -> Result<Option<Record>, DiskError> {
         let [first, second] = &self.copies;
-        let (payload, other, outcome) =
+        let (record, other, outcome) =
             match (self.read_copy(first, offset), self.read_copy(second, offset)) {
-                (Ok(Some(payload)), outcome) => (payload, second, outcome),
-                (outcome, Ok(Some(payload))) => (payload, first, outcome),
+                (Ok(Some(record)), outcome) => (record, second, outcome),
+                (outcome, Ok(Some(record))) => (record, first, outcome),
                 (in_first, in_second) => return in_first.and(in_second),
             };
         match outcome {
-            Ok(Some(same)) if same == payload => {}
+            Ok(Some(same)) if same.payload == record.payload => {}
             Ok(Some(_)) => {
                 return Err(DiskError::Diverged(first.path.clone(), second.path.clone()));
             }
-            Ok(None) if offset < self.end() => other.repair(offset, &self.record(offset, &payload)),
+            Ok(None) if offset < self.end() => other.repair(offset, &self.encode(offset, &record)),
             Ok(None) => {}
             Err(error) => tracing::warn!(%error, "reading the other copy instead"),
         }
-        Ok(Some(payload))
+        Ok(Some(record))
     }
 
-    fn read_copy(&self, copy: &CopyFile, offset: u64) -> Result<Option<Bytes>, DiskError> {
+    fn read_copy(&self, copy: &CopyFile, offset: u64) -> Result<Option<Record>, DiskError> {
         if offset >= copy.disregarded_from.load(SeqCst) {
             return Ok(None);
         }
         let start = offset.saturating_add(LABEL_BYTES as u64);
         let Some(mut frame) = copy.read(start, FRAME_BYTES as usize)? else { return Ok(None) };
-        let (len, sum) = (u32::read(&mut frame)? as usize, u32::read(&mut frame)?);
-        if !(1..=MAX_PAYLOAD_BYTES).contains(&len) {
+        let len = (u32::read(&mut frame)? & !CONTINUES) as usize;
+        if len > MAX_PAYLOAD_BYTES {
             return Ok(None);
         }
-        let payload = copy.read(start + FRAME_BYTES, len)?;
-        Ok(payload.filter(|payload| self.checksum(offset, payload) == sum))
+        let bytes = copy.read(start, FRAME_BYTES as usize + len)?;
+        Ok(bytes.and_then(|bytes| self.decode(offset, bytes)))
     }
 
-    fn record(&self, offset: u64, payload: &[u8]) -> Vec<u8> {
+    /// The record with which `bytes` start, if it is intact.
+    fn decode(&self, offset: u64, mut bytes: Bytes) -> Option<Record> {
+        let (first, sum) = (u32::read(&mut bytes).ok()?, u32::read(&mut bytes).ok()?);
+        let len =
+            Some((first & !CONTINUES) as usize).filter(|it| (1..=bytes.len()).contains(it))?;
+        let record = Record { payload: bytes.slice(..len), continues: first & CONTINUES != 0 };
+        (self.checksum(offset, &record) == sum).then_some(record)
+    }
+
+    fn encode(&self, offset: u64, record: &Record) -> Vec<u8> {
+        let payload = &record.payload;
         assert!((1..=MAX_PAYLOAD_BYTES).contains(&payload.len()), "it could not be read back");
-        let (len, sum) = (length(payload.len()), self.checksum(offset, payload));
-        [&len.to_be_bytes()[..], &sum.to_be_bytes(), payload].concat()
+        let first = length(payload.len()) | if record.continues { CONTINUES } else { 0 };
+        [&first.to_be_bytes()[..], &self.checksum(offset, record).to_be_bytes(), payload].concat()
     }
 
     /// Covers the label and the offset, so that a record is intact only where it was written. The
     /// label's own checksum is left out, because a CRC over a message and its CRC is a constant.
-    fn checksum(&self, offset: u64, payload: &[u8]) -> u32 {
+    fn checksum(&self, offset: u64, record: &Record) -> u32 {
         let mut hasher = crc32fast::Hasher::new();
         hasher.update(&self.label[..LABEL_BYTES - size_of::<u32>()]);
         hasher.update(&offset.to_be_bytes());
-        hasher.update(payload);
+        hasher.update(&[record.continues.into()]);
+        hasher.update(&record.payload);
         hasher.finalize()
     }
 
@@ -323,6 +374,11 @@ mod tests {
         mirror
     }
 
+    /// The encoding of a second record, in the place of that of [`written`].
+    fn second(mirror: &Mirror, value: u8) -> Vec<u8> {
+        mirror.encode(9, &Record { payload: vec![value].into(), continues: true })
+    }
+
     /// Reads through the new descriptor fail, and writes succeed.
     fn fail_reads(copy: &mut CopyFile) {
         copy.file = File::options().write(true).open(&copy.path).unwrap();
@@ -363,7 +419,7 @@ mod tests {
         }
         mirror.resume_at(9, 9, 18).unwrap();
         for copy in &mirror.copies {
-            assert_eq!(fs::read(&copy.path).unwrap()[LABEL_BYTES + 18..], mirror.record(9, &[2]));
+            assert_eq!(fs::read(&copy.path).unwrap()[LABEL_BYTES + 18..], second(&mirror, 2));
         }
     }
 
@@ -378,7 +434,7 @@ mod tests {
 
         let mirror = mirror(dir.path(), 0, Kind::Forced);
         mirror.resume_at(9, 18, 18).unwrap();
-        assert_eq!(mirror.read_in(0, 0).unwrap().unwrap(), [1][..]);
+        assert_eq!(mirror.read_in(0, 0).unwrap().unwrap().payload, [1][..]);
     }
 
     #[test]
@@ -397,7 +453,7 @@ mod tests {
     fn it_does_not_choose_between_two_intact_records() {
         let dir = tempfile::tempdir().unwrap();
         let mirror = written(dir.path());
-        mirror.copies[0].write(9, &mirror.record(9, &[3])).unwrap();
+        mirror.copies[0].write(9, &second(&mirror, 3)).unwrap();
         assert!(matches!(mirror.find_end(0, 0), Err(DiskError::Diverged(..))));
     }
 }

@@ -69,7 +69,7 @@ pub enum DiskError {
     #[error("{0} is not the directory that set-up made for this ledger's key, nor is its mirror")]
     NotSetUp(PathBuf),
     /// The directory was made by a version that kept both copies in it.
-    #[error("{0} has format version 3, with both copies in one directory, but this build reads 4")]
+    #[error("{0} has format version 3, with both copies in one directory, but this build reads 5")]
     OldFormat(PathBuf),
     /// One directory was named for both copies.
     #[error("the mirror {0} is the data directory itself: it must be another")]
@@ -128,9 +128,7 @@ impl Disk {
     /// Sync before answering (G12): makes every batch and forced transaction so far durable, and
     /// only then moves the commit point past them.
     pub(crate) fn sync(&mut self) -> Result<(), DiskError> {
-        if !self.unsynced_forced.is_empty() {
-            self.rounds.forced.append(&[std::mem::take(&mut self.unsynced_forced)])?;
-        }
+        self.rounds.forced.append(&std::mem::take(&mut self.unsynced_forced))?;
         self.batches.sync(&self.committed)?;
         let reached = CommitPoint {
             ledger: self.committed.ledger,

@@ -1,6 +1,7 @@
 //! Final rounds and forced transactions.
 //!
-//! `forced` holds the transactions in the order of their slots. `rounds` holds one record of fixed
+//! `forced` holds the transactions in the order of their slots, one in each record, so that offsets
+//! do not depend on when the ledger synced. `rounds` holds one record of fixed
 //! size for each final round, so that any round is found without an index in memory.
 
 use std::{
@@ -173,13 +174,8 @@ impl Rounds {
 
     /// The forced transactions between two offsets.
     pub(super) fn transactions(&self, start: u64, end: u64) -> Result<Vec<Transaction>, DiskError> {
-        let (mut transactions, mut offset) = (Vec::new(), start);
-        while offset < end {
-            let payload = self.forced.read(offset)?;
-            offset += FRAME_BYTES + payload.len() as u64;
-            transactions.extend(Vec::<Transaction>::from_bytes(payload)?);
-        }
-        Ok(transactions)
+        let payloads = self.forced.read_all(start, end)?.into_iter();
+        Ok(payloads.map(Transaction::from_bytes).collect::<Result<_, _>>()?)
     }
 
     /// Appends and syncs the round that has all the forced transactions from `forced_start` on.

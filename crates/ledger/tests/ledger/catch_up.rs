@@ -537,10 +537,9 @@ async fn members_give_back_rounds_that_they_have_had_only_from_blocks() {
     with_members(&ledger, dir.path(), &[], restored).await;
 }
 
-/// `forced` has a record for each sync, and a catch-up syncs at other times.
+/// A catch-up syncs at other times than the ledger first did.
 #[tokio::test]
-#[should_panic(expected = "they hold the same, and are called diverged")]
-async fn known_issue_a_directory_that_has_caught_up_cannot_be_paired_with_the_true_one() {
+async fn a_directory_that_has_caught_up_can_be_paired_with_the_true_one() {
     let mut ledger = TestLedger::new();
     let old = Snapshot::of(&ledger);
     for transaction in &ledger.transactions::<2>() {
@@ -556,6 +555,34 @@ async fn known_issue_a_directory_that_has_caught_up_cannot_be_paired_with_the_tr
     vouch(&ledger, &[0], &v1::WitnessRequest { seen, excerpt, ..Default::default() }).await;
     current.put_back_only(&mut ledger, DIRS[0]);
     assert!(ledger.start().is_ok(), "they hold the same, and are called diverged");
+}
+
+/// Each takes three slots in two syncs: the first in one and two, and the second in two and one.
+#[tokio::test]
+async fn directories_that_have_synced_equally_often_and_at_other_slots_can_be_paired() {
+    let mut ledger = TestLedger::new();
+    let (old, mut excerpts) = (Snapshot::of(&ledger), Vec::new());
+    for transaction in &ledger.transactions::<3>() {
+        ledger.force(transaction).await.unwrap();
+        let wanted = Some(v1::Wanted { round: 1, slot: Some(at(1, 0).into()) });
+        let told = call(&ledger, 0, v1::WitnessRequest { wanted, ..Default::default() }).await;
+        excerpts.push(told.unwrap().excerpt.unwrap());
+    }
+    let (inbox, mut caught_up) = (ledger.close().await, Vec::new());
+    for first in &excerpts[..2] {
+        old.put_back(&mut ledger);
+        ledger.start().unwrap();
+        vouch(&ledger, &[0, 1, 2], &seen(&inbox.round)).await;
+        for excerpt in [first, &excerpts[2]] {
+            offer(&ledger, excerpt.clone()).await.unwrap();
+        }
+        eventually("it catches up", async || ledger.metric("catching_up").await == 0).await;
+        ledger.stop();
+        caught_up.push(Snapshot::of(&ledger));
+    }
+    caught_up[0].put_back_only(&mut ledger, DIRS[0]);
+    ledger.start().unwrap();
+    assert_eq!(ledger.inbox(Round(1)).await, inbox);
 }
 
 #[tokio::test]
