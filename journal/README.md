@@ -362,3 +362,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [453](453-repeats-took-the-room-of-new-transactions.md) What waits for the disk has room of its own, so repeats no longer get new transactions refused. A repeat still reads its whole batch.
 - [430](430-a-copy-lacked-a-replacement.md) The manifest lists replaced batches, so a start notices a copy that lacks their files.
 - [431](431-a-record-for-each-forced-transaction.md) `forced` has a record for each transaction, so a directory that has caught up can be paired with the true one.
+- [432](432-a-witness-that-could-not-write.md) A witness that cannot write its memory removes it, and a backup asks for the rounds before its first. A full backup stays a known issue.

@@ -99,7 +99,7 @@ impl Disk {
                 if let Record::Body(body) = record
                     && let Some(round) = Contents::round_of(body)
                 {
-                    memory.keep_round(round);
+                    memory.keep_round(round)?;
                 }
             }
             writer.commit_version(number, &write)?;

@@ -105,7 +105,7 @@ pub fn run_with<E: Engine>(
     let open = || {
         let opening = Opening::begin_with_mirror(&config.data, mirror, &member.committee, options)?;
         if opening.is_behind_mirror() {
-            Memory::distrust(&config.data, &member.committee);
+            Memory::distrust(&config.data, &member.committee)?;
         }
         opening.finish(None)
     };

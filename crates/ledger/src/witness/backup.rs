@@ -50,8 +50,11 @@ impl Backup {
                 backup.insert(excerpt);
             }
         }
-        let has_no_child = |round: &&Round| !backup.rounds.contains_key(&round.next());
-        backup.sent = backup.rounds.keys().find(has_no_child).copied().unwrap_or_default();
+        // Up to the first gap, which may be before them all if they came from blocks or peers.
+        backup.sent = Round(seen.number().0.saturating_sub(Excerpt::KEPT_ROUNDS));
+        while backup.rounds.contains_key(&backup.sent.next()) {
+            backup.sent = backup.sent.next();
+        }
         backup
     }
 
@@ -95,6 +98,7 @@ impl Backup {
 
     /// Forgets everything, so that the ledger sends it again. It blocks until that is synced.
     pub(super) fn clear(&mut self) {
+        self.sent = Round(0);
         if !self.rounds.is_empty() || !self.slots.is_empty() {
             *self = Self { path: self.path.take(), ..Self::default() };
             self.save(&[]);
@@ -228,6 +232,34 @@ mod tests {
         };
         assert!((1..1_000).any(is_full));
         assert!(backup.wanted(Round(100)).slot.is_some());
+    }
+
+    /// The ledger must go on forcing while the log absorbs nothing (P8), and no backup is unbounded.
+    #[test]
+    #[should_panic(expected = "its backup is full")]
+    fn known_issue_a_member_whose_backup_is_full_keeps_no_more_forced_transactions() {
+        let (fixture, mut backup) = (Fixture::new(4), Backup::default());
+        (1..=400).for_each(|round| backup.add(slots(&fixture, round)));
+        assert!(backup.wanted(Round(0)).slot.is_some(), "its backup is full");
+    }
+
+    /// As a wiped member that restarts before the ledger has answered it.
+    #[test]
+    fn a_start_asks_for_the_rounds_before_one_that_came_from_a_block() {
+        let fixture = Fixture::new(4);
+        let round = |it| fixture.log().round(Round(it), 0, Digest::ZERO, Vec::new()).round;
+        let cases: [(&[u64], u64); 4] =
+            [(&[5], 1), (&[1, 2, 5], 3), (&[1, 9_000], 2), (&[809, 810, 9_000], 811)];
+        for (rounds, first_lacking) in cases {
+            let dir = tempfile::tempdir().unwrap();
+            let seen = Seen { round: rounds.last().copied().map(round), ..Seen::default() };
+            let mut backup = Backup::open(dir.path(), &seen);
+            rounds.iter().for_each(|&it| backup.add_round(round(it)));
+            // The ledger sends none that is older than a backup keeps.
+            let oldest = Round(seen.number().0.saturating_sub(Excerpt::KEPT_ROUNDS) + 1);
+            let wanted = Backup::open(dir.path(), &seen).wanted(Round(0)).round;
+            assert_eq!(wanted.max(oldest), Round(first_lacking).max(oldest), "{rounds:?}");
+        }
     }
 
     #[test]

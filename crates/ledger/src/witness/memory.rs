@@ -1,7 +1,7 @@
 //! What a witness has seen of the ledger, and the file in which that outlasts a restart (G22a).
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -13,6 +13,7 @@ use larkspur_api::v1;
 use larkspur_proof::{
     Committee, Error, FinalRound, ForcedReceipt, Position, Round, codec::Codec, codec_of_fields,
 };
+use larkspur_store::Error as StoreError;
 use tokio::sync::watch;
 
 use super::backup::Backup;
@@ -96,12 +97,16 @@ pub struct Memory {
 impl Memory {
     /// Makes the file in `dir` for a member that has never run, and so has forgotten nothing.
     pub fn create(dir: &Path, committee: &Committee) {
-        Self::open(dir, committee).update(|seen| Seen { is_complete: true, ..seen });
+        // Without the file it only vouches later.
+        _ = Self::open(dir, committee).update(|seen| Seen { is_complete: true, ..seen });
     }
 
     /// Records that the file in `dir` may be an old copy, so that its member does not vouch (G22b).
-    pub fn distrust(dir: &Path, committee: &Committee) {
-        Self::open(dir, committee).update(|seen| Seen { is_complete: false, ..seen });
+    pub fn distrust(dir: &Path, committee: &Committee) -> Result<(), StoreError> {
+        // Also if it seems incomplete already, which may be due to a read that failed.
+        let memory = Self::open(dir, committee);
+        let seen = Seen { is_complete: false, ..memory.seen() };
+        memory.file.lock().expect(NO_PANIC).as_mut().map_or(Ok(()), |file| file.save(&seen))
     }
 
     /// Reads the file in `dir`. One that is missing or damaged leaves the witness with nothing to
@@ -136,29 +141,28 @@ impl Memory {
     }
 
     /// Keeps a verified round in the backup, and to be shown if it is the newest. It blocks until
-    /// that is synced.
-    pub fn keep_round(&self, round: FinalRound) {
+    /// that is synced. If it fails, the member must not vote for a block that absorbs the round.
+    pub fn keep_round(&self, round: FinalRound) -> Result<(), StoreError> {
         self.backup().add_round(round.clone());
-        if round.header.round > self.seen().number() {
-            self.update(|seen| seen.merge(Seen { round: Some(round), ..Seen::default() }));
+        if round.header.round <= self.seen().number() {
+            return Ok(());
         }
+        self.update(|seen| seen.merge(Seen { round: Some(round), ..Seen::default() }))
     }
 
     pub(crate) fn seen(&self) -> Seen {
         self.seen.borrow().clone()
     }
 
-    /// It blocks until any change is synced. If that fails, this witness is as good as one that has
-    /// lost its disk, which is no reason to stop it.
-    pub(crate) fn update(&self, change: impl FnOnce(Seen) -> Seen) {
+    /// It blocks until any change is synced. If it fails, nothing has changed.
+    pub(crate) fn update(&self, change: impl FnOnce(Seen) -> Seen) -> Result<(), StoreError> {
         let mut file = self.file.lock().expect(NO_PANIC);
         let seen = change(self.seen());
-        if let Some(file) = file.as_mut().filter(|_| seen != self.seen())
-            && let Err(error) = file.write(&seen)
-        {
-            tracing::error!(%error, file = %file.path.display(), "cannot save what the ledger signed");
+        if let Some(file) = file.as_mut().filter(|_| seen != self.seen()) {
+            file.save(&seen)?;
         }
         self.seen.send_replace(seen);
+        Ok(())
     }
 }
 
@@ -170,6 +174,22 @@ struct SlotFile {
 }
 
 impl SlotFile {
+    /// A file that cannot be written is removed, or a restart would vouch with less than has been
+    /// shown (G22b). The witness is then as good as one that has lost its disk, and may go on.
+    fn save(&mut self, seen: &Seen) -> Result<(), StoreError> {
+        let Err(error) = self.write(seen) else { return Ok(()) };
+        tracing::error!(%error, file = %self.path.display(), "cannot save what the ledger signed");
+        self.remove().map_err(|it| StoreError::Io { path: self.path.clone(), cause: it.into() })
+    }
+
+    fn remove(&mut self) -> io::Result<()> {
+        match fs::remove_file(&self.path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => self.writes = 0,
+        }
+        File::open(self.path.with_file_name("."))?.sync_all()
+    }
+
     fn write(&mut self, seen: &Seen) -> io::Result<()> {
         let writes = self.writes + 1;
         let mut slots = encode_slot(writes, seen);

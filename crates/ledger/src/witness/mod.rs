@@ -209,11 +209,7 @@ impl Witness {
             return Err(Refusal::new(Code::NotFound, "its round is not the one of this log"));
         }
         let memory = self.ledger.memory().clone();
-        off_thread(move || {
-            memory.keep_round(round);
-            Ok(())
-        })
-        .await
+        off_thread(move || Ok(memory.keep_round(round).map_err(|_| Code::Internal)?)).await
     }
 
     async fn update(
@@ -222,7 +218,8 @@ impl Witness {
     ) -> Result<(), Refusal> {
         let memory = self.ledger.memory().clone();
         off_thread(move || {
-            memory.update(change);
+            // After a failure it shows what it showed before, and so is told the same again.
+            _ = memory.update(change);
             Ok(())
         })
         .await

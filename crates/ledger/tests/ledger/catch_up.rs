@@ -529,7 +529,7 @@ async fn members_give_back_rounds_that_they_have_had_only_from_blocks() {
     let (old, own) = (Snapshot::of(&ledger), dir.path().join("0"));
     fs::create_dir(&own).unwrap();
     for _ in 0..3 {
-        ledger.base().remembering(&own).memory().keep_round(ledger.close().await.round);
+        ledger.base().remembering(&own).memory().keep_round(ledger.close().await.round).unwrap();
     }
     old.put_back(&mut ledger);
     ledger.start().unwrap();

@@ -64,7 +64,7 @@ async fn a_reader_of_rounds_stops_an_old_copy_before_it_signs_anything() {
     let signed = Snapshot::of(&ledger);
     let mut rounds = base.rounds(Round(1));
     assert_eq!(first, rounds.next().await.unwrap());
-    base.memory().keep_round(first.round);
+    base.memory().keep_round(first.round).unwrap();
 
     old.put_back(&mut ledger);
     (ledger.round_length, ledger.signing_delay) = (Duration::from_millis(1), BY_HAND);

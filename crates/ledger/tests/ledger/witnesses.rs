@@ -109,7 +109,7 @@ async fn is_vouched_for(ledger: &mut TestLedger, dir: &Path, within: Duration) -
 async fn a_member_with_a_new_disk_vouches_only_once_a_ledger_whose_wait_is_over_has_told_it() {
     let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
     // A round from a peer, or from a block.
-    ledger.base().remembering(dir.path()).memory().keep_round(ledger.close().await.round);
+    ledger.base().remembering(dir.path()).memory().keep_round(ledger.close().await.round).unwrap();
     assert!(!is_vouched_for(&mut ledger, dir.path(), A_WHILE).await, "with a borrowed round");
     witness_once(&ledger, 3, dir.path()).await;
     assert!(!is_vouched_for(&mut ledger, dir.path(), A_WHILE).await, "told by what may be a copy");
@@ -164,8 +164,31 @@ async fn a_member_that_once_could_not_read_its_file_does_not_vouch_with_a_stale_
     fs::rename(&file, &away).and_then(|()| fs::create_dir(&file)).unwrap();
     let memory = ledger.base().remembering(dir.path()).memory().clone();
     fs::remove_dir(&file).and_then(|()| fs::rename(&away, &file)).unwrap();
-    memory.keep_round(ledger.close().await.round);
+    memory.keep_round(ledger.close().await.round).unwrap();
     assert!(!is_vouched_for(&mut ledger, dir.path(), A_WHILE).await);
+}
+
+/// While the member runs, a directory is in the way of its file. It can remove the file's name only
+/// if that is a link.
+#[tokio::test]
+async fn a_member_that_could_not_save_what_it_has_shown_does_not_vouch_after_a_restart() {
+    for is_removable in [true, false] {
+        let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+        Memory::create(dir.path(), &ledger.fixture.committee);
+        let [mut file, linked, away] = ["ledger-seen", "b", "c"].map(|it| dir.path().join(it));
+        if is_removable {
+            fs::rename(&file, &linked).unwrap();
+            std::os::unix::fs::symlink(&linked, &file).unwrap();
+            file = linked;
+        }
+        let memory = ledger.base().remembering(dir.path()).memory().clone();
+        fs::rename(&file, &away).and_then(|()| fs::create_dir(&file)).unwrap();
+        let is_kept = memory.keep_round(ledger.close().await.round).is_ok();
+        fs::remove_dir(&file).and_then(|()| fs::rename(&away, &file)).unwrap();
+
+        assert_eq!((is_kept, memory.round().is_some()), (is_removable, is_removable));
+        assert!(!is_kept || !is_vouched_for(&mut ledger, dir.path(), A_WHILE).await);
+    }
 }
 
 #[tokio::test]
@@ -316,7 +339,7 @@ async fn a_torn_write_costs_a_witness_only_the_round_that_it_was_saving() {
     let (file, mut before) = (dir.path().join("ledger-seen"), None);
     for _ in 0..3 {
         let (round, old) = (ledger.close().await.round, fs::read(&file).unwrap_or_default());
-        memory_in(dir.path()).keep_round(round.clone());
+        memory_in(dir.path()).keep_round(round.clone()).unwrap();
         let new = fs::read(&file).unwrap();
         let mut torn = new.clone();
         torn[(0..).find(|&at| old.get(at) != new.get(at)).unwrap() + 20] ^= 1;
