@@ -1,5 +1,11 @@
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{
+    fs::{self, File},
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
+use anyhow::Context;
 use larkspur_api::server::Tls;
 use larkspur_ledger::{Config, Directories, DiskError, Service, ServiceError};
 use larkspur_proof::Round;
@@ -46,14 +52,15 @@ pub struct Args {
     /// Refuse posts with less room than this, which is kept for forcing and for rounds
     #[arg(long, value_name = "MIB", default_value_t = 512)]
     min_free_disk_mib: u32,
-    /// Go on although an abandoned copy of the directory has signed in rounds up to this one. Read
-    /// "The wrong directory" in docs/operate/ledger.md first
+    /// Go on although an abandoned copy of the directory has signed in rounds up to the number in
+    /// this file. The start deletes the file, and without it the flag does nothing. Read "The wrong
+    /// directory" in docs/operate/ledger.md first
     // Lets the true directory go on after an abandoned copy has signed; there is no gain to
     // measure. Off because the receipts of that copy are then never honoured, and on a stale
-    // directory it would lose final rounds. Use it only as docs/operate/ledger.md says (journal
-    // 198).
-    #[arg(long, value_name = "ROUND", default_value_t = 0)]
-    disown_through: u64,
+    // directory it would lose final rounds. Use it only as docs/operate/ledger.md says (journals
+    // 198 and 433).
+    #[arg(long, value_name = "FILE")]
+    disown_once: Option<PathBuf>,
     /// Serve TLS with this chain of certificates, in PEM
     // Gains privacy for forced transactions in transit; proofs verify without it. Off because it
     // needs a certificate. Turn it on for any port that is reached over a public network. Its cost
@@ -75,7 +82,7 @@ pub async fn run(args: Args) -> Result {
         round_length: args.round_seconds,
         // Less than a round, so that what is forced meanwhile is still final within two.
         signing_delay: SIGNING_DELAY.min(args.round_seconds * 3 / 4),
-        disowned_through: Round(args.disown_through),
+        disowned_through: args.disown_once.as_deref().map_or(Ok(Round(0)), take_disowned)?,
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,
     })
@@ -90,6 +97,27 @@ pub async fn run(args: Args) -> Result {
     tracing::info!(address = %api.local_addr()?, "the ledger is serving");
     let served = service.with_test_controls(args.test_controls).serve(api, admin, stop).await;
     served.map_err(|error| advised(error, "repair the disk, and start the ledger again"))
+}
+
+/// Abandoned copies (G22c): the operator's choice holds for one start. A later one may be on an old
+/// copy, and would disown what the chosen directory has signed since.
+fn take_disowned(path: &Path) -> Result<Round> {
+    let take = || -> anyhow::Result<Round> {
+        if !path.try_exists()? {
+            tracing::warn!(file = %path.display(), "nothing is disowned, as there is no such file");
+            return Ok(Round(0));
+        }
+        let round = Round(fs::read_to_string(path)?.trim().parse()?);
+        fs::remove_file(path)?;
+        File::open(path.with_file_name("."))?.sync_all()?;
+        tracing::warn!(%round, "disowning what another copy has signed up to this round");
+        Ok(round)
+    };
+    let taken = take().with_context(|| format!("cannot read and delete {}", path.display()));
+    taken.map_err(|error| {
+        Failure::from(error)
+            .advise("write only a round's number to it, in a folder that the ledger may change")
+    })
 }
 
 fn advised(error: ServiceError, otherwise: &'static str) -> Failure {

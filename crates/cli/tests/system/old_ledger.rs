@@ -41,12 +41,22 @@ async fn start_ledger(stage: &mut Stage) {
 
 /// Runs the ledger outside the cluster, with more flags.
 fn ledger_with(stage: &Stage, flags: &[&str]) -> Command {
+    ledger_with_rounds(stage, "1", flags)
+}
+
+fn ledger_with_rounds(stage: &Stage, seconds: &str, flags: &[&str]) -> Command {
     let (layout, mut command) = (stage.cluster.layout(), Command::new(BINARY));
     let listen = stage.cluster.committee().file().ledger.url.trim_start_matches("http://");
-    command.args(["ledger", "--round-seconds", "1", "--listen", listen]).args(flags);
+    command.args(["ledger", "--round-seconds", seconds, "--listen", listen]).args(flags);
     command.arg("--committee").arg(layout.committee()).arg("--key").arg(layout.ledger_key());
     command.arg("--data").arg(layout.ledger_data()).stdin(Stdio::null()).kill_on_drop(true);
     command
+}
+
+/// Writes the file that disowns the rounds up to 1,000, and gives its path.
+fn choice_to_disown(stage: &Stage) -> String {
+    fs::write(place(stage, "disown"), "1000\n").unwrap();
+    place(stage, "disown").display().to_string()
 }
 
 /// Stalls the ledger once three more rounds are settled, and gives its last, which all have absorbed.
@@ -194,11 +204,43 @@ async fn members_drop_the_rounds_of_a_copy_that_the_operator_disowns() {
     }
 
     restore(&mut stage, "true").await;
-    let _ledger = ledger_with(&stage, &["--disown-through", "1000"]).spawn().unwrap();
+    let _ledger =
+        ledger_with(&stage, &["--disown-once", &choice_to_disown(&stage)]).spawn().unwrap();
     round_from(&stage, last.plus(3)).await;
     stage.hit(Action::Restart, MemberId(2)).await;
     stage.round_once("the log goes on", |it| it.settled_head.round > last.plus(3)).await;
     stage.till.audit().await;
+}
+
+/// The operator leaves the flag in the ledger's unit, and the old copy comes back once more.
+#[tokio::test]
+async fn a_later_start_with_the_same_flags_does_not_disown_what_was_signed_since() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    stage.hit_all(Action::Kill).await;
+    save(&mut stage, "old").await;
+    let flags = ["--disown-once", &choice_to_disown(&stage)];
+    let mut ledger = ledger_with(&stage, &flags).spawn().unwrap();
+    let first = round_from(&stage, Round(1)).await.header.round;
+    let signed = round_from(&stage, first.plus(2)).await;
+    ledger.kill().await.unwrap();
+
+    restore(&mut stage, "old").await;
+    // With rounds this long, it signs nothing before it is shown that round.
+    let _ledger = ledger_with_rounds(&stage, "3600", &flags).spawn().unwrap();
+    let seen = Some(v1::Signed { final_round: signed.to_bytes().into(), ..Default::default() });
+    let mut ledger = ledger_client(&stage.cluster.committee().file().ledger.url).unwrap();
+    let answer = within("the ledger answers", async {
+        loop {
+            let request = v1::WitnessRequest { seen: seen.clone(), ..Default::default() };
+            if let Ok(answer) = ledger.witness(request).await {
+                return answer.into_inner();
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+    assert!(!answer.disowned, "it denies a round that it signed after the operator's choice");
+    assert!(answer.wanted.is_some());
 }
 
 #[tokio::test]

@@ -62,6 +62,7 @@ pub struct Config {
     /// The longest that it waits for witnesses after a start, before it signs anything new (G22b).
     pub signing_delay: Duration,
     /// It is not stopped by what another copy of its directory signed in rounds up to this (G22c).
+    /// Set it for one start only: an old copy would also disown what this start signs.
     pub disowned_through: Round,
     /// With less free disk than this, posts are refused, so that forcing and rounds can go on.
     pub min_free_disk_bytes: u64,
