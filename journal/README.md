@@ -364,3 +364,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [431](431-a-record-for-each-forced-transaction.md) `forced` has a record for each transaction, so a directory that has caught up can be paired with the true one.
 - [432](432-a-witness-that-could-not-write.md) A witness that cannot write its memory removes it, and a backup asks for the rounds before its first. A full backup stays a known issue.
 - [433](433-disown-for-one-start.md) An operator disowns an abandoned copy for one start, by a file that the start deletes.
+- [434](434-a-replayed-token-vouched.md) A member signs its calls as a witness with the ledger's challenge, so a replayed token neither vouches nor tells the time.

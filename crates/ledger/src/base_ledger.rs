@@ -29,7 +29,7 @@ use tonic::{Request, Streaming};
 use crate::{
     SEEN_ROUND_HEADER,
     excerpt::{Excerpt, Wanted},
-    witness::{Memory, Seen, optional},
+    witness::{Challenge, Memory, Seen, optional},
 };
 
 /// The most batches in one post. Each costs the ledger a certificate's check, however small it is.
@@ -41,6 +41,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 /// More rounds than a member reads ahead of its log.
 const REMEMBERED_ROUNDS: usize = 32;
+const NO_PANIC: &str = "nothing panics while the lock is held";
 
 /// The ledger's status.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +91,8 @@ pub struct BaseLedger {
     memory: Arc<Memory>,
     /// The digests of the last rounds that the ledger has sent.
     received: Arc<Mutex<VecDeque<Digest>>>,
+    /// The last one that the ledger has sent (G22g).
+    challenge: Arc<Mutex<Challenge>>,
 }
 
 impl BaseLedger {
@@ -97,8 +100,8 @@ impl BaseLedger {
     pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, ChannelError> {
         let bulk = (0..BULK_CONNECTIONS).map(|_| ledger_client(url)).collect::<Result<_, _>>()?;
         let client = ledger_client(url)?;
-        let (bulk_calls, memory, received) = Default::default();
-        Ok(Self { committee, member: None, client, bulk, bulk_calls, memory, received })
+        let (bulk_calls, memory, received, challenge) = Default::default();
+        Ok(Self { committee, member: None, client, bulk, bulk_calls, memory, received, challenge })
     }
 
     /// Keeps its memory in a file in `dir`, and shows what that holds from the first call on (G22a).
@@ -177,7 +180,7 @@ impl BaseLedger {
             excerpt: (!offer.is_empty()).then(|| offer.encode()),
         };
         let v1::WitnessResponse { newest, disowned, posted_header, excerpt, wanted } =
-            answer(self.client.clone().witness(self.request(request))).await?;
+            answer(self.call_witness(request)).await?;
         if let Some(wanted) = wanted {
             return Ok(Err(wanted.into()));
         }
@@ -189,6 +192,24 @@ impl BaseLedger {
             Ok(Ok(Witnessed { newest, disowned, posted: optional(posted_header)?, excerpt }))
         })
         .await
+    }
+
+    /// A member's first call after a start of the ledger is refused with the challenge to sign (G22g).
+    async fn call_witness(
+        &self,
+        request: v1::WitnessRequest,
+    ) -> tonic::Result<tonic::Response<v1::WitnessResponse>> {
+        let known = || self.challenge.lock().expect(NO_PANIC);
+        let call = |challenge: Challenge| {
+            let (mut client, mut request) = (self.client.clone(), self.request(request.clone()));
+            self.member.iter().for_each(|it| challenge.sign(&mut request, &self.committee, &it.1));
+            async move { client.witness(request).await }
+        };
+        let last = *known();
+        let answer = call(last).await;
+        let Some(new) = answer.as_ref().err().and_then(Challenge::of) else { return answer };
+        *known() = new;
+        call(new).await
     }
 
     /// One final round, in one attempt.
@@ -208,7 +229,7 @@ impl BaseLedger {
     }
 
     fn received(&self) -> MutexGuard<'_, VecDeque<Digest>> {
-        self.received.lock().expect("nothing panics while the lock is held")
+        self.received.lock().expect(NO_PANIC)
     }
 
     /// Every final round from `from` on, in order. It never ends: it retries after any failure.

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Rejection,
-    witness::{Seen, optional},
+    witness::{Caller, Seen, optional},
 };
 
 pub(super) fn router(ledger: Arc<Ledger>) -> Router {
@@ -159,13 +159,18 @@ impl ledger_server::Ledger for Grpc {
         request: Request<v1::WitnessRequest>,
     ) -> Result<Response<v1::WitnessResponse>> {
         let connection = &Connection::of(&request)?;
-        self.0.compare_clocks(request.metadata().as_ref()).await;
+        let challenge = self.0.witnesses.challenge;
+        let caller = challenge.check(&request, &self.0.committee);
+        self.0.compare_clocks(caller).await;
         let v1::WitnessRequest { seen, certified_header, wait, wanted, excerpt } =
             request.into_inner();
         let seen = Seen::decode(seen.unwrap_or_default()).map_err(Refusal::from)?;
         let header = optional(certified_header).map_err(Refusal::from)?;
         let wanted = wanted.map(Into::into);
-        let seen = self.0.hear(connection, seen, header, wanted).await?;
+        let seen = self.0.hear(connection, caller, seen, header, wanted).await?;
+        if caller == Caller::Unproven {
+            return Err(challenge.refusal());
+        }
         if let Some(excerpt) = excerpt {
             self.0.restore(connection, excerpt).await?;
         }

@@ -7,9 +7,8 @@ use std::{
     time::Duration,
 };
 
-use axum::http::HeaderMap;
 use futures::FutureExt;
-use larkspur_api::{Refusal, fair_share::Party, member_token, server::Connection};
+use larkspur_api::{Refusal, fair_share::Party, server::Connection};
 use larkspur_proof::{
     CertifiedHeader, Committee, ForcedReceipt, Height, MemberId, Position, Round, TxId,
 };
@@ -21,7 +20,7 @@ use tokio::{
 use super::{LONGEST_CATCH_UP_WAIT, Ledger, clock::Reading, rollback::Shown, writer::Command};
 use crate::{
     excerpt::{Excerpt, SignedSlots, Wanted},
-    witness::Seen,
+    witness::{Caller, Challenge, Seen},
 };
 
 /// Witnesses try to reach the ledger every 250 ms, so this leaves time for a distant one to connect.
@@ -63,6 +62,7 @@ struct Start {
 }
 
 pub(super) struct Witnesses {
+    pub(super) challenge: Challenge,
     quorum: usize,
     earliest_start: Instant,
     latest_start: Instant,
@@ -85,6 +85,7 @@ impl Witnesses {
     pub(super) fn new(committee: &Committee, round: Duration, signing_delay: Duration) -> Self {
         let now = Instant::now();
         Self {
+            challenge: Challenge::random(),
             quorum: committee.quorum(),
             earliest_start: now + SHORTEST_START_DELAY.min(round / 2).min(signing_delay),
             latest_start: now + signing_delay,
@@ -169,7 +170,7 @@ impl Witnesses {
             known.get(self.quorum - 1).copied()
         };
         let (before, least) = (of_quorum(&leads), &mut leads[member.index()]);
-        // The least, since a token can be delayed or replayed.
+        // The least, since a call can be delayed or replayed.
         *least = Some(least.map_or(lead_ms, |least| least.min(lead_ms)));
         // Under the lock, so that the reports stay in order.
         if let Some(now) = of_quorum(&leads).filter(|&now| Some(now) != before) {
@@ -208,9 +209,9 @@ pub(super) enum Told {
 
 impl Ledger {
     /// During the wait after a start, members' tokens tell the time (G25), however wrong the clock is.
-    pub(super) async fn compare_clocks(&self, headers: &HeaderMap) {
+    pub(super) async fn compare_clocks(&self, caller: Caller) {
         if self.witnesses.until_started().now_or_never().is_none()
-            && let Some((member, time_ms)) = member_token::signed_time(&self.committee, headers)
+            && let Caller::Member { member, time_ms } = caller
             && let Ok(room) = self.commands.reserve().await
             && let lead_ms = Reading::now().wall_ms.saturating_sub(time_ms)
         {
@@ -222,6 +223,7 @@ impl Ledger {
     pub(super) async fn hear(
         self: &Arc<Self>,
         connection: &Connection,
+        caller: Caller,
         seen: Seen,
         header: Option<CertifiedHeader>,
         wanted: Option<Wanted>,
@@ -234,13 +236,15 @@ impl Ledger {
             disowned |= self.check_receipt(connection, receipt).await? == Shown::Disowned;
         }
         if let Some(header) = header {
-            self.note_certified(connection, header.clone()).await?;
+            if caller != Caller::Unproven {
+                self.note_certified(connection, header.clone()).await?;
+            }
             if header.header.round() > seen.number() {
                 self.check_absorbed(connection, header).await?;
             }
         }
         let seen = if disowned { Seen::default() } else { seen };
-        if let Party::Member(member) = connection.party {
+        if let (Party::Member(member), Caller::Member { .. }) = (connection.party, caller) {
             // A receipt is of no use to an old copy without its transaction (G22e).
             let backed_up = wanted.and_then(|wanted| wanted.slot).unwrap_or(EVERY_SLOT);
             self.witnesses.hear(member, seen.next_slot().min(backed_up), seen.is_complete);

@@ -3,6 +3,7 @@
 //! also keep a backup, from which that copy catches up (G22e, G22f).
 
 mod backup;
+mod challenge;
 mod memory;
 
 use std::{cmp::Ordering, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -15,8 +16,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-pub use self::memory::Memory;
-pub(crate) use self::memory::{Seen, optional};
+pub(crate) use self::{
+    challenge::Caller,
+    memory::{Seen, optional},
+};
+pub use self::{challenge::Challenge, memory::Memory};
 use crate::{
     BaseLedger,
     base_ledger::{Witnessed, off_thread},

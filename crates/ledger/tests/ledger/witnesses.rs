@@ -1,17 +1,26 @@
 //! Witnesses (G22a), how long the ledger waits for them (G22b), and abandoned copies (G22c).
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, member_token, v1};
 use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
 use larkspur_ledger::{
-    DiskError, ServiceError,
-    witness::{Memory, Witness},
+    BaseLedger, DiskError, ServiceError,
+    witness::{Challenge, Memory, Witness},
 };
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use larkspur_store::Store;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::{Instant, timeout},
+};
 use tonic::{Request, Response};
 
 use crate::{
@@ -34,11 +43,30 @@ pub async fn call(
     member: u8,
     request: v1::WitnessRequest,
 ) -> Result<v1::WitnessResponse, Code> {
-    let key = SecretKey::from_seed(&Fixture::seed(member));
-    let token = member_token::sign(&ledger.fixture.committee, MemberId(member), &key);
-    let mut request = tonic::Request::new(request);
-    request.metadata_mut().insert("authorization", token.parse().unwrap());
+    call_at(ledger, member, now_ms(), request).await
+}
+
+/// As a member whose clock says `time_ms`.
+async fn call_at(
+    ledger: &TestLedger,
+    member: u8,
+    time_ms: u64,
+    request: v1::WitnessRequest,
+) -> Result<v1::WitnessResponse, Code> {
+    let request = signed(ledger, member, with_token(ledger, member, time_ms, request)).await;
     Ok(ledger.client().witness(request).await.map_err(code)?.into_inner())
+}
+
+async fn signed(
+    ledger: &TestLedger,
+    member: u8,
+    mut request: Request<v1::WitnessRequest>,
+) -> Request<v1::WitnessRequest> {
+    let first = with_token(ledger, member, now_ms(), Default::default());
+    let challenge = Challenge::of(&ledger.client().witness(first).await.unwrap_err()).unwrap();
+    let key = SecretKey::from_seed(&Fixture::seed(member));
+    challenge.sign(&mut request, &ledger.fixture.committee, &key);
+    request
 }
 
 /// A ledger with one round, that has just started and would wait this long for witnesses.
@@ -75,11 +103,15 @@ async fn a_start_waits_for_a_quorum_of_members_that_have_kept_a_round() {
 
 /// Runs a member's witness on the directory `dir`, until it has kept one answer of the ledger.
 async fn witness_once(ledger: &TestLedger, member: u8, dir: &Path) {
+    witness_once_through(ledger, ledger.base(), member, dir).await;
+}
+
+async fn witness_once_through(ledger: &TestLedger, base: BaseLedger, member: u8, dir: &Path) {
     let (log_dir, committee) = (tempfile::tempdir().unwrap(), ledger.fixture.committee.clone());
     let store = Store::open(log_dir.path(), committee, Default::default()).unwrap();
     let key = SecretKey::from_seed(&Fixture::seed(member));
     let witness = Witness {
-        ledger: ledger.base().remembering(dir).authenticated(MemberId(member), key),
+        ledger: base.remembering(dir).authenticated(MemberId(member), key),
         log: store.reader.clone(),
         peers: Vec::new(),
         pause: A_WHILE,
@@ -594,14 +626,94 @@ async fn at_a_start_only_a_quorum_of_members_tells_the_ledger_that_its_clock_is_
         ledger.signing_delay = BY_HAND;
         ledger.restart();
         for &(member, minutes) in tokens {
-            let key = SecretKey::from_seed(&Fixture::seed(member));
-            let (committee, time_ms) = (&ledger.fixture.committee, now_ms() - minutes * 60_000);
-            let token = member_token::sign_at(committee, MemberId(member), &key, time_ms);
             let seen = Some(v1::Signed { complete: true, ..Default::default() });
-            let mut request = Request::new(v1::WitnessRequest { seen, ..Default::default() });
-            request.metadata_mut().insert("authorization", token.parse().unwrap());
-            ledger.client().witness(request).await.unwrap();
+            let request = v1::WitnessRequest { seen, ..Default::default() };
+            call_at(&ledger, member, now_ms() - minutes * 60_000, request).await.unwrap();
         }
         assert_eq!(ledger.force(&ledger.fixture.transaction(0, now_ms() - 60_000)).await, forced);
     }
+}
+
+/// Passes connections on to the ledger, and records what callers send on each.
+async fn eavesdrop(ledger: &TestLedger) -> (BaseLedger, Arc<Mutex<Vec<Vec<u8>>>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (to, all) = (ledger.address(), Arc::<Mutex<Vec<Vec<u8>>>>::default());
+    let recordings = all.clone();
+    tokio::spawn(async move {
+        for number in 0.. {
+            let (mut caller, mut answers) = listener.accept().await.unwrap().0.into_split();
+            let (mut answering, mut called) = TcpStream::connect(to).await.unwrap().into_split();
+            let (all, mut bytes) = (all.clone(), [0; 4096]);
+            all.lock().unwrap().push(Vec::new());
+            tokio::spawn(async move { tokio::io::copy(&mut answering, &mut answers).await });
+            tokio::spawn(async move {
+                while let Ok(len @ 1..) = caller.read(&mut bytes).await {
+                    all.lock().unwrap()[number].extend(&bytes[..len]);
+                    _ = called.write_all(&bytes[..len]).await;
+                }
+            });
+        }
+    });
+    (BaseLedger::new(&url, ledger.fixture.committee.clone()).unwrap(), recordings)
+}
+
+/// The members are down. If the replay counted, an old copy would sign before they could be back.
+#[tokio::test]
+async fn a_stranger_who_replays_members_calls_does_not_end_the_wait_after_a_start() {
+    let mut ledger = TestLedger::new();
+    let (base, recordings) = eavesdrop(&ledger).await;
+    for member in 0..3 {
+        let dir = tempfile::tempdir().unwrap();
+        Memory::create(dir.path(), &ledger.fixture.committee);
+        witness_once_through(&ledger, base.clone(), member, dir.path()).await;
+    }
+    (ledger.round_length, ledger.signing_delay) = (A_WHILE / 2, BY_HAND);
+    ledger.restart();
+    let mut replay = TcpStream::connect(ledger.address()).await.unwrap();
+    let recorded = recordings.lock().unwrap()[0].clone();
+    replay.write_all(&recorded).await.unwrap();
+    assert!(!signs_within(&ledger, 2 * A_WHILE).await);
+}
+
+/// Wiped members call, and a stranger changes what they say on the way.
+#[tokio::test]
+async fn a_members_signature_vouches_for_no_other_request() {
+    let (ledger, round) = restarted(BY_HAND).await;
+    for member in 0..3 {
+        let own = with_token(&ledger, member, now_ms(), Default::default());
+        let changed = signed(&ledger, member, own).await.map(|_| seen(&round));
+        assert_eq!(
+            ledger.client().witness(changed).await.err().map(code),
+            Some(Code::TokenExpired)
+        );
+    }
+    assert!(!signs_within(&ledger, A_WHILE).await);
+}
+
+/// A token needs no answer from the ledger, so it may have been made at any time.
+#[tokio::test]
+async fn members_old_tokens_alone_do_not_put_the_clock_in_doubt() {
+    let mut ledger = TestLedger::new();
+    ledger.signing_delay = 4 * A_WHILE;
+    ledger.restart();
+    for member in 0..3 {
+        let request = with_token(&ledger, member, now_ms() - 20 * 60_000, Default::default());
+        _ = ledger.client().witness(request).await;
+    }
+    let expired = ledger.fixture.transaction(0, now_ms() - 19 * 60_000);
+    assert_eq!(ledger.force(&expired).await, Err(Code::Expired));
+}
+
+fn with_token(
+    ledger: &TestLedger,
+    member: u8,
+    time_ms: u64,
+    request: v1::WitnessRequest,
+) -> Request<v1::WitnessRequest> {
+    let key = SecretKey::from_seed(&Fixture::seed(member));
+    let token = member_token::sign_at(&ledger.fixture.committee, MemberId(member), &key, time_ms);
+    let mut request = Request::new(request);
+    request.metadata_mut().insert("authorization", token.parse().unwrap());
+    request
 }
