@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use larkspur_proof::codec::Codec;
 
-use super::slots::{ALWAYS_WRITTEN, Contents, FILE_BYTES, Label, Slot, assemble, read_slots};
+use super::slots::{
+    ALWAYS_WRITTEN, Contents, FILE_BYTES, Label, Sector, Slot, assemble, read_slots,
+};
 use crate::{
     block_file::BlockFile,
     error::{Damage, Error, UnlessDamaged},
@@ -63,10 +65,14 @@ impl SafetyFiles {
             last_sequence - newest <= 1
                 && is_unfinished(&files, newest.wrapping_add(1), last_sequence)
         });
-        let damage = self.paths.iter().zip(&files).filter_map(|(path, file)| {
+        // A start replaces the first file and then the second, and may have been stopped in between.
+        let is_first_stale = a.is_stale(last_sequence);
+        let is_second_stale = b.is_stale(last_sequence) && !a.is_as_started(last_sequence);
+        let files = files.iter().zip([is_first_stale, is_second_stale]);
+        let damage = self.paths.iter().zip(files).filter_map(|(path, (file, is_stale))| {
             let what = match file.0.iter().flatten().all(Option::is_some) {
                 false => "this copy of the safety state is not intact, or is another store's",
-                true if file.is_stale(last_sequence) => "this copy of the safety state is stale",
+                true if is_stale => "this copy of the safety state is stale",
                 true => return None,
             };
             Some(Damage { path: path.clone(), what: what.into() })
@@ -76,7 +82,6 @@ impl SafetyFiles {
             Err(_) => Err(Error::Unreadable(self.paths[0].clone())),
         };
         let newest = newest.map(decode).transpose()?;
-        let is_first_stale = a.is_stale(last_sequence);
         Ok(Found { newest, is_current, last_sequence, is_first_stale, damage: damage.collect() })
     }
 }
@@ -112,6 +117,16 @@ impl Sectors {
     fn has_older_than(&self, sequence: u64, sectors: usize) -> bool {
         let slot = &self.0[(sequence % 2) as usize];
         slot.iter().take(sectors).flatten().any(|sector| sector.label.sequence < sequence)
+    }
+
+    /// Whether a start wrote it, as number `sequence`, and nothing since. The other slot is then blank.
+    fn is_as_started(&self, sequence: u64) -> bool {
+        let is_blank = |sector: &Sector| {
+            sector.label.sequence.wrapping_add(1) == sequence
+                && sector.payload.iter().all(|&it| it == 0)
+        };
+        let other = &self.0[(sequence.wrapping_add(1) % 2) as usize];
+        other.iter().all(|sector| sector.as_ref().is_some_and(is_blank))
     }
 
     /// Whether it has missed a write that was completed, given that `last_sequence` was begun.

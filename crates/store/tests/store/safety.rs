@@ -68,6 +68,23 @@ fn either_safety_file_is_enough_and_the_other_is_written_again() {
     }
 }
 
+/// Only a file that has missed a write of the running store has gone back.
+#[test]
+fn a_start_that_is_stopped_between_the_two_files_leaves_no_damage() {
+    let Played { disk, after, .. } = two_commits();
+    let second = fs::read(disk.file(FILES[1])).unwrap();
+    for _ in 0..3 {
+        let store = disk.open();
+        assert_eq!((&store.recovered.safety_state, damage_found(&store)), (&after.safety_state, 0));
+        drop(store);
+        fs::write(disk.file(FILES[1]), &second).unwrap();
+    }
+    disk.open().writer.safety().save(0, "later".into()).unwrap();
+    fs::write(disk.file(FILES[1]), &second).unwrap();
+    let store = disk.open();
+    assert_eq!((&store.recovered.safety_state, damage_found(&store)), (&Some("later".into()), 1));
+}
+
 #[test]
 fn damage_to_different_sectors_of_the_two_files_loses_nothing() {
     let (disk, state) = (Disk::new(), Bytes::from(vec![7; 2_000]));
