@@ -365,3 +365,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [432](432-a-witness-that-could-not-write.md) A witness that cannot write its memory removes it, and a backup asks for the rounds before its first. A full backup stays a known issue.
 - [433](433-disown-for-one-start.md) An operator disowns an abandoned copy for one start, by a file that the start deletes.
 - [434](434-a-replayed-token-vouched.md) A member signs its calls as a witness with the ledger's challenge, so a replayed token neither vouches nor tells the time.
+- [420](420-a-mirror-keeps-what-is-not-posted.md) A mirror keeps every batch until it is posted, and a start repairs its older file of bodies.
+- [421](421-a-stopped-start-looked-like-damage.md) A start that was stopped between the two safety files no longer raises an alarm.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use larkspur_ledger::{
     BaseLedger, poster, refetch,
     witness::{Finding, Memory},
@@ -20,6 +20,7 @@ use larkspur_store::{Reader, Repairer};
 use tokio::{
     runtime::Handle,
     sync::{mpsc, watch},
+    task::spawn_blocking,
     time::{Instant, sleep},
 };
 
@@ -42,6 +43,7 @@ pub struct Background {
     runtime: Handle,
     ledger: BaseLedger,
     ledger_reads: LedgerReads,
+    reader: Reader,
     inputs: mpsc::Sender<Input>,
     /// By member number.
     servers: Vec<mpsc::Sender<Request>>,
@@ -120,6 +122,7 @@ impl Background {
             runtime: runtime.clone(),
             ledger,
             ledger_reads: LedgerReads::default(),
+            reader: reader.clone(),
             inputs: inputs.clone(),
             servers: committee.ids().map(server).collect(),
             absorbed,
@@ -138,9 +141,19 @@ impl Background {
         _ = self.servers[to.index()].try_send(Request { from, count, arrived: Instant::now() });
     }
 
+    /// The mirror stands in for the ledger with the batches that were not posted (W20).
     pub fn read_ledger(&self, from: Height, count: u8) {
-        let (batches, inputs) =
-            (self.ledger.unverified_batches(from, count.into()), self.inputs.clone());
+        let (reader, ledger) = (self.reader.clone(), self.ledger.clone());
+        let batches = stream::once(async move {
+            let heights = (0..count.into()).map(move |nth| from.plus(nth));
+            let read = move || Vec::from_iter(heights.map_while(|it| reader.mirrored_batch(it)));
+            let mirrored = spawn_blocking(read).await.unwrap_or_default();
+            let (next, rest) =
+                (from.plus(mirrored.len() as u64), usize::from(count) - mirrored.len());
+            let posted = (rest > 0).then(|| ledger.unverified_batches(next, rest as _));
+            stream::iter(mirrored).map(Ok).chain(stream::iter(posted).flatten())
+        });
+        let (batches, inputs) = (batches.flatten().boxed(), self.inputs.clone());
         let deliver = async move |batch| _ = inputs.send(Event::Settled(batch).into()).await;
         self.runtime.spawn(self.ledger_reads.clone().run(
             from..from.plus(count.into()),
@@ -226,6 +239,7 @@ async fn watch_disk(
         is_full.store(free_bytes < least_bytes, Relaxed);
         metrics.free_disk_bytes.set(free_bytes.try_into().unwrap_or(i64::MAX));
         metrics.damaged_batches.set(repairer.missing_batches().try_into().unwrap_or(i64::MAX));
+        metrics.unmirrored_batches.set(reader.unmirrored_batches().try_into().unwrap_or(i64::MAX));
         metrics.disk_damage.inc_by(repairer.damage_found() - metrics.disk_damage.get());
         sleep(DISK_WATCH_INTERVAL).await;
     }

@@ -34,6 +34,7 @@ pub struct Metrics {
     pub contents_requests: Counter,
     pub disk_damage: Counter,
     pub damaged_batches: Gauge,
+    pub unmirrored_batches: Gauge,
 }
 
 impl Metrics {
@@ -68,6 +69,12 @@ impl Metrics {
             signatures_checked: counter("signatures_checked", "Signatures checked for other lanes"),
             contents_requests: counter("contents_requests", "Requests for a block's missing data"),
             disk_damage: counter("disk_damage", "Times that damage was found on the disk"),
+            unmirrored_batches: add(
+                registry,
+                "unmirrored_batches",
+                "Batches that are not posted, and that the mirror has yet to copy or check",
+                Gauge::default(),
+            ),
             damaged_batches: add(
                 registry,
                 "damaged_batches",

@@ -33,6 +33,8 @@ pub enum Kind {
     Replacement,
     /// The newest bodies, in the mirror (W19).
     Bodies,
+    /// A batch that is not posted yet, in the mirror (W20). The number is its height.
+    Copy,
 }
 
 impl Kind {
@@ -45,6 +47,7 @@ impl Kind {
             Self::Run => ".ids",
             Self::Replacement => ".batch",
             Self::Bodies => ".bodies",
+            Self::Copy => ".unposted",
         }
     }
 }

@@ -23,6 +23,7 @@ use crate::{
     identity::StoreId,
     ids::BUCKET_MS,
     manifest::Manifest,
+    mirrored_batches::MirroredBatches,
     outline::Outline,
     reads::read_file,
     record::{self, BatchInfo, BatchMetadata, BatchRef, CertifiedRef, RecordRef, ShortId},
@@ -65,6 +66,7 @@ pub struct Log {
     /// The highest file in which a read has failed. The writer appends no more to it.
     pub damaged_file: AtomicU64,
     pub outline: OnceLock<Outline>,
+    pub copies: Option<MirroredBatches>,
     catalog: RwLock<Catalog>,
     /// The indexes read last, by the file that lists them.
     cache: Mutex<VecDeque<(u64, Arc<[CertifiedRef]>)>>,
@@ -72,20 +74,26 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(directory: Arc<Directory>, manifest: &Manifest, wake: SyncSender<()>) -> Self {
+    pub fn new(
+        directory: Arc<Directory>,
+        manifest: &Manifest,
+        wake: SyncSender<()>,
+    ) -> Result<Self, Error> {
+        let copies = directory.mirror().map(|it| MirroredBatches::open(it, manifest.committee));
         let (retention, damaged_file, outline, cache) = Default::default();
         let catalog = RwLock::new(Catalog::starting_at(manifest.first_file));
-        Self {
+        Ok(Self {
             directory,
             store: manifest.store,
             id: manifest.log_id,
             retention,
             damaged_file,
             outline,
+            copies: copies.transpose()?,
             catalog,
             cache,
             wake,
-        }
+        })
     }
 
     pub fn catalog(&self) -> RwLockReadGuard<'_, Catalog> {

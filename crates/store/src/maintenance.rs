@@ -1,4 +1,5 @@
-//! The work that no commit should wait for: preparing files, flushing ids, and pruning.
+//! The work that no commit should wait for: preparing files, flushing ids, pruning, and
+//! copying batches to the mirror.
 
 use std::{
     sync::{
@@ -28,6 +29,8 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// However few ids have expired, they are flushed after this many batches, because a restart reads
 /// every batch that has an id in the memtable.
 const MAX_BATCHES_A_RUN: u64 = 4096;
+/// How much of a backlog one pass copies to the mirror. The writer may have to wait for that pass.
+const OLDER_COPIES_A_PASS: usize = 16;
 
 #[derive(Default)]
 struct Progress {
@@ -93,6 +96,11 @@ impl Maintenance {
                 progress.prepared_file.store(next, SeqCst);
             }
             self.list_replacements()?;
+            if let Some(copies) = &self.log.copies
+                && copies.pass(&self.log, OLDER_COPIES_A_PASS)?
+            {
+                self.log.wake_maintenance();
+            }
             self.exclude_what_broken_runs_lack()?;
             self.ids.rebuild_broken_runs()?;
             self.flush_ids()?;

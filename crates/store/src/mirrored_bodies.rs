@@ -1,9 +1,9 @@
 //! The newest bodies, kept a second time in the mirror (W19).
 //!
 //! A vote promises that its block is on disk (V7). If every voter's log is lost, these copies are
-//! all that is left of the batches that were confirmed and not yet posted.
+//! all that is left of the newest batches that were confirmed.
 
-use std::{fs::File, io::Write, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, fs::File, io::Write, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use larkspur_chain::{Body, MIRRORED_BODIES, Record};
@@ -26,26 +26,69 @@ pub struct MirroredBodies {
     file: File,
 }
 
+/// What a start found in the files.
+#[derive(Default)]
+pub struct Survey {
+    pub held: BTreeSet<(Height, Digest)>,
+    /// The bodies that the caller asked for, oldest first.
+    pub wanted: Vec<Body>,
+    pub damage: Vec<Error>,
+}
+
 impl MirroredBodies {
-    /// Also returns the intact bodies that are `wanted`, oldest first. Damage costs the rest of its
-    /// file, which is only a second copy.
+    /// Cuts each file off at its first bad record, as it is only a second copy. In the newest file
+    /// that may be what a crash has left, so only the older one counts as damaged.
     pub fn open(
         mirror: Arc<Directory>,
         committee: Digest,
-        mut wanted: impl FnMut(&Body) -> bool,
-    ) -> Result<(Self, Vec<Body>), Error> {
-        let (mut number, mut count, mut bytes, mut bodies) = (1, 0, 0, Vec::new());
-        for found in mirror.numbers(Kind::Bodies)? {
-            let whole = Bytes::from(read_file(&mirror.numbered(Kind::Bodies, found))?);
-            let mut rest = whole.clone();
-            (number, count, bytes) = (found, 0, 0);
+        mut is_wanted: impl FnMut(&Body) -> bool,
+    ) -> Result<(Self, Survey), Error> {
+        let (numbers, mut survey) = (mirror.numbers(Kind::Bodies)?, Survey::default());
+        let (number, mut count) = (numbers.last().copied().unwrap_or(1), 0);
+        for found in numbers {
+            let path = mirror.numbered(Kind::Bodies, found);
+            let whole = Bytes::from(read_file(&path)?);
+            let (mut rest, mut bytes) = (whole.clone(), 0);
             while let Some(body) = decode(committee, &mut rest) {
-                (count, bytes) = (count + 1, whole.len() - rest.len());
-                bodies.extend(Some(body).filter(&mut wanted));
+                (count, bytes) = (count + usize::from(found == number), whole.len() - rest.len());
+                survey.held.insert((body.height, body.key));
+                survey.wanted.extend(Some(body).filter(&mut is_wanted));
+            }
+            if bytes < whole.len() {
+                open_to_append(&mirror, found)?.set_len(bytes as u64).at(&path)?;
+                let damage = Error::damaged(&path, format!("the record at byte {bytes} is broken"));
+                survey.damage.extend((found != number).then_some(damage));
             }
         }
-        let file = open_at(&mirror, number, bytes)?;
-        Ok((Self { mirror, committee, number, count, file }, bodies))
+        let file = open_to_append(&mirror, number)?;
+        Ok((Self { mirror, committee, number, count, file }, survey))
+    }
+
+    /// Adds those of the log's uncertified `bodies` that are among the newest and were not `held`.
+    /// Those below the highest that was held go in the older file, so they push nothing out.
+    pub fn fill(
+        &mut self,
+        bodies: &[Body],
+        held: &BTreeSet<(Height, Digest)>,
+    ) -> Result<(), Error> {
+        let highest = held.last().map_or(Height(0), |&(height, _)| height);
+        let newest = bodies.iter().map(|body| body.height).fold(highest, Height::max);
+        let is_lacking = |body: &&Body| {
+            body.height.plus(MIRRORED_BODIES as u64) > newest
+                && !held.contains(&(body.height, body.key))
+        };
+        let (older, newer): (Vec<_>, Vec<_>) =
+            bodies.iter().filter(is_lacking).partition(|body| body.height < highest);
+        if !older.is_empty() {
+            let number = self.number.saturating_sub(1);
+            let path = self.mirror.numbered(Kind::Bodies, number);
+            let mut file = open_to_append(&self.mirror, number)?;
+            let written =
+                older.iter().try_for_each(|it| file.write_all(&encode(self.committee, it)));
+            written.and_then(|()| file.sync_data()).at(&path)?;
+        }
+        let records = Vec::from_iter(newer.into_iter().cloned().map(Record::Body));
+        if records.is_empty() { Ok(()) } else { self.append(&records) }
     }
 
     /// Appends the bodies among these records, and syncs them.
@@ -56,7 +99,7 @@ impl MirroredBodies {
                 self.mirror.remove(Kind::Bodies, old)?;
             }
             (self.number, self.count) = (self.number.wrapping_add(1), 0);
-            self.file = open_at(&self.mirror, self.number, 0)?;
+            self.file = open_to_append(&self.mirror, self.number)?;
         }
         for record in records {
             let Record::Body(body) = record else { continue };
@@ -71,11 +114,10 @@ impl MirroredBodies {
     }
 }
 
-/// Creates the file if need be, and cuts off what a crash or damage has left after `bytes`.
-fn open_at(mirror: &Directory, number: u64, bytes: usize) -> Result<File, Error> {
+/// Creates the file if need be.
+fn open_to_append(mirror: &Directory, number: u64) -> Result<File, Error> {
     let path = mirror.numbered(Kind::Bodies, number);
     let file = File::options().append(true).create(true).open(&path).at(&path)?;
-    file.set_len(bytes as u64).at(&path)?;
     mirror.sync()?;
     Ok(file)
 }

@@ -3,12 +3,13 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Position};
+use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Position, codec::Codec};
 
 use crate::{
     error::{Error, NO_PANIC},
     identity::StoreId,
     log::{Log, Retention, Stored},
+    mirrored_batches::MirroredBatches,
     record::BatchInfo,
 };
 
@@ -100,9 +101,26 @@ impl Reader {
         *retention = Retention { settled, from_log_time_ms, from_expiry_ms };
     }
 
-    /// The room left on the disk.
+    /// Says how far the ledger's log goes, so that the mirror keeps only the batches after that (W20).
+    /// Does not block.
+    pub fn note_posted(&self, posted: Height) {
+        self.0.copies.iter().for_each(|copies| copies.note_posted(posted));
+    }
+
+    /// The mirror's copy of a batch, which the log may have lost. Its certificate is not verified.
+    pub fn mirrored_batch(&self, height: Height) -> Option<Batch> {
+        Batch::from_bytes(self.0.copies.as_ref()?.read(height).ok()??).ok()
+    }
+
+    /// How many batches the mirror had yet to copy or check after its last pass. Does not block.
+    pub fn unmirrored_batches(&self) -> u64 {
+        self.0.copies.as_ref().map_or(0, MirroredBatches::lacking)
+    }
+
+    /// The room left on the disk, or on the mirror's if that has less.
     pub fn free_bytes(&self) -> Result<u64, Error> {
-        self.0.directory.free_bytes()
+        let mirror = self.0.directory.mirror().map_or(Ok(u64::MAX), |it| it.free_bytes())?;
+        Ok(self.0.directory.free_bytes()?.min(mirror))
     }
 
     /// The last batch that is `early`, if it also `reaches` what is sought.

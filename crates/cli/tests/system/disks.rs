@@ -225,6 +225,28 @@ async fn what_was_confirmed_settles_after_every_member_with_a_mirror_has_lost_it
     stage.finish().await;
 }
 
+/// Members could not derive so many batches again from their bodies (R8), so they need the copies (W20).
+#[tokio::test]
+async fn a_long_backlog_settles_after_every_member_with_a_mirror_has_lost_its_data() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    for member in stage.everyone().iter() {
+        stage.configure(member, |config| config.mirror = Some("mirror".into()));
+    }
+    stage.hit_all(Action::Kill).await;
+    stage.hit_all(Action::Restart).await;
+    stage.cluster.wait_until_ready().await.unwrap();
+    let first = stage.till.confirm(1).await[0].certified.header().height;
+    stage.cluster.kill_ledger().await;
+    let load = stage.till.keep_paying();
+    while stage.till.confirm(1).await[0].certified.header().height < first.plus(300) {}
+    drop(load);
+    stage.hit_all(Action::Kill).await;
+    for member in stage.everyone().iter() {
+        fs::remove_dir_all(stage.config(member).data).unwrap();
+    }
+    stage.finish().await;
+}
+
 /// The network allows an hour, and only one payment asks for more than six seconds.
 #[tokio::test]
 async fn a_member_wiped_after_its_peers_have_pruned_starts_midway_and_knows_every_live_id() {

@@ -48,6 +48,9 @@ pub trait Source: Send + Sync + 'static {
 
     /// A batch's encoding, if it is kept. It may block.
     fn batch_bytes(&self, height: Height) -> io::Result<Option<Bytes>>;
+
+    /// Is told how far the ledger's log goes, whenever the ledger has said. It must not block.
+    fn note_posted(&self, _posted: Height) {}
 }
 
 impl Source for Reader {
@@ -57,6 +60,10 @@ impl Source for Reader {
 
     fn batch_bytes(&self, height: Height) -> io::Result<Option<Bytes>> {
         Reader::batch_bytes(self, height).map_err(io::Error::other)
+    }
+
+    fn note_posted(&self, posted: Height) {
+        Reader::note_posted(self, posted);
     }
 }
 
@@ -73,6 +80,7 @@ pub enum Role {
 /// outlasts any failure of the ledger or of the source.
 pub async fn run(ledger: BaseLedger, source: impl Source, role: Role) -> Infallible {
     let (status, round_trip) = reach(&ledger).await;
+    source.note_posted(status.posted_height);
     let rivals = Rivals::new(ledger.committee().size(), progress(&status, &source), round_trip);
     let mut poster = Poster { ledger, source: Arc::new(source), role, status, rivals };
     loop {
@@ -126,7 +134,7 @@ impl<S: Source> Poster<S> {
         let due = self.source.newest();
         sleep(schedule.grace).await;
         let asked = Instant::now();
-        self.status = self.ledger.status_for_posting().await?;
+        self.note_status(self.ledger.status_for_posting().await?);
         let now = progress(&self.status, &*self.source);
         let before = self.rivals.note_poll(now, asked.elapsed());
         self.repost_damaged().await?;
@@ -150,13 +158,18 @@ impl<S: Source> Poster<S> {
             self.rivals.back_off(probe, Instant::now(), rand::random());
         }
         let Posted { status, repeats } = posted?;
-        self.status = status;
+        self.note_status(status);
         let now = progress(&self.status, &*self.source);
         if repeats == 0 || (now.posted < due && self.rivals.leave_room(probe, before, now)) {
             tracing::info!(%from, "taking a turn at posting");
             self.take_turn(schedule.interval).await?;
         }
         Ok(())
+    }
+
+    fn note_status(&mut self, status: Status) {
+        self.source.note_posted(status.posted_height);
+        self.status = status;
     }
 
     /// Repair (G17): posts again the batches that are damaged on the ledger's disk. The highest
@@ -167,7 +180,7 @@ impl<S: Source> Poster<S> {
             // Its own copy may be pruned, or damaged too.
             let batch = self.read(height, 0).await.unwrap_or_default();
             if !batch.is_empty() {
-                self.status = self.ledger.post(batch).await?.status;
+                self.note_status(self.ledger.post(batch).await?.status);
             }
             if self.status.damaged.is_empty() {
                 break;
@@ -199,7 +212,7 @@ impl<S: Source> Poster<S> {
                     let posted = posted?;
                     let has_settled = settled_height(&posted.status) > settled_height(&self.status);
                     unanswered_bytes -= bytes;
-                    self.status = posted.status;
+                    self.note_status(posted.status);
                     overlaps = if posted.repeats > 0 { overlaps + 1 } else { 0 };
                     // With a backlog, every member would probe for the next turn.
                     let is_level = next > due && unanswered_bytes <= POST_BYTES;

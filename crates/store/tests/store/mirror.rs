@@ -1,10 +1,11 @@
-//! The second copy of the safety state on another disk (W18), and of the newest bodies (W19).
+//! The second copy of the safety state on another disk (W18), of the newest bodies (W19), and of the
+//! batches that are not posted (W20).
 
 use std::fs;
 
 use bytes::Bytes;
-use larkspur_chain::{Body, MIRRORED_BODIES, Record};
-use larkspur_proof::{Digest, Height, MemberId};
+use larkspur_chain::{Body, MIRROR_LAG_BATCHES, MIRRORED_BODIES, Record, Source};
+use larkspur_proof::{Batch, Digest, Height, MemberId};
 use larkspur_store::{OpenError, Options, Store};
 
 use crate::support::*;
@@ -192,10 +193,8 @@ fn an_old_log_pushes_nothing_out_of_the_mirror() {
     assert_eq!(bodies_of(&Disk::new(), &mirror), Vec::from_iter(file + 1..=2 * file + 100));
 }
 
-/// A start fills the mirror only above its highest body.
 #[test]
-#[should_panic(expected = "the mirror still lacks a body")]
-fn known_issue_a_start_does_not_repair_the_older_file_of_a_mirror() {
+fn a_start_repairs_the_older_file_of_a_mirror() {
     let (data, mirror, file) = (Disk::new(), Disk::new(), MIRRORED_BODIES as u64);
     for heights in [1..=file, file + 1..=file + 10] {
         write_bodies(&mut try_open(&data, &mirror).unwrap(), heights);
@@ -206,4 +205,85 @@ fn known_issue_a_start_does_not_repair_the_older_file_of_a_mirror() {
     let kept = bodies_of(&Disk::new(), &mirror);
     assert!(kept.contains(&(file + 10)));
     assert!(kept.contains(&file), "the mirror still lacks a body");
+}
+
+#[test]
+fn damage_to_the_older_file_is_reported_once_and_its_repair_pushes_nothing_out() {
+    let (data, mirror, file) = (Disk::new(), Disk::new(), MIRRORED_BODIES as u64);
+    for heights in [1..=file, file + 1..=file + 200] {
+        write_bodies(&mut try_open(&data, &mirror).unwrap(), heights);
+    }
+    edit(&mirror.files(".bodies")[0], |it| it[0] ^= 1);
+    for expected in [1, 0] {
+        assert_eq!(damage_found(&try_open(&data, &mirror).unwrap()), expected);
+    }
+    assert_eq!(bodies_of(&Disk::new(), &mirror), Vec::from_iter(201..=file + 200));
+}
+
+/// Writes batches as a member that fetches them does, with no bodies.
+fn fetch(store: &mut Store, batches: &[Batch]) {
+    batches.iter().for_each(|batch| claim(store, batch));
+    let records = |batch| [Record::Batch(uncertified(batch), Source::Inline), certificate(batch)];
+    store.writer.commit(&write(batches.iter().flat_map(records).collect())).unwrap();
+}
+
+/// What a member that has lost its log finds in the mirror.
+fn copies_in(mirror: &Disk, last: u64) -> Vec<Batch> {
+    let data = Disk::new();
+    let store = try_open(&data, mirror).unwrap();
+    (1..=last).filter_map(|height| store.reader.mirrored_batch(Height(height))).collect()
+}
+
+fn empty_batches(count: u64) -> Vec<Batch> {
+    let mut log = FIXTURE.log();
+    (1..=count).map(|ms| log.append(ms, Vec::new())).collect()
+}
+
+#[test]
+fn a_mirror_keeps_derived_and_fetched_batches_until_they_are_posted() {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    let mut store = try_open(&data, &mirror).unwrap();
+    append(&mut store, &CHAIN[..10]);
+    fetch(&mut store, &CHAIN[10..20]);
+    drop(store);
+    assert_eq!(copies_in(&mirror.copy(), 40), CHAIN[..20]);
+
+    // An old copy of the ledger has less, and then the batches are needed again.
+    for posted in [15, 5] {
+        let store = try_open(&data, &mirror).unwrap();
+        store.reader.note_posted(Height(posted));
+        drop(store);
+        drop(try_open(&data, &mirror).unwrap());
+        assert_eq!(copies_in(&mirror.copy(), 40), CHAIN[posted as usize..20]);
+    }
+}
+
+#[test]
+fn a_commit_does_not_leave_the_mirror_far_behind() {
+    let (data, mirror, batches) = (Disk::new(), Disk::new(), empty_batches(MIRROR_LAG_BATCHES));
+    let mut store = try_open(&data, &mirror).unwrap();
+    fetch(&mut store, &batches);
+    assert_eq!(mirror.files(".unposted").len(), batches.len());
+}
+
+#[test]
+fn a_new_or_damaged_mirror_gets_the_whole_backlog_and_an_old_log_takes_nothing_away() {
+    let (data, mirror, batches) = (Disk::new(), Disk::new(), empty_batches(300));
+    fetch(&mut data.open(), &batches[..10]);
+    let old = data.copy();
+    fetch(&mut data.open(), &batches[10..]);
+    for damaged in [0, 1] {
+        let store = try_open(&data, &mirror).unwrap();
+        assert!(store.reader.mirrored_batch(Height(301 - MIRRORED_BODIES as u64)).is_some());
+        wait_until(|| store.reader.unmirrored_batches() == 0);
+        assert_eq!(damage_found(&store), damaged);
+        drop(store);
+        assert_eq!(copies_in(&mirror.copy(), 300), batches);
+        let files = mirror.files(".unposted");
+        fs::copy(&files[1], &files[0]).unwrap();
+        fs::remove_file(&files[200]).unwrap();
+    }
+    let before = mirror.files(".unposted");
+    drop(try_open(&old, &mirror).unwrap());
+    assert_eq!(mirror.files(".unposted"), before);
 }

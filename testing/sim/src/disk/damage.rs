@@ -1,7 +1,7 @@
 //! What damage leaves of a log, record by record, by the rules of `docs/spec/storage.md` (W10).
 
 use larkspur_proof::{Batch, Height};
-use larkspur_protocol::{MIRRORED_BODIES, UncertifiedBatch};
+use larkspur_protocol::{MIRROR_LAG_BATCHES, MIRRORED_BODIES, UncertifiedBatch};
 
 use super::{Disk, Written};
 use crate::{Damage, rng::Rng};
@@ -92,10 +92,15 @@ impl Disk {
         *self = Self { safety_state: self.safety_state.take(), ..Self::default() };
     }
 
-    /// A mirror keeps the safety state (W18) and the newest bodies (W19).
-    pub fn lose_all_but_the_mirror(&mut self) {
+    /// A mirror keeps the safety state (W18), the newest bodies (W19), and the batches after `posted`
+    /// (W20). This one is as far behind with those as a real one may be.
+    pub fn lose_all_but_the_mirror(&mut self, posted: Height) {
         let mut bodies = [&self.used_bodies[..], &self.bodies].concat();
+        let mut mirrored = std::mem::take(&mut self.mirrored);
+        let copied = self.certified.iter().rev().skip(MIRROR_LAG_BATCHES as usize - 1);
+        mirrored.extend(copied.map(|batch| (batch.header().height, batch.clone())));
         self.clear_log();
+        self.mirrored = mirrored.split_off(&posted.next());
         self.bodies = bodies.split_off(bodies.len().saturating_sub(MIRRORED_BODIES));
         self.written =
             self.bodies.iter().map(|body| Written::Body(body.height, body.key)).collect();

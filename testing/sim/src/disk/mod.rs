@@ -35,6 +35,8 @@ pub struct Disk {
     lacks_ids: Arc<AtomicBool>,
     /// The certified height when a batch was last pruned (W5).
     floor: Height,
+    /// The mirror's copies of batches, once the log has been lost (W20).
+    mirrored: BTreeMap<Height, Batch>,
 }
 
 /// Names a record.
@@ -132,6 +134,10 @@ impl Disk {
     /// A certified batch, unless it is damaged.
     pub fn batch(&self, height: Height) -> Option<&Batch> {
         self.as_written(height).filter(|_| !self.damaged.contains_key(&height))
+    }
+
+    pub fn mirrored_batch(&self, height: Height) -> Option<&Batch> {
+        self.mirrored.get(&height)
     }
 
     fn as_written(&self, height: Height) -> Option<&Batch> {

@@ -155,7 +155,12 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn read_ledger(&mut self, host: usize, from: Height, count: u8) {
+    /// The member's mirror stands in for the ledger with the batches that were not posted (W20).
+    pub(super) fn read_ledger(&mut self, host: usize, mut from: Height, mut count: u8) {
+        while let Some(batch) = self.hosts[host].disk.mirrored_batch(from).filter(|_| count > 0) {
+            self.send_event(1, host, Event::Settled(batch.clone()));
+            (from, count) = (from.next(), count - 1);
+        }
         if !self.reaches_ledger(host) {
             return;
         }
