@@ -367,3 +367,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [434](434-a-replayed-token-vouched.md) A member signs its calls as a witness with the ledger's challenge, so a replayed token neither vouches nor tells the time.
 - [420](420-a-mirror-keeps-what-is-not-posted.md) A mirror keeps every batch until it is posted, and a start repairs its older file of bodies.
 - [421](421-a-stopped-start-looked-like-damage.md) A start that was stopped between the two safety files no longer raises an alarm.
+- [422](422-a-lost-batch-and-an-empty-ledger.md) A member that waits for a lost batch starts at height 1 if the ledger has none.

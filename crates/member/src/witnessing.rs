@@ -58,7 +58,7 @@ impl Posted {
     /// Waits for the ledger's next answer, and gives its header to the replica.
     async fn pass_on(&mut self) -> Option<()> {
         self.answers.changed().await.ok()?;
-        let Some(header) = self.answers.borrow_and_update().clone() else { return Some(()) };
-        self.inputs.send(Event::Posted(Box::new(header)).into()).await.ok()
+        let header = self.answers.borrow_and_update().clone().map(Box::new);
+        self.inputs.send(header.map_or(Event::NothingPosted, Event::Posted).into()).await.ok()
     }
 }

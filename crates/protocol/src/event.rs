@@ -37,6 +37,8 @@ pub enum Event {
     /// The last header that has been posted to the ledger. Joining (R5): at a start, this should
     /// come before any link is up.
     Posted(Box<CertifiedHeader>),
+    /// The ledger's answer in place of that, while it has no batch (R17).
+    NothingPosted,
     /// The member is about to stop, and should hand over the lead.
     Retire,
 }

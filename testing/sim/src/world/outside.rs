@@ -149,8 +149,9 @@ impl World<'_> {
     /// Joining (R5): a member that starts hears from the ledger before its links are up, or else
     /// once it reaches the ledger again.
     pub(super) fn show_last_posted(&mut self, host: usize) {
-        if let Some(batch) = self.ledger.batches().last().filter(|_| self.reaches_ledger(host)) {
-            let event = Event::Posted(Box::new((*batch.certified).clone()));
+        if self.reaches_ledger(host) {
+            let last = self.ledger.batches().last().map(|it| Box::new((*it.certified).clone()));
+            let event = last.map_or(Event::NothingPosted, Event::Posted);
             self.hosts[host].process.as_mut().expect("it reaches the ledger").mailbox.push(event);
         }
     }
