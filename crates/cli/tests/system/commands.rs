@@ -204,6 +204,28 @@ async fn no_metric_is_declared_twice_which_a_scraper_would_reject() {
     assert!(names.contains("larkspur_view"));
 }
 
+/// Alone, a member cannot learn which views had begun before its start, so it abstains in all (R12).
+#[tokio::test]
+async fn the_metrics_show_that_a_restarted_member_abstains() {
+    let (mut stage, member) = (Stage::start(committee_of(4)).await, MemberId(0));
+    let admin = stage.config(member).admin_listen;
+    let shows = async |line: &str| {
+        let mut metrics = String::new();
+        let Ok(mut socket) = TcpStream::connect(admin).await else { return false };
+        _ = socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await;
+        _ = socket.read_to_string(&mut metrics).await;
+        metrics.lines().any(|it| it == line)
+    };
+    stage.till.confirm(1).await;
+    stage.hit_all(Action::Kill).await;
+    stage.hit(Action::Restart, member).await;
+    until("it abstains", async || shows("larkspur_abstaining 1").await).await;
+    for peer in [1, 2].map(MemberId) {
+        stage.hit(Action::Restart, peer).await;
+    }
+    until("it votes", async || shows("larkspur_abstaining 0").await).await;
+}
+
 #[tokio::test]
 async fn a_member_that_is_set_up_wrongly_says_why_and_harms_nothing() {
     let mut stage = Stage::start(committee_of(4)).await;
