@@ -368,3 +368,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [420](420-a-mirror-keeps-what-is-not-posted.md) A mirror keeps every batch until it is posted, and a start repairs its older file of bodies.
 - [421](421-a-stopped-start-looked-like-damage.md) A start that was stopped between the two safety files no longer raises an alarm.
 - [422](422-a-lost-batch-and-an-empty-ledger.md) A member that waits for a lost batch starts at height 1 if the ledger has none.
+- [423](423-prune-by-the-ledgers-settled-batch.md) A member that cannot catch up prunes by the ledger's last settled batch.

@@ -132,6 +132,12 @@ pub trait IdIndex {
     fn is_complete(&self) -> bool {
         true
     }
+
+    /// The index may lose ids that the batches up to here are derived with, so those must be fetched
+    /// (rule R9). It is the floor of [`Recovered`], as pruning has raised it since the start.
+    fn floor(&self) -> Height {
+        Height(0)
+    }
 }
 
 /// The index could not be read. The member must stop, as it can no longer tell duplicates.

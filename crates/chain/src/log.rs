@@ -80,6 +80,11 @@ impl Log {
         self.ids.is_complete()
     }
 
+    /// A damaged log (R9): whether the duplicate check has all that deriving this batch needs.
+    pub fn may_derive(&self, height: Height) -> bool {
+        self.knows_all_ids() && height > self.ids.floor()
+    }
+
     /// Whether nothing more gets a position until the ledger's next round.
     pub fn is_segment_full(&self) -> bool {
         self.last().end().offset >= self.committee.parameters().max_segment_length

@@ -97,7 +97,7 @@ impl Background {
         let followed = rounds.followed.subscribe();
         runtime.spawn(rounds.run(finding.clone()));
         let retention_ms = config.retention_seconds.saturating_mul(1_000);
-        runtime.spawn(prune(reader.clone(), followed, retention_ms));
+        runtime.spawn(prune(reader.clone(), ledger.clone(), followed, retention_ms));
         let queues = committee.ids().map(|peer| links.queue(peer).clone()).collect();
         let repair = Arc::new(PeerRepair::new(queues, status.subscribe()));
         let peers = repair.clone();

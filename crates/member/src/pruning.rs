@@ -1,32 +1,84 @@
 //! Telling the store which batches it may prune (W5).
 
+use std::time::Duration;
+
+use futures::StreamExt;
 use larkspur_chain::Checkpoint;
-use larkspur_proof::{Height, RoundHeader, codec::Codec};
+use larkspur_ledger::BaseLedger;
+use larkspur_proof::{Batch, Height, RoundHeader, codec::Codec};
 use larkspur_store::Reader;
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use tokio::{
+    sync::watch,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use crate::background::DISK_WATCH_INTERVAL;
 
-/// Prunes what is settled by the last round that the log on disk has absorbed. It does not wait for
-/// the log to absorb a newer one, so a member whose disk is full can make room before it catches up.
+/// How long the ledger has for one batch.
+const BATCH_TIME: Duration = Duration::from_secs(10);
+
+/// Prunes what is settled by the last round that the log on disk has absorbed, or by the ledger's
+/// last if the log stands still behind that. So a member whose disk is full can make room before it
+/// catches up.
 pub async fn prune(
     reader: Reader,
+    ledger: BaseLedger,
     rounds: watch::Receiver<Option<RoundHeader>>,
     retention_ms: u64,
 ) {
-    let mut done = None;
+    let (mut done, mut floor, mut before) = (None, Height(0), None);
     loop {
         let signed = rounds.borrow().clone();
         let absorbed = reader.newest_position().map(|newest| newest.round);
-        if let Some((signed, absorbed)) = signed.zip(absorbed) {
+        let newest = reader.heights().map(|heights| *heights.end());
+        // Until the log reaches the floor, its own rounds would only lower that.
+        if let Some((signed, absorbed)) = signed.zip(absorbed).filter(|_| newest >= Some(floor)) {
             let (reader, round) = (reader.clone(), signed.round.min(absorbed));
             if Some(round) != done {
                 let release = move || release_absorbed(&reader, &signed, retention_ms);
                 done = spawn_blocking(release).await.ok().flatten().map(|()| round);
             }
         }
+        if std::mem::replace(&mut before, newest) == newest
+            && let Some(last) = ledger.memory().round().map(|round| round.header)
+            && absorbed.is_some_and(|absorbed| absorbed < last.settled_head.round)
+            && floor < last.settled_height
+            && release_ahead(&reader, &ledger, &last, retention_ms).await.is_some()
+        {
+            floor = last.settled_height;
+        }
         sleep(DISK_WATCH_INTERVAL).await;
     }
+}
+
+/// Goes by the last batch that the round `signed` has settled, which the log has yet to reach. The
+/// member then derives nothing up to there (R9), and needs no more ids than one that has got there.
+async fn release_ahead(
+    reader: &Reader,
+    ledger: &BaseLedger,
+    signed: &RoundHeader,
+    retention_ms: u64,
+) -> Option<()> {
+    let (log, heights) = (reader.clone(), reader.heights()?);
+    let ends = move || [*heights.start(), *heights.end()].map(|it| log.header(it).ok().flatten());
+    let [oldest, newest] = spawn_blocking(ends).await.ok()?;
+    let (oldest, newest) = oldest.zip(newest)?;
+    if oldest.log_time_ms.saturating_add(retention_ms) >= signed.closed_ms {
+        return None;
+    }
+    // A log that is a rival of the settled one is evidence (A4).
+    read(ledger, newest.height).await.filter(|it| *it.header() == newest)?;
+    let last = read(ledger, signed.settled_height).await;
+    let last = last.filter(|it| it.header().digest() == signed.settled_digest)?;
+    let closed_ms = Checkpoint::from_bytes(last.checkpoint).ok()?.state.closed_ms;
+    let retain_from_ms = closed_ms.min(signed.closed_ms).saturating_sub(retention_ms);
+    reader.prune(signed.settled_height, retain_from_ms, closed_ms);
+    Some(())
+}
+
+async fn read(ledger: &BaseLedger, height: Height) -> Option<Batch> {
+    timeout(BATCH_TIME, ledger.unverified_batches(height, 1).next()).await.ok()??.ok()
 }
 
 /// Goes by the newest checkpoint, but no further than a round that the ledger has `signed`, so that

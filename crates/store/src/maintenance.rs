@@ -192,7 +192,7 @@ impl Maintenance {
             self.manifest.oldest_height = oldest_height;
             self.manifest.replaced.0.remove(Height(0)..oldest_height);
             // A run goes only after its batches, so this covers the runs too.
-            self.manifest.floor = self.manifest.floor.max(retention.settled.min(newest.height));
+            self.manifest.floor = self.manifest.floor.max(retention.settled);
         } else if files.is_empty() && runs.is_empty() {
             return Ok(());
         }

@@ -89,9 +89,9 @@ impl Reader {
     }
 
     /// Releases the batches up to `settled` whose log time is below `from_log_time_ms`, and whose
-    /// ids all expire before `from_expiry_ms`. The certified log in this store must already rule
-    /// out that such an id is claimed again, because a rebuilt index leaves it out. If the owner
-    /// derives batches, the log up to `settled` must, because that becomes the floor (W5).
+    /// ids all expire before `from_expiry_ms`. The log up to `settled` must rule out that such an id
+    /// is claimed again, because a rebuilt index leaves it out. That becomes the floor (W5), and may
+    /// lie beyond the end of this store.
     /// Does not block: they go in the background, by whole files, once their ids have expired.
     pub fn prune(&self, settled: Height, from_log_time_ms: u64, from_expiry_ms: u64) {
         let mut retention = self.0.retention.lock().expect(NO_PANIC);

@@ -379,8 +379,7 @@ async fn a_member_that_cannot_catch_up_prunes_what_its_log_shows_to_be_settled()
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has pruned nothing")]
-async fn known_issue_a_member_that_stopped_during_a_stall_of_the_ledger_prunes_nothing() {
+async fn a_member_that_stopped_during_a_stall_of_the_ledger_prunes_before_it_catches_up() {
     let mut stage = Stage::start(forgetful(10_000)).await;
     stage.hit_all(Action::LedgerStall).await;
     let pruned = fill_files(&stage).await;
@@ -396,8 +395,8 @@ async fn known_issue_a_member_that_stopped_during_a_stall_of_the_ledger_prunes_n
     stage.hit_all(Action::Kill).await;
     stage.hit(Action::Restart, VICTIM).await;
     stage.status_once(VICTIM, "answers", |_| true).await;
-    let prunes = stage.status_once(VICTIM, "prunes", |it| it.oldest_height > pruned);
-    tokio::time::timeout(Duration::from_secs(5), prunes).await.expect("it has pruned nothing");
+    stage.status_once(VICTIM, "prunes", |it| it.oldest_height > pruned).await;
+    stage.finish().await;
 }
 
 /// Damages the place in a member's log that holds `part`.

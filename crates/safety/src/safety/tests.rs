@@ -12,7 +12,8 @@ use crate::{Keys, Safety, SafetySetup, Verifier};
 /// The latest expiry among the ids that the member lacks.
 const EXPIRY_MS: u64 = 1_000;
 
-struct NoIds;
+/// With this floor.
+struct NoIds(Height);
 
 impl IdIndex for NoIds {
     fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
@@ -24,15 +25,23 @@ impl IdIndex for NoIds {
     }
 
     fn may_forget_before(&mut self, _: u64) {}
+
+    fn floor(&self) -> Height {
+        self.0
+    }
 }
 
 fn start(safety_state: Option<Bytes>, certified: Option<Batch>) -> Safety {
+    start_with(NoIds(Height(0)), safety_state, certified)
+}
+
+fn start_with(ids: NoIds, safety_state: Option<Bytes>, certified: Option<Batch>) -> Safety {
     let Fixture { committee, mut identities, mut certifiers, .. } = Fixture::new(4);
     let setup = SafetySetup {
         me: MemberId(0),
         keys: Box::new(Keys { identity: identities.remove(0), certifying: certifiers.remove(0) }),
         verify: Box::new(Verifier::new(committee.clone(), [0; 32])),
-        ids: Box::new(NoIds),
+        ids: Box::new(ids),
         recovered: Recovered { safety_state, certified, ..Recovered::default() },
         rng: ChaCha20Rng::from_seed([0; 32]),
         committee,
@@ -73,4 +82,12 @@ fn the_floor_outlives_restarts_and_falls_only_when_the_lacked_ids_have_expired()
         safety = start(Some(safety.signer.safety_state()), Some(batch.clone()));
         assert_eq!(safety.signer.floor(), floor, "after a restart");
     }
+}
+
+/// Pruning raises that floor while the member runs (W5).
+#[test]
+fn a_member_derives_nothing_up_to_the_floor_of_its_index() {
+    let mut safety = start_with(NoIds(Height(5)), None, None);
+    safety.join();
+    assert_eq!([5, 6].map(|height| safety.may_derive(Height(height))), [false, true]);
 }

@@ -248,8 +248,8 @@ impl Ids {
         self.0.broken_runs.lock().expect(NO_PANIC).contains(&run.number)
     }
 
-    /// The ids of pruned batches are left out. They can never be claimed again (W5). So are those of
-    /// excluded batches, which stay in memory (W8).
+    /// The ids of pruned batches are left out. No batch above the floor can claim them (W5). So are
+    /// those of excluded batches, which stay in memory (W8).
     fn rewrite(&self, run: &Run) -> Result<(), Error> {
         let (log, mut slots, mut failure) = (&self.0.log, Vec::new(), None);
         let first = log.last_where(|batch| batch.first_index <= run.first_index)?;
@@ -370,6 +370,10 @@ impl IdIndex for Ids {
             let end_index = self.0.end_index.load(Relaxed);
             forgetting.newest = Permission { before_ms: expiry_ms, end_index };
         }
+    }
+
+    fn floor(&self) -> Height {
+        self.0.log.retention.lock().expect(NO_PANIC).settled
     }
 
     fn is_complete(&self) -> bool {

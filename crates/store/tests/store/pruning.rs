@@ -32,6 +32,19 @@ fn only_what_is_both_settled_and_old_goes() {
     assert_eq!(disk.open().recovered.certified.as_ref(), CHAIN.last());
 }
 
+/// A damaged run would be rebuilt without ids that the batches up to there are derived with.
+#[test]
+fn pruning_by_a_batch_beyond_the_log_forbids_deriving_up_to_it() {
+    let disk = Disk::with(&CHAIN[..20]);
+    let store = disk.open();
+    store.reader.prune(Height(30), u64::MAX, u64::MAX);
+    assert_eq!(larkspur_chain::IdIndex::floor(&store.ids), Height(30));
+    drop(store);
+    let store = disk.open();
+    assert!(*store.reader.heights().unwrap().start() > Height(1));
+    assert_eq!(store.recovered.floor, Height(30));
+}
+
 /// The newest certificate may be lost everywhere. The block must then be sequenced again.
 #[test]
 fn pruning_never_forbids_deriving_a_batch_that_the_ledger_lacks() {
