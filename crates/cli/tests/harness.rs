@@ -220,3 +220,51 @@ async fn a_committee_cut_off_from_the_ledger_confirms_and_settles_after_the_heal
     assert_eq!(settled.await.unwrap().unwrap().position(), confirmed.position());
     assert_eq!(cluster.unexpected_exits(), [""; 0]);
 }
+
+#[test]
+fn no_command_quotes_a_key_file_that_it_is_given_by_mistake() {
+    const SECRET: &str = "31415926535897932384abcdef";
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    finish(start(dir, "init --dir net"), 0);
+    let files = [
+        format!("{SECRET:0<64}\n"),
+        format!("identity_seed = \"{SECRET:0<64}\"\n"),
+        format!("-----BEGIN PRIVATE KEY----- {SECRET} -----END PRIVATE KEY-----\n"),
+        format!("-----BEGIN PRIVATE KEY-----{SECRET}\n"),
+        format!("0,{SECRET},{SECRET},{SECRET}\n"),
+        format!("0,kill,{SECRET}\n"),
+    ];
+    let committee = "--committee net/committee.json";
+    let tls = "--tls-certificate key --tls-key key";
+    let commands = [
+        "init --dir other --topology key".to_owned(),
+        "bench --members 4 --rate 1 --seconds 1 --faults key".to_owned(),
+        "member --config key".to_owned(),
+        "setup committee key --ledger key".to_owned(),
+        "verify key --committee key".to_owned(),
+        "check --merge key".to_owned(),
+        format!("check {committee} key"),
+        format!("verify {committee} key"),
+        format!("evidence {committee} key"),
+        format!("load {committee} --history history --trace key"),
+        format!("follower {committee} --data follower --listen 127.0.0.1:0 {tls}"),
+    ];
+    // A JSON parser quotes the leading digits as a number, and a PEM parser quotes bytes in decimal.
+    let in_decimal = format!("{:?}", &SECRET.as_bytes()[..6]).replace(['[', ']'], "");
+    let mut quoted = Vec::new();
+    for text in files {
+        fs::write(dir.join("key"), text).unwrap();
+        for arguments in &commands {
+            let mut command = Command::new(BINARY);
+            let output = command.args(arguments.split(' ')).current_dir(dir).output().unwrap();
+            let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            // Exit code 2 would mean that it never read the file.
+            assert!(matches!(output.status.code(), Some(1 | 3)), "{arguments}: {said}");
+            if said.contains(&SECRET[1..7]) || said.contains(&in_decimal) {
+                quoted.push(said);
+            }
+        }
+    }
+    assert!(quoted.is_empty(), "{quoted:#?}");
+}

@@ -107,6 +107,10 @@ pub struct Committee {
 impl Committee {
     /// Parses and checks a committee file.
     pub fn from_json(json: &str) -> Result<Self, Error> {
+        // The parser would quote the first digits of a key file that was given by mistake.
+        if !json.trim_ascii_start().starts_with('{') {
+            return Err(Error::Committee("it is not a JSON object".to_owned()));
+        }
         let unreadable = |error: serde_json::Error| Error::Committee(error.to_string());
         let file = serde_json::from_str(json).map_err(unreadable)?;
         // Serde also takes an array for a structure, which no other verifier would.

@@ -189,7 +189,10 @@ impl EventLog {
 pub fn read(path: &Path) -> Result<Vec<Event>, Error> {
     let text = fs::read_to_string(path).doing_to("read", path)?;
     let events: Result<_, _> = serde_json::Deserializer::from_str(&text).into_iter().collect();
-    events.map_err(|why| Error::Input(format!("{} is not an event log: {why}", path.display())))
+    // The parser's own error may quote the file, which may be a key that was given by mistake.
+    events.map_err(|why| {
+        Error::Input(format!("{}, line {}: it is not an event", path.display(), why.line()))
+    })
 }
 
 pub(crate) fn unix_ms(time: SystemTime) -> u64 {

@@ -219,9 +219,8 @@ pub(crate) fn parse_line(line: &str, members: usize) -> Result<Fault, Error> {
 fn parse(name: &str, input: impl Read, members: usize) -> Result<Vec<Fault>, Error> {
     let (mut table, mut faults) = (Table::new(name, "at_ms", input), Vec::new());
     while table.advance()? {
-        let (name, arg) = (table.text(1), table.text(3));
-        let Some(action) = Action::named(name, arg) else {
-            return Err(table.error(format!("there is no action {name:?} with arg {arg:?}")));
+        let Some(action) = Action::named(table.text(1), table.text(3)) else {
+            return Err(table.error("there is no such action, or it does not take that arg"));
         };
         let target = if action.has_target() { target(&table, members)? } else { Target::All };
         if target == Target::Ledger && !action.may_hit_ledger() {
@@ -238,7 +237,7 @@ fn target(table: &Table<impl Read>, members: usize) -> Result<Target, Error> {
         Ok(number) if usize::from(number) < members.min(u128::BITS as usize) => {
             Ok(MemberId(number))
         }
-        _ => Err(table.error(format!("{text:?} is not one of the {members} members"))),
+        _ => Err(table.error(format!("a target is not one of the {members} members"))),
     };
     let set = |list: &str| list.split_whitespace().map(member).collect::<Result<_, _>>();
     match table.text(2) {

@@ -56,11 +56,12 @@ impl<R: Read> Table<R> {
     }
 
     pub(crate) fn number<T: FromStr>(&self, column: usize, name: &str) -> Result<T, Error> {
-        let text = self.text(column);
-        text.parse().map_err(|_| self.error(format!("{text:?} is not a valid {name}")))
+        let invalid = |_| self.error(format!("field {} is not a valid {name}", column + 1));
+        self.text(column).parse().map_err(invalid)
     }
 
-    /// An error that points at the current record.
+    /// An error that points at the current record. `problem` must not quote it, as the file may be a
+    /// key that was given by mistake.
     pub(crate) fn error(&self, problem: impl std::fmt::Display) -> Error {
         let line = self.record.position().map_or(0, csv::Position::line);
         Error::Input(format!("{}, line {line}: {problem}", self.name))

@@ -1,6 +1,7 @@
 //! A server's certificate and key.
 
 use std::{
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -21,12 +22,23 @@ pub struct Tls(Arc<ServerConfig>);
 /// Why a certificate and key cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
-    /// A file is missing, or is not PEM.
+    /// A file is missing, or is not PEM. The parser's own error is left out, as it can quote the key.
     #[error("cannot read {0} as PEM")]
-    File(PathBuf, #[source] pem::Error),
+    File(PathBuf, #[source] io::Error),
     /// The key is of an unknown kind, or is not the certificate's.
     #[error("the TLS certificate and key cannot be used together")]
     Unusable(#[from] rustls::Error),
+}
+
+impl TlsError {
+    fn of_file(path: &Path, error: pem::Error) -> Self {
+        let cause = match error {
+            pem::Error::Io(error) => error,
+            pem::Error::NoItemsFound => io::Error::other("it has no section of the right kind"),
+            _ => io::Error::other("it is malformed, or has lost its line breaks"),
+        };
+        Self::File(path.to_owned(), cause)
+    }
 }
 
 impl Tls {
@@ -34,9 +46,9 @@ impl Tls {
     pub fn from_pem_files(certificate: &Path, key: &Path) -> Result<Self, TlsError> {
         let chain = CertificateDer::pem_file_iter(certificate)
             .and_then(Iterator::collect)
-            .map_err(|error| TlsError::File(certificate.to_owned(), error))?;
-        let key = PrivateKeyDer::from_pem_file(key)
-            .map_err(|error| TlsError::File(key.to_owned(), error))?;
+            .map_err(|error| TlsError::of_file(certificate, error))?;
+        let key =
+            PrivateKeyDer::from_pem_file(key).map_err(|error| TlsError::of_file(key, error))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?

@@ -46,7 +46,10 @@ pub fn run(args: Args, output: Output) -> Result {
 fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
     let text = larkspur_store::small_file::read(path)
         .with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&text).with_context(|| format!("{} is not {what}", path.display()))
+    let wrong = || format!("{} is not {what}", path.display());
+    // The parser would quote the first digits of a key file that was given by mistake.
+    anyhow::ensure!(text.trim_ascii_start().starts_with(b"{"), wrong());
+    serde_json::from_slice(&text).with_context(wrong)
 }
 
 fn create_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {

@@ -48,7 +48,8 @@ impl Schedule {
         };
         let is_row =
             |line: &&str| !(line.is_empty() || line.starts_with('#') || line.starts_with("at_ms"));
-        let rows = csv.lines().filter(is_row).map(|line| row(line).context(line.to_owned()));
+        let rows = csv.lines().zip(1..).filter(|(line, _)| is_row(line));
+        let rows = rows.map(|(line, number)| row(line).context(format!("line {number}")));
         let mut rows = rows.collect::<Result<Vec<_>>>().context("reading the schedule")?;
         rows.sort_by_key(|row| row.due_ms);
         Ok(Self(rows))

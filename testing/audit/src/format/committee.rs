@@ -52,6 +52,7 @@ pub struct Seal<'a> {
 
 impl Committee {
     pub fn from_json(text: &str) -> Result<Self> {
+        ensure!(text.trim_ascii_start().starts_with('{'), "it is not a JSON object");
         let mut committee: Self = serde_json::from_str(text)?;
         ensure!((4..=100).contains(&committee.members.len()), "not 4 to 100 members");
         for Member { certifying_key, possession, .. } in &committee.members {

@@ -201,7 +201,7 @@ impl<R: Read> Lines<R> {
             return Err(table.error("rows must be sorted by at_us"));
         }
         (self.next_number, self.last_at_us) = (number + 1, at_us);
-        let unknown = || table.error(format!("{:?} is not a kind of row", table.text(3)));
+        let unknown = || table.error("field 4 is not a kind of row");
         let kind = Kind::named(table.text(3)).ok_or_else(unknown)?;
         let client = if table.text(5).is_empty() { 0 } else { table.number(5, "client")? };
         if client >= MAX_CLIENTS {
