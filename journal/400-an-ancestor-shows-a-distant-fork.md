@@ -24,4 +24,4 @@ For the watcher, beside three members that lie: `two_held_early_ones_at_distant_
 
 **A gap, found by an independent tester.** Given one early certificate, `larkspur evidence` said "all agree" though the other side was up, with final certificates at a lower height. It compared each header that it fetched with the user's files and dropped it, so with one file it never asked for an ancestor.
 Now it keeps them, compares them with one another, asks every source for its header at their heights, and then for ancestors there. Test: `one_file_shows_a_fork_whose_other_side_is_final_and_lower`, which failed before.
-If a source is behind, that costs one more round of questions, of up to 5 s. The questions for ancestors grow with the square of the number of different headers, to which a source adds at most one for each height first asked for.
+If a source is behind, that costs one more round of questions, of up to 5 s. The questions for ancestors grew with the square of the number of different headers, until [journal 441](441-liars-multiplied-the-requests-for-ancestors.md).

@@ -104,7 +104,7 @@ impl Source {
     }
 
     /// Evidence against verified `claims`, from what members have that is in no feed: a TC that drops
-    /// one of them, or else the ancestor of one at the height of another. It may lack an opening.
+    /// one of them, or else the ancestor of one at the height of the next below. It may lack an opening.
     pub async fn find_uncertified_rival(
         sources: &[Self],
         claims: &[Claim],
@@ -119,9 +119,13 @@ impl Source {
             return Some(evidence);
         }
         // A header that is signed last commits to the most.
-        let signed = Vec::from_iter(claims.iter().map(|it| voucher_of(it).unwrap_or(it.clone())));
+        let mut signed =
+            Vec::from_iter(claims.iter().map(|it| voucher_of(it).unwrap_or(it.clone())));
+        // Neighbours are enough: somewhere below the highest claim of one side of a fork, a claim of
+        // that side has one of another just below it. Its signers can answer for all their chain.
+        signed.sort_by_key(|it| it.certified.header().height);
         let mut ancestors = FuturesUnordered::new();
-        for (lower, higher) in signed.iter().flat_map(|a| signed.iter().map(move |b| (a, b))) {
+        for (lower, higher) in signed.iter().zip(signed.iter().skip(1)) {
             if lower.certified.header().height < higher.certified.header().height {
                 ancestors.extend(sources.iter().map(|it| it.ancestor_against(lower, higher)));
             }
