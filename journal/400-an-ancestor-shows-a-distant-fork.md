@@ -15,7 +15,7 @@ With at most f faulty, all certified headers are on one chain, and the digest is
 An abandoned header's are lost at a restart. But the TC for which it was abandoned is kept, and [is evidence against it](401-one-file-and-a-tc.md).
 
 **What is left.** The safety state may be synced before the log. A crash just then loses the digests between the log's end and the tip, until the member has those batches again. To close that, every early share would have to wait for the log.
-Test: `known_issue_a_crash_can_lose_the_ancestors_of_an_early_certificate`.
+[Journal 442](442-a-crash-lost-the-ancestors-of-an-early-certificate.md) closed it without that.
 
 **Tests.** With a real member, restarted alone: `a_restarted_member_serves_the_ancestor_that_shows_a_fork_within_a_view`, `so_it_does_across_a_handover` and `two_early_certificates_at_distant_heights_show_a_fork`.
 For the watcher, beside three members that lie: `two_held_early_ones_at_distant_heights_are_compared_by_an_ancestor`. Thirteen vectors, six of them attempts to frame the signers of one chain, bind the Rust, Python and TypeScript verifiers.

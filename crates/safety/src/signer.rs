@@ -56,11 +56,13 @@ struct SafetyState {
 codec_of_fields!(SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor });
 
 impl SafetyState {
-    /// A time follows the state only while the floor may yet fall (R4).
-    fn decode(mut bytes: Bytes) -> Option<(Self, Option<u64>)> {
+    /// The digests of the tip's ancestors follow the state (A5), and then a time, only while the
+    /// floor may yet fall (R4).
+    fn decode(mut bytes: Bytes) -> Option<(Self, Vec<Digest>, Option<u64>)> {
         let state = Self::read(&mut bytes).ok()?;
-        let time = (!bytes.is_empty()).then(|| u64::from_bytes(bytes));
-        Some((state, time.transpose().ok()?))
+        let (ancestors, time) = bytes.as_chunks();
+        let time = (!time.is_empty()).then(|| u64::from_bytes(bytes.slice_ref(time)));
+        Some((state, ancestors.iter().copied().map(Digest).collect(), time.transpose().ok()?))
     }
 
     fn blank(may_sign: bool) -> Self {
@@ -81,10 +83,12 @@ pub fn initial_safety_state() -> Bytes {
     SafetyState::blank(true).to_bytes().into()
 }
 
-/// The height of the tip in a safety state, and the digests of the tip and the tentative headers (A5).
+/// The run of headers whose digests a safety state has: its first height, and the digests (A5).
 pub fn newest_headers(safety_state: Bytes) -> Option<(Height, Vec<Digest>)> {
-    let SafetyState { tip, tentative, .. } = SafetyState::from_bytes(safety_state).ok()?;
-    Some((tip.rank.height, [tip].iter().chain(&tentative).map(|it| it.digest).collect()))
+    let (SafetyState { tip, tentative, .. }, mut digests, _) = SafetyState::decode(safety_state)?;
+    let first = Height(tip.rank.height.0.checked_sub(digests.len() as u64)?);
+    digests.extend([tip].iter().chain(&tentative).map(|it| it.digest));
+    Some((first, digests))
 }
 
 /// A member's keys, and its memory of what it has signed.
@@ -103,6 +107,9 @@ pub struct Signer {
     high_qc: Verified<Qc>,
     /// The last committed header of this member's one chain.
     tip: HeaderId,
+    /// The digests of the headers just before the tip, oldest first, which the log on disk may lack.
+    /// Only evidence needs them (A5), and no rule for signing reads them.
+    ancestors: Vec<Digest>,
     /// The headers that follow the tip and are not committed yet, oldest first (C7).
     tentative: Vec<HeaderId>,
     /// The batch by whose round the start of the log was chosen (R4). The member may lack ids
@@ -124,8 +131,8 @@ impl Signer {
         on_disk: Option<Bytes>,
         authenticator: &mut Authenticator,
     ) -> Result<Self, Halt> {
-        let (state, lacked_ids_expire_ms) = on_disk
-            .map_or(Some((SafetyState::blank(false), None)), SafetyState::decode)
+        let (state, ancestors, lacked_ids_expire_ms) = on_disk
+            .map_or(Some((SafetyState::blank(false), Vec::new(), None)), SafetyState::decode)
             .ok_or(Halt::Unreadable("safety state"))?;
         let SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor } = state;
         let high_qc = authenticator.qc(high_qc).ok_or(Halt::Unreadable("highest QC"))?;
@@ -138,6 +145,7 @@ impl Signer {
             abstains_through: View(0),
             high_qc,
             tip,
+            ancestors,
             tentative,
             floor,
             lacked_ids_expire_ms,
@@ -150,8 +158,15 @@ impl Signer {
         let (high_qc, tentative) = (Arc::clone(&self.high_qc), self.tentative.clone());
         let state = SafetyState { may_sign, voted, timed_out, high_qc, tip, tentative, floor };
         let mut bytes = state.to_bytes();
+        self.ancestors.iter().for_each(|it| it.write(&mut bytes));
         self.lacked_ids_expire_ms.iter().for_each(|it| it.write(&mut bytes));
         bytes.into()
+    }
+
+    /// Call it once the log on disk has reached `height`.
+    pub(crate) fn forget_ancestors_below(&mut self, height: Height) {
+        let needed = self.tip_height().0.saturating_sub(height.0) as usize;
+        self.ancestors.drain(..self.ancestors.len().saturating_sub(needed));
     }
 
     /// Whether the member may have signed something that it has forgotten, and so signs nothing.
@@ -359,6 +374,9 @@ impl Signer {
         } else {
             return Err(Halt::Forked { height: header.height, rival: None });
         }
+        if follows {
+            self.ancestors.push(self.tip.digest);
+        }
         self.tip = id;
         Ok(())
     }
@@ -408,7 +426,8 @@ impl Signer {
     pub(crate) fn note_empty_log(&mut self) {
         (self.floor, self.lacked_ids_expire_ms) = (Height(0), None);
         if !self.may_sign {
-            (self.tip, self.tentative) = (HeaderId::GENESIS, Vec::new());
+            (self.tip, self.ancestors, self.tentative) =
+                (HeaderId::GENESIS, Vec::new(), Vec::new());
         }
     }
 

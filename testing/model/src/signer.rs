@@ -125,4 +125,26 @@ mod tests {
         signer.record(&qc_at((1, 1)));
         assert!(!signer.extend_tentatively(&chain().next().unwrap(), false));
     }
+
+    /// Why no rule names those who voted in both of two QCs of one view whose chains have forked. Once
+    /// more than f are faulty, both chains have QCs, and V2 lets an honest member go from one to the other.
+    #[test]
+    fn an_honest_member_can_vote_on_both_sides_of_a_fork_within_a_view() {
+        let child = |parent: &Ballot, log_time_ms| chain::Block {
+            view: view(1),
+            parent: parent.block,
+            views_ended: 0,
+            log_time_ms,
+            round: None,
+            bundles: Vec::new(),
+            recovery_nonces: Vec::new(),
+            tc: None,
+        };
+        let [ours, theirs] = [1, 2].map(|log_time_ms| child(&Ballot::GENESIS, log_time_ms));
+        let (mut signer, genesis) = (new_signer(true), qc(Ballot::GENESIS));
+        assert!(signer.vote(&ours, Some(&genesis), None).is_some());
+        assert!(signer.vote(&theirs, Some(&genesis), None).is_none());
+        let theirs = theirs.ballot();
+        assert!(signer.vote(&child(&theirs, 3), Some(&qc(theirs)), None).is_some());
+    }
 }

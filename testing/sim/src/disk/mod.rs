@@ -14,7 +14,7 @@ use bytes::Bytes;
 use larkspur_proof::{Batch, Digest, Header, Height, TxId};
 use larkspur_protocol::{
     Body, IdIndex, IndexFailure, Record, Recovered, Source, UncertifiedBatch, Write,
-    initial_safety_state,
+    initial_safety_state, newest_headers,
 };
 
 use crate::oracle::{Promise, Verdict, ensure};
@@ -61,6 +61,21 @@ impl Disk {
 
     pub fn safety_state(&self) -> Option<Bytes> {
         self.safety_state.clone()
+    }
+
+    /// A crash can keep the safety state of a write and lose its records. That must leave no header
+    /// between the log and the tip without its digest, unless damage had already done so (A5).
+    pub fn check_ancestors_kept(&self, write: &Write) -> Verdict {
+        let Some(end) = self.last().map(|header| header.height) else { return Ok(()) };
+        let reaches_log =
+            |state: &Bytes| newest_headers(state.clone()).is_some_and(|(first, _)| first <= end);
+        ensure!(
+            reaches_log(&write.safety_state)
+                || !self.safety_state.as_ref().is_some_and(reaches_log),
+            Promise::Contract,
+            "a crash could lose the digests after height {end}"
+        );
+        Ok(())
     }
 
     fn append(&mut self, record: Record) -> Verdict {

@@ -205,6 +205,9 @@ impl World<'_> {
                 self.judge(verdict);
             }
         }
+        if is_honest {
+            self.judge(self.hosts[host].disk.check_ancestors_kept(&write));
+        }
         let derived = write.records.iter().find_map(|record| match record {
             Record::Batch(batch, Source::Body(..)) if is_honest => Some(batch.header.height),
             _ => None,
