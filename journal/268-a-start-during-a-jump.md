@@ -13,6 +13,6 @@ Silence moves nobody's time, so f members gain nothing.
 
 **What is left.** A quorum that starts during a jump, also with f Byzantine members among it, still moves log time. A member with an empty log reports its clock at once.
 
-**Test.** `a_starting_member_reports_no_time_until_its_clock_is_confirmed_or_has_lasted`.
+**Test.** `a_starting_member_marks_its_time_until_its_clock_is_confirmed_or_has_lasted`, as it is called since [journal 444](444-unconfirmed-times-can-only-put-a-clock-back.md).
 
 **What an attack found.** After an outage of all four members, one clock 6 s ahead and one 6 s behind now stall the committee for 30 s, as nobody reports a time. We kept the fix, since the old stall lasted an hour. It is a known issue.

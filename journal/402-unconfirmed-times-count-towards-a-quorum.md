@@ -3,6 +3,7 @@
 **This fix failed, and both known issues are open again.** An independent tester showed that one clock which had been 15 s slow since its start let a jump of 5 s move log time by an hour,
 so that every transaction was `expired`. That is worse than a stall of 30 s. With seven members it took only two honest ones with wrong clocks, so the bound below is false:
 the slow member reported the jumped time as confirmed. Left to try: rule 1 alone; or ending rule 2 at a member's first fresh commit, and passing on as unconfirmed what only unconfirmed times have shown.
+[Journal 444](444-unconfirmed-times-can-only-put-a-clock-back.md) tried those, and fixed the first issue in another way.
 The rest describes the commit "protocol: let unconfirmed times overrule a wrong clock after an outage", whose tests went with it.
 
 **How it showed.** Two known issues stalled a committee for 30 s after an outage. An attack on [journal 268](268-a-start-during-a-jump.md) had one clock 6 s ahead and one 6 s behind.

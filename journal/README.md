@@ -360,6 +360,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [441](441-liars-multiplied-the-requests-for-ancestors.md) Liars made `larkspur evidence` ask for an ancestor for every pair of headers. It now asks about neighbours.
 - [442](442-a-crash-lost-the-ancestors-of-an-early-certificate.md) The safety state keeps the digests between the log's end and the tip, so a crash loses no ancestor.
 - [443](443-two-qcs-would-name-an-honest-member.md) Evidence from two QCs would name an honest member, so one file still shows no fork that has no TC.
+- [444](444-unconfirmed-times-can-only-put-a-clock-back.md) Unconfirmed times can put a clock back, and never forward. Both rules left over from 402 let log time move.
 - [445](445-no-rule-about-copies-bounds-what-a-lane-writes.md) No simple rule about copies bounds what a Byzantine lane makes members write. The known issue stays.
 - [450](450-the-typescript-sdk-speaks-http2-itself.md) The TypeScript SDK speaks HTTP/2 itself, so that no member's bytes reach the assertions in Node's.
 - [451](451-a-new-wallet-could-lose-its-directory.md) The example's wallet synced its files and their directory, but not that directory's own name.

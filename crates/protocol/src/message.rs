@@ -146,8 +146,8 @@ messages! {
     29 => Lost(attempt: u64, cursors: Vec<Cursor>),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
-    /// That number, the sender's own wall clock (or 1 for none, T5), and the highest header that it
-    /// may have signed.
+    /// That number, the sender's own wall clock (with the top bit set if it is unconfirmed, T5), and
+    /// the highest header that it may have signed.
     31 => Time(asked_ms: u64, unix_ms: u64, signed: Height),
     /// "Are you recovering too?" (R15). The answer repeats the number.
     32 => RollCall(number: u128),

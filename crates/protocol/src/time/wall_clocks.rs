@@ -5,7 +5,8 @@
 //!
 //! Log time never goes back, so a member also doubts a jump forward of its own clock for a while.
 //! That covers a brief error of a time source that a quorum shares. A member that starts during such
-//! an error sees no jump, so it reports no time until something confirms its clock.
+//! an error sees no jump, so it marks its time as unconfirmed until something confirms its clock. Such
+//! times can only put another member's time back, so they never help log time forward.
 
 use std::cmp::Reverse;
 
@@ -28,8 +29,8 @@ const TOLERANCE_MS: i128 = 500;
 const MAX_JUMP_MS: i128 = 10_000;
 /// How long a larger one must last. It is also how late a committee follows a true correction.
 const DOUBT_MS: u64 = 30_000;
-/// What a member reports in place of a time that nothing has confirmed yet.
-const NO_TIME: u64 = 1;
+/// The bit that marks a reported time which nothing has confirmed yet.
+const UNCONFIRMED: u64 = 1 << 63;
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -37,15 +38,24 @@ struct Reading {
     /// change when this member's wall clock jumps, so a jump is noticed at once.
     zero_ms: i128,
     taken_ms: u64,
+    is_confirmed: bool,
+}
+
+impl Reading {
+    fn is_fresh(&self, now_ms: u64) -> bool {
+        now_ms <= self.taken_ms + BELIEVED_MS
+    }
 }
 
 pub struct WallClocks {
     quorum: usize,
     max_faulty: usize,
     readings: Vec<Option<Reading>>,
-    /// A quorum of the readings are at least the first of these, and a quorum at most the second.
-    bounds_ms: Option<(i128, i128)>,
-    /// f+1 of the readings, so an honest member's, are at least this.
+    /// A quorum of the confirmed readings are at least this.
+    at_least_ms: Option<i128>,
+    /// A quorum of all the readings are at most this.
+    at_most_ms: Option<i128>,
+    /// f+1 of the confirmed readings, so an honest member's, are at least this.
     confirmed_ms: Option<i128>,
     /// The committed log time, as a `zero_ms`. Only a quorum can move it.
     log_ms: i128,
@@ -68,7 +78,8 @@ impl WallClocks {
             quorum: committee.quorum(),
             max_faulty: committee.max_faulty(),
             readings: vec![None; committee.size()],
-            bounds_ms: None,
+            at_least_ms: None,
+            at_most_ms: None,
             confirmed_ms: None,
             log_ms: i128::MAX,
             shared_ms: None,
@@ -112,7 +123,7 @@ impl WallClocks {
     /// What it tells its peers. f+1 members that started during a jump would end everyone's doubt.
     /// An empty log, whose time is 0, gives no reason to doubt a clock.
     pub fn reported_ms(&self, now: Now, log_time_ms: u64) -> u64 {
-        if self.has_settled || log_time_ms == 0 { self.own_ms(now) } else { NO_TIME }
+        self.own_ms(now) | if self.has_settled || log_time_ms == 0 { 0 } else { UNCONFIRMED }
     }
 
     /// Whether it is time to ask everyone again.
@@ -125,31 +136,36 @@ impl WallClocks {
     }
 
     /// Notes a peer's answer to a question asked at `asked_ms`. A false one spoils only its own reading.
-    pub fn note(&mut self, peer: MemberId, asked_ms: u64, unix_ms: u64, now_ms: u64) {
+    pub fn note(&mut self, peer: MemberId, asked_ms: u64, reported_ms: u64, now_ms: u64) {
+        let (unix_ms, is_confirmed) = (reported_ms & !UNCONFIRMED, reported_ms & UNCONFIRMED == 0);
+        let reading = &mut self.readings[peer.index()];
+        // What a peer said before it restarted during a jump holds this member back for a while longer.
+        let has_confirmed = reading.is_some_and(|it| it.is_confirmed && it.is_fresh(now_ms));
         if let Some(trip_ms) = now_ms.checked_sub(asked_ms).filter(|&ms| ms <= MAX_ROUND_TRIP_MS)
-            && unix_ms != NO_TIME
+            && (is_confirmed || !has_confirmed)
         {
             let zero_ms = i128::from(unix_ms) - i128::from(now_ms - trip_ms / 2);
-            self.readings[peer.index()] = Some(Reading { zero_ms, taken_ms: now_ms });
+            *reading = Some(Reading { zero_ms, taken_ms: now_ms, is_confirmed });
             self.find_bounds(now_ms);
         }
     }
 
     fn find_bounds(&mut self, now_ms: u64) {
-        let fresh = self.readings.iter().flatten().filter(|it| now_ms <= it.taken_ms + BELIEVED_MS);
-        let zeros_ms = fresh.map(|reading| reading.zero_ms);
-        let at_most_ms = nth_highest(zeros_ms.clone().map(Reverse), self.quorum).map(|it| it.0);
-        self.confirmed_ms = nth_highest(zeros_ms.clone(), self.max_faulty + 1);
-        self.bounds_ms = nth_highest(zeros_ms, self.quorum).zip(at_most_ms);
+        let fresh = self.readings.iter().flatten().filter(|it| it.is_fresh(now_ms));
+        let confirmed = fresh.clone().filter(|it| it.is_confirmed).map(|it| it.zero_ms);
+        self.at_most_ms =
+            nth_highest(fresh.map(|it| Reverse(it.zero_ms)), self.quorum).map(|it| it.0);
+        self.at_least_ms = nth_highest(confirmed.clone(), self.quorum);
+        self.confirmed_ms = nth_highest(confirmed, self.max_faulty + 1);
     }
 
     /// This member's own time, unless a quorum's are all ahead of it or all behind. Then it is
     /// the nearest of theirs.
     pub fn agreed_ms(&self, now: Now) -> u64 {
         let own_ms = zero_ms(Now { unix_ms: self.own_ms(now), ..now });
-        let zero_ms = match self.bounds_ms {
-            Some((at_least_ms, _)) if own_ms + TOLERANCE_MS < at_least_ms => at_least_ms,
-            Some((_, at_most_ms)) if own_ms - TOLERANCE_MS > at_most_ms => at_most_ms,
+        let zero_ms = match (self.at_least_ms, self.at_most_ms) {
+            (Some(at_least_ms), _) if own_ms + TOLERANCE_MS < at_least_ms => at_least_ms,
+            (_, Some(at_most_ms)) if own_ms - TOLERANCE_MS > at_most_ms => at_most_ms,
             _ => own_ms,
         };
         time_ms(zero_ms, now)
@@ -167,12 +183,17 @@ fn time_ms(zero_ms: i128, now: Now) -> u64 {
 #[cfg(test)]
 mod tests {
     use larkspur_proof::fixtures::Fixture;
+    use rand_chacha::{
+        ChaCha20Rng,
+        rand_core::{Rng, SeedableRng},
+    };
 
     use super::*;
     use crate::{fixtures::Member, time::Timekeeper};
 
     const HOUR_MS: u64 = 3_600_000;
     const NOON_MS: u64 = 12 * HOUR_MS;
+    const LATEST_MS: u64 = !UNCONFIRMED;
 
     /// Member 0 of seven, whose six peers showed these times when its steady clock was at 1,000.
     fn told(times_ms: [u64; 6], trip_ms: u64) -> WallClocks {
@@ -189,7 +210,7 @@ mod tests {
 
     #[test]
     fn a_quorum_overrules_a_clock_that_jumps_either_way_whatever_a_liar_says() {
-        for lie_ms in [0, u64::MAX] {
+        for lie_ms in [0, LATEST_MS, u64::MAX] {
             let clocks = told([NOON_MS, NOON_MS, NOON_MS, NOON_MS, NOON_MS, lie_ms], 70);
             assert_eq!(a_second_later(&clocks, NOON_MS + HOUR_MS), NOON_MS);
             assert_eq!(a_second_later(&clocks, NOON_MS - HOUR_MS), NOON_MS);
@@ -217,7 +238,7 @@ mod tests {
     #[test]
     fn a_jump_forward_is_believed_once_it_has_lasted_or_more_than_f_others_show_that_time() {
         let (old, new) = (NOON_MS - HOUR_MS, NOON_MS);
-        assert!(!follows_jump(told([new, u64::MAX, old, old, old, old], 70), DOUBT_MS - 1));
+        assert!(!follows_jump(told([new, LATEST_MS, old, old, old, old], 70), DOUBT_MS - 1));
         assert!(follows_jump(told([old; 6], 70), DOUBT_MS));
         assert!(follows_jump(told([new, new, new, old, old, old], 70), 0));
     }
@@ -225,7 +246,7 @@ mod tests {
     /// Its clock was an hour ahead at its start, and was put right. Then it jumps by as much again.
     #[test]
     fn a_clock_that_was_once_ahead_is_doubted_again_whatever_liars_say() {
-        for lie_ms in [0, u64::MAX] {
+        for lie_ms in [0, LATEST_MS, u64::MAX] {
             let mut clocks = told([NOON_MS, NOON_MS, NOON_MS, NOON_MS, lie_ms, lie_ms], 70);
             let [ahead, right] =
                 [NOON_MS + HOUR_MS, NOON_MS].map(|unix_ms| Now { steady_ms: 1_000, unix_ms });
@@ -271,15 +292,66 @@ mod tests {
     }
 
     #[test]
-    fn a_starting_member_reports_no_time_until_its_clock_is_confirmed_or_has_lasted() {
+    fn a_starting_member_marks_its_time_until_its_clock_is_confirmed_or_has_lasted() {
         let (old, new) = (NOON_MS - HOUR_MS, NOON_MS);
         let two_liars = || told([new, new, old, old, old, old], 0);
-        assert_eq!(reported_after_start(two_liars(), old, DOUBT_MS - 1), NO_TIME);
+        assert_eq!(
+            reported_after_start(two_liars(), old, DOUBT_MS - 1),
+            (new + DOUBT_MS - 1) | UNCONFIRMED
+        );
         assert_eq!(reported_after_start(two_liars(), old, DOUBT_MS), new + DOUBT_MS);
         assert_eq!(reported_after_start(two_liars(), new - 5_000, 0), new);
         assert_eq!(reported_after_start(told([new, new, new, old, old, old], 0), old, 0), new);
-        // After an outage all report no time, and each goes by its own clock.
-        assert_eq!(a_second_later(&told([NO_TIME; 6], 0), new + 1_000), new);
+        // After an outage no time is confirmed, and each member goes by its own clock.
+        assert_eq!(a_second_later(&told([new | UNCONFIRMED; 6], 0), new + 1_000), new);
+    }
+
+    #[test]
+    fn a_quorum_of_unconfirmed_times_can_put_a_clock_back_and_not_forward() {
+        let (old, new) = (NOON_MS - HOUR_MS, NOON_MS);
+        let goes_by = |times_ms: [u64; 6], own_ms| {
+            a_second_later(&told(times_ms.map(|ms| ms | UNCONFIRMED), 0), own_ms + 1_000)
+        };
+        assert_eq!(goes_by([old, old, old, old, old, new], new), old);
+        assert_eq!(goes_by([0, 0, 0, 0, new, new], new), new);
+        assert_eq!(goes_by([new; 6], old), old);
+    }
+
+    /// Every peer and the member's own clock jump at random. A twin hears only the confirmed answers.
+    #[test]
+    fn unconfirmed_times_never_put_a_time_forward_or_change_what_a_member_reports() {
+        let (committee, mut rng) = (Fixture::new(4).committee, ChaCha20Rng::from_seed([0; 32]));
+        let mut draw = |below: u64| rng.next_u64() % below;
+        let mut put_back = 0;
+        for _ in 0..2_000 {
+            let [mut hearing, mut deaf] = [(); 2].map(|()| WallClocks::new(&committee));
+            let mut zeros_ms = [NOON_MS; 4];
+            let mut marks = [UNCONFIRMED; 4];
+            for steady_ms in (1..60).map(|second| second * 1_000) {
+                let who = draw(4) as usize;
+                zeros_ms[who] = NOON_MS - HOUR_MS
+                    + [0, HOUR_MS, HOUR_MS + 6_000, 2 * HOUR_MS][draw(4) as usize];
+                marks[who] = [0, UNCONFIRMED][draw(2) as usize];
+                let now = Now { steady_ms, unix_ms: zeros_ms[0] + steady_ms };
+                for clocks in [&mut hearing, &mut deaf] {
+                    clocks.note_log_time(NOON_MS - 20_000, steady_ms);
+                    clocks.should_ask(&Clock::new(now));
+                    clocks.watch_own(&Clock::new(now));
+                }
+                for peer in (1..4).filter(|_| draw(4) > 0) {
+                    let (id, said_ms) =
+                        (MemberId(peer as u8), (zeros_ms[peer] + steady_ms) | marks[peer]);
+                    hearing.note(id, steady_ms, said_ms, steady_ms);
+                    if marks[peer] == 0 {
+                        deaf.note(id, steady_ms, said_ms, steady_ms);
+                    }
+                }
+                assert!(hearing.agreed_ms(now) <= deaf.agreed_ms(now));
+                assert_eq!(hearing.reported_ms(now, 1), deaf.reported_ms(now, 1));
+                put_back += u64::from(hearing.agreed_ms(now) < deaf.agreed_ms(now));
+            }
+        }
+        assert!(put_back > 0);
     }
 
     /// After a pause, all that a member reads is old, and would make its own clock look fast.

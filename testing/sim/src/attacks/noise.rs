@@ -103,9 +103,11 @@ impl Behavior for FalseClock {
         if let Message::Time(_, unix_ms, signed) = &mut message {
             *signed = Height(if context.victims.contains(to) { u64::MAX } else { 0 });
             let error_ms = context.rng.one_of(&[4_000, 3_600_000, u64::MAX]);
+            // With the top bit clear, a time counts as confirmed, and so has the most effect (T5).
+            let (latest_ms, own_ms) = (u64::MAX >> 1, *unix_ms & (u64::MAX >> 1));
             *unix_ms = match context.victims.contains(to) {
-                true => unix_ms.saturating_add(error_ms),
-                false => unix_ms.saturating_sub(error_ms),
+                true => own_ms.saturating_add(error_ms).min(latest_ms),
+                false => own_ms.saturating_sub(error_ms),
             };
         }
         Some(message)

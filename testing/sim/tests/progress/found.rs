@@ -162,8 +162,7 @@ fn a_lane_that_has_lost_megabytes_of_bundles_recovers_within_the_bound() {
 
 /// Log time confirms no clock after so long an outage, and no quorum of them agrees (T5).
 #[test]
-#[should_panic(expected = "nothing was confirmed after the outage")]
-fn known_issue_two_wrong_clocks_of_four_stall_a_committee_after_an_outage() {
+fn two_wrong_clocks_of_four_do_not_stall_a_committee_after_an_outage() {
     let scenario = Scenario::continent(0, 4, 35)
         .with(2_000, 18_000, &[0, 1, 2, 3], Fault::Crash(larkspur_sim::LastWrite::Kept))
         .with(10_000, 25_000, &[0], Fault::WrongClock(6_000))
@@ -172,6 +171,49 @@ fn known_issue_two_wrong_clocks_of_four_stall_a_committee_after_an_outage() {
     let mut confirmed_ms = outcome.answers.iter().filter_map(|it| it.confirmed_ms);
     let resumes = confirmed_ms.any(|ms| (20_000..30_000).contains(&ms));
     assert!(resumes, "nothing was confirmed after the outage");
+}
+
+/// Members 0 and 1 start an hour ahead in turn, and are never up together with those clocks. Member 2's
+/// clock is ahead throughout, as a liar would say. Their times must not add up to a quorum that moves member 3's.
+#[test]
+fn unconfirmed_times_from_starts_in_turn_do_not_move_log_time() {
+    let (ahead, crash) =
+        (Fault::WrongClock(3_600_000), Fault::Crash(larkspur_sim::LastWrite::Kept));
+    let scenario = Scenario::continent(0, 4, 42)
+        .with(1_000, 40_000, &[2], ahead)
+        .with(33_000, 500, &[0], crash)
+        .with(33_000, 3_000, &[0], ahead)
+        .with(35_500, 6_000, &[0], crash)
+        .with(36_000, 500, &[1], crash)
+        .with(36_000, 5_000, &[1], ahead);
+    assert_recovers(&scenario);
+}
+
+/// Member 2 starts with a slow clock. Then all clocks are an hour ahead for five seconds, and the two
+/// other members that are up start meanwhile. Log time must not follow. Member 2 sees what it would
+/// see after an outage of an hour, if its clock were then put right.
+#[test]
+fn a_slow_clock_that_jumps_ahead_after_an_outage_does_not_move_log_time() {
+    let crash = Fault::Crash(larkspur_sim::LastWrite::Kept);
+    let scenario = Scenario::continent(0, 4, 35)
+        .with(1_000, 1, &[0], Fault::Death)
+        .with(2_000, 18_000, &[1, 2, 3], crash)
+        .with(10_000, 12_000, &[2], Fault::WrongClock(-36_000_000))
+        .with(19_000, 8_000, &[1, 3], Fault::WrongClock(3_600_000))
+        .with(22_000, 5_000, &[2], Fault::WrongClock(3_600_000));
+    assert_recovers(&scenario);
+}
+
+/// As above, with no outage: the slow member has been going by the others' time.
+#[test]
+fn a_slow_clock_does_not_let_a_brief_jump_of_all_clocks_move_log_time() {
+    let crash = Fault::Crash(larkspur_sim::LastWrite::Kept);
+    let scenario = Scenario::continent(0, 4, 14)
+        .with(1_000, 500, &[2], crash)
+        .with(1_000, 6_000, &[2], Fault::WrongClock(-15_000))
+        .with(7_000, 5_000, &[0, 1, 2, 3], Fault::WrongClock(3_600_000))
+        .with(7_500, 500, &[1, 3], crash);
+    assert_recovers(&scenario);
 }
 
 /// No copies may be sent while the originals are still queued (L4).
