@@ -327,6 +327,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [404](404-a-full-log-disk-aborted-every-node.md) A log line that could not be written aborted the process.
 - [405](405-a-retry-overwrote-the-evidence.md) `--again` replaced the first proof with one that contradicted it.
 - [403](403-the-machines-clock-stepped-during-ci.md) A step of the wall clock failed two tests whose checkers go by the steady clock.
+- [406](406-a-feed-kept-the-patience-of-an-outage.md) The source that ended an outage could keep a Rust feed behind.
+- [407](407-a-moved-ledger-left-its-mirror-behind.md) Moving `--data` to a copy dropped the default mirror.
+- [408](408-five-small-faults-of-settings-and-procedures.md) Bounds on times, the room on a mirror, ignored flags of `join`, and the remedy for a bad sector.
 
 ## The old words
 

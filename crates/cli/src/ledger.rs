@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use larkspur_api::server::Tls;
 use larkspur_ledger::{Config, Directories, DiskError, Service, ServiceError};
 use larkspur_proof::Round;
@@ -17,6 +17,8 @@ use crate::common::{CommitteeArg, Failure, Result, bind, reserve_descriptors, st
 const SIGNING_DELAY: Duration = Duration::from_secs(20);
 const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
     would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
+const LEFT_BEHIND: &str = "name that directory with --mirror, as --data may be an older copy. To \
+    have a new mirror made from --data alone, name a new one";
 const DIVERGED: &str = "move away the directory that the network has not followed, and start again. \
     See \"The wrong directory\" in docs/operate/ledger.md";
 
@@ -75,10 +77,17 @@ pub struct Args {
 #[tokio::main(worker_threads = 4)]
 pub async fn run(args: Args) -> Result {
     let tls_files = args.tls_certificate.zip(args.tls_key);
+    let is_mirror_named = args.mirror.is_some();
+    let dirs = Directories::new(args.data, args.mirror);
+    if let Some(left) = dirs.left_behind().filter(|_| !is_mirror_named) {
+        let error =
+            anyhow!("--data has no mirror beside it, and was last used with {}", left.display());
+        return Err(Failure::from(error).advise(LEFT_BEHIND));
+    }
     let service = Service::open(Config {
         committee: args.committee.load()?,
         key: larkspur_ledger::load_key(&args.key)?,
-        dirs: Directories::new(args.data, args.mirror),
+        dirs,
         round_length: args.round_seconds,
         // Less than a round, so that what is forced meanwhile is still final within two.
         signing_delay: SIGNING_DELAY.min(args.round_seconds * 3 / 4),

@@ -160,6 +160,27 @@ fn the_ledger_refuses_an_empty_directory_and_catches_up_on_an_old_copy() {
 }
 
 #[test]
+fn a_ledger_that_is_moved_does_not_leave_its_mirror_behind() {
+    follow_guide(
+        JOINED,
+        "export LARKSPUR_COMMITTEE=committee.json
+         ledger='larkspur ledger --key ledger/ledger.key --listen 127.0.1.5:7000 --round-seconds 1'
+         $ledger --data ledger/data & running=$!
+         until curl -s 127.0.1.5:7000; do sleep 0.2; done
+         kill $running; wait $running
+         cp -r ledger/data moved
+         $ledger --data ledger/data & running=$!
+         until curl -s 127.0.1.5:7000; do sleep 0.2; done
+         larkspur force exit --ledger-only --wait --out exit.lkfp
+         kill $running; wait $running
+         refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
+         test ! -e moved-mirror
+         $ledger --data moved --mirror ledger/data-mirror &
+         until larkspur status exit.lkfp; do sleep 0.2; done",
+    );
+}
+
+#[test]
 fn nodes_go_on_though_their_logs_cannot_be_written() {
     follow_guide(
         JOINED,
@@ -294,6 +315,17 @@ fn a_mistake_in_joining_does_not_cost_the_permit() {
          rmdir alder/data/lost+found
          {JOIN_ALDER}
          test -e alder/data/manifest"
+    );
+    follow_guide(CHECKED, &more);
+}
+
+#[test]
+fn joining_again_does_not_ignore_another_directory() {
+    let more = format!(
+        "{JOIN_ALDER} --empty-disk --data log
+         refused 1 'member.toml' {JOIN_ALDER} --empty-disk --data other
+         refused 1 'member.toml' {JOIN_ALDER} --empty-disk --mirror other
+         {JOIN_ALDER} --empty-disk --data log"
     );
     follow_guide(CHECKED, &more);
 }

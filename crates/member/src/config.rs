@@ -5,6 +5,7 @@ use std::{
     io,
     net::SocketAddr,
     num::NonZero,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
@@ -155,7 +156,15 @@ pub enum ConfigError {
     /// The line is given by its number and not quoted, as the file may be a key given by mistake.
     #[error("the configuration file {0} is wrong at line {1}")]
     Parse(PathBuf, usize, #[source] Box<toml::de::Error>),
+    /// A time is too short or too long.
+    #[error("in the configuration file {0}, {1} must be from {least} to {most}", least = .2.start(), most = .2.end())]
+    Range(PathBuf, &'static str, RangeInclusive<u64>),
 }
+
+/// Nothing moves while a client waits for its answer, and the SDKs wait for 30 s.
+const IDLE_TIMEOUT_SECONDS: RangeInclusive<u64> = 30..=u32::MAX as u64;
+/// Up to a year. The replica multiplies these times.
+const TUNING_MS: RangeInclusive<u64> = 0..=365 * 86_400_000;
 
 impl Config {
     /// The default: what a member needs in its first seconds at 40,000 transactions a second.
@@ -194,12 +203,33 @@ impl Config {
             error.set_input(None);
             ConfigError::Parse(path.to_owned(), line, Box::new(error))
         })?;
+        let mut times = config.times().into_iter();
+        if let Some((key, _, range)) = times.find(|(_, time, range)| !range.contains(time)) {
+            return Err(ConfigError::Range(path.to_owned(), key, range));
+        }
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let own = [&mut config.committee, &mut config.key, &mut config.data];
         for named in tls.chain(own).chain(&mut config.mirror) {
             *named = path.parent().unwrap_or(path).join(&named);
         }
         Ok(config)
+    }
+
+    /// Each time that is bounded, with its key and its bounds.
+    fn times(&self) -> [(&'static str, u64, RangeInclusive<u64>); 10] {
+        let (idle_timeout, tuning) = (self.limits.idle_timeout_seconds.get().into(), &self.tuning);
+        [
+            ("limits.idle_timeout_seconds", idle_timeout, IDLE_TIMEOUT_SECONDS),
+            ("tuning.bundle_ms", tuning.bundle_ms, TUNING_MS),
+            ("tuning.block_ms", tuning.block_ms, TUNING_MS),
+            ("tuning.linger_ms", tuning.linger_ms, TUNING_MS),
+            ("tuning.prompt_ms", tuning.prompt_ms, TUNING_MS),
+            ("tuning.term_ms", tuning.term_ms, TUNING_MS),
+            ("tuning.idle_ms", tuning.idle_ms, TUNING_MS),
+            ("tuning.timeout_ms", tuning.timeout_ms, TUNING_MS),
+            ("tuning.silence_ms", tuning.silence_ms, TUNING_MS),
+            ("tuning.check_grace_ms", tuning.check_grace_ms, TUNING_MS),
+        ]
     }
 
     /// The file's text.
@@ -238,6 +268,19 @@ mod tests {
             let error = load(text).1.unwrap_err();
             let said = format!("{error}: {}", std::error::Error::source(&error).unwrap());
             assert!(!said.contains("5ec12e7") && said.contains("line 1"), "{said}");
+        }
+    }
+
+    #[test]
+    fn times_that_would_break_a_promise_or_overflow_are_refused() {
+        let text = example().to_toml().unwrap();
+        for (key, default, bad) in [
+            ("idle_timeout_seconds", 60, 10),
+            ("linger_ms", 6, i64::MAX),
+            ("term_ms", 10_000, 1 << 40),
+        ] {
+            let text = text.replace(&format!("{key} = {default}"), &format!("{key} = {bad}"));
+            assert!(load(&text).1.is_err_and(|it| it.to_string().contains(key)), "{key}");
         }
     }
 

@@ -162,9 +162,11 @@ impl Directory {
         unless_missing(fs::remove_file(&path)).at(&path)
     }
 
+    /// On the fuller of its disk and its mirror's.
     pub fn free_bytes(&self) -> Result<u64, Error> {
         let disk = rustix::fs::fstatvfs(&self.handle).map_err(io::Error::from).at(&self.path)?;
-        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+        let mirrored = self.mirror.as_deref().map_or(Ok(u64::MAX), Self::free_bytes)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize).min(mirrored))
     }
 
     /// Tells the operator of damage that has just been found, and of what is done about it.
@@ -265,4 +267,19 @@ pub fn write_synced(path: &Path, bytes: &[u8]) -> Result<(), Error> {
 fn unless_missing(result: io::Result<()>) -> io::Result<()> {
     result
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_room_that_is_left_is_that_of_the_fuller_disk() {
+        let [data, mirror] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut directory = Directory::lock_with_mirror(data.path(), Some(mirror.path())).unwrap();
+        assert!(directory.free_bytes().unwrap() > 0);
+        let without_room = File::open("/proc").unwrap();
+        Arc::get_mut(directory.mirror.as_mut().unwrap()).unwrap().handle = without_room;
+        assert_eq!(directory.free_bytes().unwrap(), 0);
+    }
 }

@@ -119,8 +119,7 @@ impl Reader {
 
     /// The room left on the disk, or on the mirror's if that has less.
     pub fn free_bytes(&self) -> Result<u64, Error> {
-        let mirror = self.0.directory.mirror().map_or(Ok(u64::MAX), |it| it.free_bytes())?;
-        Ok(self.0.directory.free_bytes()?.min(mirror))
+        self.0.directory.free_bytes()
     }
 
     /// The last batch that is `early`, if it also `reaches` what is sought.

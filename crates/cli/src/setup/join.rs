@@ -136,6 +136,15 @@ fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> 
         create(path, &config.to_toml()?)?;
     }
     let config = Config::load(path).advise("see docs/operate/configuration.md")?;
+    for (flag, given, used) in
+        [("data", &args.data, Some(&config.data)), ("mirror", &args.mirror, config.mirror.as_ref())]
+    {
+        let [given, used] = [given.as_ref(), used].map(|it| it.map(path::absolute).transpose());
+        if given?.is_some_and(|given| used.ok().flatten() != Some(given)) {
+            return Err(anyhow!("--{flag} is not the `{flag}` of {}", path.display()))
+                .advise("that file is kept as it is: change it, or leave out the flag");
+        }
+    }
     if config.committee.exists() {
         let there = committee::load(&config.committee)?;
         require_fingerprint(&there, &config.committee, args.fingerprint)?;

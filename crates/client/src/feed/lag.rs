@@ -41,6 +41,12 @@ impl Lag {
         }
     }
 
+    /// Lowers the limit, and what is left of both deadlines with it.
+    pub fn narrow(&mut self, limit: Duration) {
+        (self.limit, self.pace_left) = (limit, self.pace_left.min(limit));
+        self.target = self.target.map(|(height, left)| (height, left.min(limit / 2)));
+    }
+
     pub fn credit(&mut self, log_time: Duration) {
         self.pace_left = self.limit.min(self.pace_left.saturating_add(log_time));
     }

@@ -23,7 +23,7 @@ use crate::{Client, Error};
 /// How far a source may fall behind log time while we wait for it.
 const LAG_LIMIT: Duration = IN_SYNC_WITHIN;
 /// The limit doubles, up to this, after each pass over the sources that ends in a timeout and no
-/// batch, in case the slow link is our own.
+/// batch, in case the slow link is our own. The next batch puts it back.
 const MAX_LAG_LIMIT: Duration = Duration::from_secs(40);
 /// The pause after a pass in which no source had the next batch.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -126,7 +126,7 @@ impl<T: Item> Reader<T> {
             timed_out |= error == Error::timed_out();
             let advanced = self.cursor.log_time_ms() != before;
             if advanced {
-                (self.lag_limit, timed_out, has_warned) = (LAG_LIMIT, false, false);
+                (timed_out, has_warned) = (false, false);
                 self.server_failure = None;
             }
             if let Some(server) = server {
@@ -244,6 +244,10 @@ impl<T: Item> Reader<T> {
                 }
             }
             if let Some(after) = self.cursor.log_time_ms() {
+                if before != Some(after) {
+                    self.lag_limit = LAG_LIMIT;
+                    lag.narrow(LAG_LIMIT);
+                }
                 lag.credit(before.map_or(LAG_LIMIT, |it| Duration::from_millis(after - it)));
                 self.has_warned_stale &= self.client.staleness(after) > IN_SYNC_WITHIN;
             }

@@ -2,12 +2,19 @@
 //! can restore the other, and it does no harm to swap them.
 
 use std::{
+    ffi::OsStr,
     fs,
-    os::unix::fs::MetadataExt,
+    os::unix::{
+        ffi::{OsStrExt, OsStringExt},
+        fs::MetadataExt,
+    },
     path::{Component, Path, PathBuf},
 };
 
-use super::{At, DiskError};
+use super::{At, DiskError, STORE};
+use crate::replace_file::replace_file;
+
+const PATHS: &str = "paths";
 
 /// Where the ledger keeps everything twice.
 #[derive(Clone, Debug)]
@@ -27,6 +34,26 @@ impl Directories {
     /// `data` and `data-mirror`, both in `parent`.
     pub fn under(parent: &Path) -> Self {
         Self::new(parent.join("data"), None)
+    }
+
+    /// If the mirror is missing, a directory of the last start that still exists and is not `data`.
+    /// The default mirror moves with `data`, so it would be made from a copy that may be old (G23).
+    pub fn left_behind(&self) -> Option<PathBuf> {
+        let noted = fs::read(self.data.join(PATHS)).ok().filter(|_| !self.mirror.exists())?;
+        let data = self.data.canonicalize().ok()?;
+        let paths = noted.split(|&byte| byte == 0).map(|it| PathBuf::from(OsStr::from_bytes(it)));
+        paths
+            .rev()
+            .find(|it| it.join(STORE).exists() && it.canonicalize().is_ok_and(|it| it != data))
+    }
+
+    /// Notes in each directory where both are, for [`Self::left_behind`].
+    pub(super) fn note_paths(&self) -> Result<(), DiskError> {
+        let [data, mirror] = self.both().map(|dir| dir.canonicalize().at(dir));
+        let paths = [data?, mirror?].map(|it| it.into_os_string().into_vec()).join(&0);
+        let files = self.both().map(|dir| dir.join(PATHS));
+        let mut outdated = files.iter().filter(|file| !fs::read(file).is_ok_and(|it| it == paths));
+        outdated.try_for_each(|file| replace_file(file, &paths).at(file))
     }
 
     pub(super) fn both(&self) -> [&Path; 2] {

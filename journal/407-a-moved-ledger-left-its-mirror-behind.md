@@ -1,0 +1,13 @@
+# 407: A moved ledger left its mirror behind
+
+**How it showed.** An independent tester moved `--data` as our page said: copy it while the ledger runs, then restart with the new path. The mirror was the default one. With the committee silent, three
+final forced transactions were lost, and their round was signed again (B16, D36).
+
+**Cause.** The default mirror is `<data>-mirror`, so it moved too. The ledger took it for lost, and made it from the stale copy. The true mirror was never read.
+
+**Fix.** Each directory notes where both were at the last start. If no mirror is named, the default one is missing, and one of those still exists elsewhere, the ledger refuses and names it.
+A default mirror that is simply lost is restored as before. The page now says to move one directory at a time.
+
+**Test.** `a_ledger_that_is_moved_does_not_leave_its_mirror_behind`.
+
+**Cost.** One small file, `paths`. Whoever copies *both* directories while the ledger runs, or takes such a copy to another machine, still has old copies of both.
