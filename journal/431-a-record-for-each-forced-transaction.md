@@ -11,4 +11,4 @@ We then tried the case in which both have synced equally often. G23's comparison
 
 **Tests.** `a_directory_that_has_caught_up_can_be_paired_with_the_true_one`, `directories_that_have_synced_equally_often_and_at_other_slots_can_be_paired`, and those in `interrupted.rs`, which try every tear of a write.
 
-**Cost.** The ledger's files have version 5, and those of version 4 are refused. A forced transaction takes up to 8 more bytes. A round is read from each copy at once, so that takes no more calls.
+**Cost.** The ledger's files have version 5, and those of version 4 are refused. A forced transaction takes up to 8 more bytes. A round is read from each copy at once, so that takes no more calls. The scrubber and a restore still go record by record, and so need more of them after a rush.

@@ -378,3 +378,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [421](421-a-stopped-start-looked-like-damage.md) A start that was stopped between the two safety files no longer raises an alarm.
 - [422](422-a-lost-batch-and-an-empty-ledger.md) A member that waits for a lost batch starts at height 1 if the ledger has none.
 - [423](423-prune-by-the-ledgers-settled-batch.md) A member that cannot catch up prunes by the ledger's last settled batch.
+- [435](435-probes-shrink-on-a-narrow-link.md) Posts shrink when they time out and the ledger has stood still for 30 s. Starting small was worse.
+- [436](436-three-known-issues-of-the-ledger-stay.md) Why a long slow spell, a ledger that keeps restarting, and the ids of a repaired batch stay known issues.
