@@ -13,3 +13,5 @@
 
 So it would narrow the bug, and not close it: one address in 32 shares the flooder's queue until the key of the hash is drawn anew. It costs 31 more descriptors for each port, and lets many addresses keep 32 times as many
 connections waiting in the kernel, uncharged. Without `unsafe` it also needs a new dependency. We did not build it into the server, and the known issue stays.
+
+[454](454-a-second-queue-for-addresses-that-connect-fast.md) has since built a third design.

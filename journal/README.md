@@ -380,3 +380,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [423](423-prune-by-the-ledgers-settled-batch.md) A member that cannot catch up prunes by the ledger's last settled batch.
 - [435](435-probes-shrink-on-a-narrow-link.md) Posts shrink when they time out and the ledger has stood still for 30 s. Starting small was worse.
 - [436](436-three-known-issues-of-the-ledger-stay.md) Why a long slow spell, a ledger that keeps restarting, and the ids of a repaired batch stay known issues.
+- [454](454-a-second-queue-for-addresses-that-connect-fast.md) An address that connects fast is sent to a second queue in the kernel, so up to 16 keep nobody else out.

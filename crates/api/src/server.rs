@@ -16,6 +16,7 @@
 mod bodies;
 mod calls;
 mod connection;
+mod fast_origins;
 mod feeds;
 mod frames;
 mod hpack;

@@ -5,6 +5,8 @@
 use std::{
     convert::Infallible,
     future,
+    net::{IpAddr, SocketAddr},
+    ops::Range,
     pin::pin,
     sync::{
         Arc,
@@ -19,7 +21,7 @@ use futures::{Stream, StreamExt, stream};
 use larkspur_api::{
     Code, Refusal, member_token,
     server::{
-        Connection, Limits, Listening, OVERFLOW_CONNECTIONS, Options, Reserved, Server,
+        Callers, Connection, Limits, Listening, OVERFLOW_CONNECTIONS, Options, Reserved, Server,
         health_and_reflection, serve_admin,
     },
 };
@@ -476,30 +478,61 @@ async fn known_issue_a_surplus_connection_in_http2_is_closed_unanswered_when_256
     assert!(answer.windows(10).any(|it| it == b"overloaded"), "it was closed with no answer");
 }
 
-/// Every port listens in this way. Here its thread takes nothing, which stands for taking less than
-/// one address sends.
-#[tokio::test]
-#[should_panic(expected = "another address could not connect")]
-async fn known_issue_one_address_that_connects_fast_keeps_others_from_connecting() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, (ready, is_ready)) = (listener.local_addr().unwrap(), oneshot::channel());
-    let _listening = Listening::start(listener, async |_callers| {
-        ready.send(()).unwrap();
-        future::pending::<()>().await;
-    });
-    is_ready.await.unwrap();
-    let connects = async |host: u8| {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
-        timeout(Duration::from_millis(1_500), socket.connect(address))
-            .await
-            .map(Result::unwrap)
-            .is_ok()
+/// Whether the kernel has room for a connection. It sends a byte, so that it still counts as open.
+async fn connects(from: IpAddr, to: SocketAddr) -> bool {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((from, 0).into()).unwrap();
+    let Ok(socket) = timeout(Duration::from_millis(1_500), socket.connect(to)).await else {
+        return false;
     };
-    for _ in 0..10_000 {
-        if !connects(2).await {
+    socket.unwrap().write_u8(0).await.is_ok()
+}
+
+/// A port whose queue these hosts have filled, by connecting twice as fast as it accepts.
+/// Every port listens in this way.
+async fn flooded_port(hosts: Range<u8>) -> (Listening, Callers, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let (give, given) = oneshot::channel();
+    let listening = Listening::start(listener, async |callers| _ = give.send(callers));
+    let callers = given.await.unwrap();
+    for (count, host) in (0..20_000).zip(hosts.cycle()) {
+        if !connects([127, 0, 0, host].into(), address).await {
             break;
         }
+        if count % 2 == 1 {
+            callers.next().await;
+        }
     }
-    assert!(connects(3).await, "another address could not connect");
+    (listening, callers, address)
+}
+
+#[tokio::test]
+async fn one_address_that_connects_fast_does_not_keep_others_from_connecting() {
+    let (_listening, callers, address) = flooded_port(2..3).await;
+    let other = IpAddr::from([127, 0, 0, 3]);
+    assert!(connects(other, address).await, "another address could not connect");
+    assert!(TcpListener::bind(address).await.is_err(), "a second server can take the port");
+    for _ in 0..1_000 {
+        if callers.next().await.1.ip() == other {
+            return;
+        }
+        // The listener's thread may have yet to notice the other connection.
+        sleep(Duration::from_millis(10)).await;
+    }
+    panic!("it waits behind the first address's connections");
+}
+
+#[tokio::test]
+async fn nor_do_four_addresses() {
+    let (_listening, _callers, address) = flooded_port(4..8).await;
+    assert!(connects([127, 0, 0, 3].into(), address).await, "another address could not connect");
+}
+
+/// None of these makes a sixteenth of the connections.
+#[tokio::test]
+#[should_panic(expected = "another address could not connect")]
+async fn known_issue_many_addresses_that_connect_fast_keep_others_from_connecting() {
+    let (_listening, _callers, address) = flooded_port(20..60).await;
+    assert!(connects([127, 0, 0, 3].into(), address).await, "another address could not connect");
 }

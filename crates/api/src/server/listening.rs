@@ -1,15 +1,18 @@
 //! A thread for a listener. A connection has no source until it is accepted, so that time cannot be
-//! charged, and must not be taken from connections that are already open.
+//! charged, and must not be taken from connections that are already open. The thread takes in
+//! turn from two of the kernel's queues: one for addresses that connect fast, and one for the rest.
 
 use std::{
+    future::poll_fn,
     io::{self, ErrorKind},
     net::{self, SocketAddr},
-    os::fd::OwnedFd,
+    task::{Context, Poll},
     thread,
     time::Duration,
 };
 
-use socket2::SockRef;
+use parking_lot::Mutex;
+use socket2::{SockAddr, SockRef, Socket};
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpStream},
@@ -19,8 +22,11 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-/// Connections that the kernel may hold before they are accepted.
-const BACKLOG: i32 = 4_096;
+use super::fast_origins::{FastOrigins, second_listener};
+use crate::fair_share::origin;
+
+/// Connections that the kernel may hold in one queue before they are accepted.
+pub(super) const BACKLOG: usize = 4_096;
 
 /// Dropping it stops the thread and its tasks, and waits until the port is free.
 pub struct Listening {
@@ -40,10 +46,9 @@ impl Listening {
         let run = move || {
             let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(async {
-                let listener = TcpStream::from_std(OwnedFd::from(listener?).into())?;
-                _ = SockRef::from(&listener).listen(BACKLOG);
+                let callers = Callers::at(listener?.into())?;
                 // As a task, it takes turns with those that close connections, and cannot outrun them.
-                tokio::spawn(accept(Callers(listener)));
+                tokio::spawn(accept(callers));
                 stopped.cancelled().await;
                 Ok(())
             })
@@ -57,16 +62,53 @@ impl Listening {
 
 /// The connections that come to a port.
 ///
-/// The listener is watched as a stream, because `tokio`'s own would also watch each connection that
+/// A listener is watched as a stream, because `tokio`'s own would also watch each connection that
 /// it accepts, and undoing that costs about as much as accepting it.
-pub struct Callers(TcpStream);
+pub struct Callers {
+    /// The first is for everyone who has not connected fast.
+    listeners: Vec<TcpStream>,
+    /// The listener whose turn it is, and who has been sent away from the first.
+    state: Mutex<(usize, FastOrigins)>,
+}
 
 impl Callers {
+    fn at(first: Socket) -> io::Result<Self> {
+        _ = first.listen(BACKLOG as i32);
+        let second = second_listener(&first)
+            .inspect_err(|error| tracing::warn!(%error, "cannot listen twice on one port"));
+        let listeners = [first].into_iter().chain(second).map(|it| TcpStream::from_std(it.into()));
+        Ok(Self { listeners: listeners.collect::<io::Result<_>>()?, state: Mutex::default() })
+    }
+
+    fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<(Socket, SockAddr)>> {
+        let (turn, fast) = &mut *self.state.lock();
+        for at in (*turn..self.listeners.len()).chain(0..*turn) {
+            let (listener, socket) = (&self.listeners[at], SockRef::from(&self.listeners[at]));
+            while listener.poll_read_ready(context)?.is_ready() {
+                match listener.try_io(Interest::READABLE, || socket.accept()) {
+                    Err(error) if error.kind() == ErrorKind::WouldBlock && at == 0 => {
+                        fast.note_empty()
+                    }
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                    accepted => {
+                        *turn = at + 1;
+                        let (accepted, address) = accepted?;
+                        if let Some(address) = address.as_socket().filter(|_| at == 0) {
+                            fast.note_taken(origin(address), &socket);
+                        }
+                        return Poll::Ready(Ok((accepted, address)));
+                    }
+                }
+            }
+        }
+        Poll::Pending
+    }
+
     /// The next connection that is still open. Its socket does not block, and no runtime watches it.
     pub async fn next(&self) -> (net::TcpStream, SocketAddr) {
         loop {
             consume_budget().await;
-            match self.0.async_io(Interest::READABLE, || SockRef::from(&self.0).accept()).await {
+            match poll_fn(|context| self.poll_accept(context)).await {
                 Ok((socket, address)) => {
                     let socket = net::TcpStream::from(socket);
                     if socket.set_nonblocking(true).is_ok()
