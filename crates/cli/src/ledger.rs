@@ -133,7 +133,9 @@ fn advised(error: ServiceError, otherwise: &'static str) -> Failure {
     let advice = match error {
         ServiceError::Disk(DiskError::NotSetUp(_) | DiskError::OutOfDate(..)) => WRONG_DIRECTORY,
         ServiceError::Disk(DiskError::Diverged(..)) => DIVERGED,
-        ServiceError::Disk(DiskError::OldFormat(_)) => "run the version that made this directory",
+        ServiceError::Disk(DiskError::OldFormat(_) | DiskError::Version(..)) => {
+            "run the version that made this directory"
+        }
         _ => otherwise,
     };
     Failure::from(error).advise(advice)

@@ -12,7 +12,7 @@ use super::{At, Directories, DiskError, mirror};
 
 const MAGIC: &[u8; 4] = b"LKLG";
 /// Every version keeps the label's layout, so that another version can be told from damage.
-const VERSION: u8 = 5;
+pub(super) const VERSION: u8 = 5;
 /// The magic, the version, the kind, the ledger's id, and a checksum of those.
 pub(super) const LABEL_BYTES: usize = 4 + 1 + 1 + 16 + 4;
 
@@ -99,6 +99,9 @@ fn claimed_ledger(path: &Path, kind: Kind) -> Result<Option<LedgerId>, DiskError
     let (fields, sum) = label.split_at(LABEL_BYTES - size_of::<u32>());
     if !fields.starts_with(MAGIC) || sum != crc32fast::hash(fields).to_be_bytes() {
         return Ok(None);
+    }
+    if fields[MAGIC.len()] != VERSION {
+        return Err(DiskError::Version(path.into(), fields[MAGIC.len()]));
     }
     let ledger = LedgerId { bytes: *fields.last_chunk().expect("the id is the last field") };
     let fits = Label { ledger, kind }.encode() == label;

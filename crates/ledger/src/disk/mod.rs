@@ -42,7 +42,7 @@ pub(crate) use self::{
     batches::{BatchWriter, Batches},
     rounds::Rounds,
 };
-use self::{commit_point::CommitPoint, scrub::Scrubber};
+use self::{commit_point::CommitPoint, label::VERSION, scrub::Scrubber};
 pub use self::{directories::Directories, validity::create_directories};
 
 const STORE: &str = "batches";
@@ -69,8 +69,13 @@ pub enum DiskError {
     #[error("{0} is not the directory that set-up made for this ledger's key, nor is its mirror")]
     NotSetUp(PathBuf),
     /// The directory was made by a version that kept both copies in it.
-    #[error("{0} has format version 3, with both copies in one directory, but this build reads 5")]
+    #[error(
+        "{0} has format version 3, with both copies in one directory, but this build reads {VERSION}"
+    )]
     OldFormat(PathBuf),
+    /// The file's label is intact, and has another format version.
+    #[error("{0} has format version {1}, but this build reads {VERSION}")]
+    Version(PathBuf, u8),
     /// One directory was named for both copies.
     #[error("the mirror {0} is the data directory itself: it must be another")]
     SameDirectory(PathBuf),

@@ -507,3 +507,19 @@ fn a_directory_with_both_copies_in_it_is_refused_and_left_as_it_is() {
     assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::OldFormat(_)))));
     assert!(!ledger.file("data/rounds").exists() && !ledger.file("data-mirror").exists());
 }
+
+#[test]
+fn directories_of_version_4_are_refused_as_that_and_left_as_they_are() {
+    let mut ledger = TestLedger::new();
+    ledger.stop();
+    for file in ["headers", "forced", "rounds"] {
+        crate::restart::edit_both(&ledger, file, |label| {
+            label[4] = 4;
+            let checksum = crc32fast::hash(&label[..22]);
+            label[22..].copy_from_slice(&checksum.to_be_bytes());
+        });
+    }
+    let (before, refused) = (Snapshot::of(&ledger), ledger.start());
+    assert!(matches!(refused, Err(ServiceError::Disk(DiskError::Version(_, 4)))));
+    assert!(Snapshot::of(&ledger) == before);
+}
