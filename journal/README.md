@@ -383,3 +383,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [454](454-a-second-queue-for-addresses-that-connect-fast.md) An address that connects fast is sent to a second queue in the kernel, so up to 16 keep nobody else out.
 - [455](455-two-limits-and-a-lead-left-as-they-are.md) Not built: a GOAWAY for surplus connections, and a lower limit on memory. An empty token was no bug.
 - [460](460-five-rules-against-the-stockpile-failed.md) Five rules against the stockpile were built and failed. An attacker that first earns a large share stalls clients for longer than we had published.
+- [424](424-no-disk-shows-a-first-start.md) A member no longer takes a blank disk for a first start.
+- [425](425-ready-before-it-votes.md) A restarted member is ready before it votes, and that stays a known issue.

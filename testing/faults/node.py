@@ -70,7 +70,8 @@ class Node:
             self.counters = Counter()
             self.log("start")
             shim = [f"LD_PRELOAD={self.cluster.tools}/shim.so", f"SHIM_CONTROL={self.shim_path}"]
-            self.process = self.spawn("taskset", "-c", self.cluster.node_cpus, "env", *shim, *self.command)
+            first = f"LARKSPUR_FIRST_START={str(self.generation == 1).lower()}"
+            self.process = self.spawn("taskset", "-c", self.cluster.node_cpus, "env", first, *shim, *self.command)
 
     def signal(self, number):
         with self.lock:

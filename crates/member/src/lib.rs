@@ -23,6 +23,6 @@ pub use engine::Engine;
 pub use keys::Keys;
 pub use larkspur_store::key_file::KeysError;
 pub use links::tls_endpoints;
-pub use run::{RunError, init_data, run, run_with};
+pub use run::{FIRST_START, RunError, init_data, run, run_with};
 pub use stages::STAGES;
 pub use status::Status;

@@ -37,6 +37,12 @@ use crate::{
 /// Chunks of checked transactions on their way to the replica. Beyond this, the gateway waits.
 const WAITING_SUBMISSIONS: usize = 512;
 
+/// The variable of the environment that is `true` if these keys have never run (R12).
+// It saves a new network its first view, so that tests start alike. It is off because a member that
+// gets it twice is not safe on an old disk. Only a program that has just made the keys should set it
+// (journal 424).
+pub const FIRST_START: &str = "LARKSPUR_FIRST_START";
+
 /// Why a member did not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
 pub enum RunError {
@@ -164,6 +170,7 @@ impl Member<'_> {
             verify: Box::new(Verifier::new(self.committee.clone(), rand::random())),
             ids: Box::new(ids),
             recovered,
+            is_first_start: std::env::var_os(FIRST_START).is_some_and(|it| it == "true"),
             seed: rand::random(),
         }
     }

@@ -53,6 +53,7 @@ impl Member {
         let (me, tuning) = (leader(&committee, View(view)), Tuning::default());
         let (identity, certifying) = (identities.remove(me.index()), certifiers.remove(me.index()));
         let setup = SafetySetup {
+            is_first_start: true,
             committee: committee.clone(),
             me,
             keys: Box::new(Keys { identity, certifying }),

@@ -31,6 +31,7 @@ fn start(safety_state: Option<bytes::Bytes>) -> Replica {
     let Fixture { committee, mut identities, mut certifiers, .. } = Fixture::new(4);
     let keys = Keys { identity: identities.remove(0), certifying: certifiers.remove(0) };
     let setup = Setup {
+        is_first_start: true,
         me: MemberId(0),
         tuning: Tuning::default(),
         keys: Box::new(keys),

@@ -227,6 +227,7 @@ mod tests {
             seed: 0,
         });
         let setup = Setup {
+            is_first_start: true,
             committee: committee(),
             me,
             tuning: Tuning::default(),

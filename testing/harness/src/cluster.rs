@@ -181,6 +181,7 @@ impl Cluster {
         }
         let mut log = EventLog::in_memory();
         servers.keys().for_each(|&node| log.note(node, What::Boot));
+        servers.values_mut().for_each(|server| server.process.is_new = true);
         Ok(Self {
             _killer: killer,
             servers,

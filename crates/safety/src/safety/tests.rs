@@ -38,6 +38,7 @@ fn start(safety_state: Option<Bytes>, certified: Option<Batch>) -> Safety {
 fn start_with(ids: NoIds, safety_state: Option<Bytes>, certified: Option<Batch>) -> Safety {
     let Fixture { committee, mut identities, mut certifiers, .. } = Fixture::new(4);
     let setup = SafetySetup {
+        is_first_start: false,
         me: MemberId(0),
         keys: Box::new(Keys { identity: identities.remove(0), certifying: certifiers.remove(0) }),
         verify: Box::new(Verifier::new(committee.clone(), [0; 32])),

@@ -95,6 +95,7 @@ impl World {
             ..Tuning::default()
         };
         let setup = Setup {
+            is_first_start: true,
             committee: committee().clone(),
             me,
             tuning: short,

@@ -550,6 +550,7 @@ fn start(
     let (recovered, ids) = disk.open();
     let faults = ids.faults.clone();
     let setup = SafetySetup {
+        is_first_start: true,
         committee: committee().clone(),
         me: ME,
         keys: signatures.keys(ME),

@@ -89,6 +89,8 @@ pub(super) struct Process {
     group: i32,
     running: Option<Running>,
     earlier: Usage,
+    /// Whether its keys were made by this program, and have not run yet.
+    pub(super) is_new: bool,
 }
 
 struct Running {
@@ -101,7 +103,7 @@ struct Running {
 impl Process {
     pub(super) fn new(name: String, command: Vec<OsString>, logs: &Path, group: i32) -> Self {
         let log = logs.join(format!("{name}.log"));
-        Self { name, command, log, group, running: None, earlier: Usage::default() }
+        Self { name, command, log, group, running: None, earlier: Usage::default(), is_new: false }
     }
 
     /// Does nothing if it is running.
@@ -111,6 +113,7 @@ impl Process {
             let [out, err] = [open(), open()].map(|file| file.doing_to("open", &self.log));
             let mut command = Command::new(&self.command[0]);
             command.args(&self.command[1..]).process_group(self.group);
+            command.env(larkspur_member::FIRST_START, std::mem::take(&mut self.is_new).to_string());
             let child = command.stdin(Stdio::null()).stdout(out?).stderr(err?).spawn();
             let child = child.doing_to("start", Path::new(&self.command[0]))?;
             self.running = Some(Running { child, paused: false, usage: Usage::default() });

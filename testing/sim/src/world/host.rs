@@ -114,6 +114,7 @@ impl Host {
         let (recovered, ids) = self.disk.open();
         let published = recovered.certified.as_ref().map(|batch| batch.header().height);
         let setup = Setup {
+            is_first_start: self.life == 0,
             committee: keyring.fixture.committee.clone(),
             me: self.address.member,
             tuning: self.tuning,

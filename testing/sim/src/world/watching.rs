@@ -1,7 +1,7 @@
 //! What the oracle makes of each step, message, write and published batch of an honest member.
 
 use larkspur_proof::{Batch, CertificateKind, EarlyHeader, Height, MemberSet};
-use larkspur_protocol::{EarlyBatch, Message, Reason, Status, Timeout, View, leader};
+use larkspur_protocol::{EarlyBatch, Message, Reason, Status, Timeout, leader};
 
 use super::{World, host::Amnesia};
 use crate::{
@@ -27,9 +27,8 @@ impl World<'_> {
         if !self.hosts[host].is_honest {
             return;
         }
-        // Once it is ready, another member may go back (R12). A blank disk in the first view looks new.
-        let is_ready = status.refusing.is_none() && status.view > View(1);
-        if is_ready && self.hosts[host].amnesia == Amnesia::RolledBack {
+        // Once it is ready, another member may go back (R12).
+        if status.refusing.is_none() && self.hosts[host].amnesia == Amnesia::RolledBack {
             self.hosts[host].amnesia = Amnesia::None;
             self.outcome.coverage.note(Path::ReadyAfterRollback);
         }
