@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::{
     common::{Advise, CommitteeArg, Output, Result},
-    user::{self, Held, OutArgs, Summary},
+    user::{self, Held, OutArgs, Promise, Summary},
 };
 
 /// Say whether a transaction may be replaced: it is settled, dead, or not yet known
@@ -45,16 +45,19 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         Err(_) => Held::read(path, client.committee())?,
     };
+    let promise = Promise::in_file(path, client.committee());
     if args.wait {
         output.progress("waiting until it is settled, or can no longer be...");
     }
     match held.fate(&client, args.wait).await? {
         Fate::Settled(inclusion) => {
+            promise.check(&inclusion)?;
             let summary = Summary::of(&inclusion).saved_if_asked(&inclusion, &args.out)?;
             let text = format_args!("{summary}\ndo not sign a replacement");
             output.print(&json!({ "fate": "settled", "proof": summary }), text)
         }
         Fate::Dead(proof) => {
+            promise.check_absence(&proof)?;
             let save = || args.out.write(Some(&held.id()), "lkap", &proof.to_bytes());
             let file = args.out.is_given().then(save).transpose()?;
             output.print(&json!({ "fate": "dead", "id": held.id(), "file": file }), "dead")?;

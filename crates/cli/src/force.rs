@@ -42,7 +42,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let saved = args.transaction.saved(&client, via, &args.out, output)?;
     let transaction = &saved.transaction;
     let show = |inclusion: &Inclusion| {
-        saved.check_against(inclusion)?;
+        saved.promise.check(inclusion)?;
         let forced = format!("{} is forced at {}", inclusion.id(), inclusion.position());
         let summary = Summary::of(inclusion).exact_if(transaction.is_ledger_only());
         let summary = summary.saved(inclusion, &args.out).map_err(|it| it.context(forced))?;

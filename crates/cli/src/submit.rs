@@ -77,7 +77,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     match client.submit_by(saved.transaction.clone(), route).await {
         Outcome::Confirmed(preconfirmation) => {
             let inclusion = Inclusion::Certified(preconfirmation);
-            saved.check_against(&inclusion)?;
+            saved.promise.check(&inclusion)?;
             let (id, position) = (inclusion.id(), inclusion.position());
             let summary = (Summary::of(&inclusion).saved(&inclusion, &args.out))
                 .map_err(|failure| failure.context(format!("{id} is certified at {position}")))

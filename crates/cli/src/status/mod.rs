@@ -3,12 +3,12 @@ mod network;
 use std::{convert::Infallible, path::PathBuf, str::FromStr};
 
 use anyhow::anyhow;
-use larkspur_client::{Client, Fate, Inclusion, Key, Options};
+use larkspur_client::{Fate, Inclusion, Key, Options};
 use larkspur_proof::{Transaction, codec::Codec};
 
 use crate::{
     common::{Advise, CommitteeArg, Exit, Failure, Output, Result},
-    user::{self, Held, OutArgs, Summary},
+    user::{self, Held, OutArgs, Promise, Summary},
 };
 
 /// Show the committee and the ledger, or where one transaction stands
@@ -51,6 +51,18 @@ impl FromStr for Subject {
 pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
+    let promise = match &args.subject {
+        Some(Subject::File(path)) => Promise::in_file(path, client.committee()),
+        _ => Promise::default(),
+    };
+    let show = |inclusion: &Inclusion| {
+        promise.check(inclusion)?;
+        args.show(inclusion, output)
+    };
+    let look_up = async |key| match client.inclusion(key).await.map_err(user::explain)? {
+        Some(inclusion) => show(&inclusion),
+        None => args.wait_for_unknown(output).map(|()| true),
+    };
     let held = match &args.subject {
         None if args.out.is_given() => {
             return Err(anyhow!("--out saves a transaction's proof, and no transaction was named"))
@@ -59,7 +71,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         None => return network::show(&client, output).await,
         Some(Subject::Key(Key::Id(id))) => Held::Id(*id),
         Some(Subject::Key(position)) => {
-            if args.look_up(&client, *position, output).await? {
+            if look_up(*position).await? {
                 args.show(&client.wait_final(*position).await.map_err(user::explain)?, output)?;
             }
             return Ok(());
@@ -83,31 +95,27 @@ pub async fn run(args: Args, output: Output) -> Result {
             other => Held::Id(*other.id()),
         },
     };
-    if !args.look_up(&client, Key::Id(held.id()), output).await? {
+    if !look_up(Key::Id(held.id())).await? {
         return Ok(());
     }
     match held.fate(&client, true).await? {
-        Fate::Settled(inclusion) => args.show(&inclusion, output).map(drop),
+        Fate::Settled(inclusion) => show(&inclusion).map(drop),
         Fate::Dead(proof) => Err(user::dead(&proof)),
         Fate::Unknown => Err(held.unknown()),
     }
 }
 
 impl Args {
-    /// Shows what is known of `key` now, and says whether to wait for more.
-    async fn look_up(&self, client: &Client, key: Key, output: Output) -> Result<bool> {
-        match client.inclusion(key).await.map_err(user::explain)? {
-            Some(inclusion) => self.show(&inclusion, output),
-            None if self.wait => {
-                output.progress("nobody knows it yet; waiting...");
-                Ok(true)
-            }
-            None => {
-                let error = anyhow!("neither the members nor the ledger know this transaction");
-                Err(Failure::new(Exit::Unknown, error)
-                    .advise("it may still settle: pass --wait, or ask `larkspur fate` before you sign a replacement"))
-            }
+    /// For a transaction that nobody knows: it fails without `--wait`.
+    fn wait_for_unknown(&self, output: Output) -> Result {
+        if self.wait {
+            output.progress("nobody knows it yet; waiting...");
+            return Ok(());
         }
+        let error = anyhow!("neither the members nor the ledger know this transaction");
+        Err(Failure::new(Exit::Unknown, error).advise(
+            "it may still settle: pass --wait, or ask `larkspur fate` before you sign a replacement",
+        ))
     }
 
     /// Prints and saves an inclusion, and says whether to wait for a later one.

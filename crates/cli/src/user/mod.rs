@@ -3,6 +3,7 @@
 mod accusation;
 mod fate;
 mod files;
+mod promise;
 mod proofs;
 mod signing;
 
@@ -14,6 +15,7 @@ pub use self::{
     accusation::Accusation,
     fate::{Held, dead},
     files::{OutArgs, kind_of, read, transaction_in},
+    promise::Promise,
     proofs::{Summary, invalid, read_proof},
     signing::{TransactionArgs, require_network},
 };

@@ -8,13 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use larkspur_client::{Client, Code, Inclusion, Refusal};
+use larkspur_client::{Client, Code, Refusal};
 use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, Via};
 
-use super::{
-    AFTER_A_FORK, NOBODY_ANSWERS, OutArgs, explain, keep_files, kind_of, proofs::encode, read,
-    read_proof, transaction_in,
-};
+use super::{NOBODY_ANSWERS, OutArgs, Promise, explain, kind_of, read, transaction_in};
 use crate::common::{Advise, Exit, Failure, Output, Result};
 
 #[derive(clap::Args)]
@@ -63,14 +60,14 @@ impl TransactionArgs {
         self.check_lifetime(client.committee())?;
         let transaction = self.transaction(client, via)?;
         if let Some(path) = self.again.clone() {
-            let earlier = read_proof(&path, client.committee()).ok();
-            return Ok(Saved { transaction, path, is_ours: false, earlier });
+            let promise = Promise::in_file(&path, client.committee());
+            return Ok(Saved { transaction, path, is_ours: false, promise });
         }
         let path = out.save_transaction(&transaction)?;
         let file = path.display();
         output
             .progress(format_args!("saved as {file}: if this is interrupted, use --again {file}"));
-        Ok(Saved { transaction, path, is_ours: true, earlier: None })
+        Ok(Saved { transaction, path, is_ours: true, promise: Promise::default() })
     }
 
     /// Fails if members would refuse the lifetime now. Those bytes would become valid later, so
@@ -122,26 +119,10 @@ pub struct Saved {
     /// False for a file that the user gave with `--again`.
     is_ours: bool,
     /// The pre-confirmation that the user gave with `--again`.
-    earlier: Option<Inclusion>,
+    pub promise: Promise,
 }
 
 impl Saved {
-    /// Fails if `answer` breaks the pre-confirmation that the transaction was taken from.
-    pub fn check_against(&self, answer: &Inclusion) -> Result {
-        let Some(earlier) = &self.earlier else { return Ok(()) };
-        let (was, is) = (earlier.position(), answer.position());
-        // A forced slot is only a bound on the position.
-        if is == was || (is > was && answer.header().is_none()) {
-            return Ok(());
-        }
-        let kept = match keep_files(vec![encode(earlier), encode(answer)]) {
-            Ok(names) => format!("`larkspur evidence {}` looks for evidence", names[0]),
-            Err(error) => format!("{error:#}"),
-        };
-        let error = anyhow!("{} was confirmed at {was}, and is now at {is}", answer.id());
-        Err(Failure::new(Exit::Violation, error).advise(format!("{AFTER_A_FORK}; {kept}")))
-    }
-
     /// Removes our file if the synced `proof` holds the same transaction, and so can stand for it.
     pub fn replace_with(self, proof: &Path) {
         let is_file = proof.symlink_metadata().is_ok_and(|it| it.is_file());
