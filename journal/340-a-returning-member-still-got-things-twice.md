@@ -47,4 +47,4 @@ no restart, and all pass on the commit before this fix. A real member at 700 ms 
 
 The tester's explanation is from reading the code. Beyond 500 ms the window counts the arrivals of just one round trip, so it grows by only two batches in each, and near the tip it shrinks to the committee's own rate.
 R11 then waits for a lag of 8, which is less than one round trip's worth, and each swing over 48 restarts its 3 s. The tester's idea is to count arrivals over twice the fastest run, or not to shrink the window while
-the heights that have been shown are what limits it. No repair has been tried yet. We keep the fix, as the old bug was worse: no rejoining under a load of half a link, at ordinary distances.
+the heights that have been shown are what limits it. [410](410-a-far-member-never-gained-on-the-committee.md) repairs it.

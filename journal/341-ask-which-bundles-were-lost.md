@@ -18,7 +18,7 @@ A Byzantine peer can call any bundle lost that it has not acknowledged. It gets 
 ## The loaded campaign is whole again
 
 [281](281-campaigns-and-tests-that-hid-bugs.md) had narrowed it to the default timing and a fifth of a link. It again draws every tuning, and a third. Its first form was never committed, so we rebuilt it from that entry.
-Of its first 400 seeds, 9 failed before this entry and [340](340-a-returning-member-still-got-things-twice.md). Three fail now, all with twins, and none among the 300 that `just simulate` plays. After later fixes, seed 5000000290 missed the bound by 36 ms. A variant of it was already a known issue. It now runs as an expected failure of its own, and no longer in the campaign.
+Of its first 400 seeds, 9 failed before this entry and [340](340-a-returning-member-still-got-things-twice.md). Three fail now, all with twins, and none among the 300 that `just simulate` plays. After later fixes, seed 5000000290 missed the bound by 36 ms. A variant of it was already a known issue. It now runs as an expected failure of its own, and no longer in the campaign. [411](411-both-loaded-campaigns.md) undoes that.
 
 | seed, after 5,000,000,000 | cause | expected failure |
 |---|---|---|

@@ -385,3 +385,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [460](460-five-rules-against-the-stockpile-failed.md) Five rules against the stockpile were built and failed. An attacker that first earns a large share stalls clients for longer than we had published.
 - [424](424-no-disk-shows-a-first-start.md) A member no longer takes a blank disk for a first start.
 - [425](425-ready-before-it-votes.md) A restarted member is ready before it votes, and that stays a known issue.
+- [410](410-a-far-member-never-gained-on-the-committee.md) Catching up counts the batches that are made in a round trip, so that a far member rejoins.
+- [411](411-both-loaded-campaigns.md) The loaded campaign is played in both its forms. One peer's refusal no longer brings in the ledger, and repeated acknowledgements make room on a full link.

@@ -25,6 +25,8 @@ pub struct Context {
     pub rng: ChaCha20Rng,
     pub pace: Pace,
     pub disk: SyncTimer,
+    /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
+    pub round_trip_ms: u64,
     pub peers: Peers,
     pub buckets: Buckets,
     pub outbox: Outbox,

@@ -6,6 +6,13 @@ use larkspur_safety::Safety;
 pub const BEHIND_BATCHES: u64 = 2 * crate::limits::UNCERTIFIED_BLOCKS;
 /// This many behind, it does not even keep the bundles and blocks that it is sent.
 const FAR_BEHIND_BATCHES: u64 = 500;
+/// A busy committee with the default timing makes a batch this often.
+const BATCH_MS: u64 = 32;
+
+/// About how far the committee moves on in this time.
+pub fn batches_made_in(ms: u64) -> u64 {
+    ms / BATCH_MS
+}
 
 /// Whether the member follows consensus block by block, rather than by fetching batches.
 pub fn is_caught_up(safety: &Safety) -> bool {

@@ -257,6 +257,19 @@ fn only_lost_bundles_are_sent_again_and_only_once_for_each_question() {
 }
 
 #[test]
+fn a_short_timeout_does_not_have_acknowledgements_repeated_more_often() {
+    let (mut member, ..) = with_a_stuck_lane();
+    member.cx.tuning.timeout_ms = 150;
+    for now_ms in 2_000..3_000 {
+        member.set_time(now_ms);
+        member.mempool.repeat(&mut member.cx, 0);
+    }
+    let is_repeat =
+        |it: &Action| matches!(it, Action::Send(_, crate::Message::Acknowledgements(_)));
+    assert_eq!(member.cx.outbox.take().into_iter().filter(is_repeat).count(), 4);
+}
+
+#[test]
 fn only_more_than_f_late_lanes_make_a_member_wait_longer_for_bundles() {
     for (lanes, patience_ms) in [(2, 0), (3, 200)] {
         let (mut member, peers) = with_large_round();

@@ -14,15 +14,16 @@ use crate::{
     Recipient,
     clock::Repeat,
     context::Context,
-    lag::{is_behind_by, is_caught_up},
+    lag::{batches_made_in, is_behind_by, is_caught_up},
     message::NonVoting,
 };
 
 /// For how many `timeout_ms` a peer is believed. It repeats itself after each.
 const BELIEVED_TIMEOUTS: u64 = 3;
 
-/// It asks for bundles again when it lacks at most this many batches. The rest then get only what
-/// bundles leave of the link, and must come before the committee is 48 ahead.
+/// It asks for bundles again when it lacks at most this many batches, beyond those that are made while
+/// it fetches one. The rest then get only what bundles leave of the link, and must come before the
+/// committee is 48 ahead.
 const CLOSE_BATCHES: u64 = 8;
 /// It tries that for no longer than this. Only Byzantine members may have those batches.
 const CLOSING_MS: u64 = 3_000;
@@ -40,7 +41,7 @@ pub struct Withholding {
     repeats: Option<Repeat>,
     /// When it was last too far behind to follow consensus.
     outrun_ms: u64,
-    /// When it last asked for bundles again.
+    /// When bundles could first come again: a round trip after it last asked for them.
     resumed_ms: Option<u64>,
 }
 
@@ -57,24 +58,25 @@ impl Withholding {
                 self.repeats.get_or_insert_default();
             }
         }
+        let close = CLOSE_BATCHES + batches_made_in(cx.round_trip_ms);
         let is_over = |_: &mut Repeat| {
             is_caught_up(safety)
-                && (!is_behind_by(safety, CLOSE_BATCHES)
-                    || cx.clock.passed(self.outrun_ms, CLOSING_MS))
+                && (!is_behind_by(safety, close) || cx.clock.passed(self.outrun_ms, CLOSING_MS))
         };
         if self.repeats.take_if(is_over).is_some() {
-            self.resumed_ms = Some(cx.clock.now_ms);
+            self.resumed_ms = Some(cx.clock.now_ms + cx.round_trip_ms);
             cx.outbox.send(Recipient::All, NonVoting::Behind(false));
         } else if self.repeats.as_mut().is_some_and(|it| it.due(&cx.clock, cx.tuning.timeout_ms)) {
             cx.outbox.send(Recipient::All, NonVoting::Behind(true));
         }
     }
 
-    pub fn says_behind(&self) -> bool {
-        self.repeats.is_some()
+    /// Whether all that it hears now left its peers while they withheld their bundles.
+    pub fn relies_on_batches(&self, cx: &Context) -> bool {
+        self.repeats.is_some() || self.resumed_ms.is_some_and(|at_ms| !cx.clock.passed(at_ms, 0))
     }
 
-    /// Whether it says that it is behind, or did within `timeout_ms`. In that time it learns which
+    /// Whether it relies on batches, or did within `timeout_ms`. In that time it learns which
     /// batches its peers had sequenced before they resumed, and how late their bundles are.
     pub fn is_rejoining(&self, cx: &Context) -> bool {
         self.repeats.is_some()

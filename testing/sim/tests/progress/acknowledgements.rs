@@ -1,8 +1,10 @@
 //! The tables of acknowledgements and reports (L4, L5), and what counts as held (V7).
 
-use larkspur_sim::{Attack::*, Fault, LastWrite, Scenario};
+use larkspur_sim::{Attack::*, Fault, Flood, Kind, LastWrite, Promise, Scenario};
 
-use crate::{assert_nobody_deposed, assert_recovers, attacked, busy, play, with_short_terms};
+use crate::{
+    assert_keeps, assert_nobody_deposed, assert_recovers, attacked, busy, play, with_short_terms,
+};
 
 /// Honest leaders would propose them, and members that see only f holders would never vote.
 #[test]
@@ -43,4 +45,29 @@ fn rival_bundles_and_acknowledgements_that_are_taken_back_cost_no_honest_leader_
 #[test]
 fn a_bundle_from_before_a_restart_does_not_let_a_leader_censor_its_lane() {
     play(&Scenario::draw(1_377_003_803));
+}
+
+/// Ten members get no votes for 3 s under a load of a tenth of their links, so every lane is stuck.
+/// That is a cheap model of seed 5500000374, which has 31 members on links of 100 Mbit/s.
+fn with_stuck_lanes(mbit: u64) -> Scenario {
+    let mut calm = Scenario { bandwidth_mbit: Some(mbit), ..Scenario::continent(0, 10, 16) };
+    let (members, payload_bytes) = (calm.honest(), (mbit * 1_000 / 8 / 10) as usize);
+    calm.traffic.gap_ms = 150;
+    calm.floods.push(Flood { at_ms: 0, for_ms: 16_000, members, per_ms: 1, payload_bytes });
+    calm.with(1_000, 3_000, &Vec::from_iter(0..10), Fault::Deaf(Some(Kind::Vote)))
+}
+
+#[test]
+fn repeated_acknowledgements_leave_room_on_slow_links_for_what_frees_the_lanes() {
+    assert_keeps(Promise::Liveness, &with_stuck_lanes(20), "the lanes were freed too late");
+}
+
+/// A single repeat takes most of a second there.
+#[test]
+#[should_panic(expected = "the lanes were freed too late")]
+fn known_issue_acknowledgements_of_stuck_lanes_fill_very_slow_links() {
+    for seed in 0..5 {
+        let scenario = Scenario { seed, ..with_stuck_lanes(10) };
+        assert_keeps(Promise::Liveness, &scenario, "the lanes were freed too late");
+    }
 }

@@ -2,7 +2,7 @@
 //! Nobody attacks.
 
 use larkspur_proof::MemberId;
-use larkspur_sim::{Fault, Flood, LastWrite, Options, Promise, Scenario, run};
+use larkspur_sim::{Attack, Fault, Flood, LastWrite, Options, Promise, Scenario, run};
 
 use crate::{assert_keeps, play};
 
@@ -63,13 +63,27 @@ fn a_member_rejoins_under_load_behind_a_link_of_30_mbit() {
 fn known_issue_a_member_does_not_rejoin_under_a_load_of_85_percent_of_its_link() {
     let mut scenario = restarting(100, 85, 30);
     scenario.faults[1].for_ms = 1_000;
-    assert_rejoins(&scenario);
+    // One run in a few gets through.
+    for shift in (0..=4).rev() {
+        assert_rejoins(&Scenario { seed: scenario.seed + shift, ..scenario.clone() });
+    }
 }
 
 /// It is then under 48 batches behind, and could get bundles, its peers' batches and the ledger's.
 #[test]
 fn a_member_rejoins_under_load_if_batches_are_few() {
     let mut scenario = restarting(100, 43, 25);
+    scenario.faults.clear();
+    (scenario.tuning.block_ms, scenario.ledger_takes_bandwidth) = (100, true);
+    let restarted = scenario.leaders([4]);
+    assert_rejoins(&scenario.with(3_000, 3_000, &restarted, Fault::Crash(LastWrite::Kept)));
+}
+
+/// Its 3 s with batches alone end while it is still 20 behind, and bundles then leave too little of the link (R11).
+#[test]
+#[should_panic(expected = "the member has not rejoined")]
+fn known_issue_a_member_does_not_rejoin_under_two_thirds_of_30_mbit_if_batches_are_few() {
+    let mut scenario = restarting(30, 67, 30);
     scenario.faults.clear();
     (scenario.tuning.block_ms, scenario.ledger_takes_bandwidth) = (100, true);
     let restarted = scenario.leaders([4]);
@@ -91,9 +105,31 @@ fn a_member_with_a_round_trip_of_450_ms_rejoins() {
     play(&restarting_far_away(450));
 }
 
-/// It stays about 50 batches behind, and refuses its clients (R10, R11).
+/// The committee makes 28 batches in each of its round trips (R10, R11).
+#[test]
+fn a_member_with_a_round_trip_of_900_ms_rejoins() {
+    assert_keeps(Promise::Liveness, &restarting_far_away(900), "the far member has not rejoined");
+}
+
+/// It has to catch up at the first start too, as the others begin without it.
+#[test]
+fn a_far_member_joins_with_or_without_a_restart() {
+    for round_trip_ms in [600, 750, 1_200] {
+        let restarting = restarting_far_away(round_trip_ms);
+        play(&Scenario { faults: Vec::new(), ..restarting.clone() });
+        play(&restarting);
+    }
+}
+
+/// Silence costs a peer little more than an honest answer from so far, so it keeps a share of the requests (R10).
 #[test]
 #[should_panic(expected = "the far member has not rejoined")]
-fn known_issue_a_member_with_a_round_trip_of_900_ms_does_not_rejoin() {
-    assert_keeps(Promise::Liveness, &restarting_far_away(900), "the far member has not rejoined");
+fn known_issue_a_silent_source_keeps_a_member_with_a_round_trip_of_900_ms_from_rejoining() {
+    let far = restarting_far_away(900);
+    let attacker = far.leaders([5]);
+    for seed in 0..5 {
+        let scenario =
+            Scenario { seed, ..far.clone() }.attacked_by(&attacker, &[Attack::SilentSource]);
+        assert_keeps(Promise::Liveness, &scenario, "the far member has not rejoined");
+    }
 }
