@@ -76,9 +76,8 @@ simulate:
     nice target/release/larkspur-sim campaign --from 3000000000 --seeds 1000
     nice target/release/larkspur-sim campaign --from 2500000000 --seeds 1000 --any-paths
     nice target/release/larkspur-sim campaign --from 4000000000 --seeds 1500 --any-paths
-    nice target/release/larkspur-sim campaign --from 5000000000 --seeds 290 --any-paths
-    # Seed 5000000290 fails: known_issue_one_seed_of_the_loaded_campaign_recovers_beyond_the_bound.
-    nice target/release/larkspur-sim campaign --from 5000000291 --seeds 9 --any-paths
+    nice target/release/larkspur-sim campaign --from 5000000000 --seeds 300 --any-paths
+    nice target/release/larkspur-sim campaign --from 5500000000 --seeds 300 --any-paths
     nice target/release/larkspur-sim campaign --from 6000000000 --seeds 1000 --any-paths
     nice target/release/larkspur-sim search --runs 1000
     nice testing/sim/plant-bugs

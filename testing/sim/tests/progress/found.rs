@@ -56,19 +56,12 @@ fn known_issue_a_committee_that_needs_members_which_are_far_behind_recovers_beyo
     }
 }
 
-/// The seed that `just simulate` leaves out of the loaded campaign, just as that would play it.
-#[test]
-#[should_panic(expected = "a member caught up too late")]
-fn known_issue_one_seed_of_the_loaded_campaign_recovers_beyond_the_bound() {
-    assert_keeps(Promise::Liveness, &Scenario::draw(5_000_000_290), "a member caught up too late");
-}
-
 /// The quorum needs a member that is hundreds of batches behind, and the fourth member is a pair of twins.
-/// Each run that they fail costs that member a second, and its window then begins at two batches (R10).
+/// Each run that they fail costs that member a second, and its window then begins small (R10).
 #[test]
 #[should_panic(expected = "a member caught up too late")]
 fn known_issue_a_faulty_source_can_delay_a_member_that_the_quorum_needs_beyond_the_bound() {
-    for scenario in reseeded(&Scenario::draw(5_000_000_399)) {
+    for scenario in reseeded(&Scenario::draw(5_500_000_399)) {
         assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
     }
 }
@@ -78,7 +71,7 @@ fn known_issue_a_faulty_source_can_delay_a_member_that_the_quorum_needs_beyond_t
 #[test]
 #[should_panic(expected = "the backlog was cleared too late")]
 fn known_issue_a_short_timeout_on_slow_links_recovers_beyond_the_bound() {
-    for scenario in reseeded(&Scenario::draw(5_000_000_352)) {
+    for scenario in reseeded(&Scenario::draw(5_500_000_352)) {
         assert_keeps(Promise::Liveness, &scenario, "the backlog was cleared too late");
     }
 }
