@@ -16,10 +16,11 @@ Byzantine members cannot lengthen that round trip beyond an honest member's, and
 A link that can carry the load at the default pace carries the least window within two round trips. At 70 ms that window is four batches.
 
 **Tests.** `a_member_with_a_round_trip_of_900_ms_rejoins` was the known issue. `a_far_member_joins_with_or_without_a_restart` has 600, 750 and 1,200 ms.
-With real processes at 900 ms a member rejoins 11 s after its restart, where it had not within a minute.
+With real processes at 900 ms and 27 batches a second, a member rejoins 19 s after its restart, where it had not within a minute. It still rejoins under 43% of 100 Mbit/s and 60% of 50.
 
-**Attacks that we played.** A member at 900 ms rejoins while two of seven play `trickle-sync`, `alternate-sync`, `trickle-certificates` or `partial-bundles`. Under `silent-source` it does at 600 ms, but **not at 900**:
-`known_issue_a_silent_source_keeps_a_member_with_a_round_trip_of_900_ms_from_rejoining`. Before 340 it did in a committee of seven, and kept dropping out in one of four.
+**Attacks that we played.** A member at 900 ms rejoins while two of seven play `trickle-sync`, `alternate-sync`, `trickle-certificates` or `partial-bundles`. `silent-source` broke the rules above.
+Silence cost a peer hardly more than an honest answer from so far, so it kept a share of the requests. A complete run is now not charged for a round trip of over 500 ms, and a failed one is (R10).
+The test is `a_silent_source_does_not_keep_a_far_member_from_rejoining`.
 
 **Cost.** A round trip that a pause or a deep queue has inflated lets a member ask for up to 62 batches at once, where before 340 it always asked for 144.
 A member that lacks a committed bundle just after it has rejoined fetches it one round trip later.
