@@ -16,13 +16,14 @@ We then traced the widened seeds that failed, and found two causes.
    The tests are `a_short_timeout_does_not_have_acknowledgements_repeated_more_often` and `repeated_acknowledgements_leave_room_on_slow_links_for_what_frees_the_lanes`.
    With a short timeout, or a round trip of over 83 ms, a lost bundle or acknowledgement is made up for later than it was, by at most half of a leader's deadline or 175 ms.
 
-Seeds 77, 290, 352, 374 and 399 now pass as they are drawn. We also played some with other random delays.
+Seeds 77, 290, 352, 374 and 399 now pass as they are drawn. So do the five variants of 290 that were a known issue, now `a_committee_that_needs_members_which_are_far_behind_recovers_within_the_bound`.
+We also played some with other random delays.
 
 | seed, after 5,500,000,000 | variants that failed before | now |
 |---|---|---|
 | 352 | 9 of 11 | 5 of 11 |
 | 399 | 7 of 21 | 4 of 21 |
 
-**What is left.** Variants of 290, 352 and 399 still miss the bound, and their known issues stay. In the traces that we read, twins and honest members catch up together while lanes send a backlog of megabytes,
+**What is left.** Variants of 352 and 399 still miss the bound, and their known issues stay. In the traces that we read, twins and honest members catch up together while lanes send a backlog of megabytes,
 all over the same full uplinks. The bound allows no time for bytes. We found no rule for that.
 One repeat can still fill a very slow link for most of a second: `known_issue_acknowledgements_of_stuck_lanes_fill_very_slow_links`.

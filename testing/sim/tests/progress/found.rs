@@ -49,8 +49,7 @@ fn a_member_recovers_within_the_bound_under_a_load_of_a_third_of_a_slow_link() {
 /// Three twins and three honest members of ten were cut off for 13 s. Lanes go on filling while those catch
 /// up, and then each has megabytes to send, on an uplink that also serves batches and both of each twin.
 #[test]
-#[should_panic(expected = "a member caught up too late")]
-fn known_issue_a_committee_that_needs_members_which_are_far_behind_recovers_beyond_the_bound() {
+fn a_committee_that_needs_members_which_are_far_behind_recovers_within_the_bound() {
     for scenario in reseeded(&loaded(5_000_000_290, 3)).take(5) {
         assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
     }
