@@ -387,3 +387,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [425](425-ready-before-it-votes.md) A restarted member is ready before it votes, and that stays a known issue.
 - [410](410-a-far-member-never-gained-on-the-committee.md) Catching up counts the batches that are made in a round trip, so that a far member rejoins.
 - [411](411-both-loaded-campaigns.md) The loaded campaign is played in both its forms. One peer's refusal no longer brings in the ledger, and repeated acknowledgements make room on a full link.
+- [470](470-the-typescript-sdk-races-addresses.md) The TypeScript SDK races a name's addresses, backs off from a dead member, and bounds an idle connection.

@@ -4,9 +4,11 @@
 // a member's bytes can only end its connection. Response headers are skipped and never decoded: a
 // member refuses in messages, and every end of a call leaves the outcome in doubt.
 
-import { isIP, type Socket, connect as connectTcp } from "node:net";
+import { isIP, type Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect as connectTls } from "node:tls";
+
+import { connect } from "./connect.js";
 
 const PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const [DATA, HEADERS, RST_STREAM, SETTINGS, PING, GOAWAY, WINDOW_UPDATE] = [0, 1, 3, 4, 6, 7, 8];
@@ -27,6 +29,10 @@ const MAX_MESSAGE_BYTES = 4 << 20;
 const KEEPALIVE_MS = 20_000;
 /** Bounds the memory for a member that asks for acknowledgements and does not read them. */
 const MAX_UNSENT_WRITES = 1_000;
+/** An unsent write keeps Node running, so between calls it may wait only this long. */
+const IDLE_WRITE_MS = 1_000;
+/** Between calls, a member has only pings and the end of the last call to send. */
+const MAX_IDLE_FRAMES = 500;
 /**
  * Bounds the time that useless frames can take: so many bytes are read in a period, and each frame
  * counts as `FRAME_COST_BYTES` more. That is 100 MB or 50,000 frames a second.
@@ -58,7 +64,11 @@ interface OpenCall {
 /** It does not keep Node running. */
 export class GrpcConnection {
   readonly #url: URL;
-  readonly #socket: Socket;
+  /** Its reason is the first that the connection was closed for. */
+  readonly #closing = new AbortController();
+  /** Resolves with `#socket`, or with nothing if no connection was made. */
+  readonly #connected: Promise<Socket | void>;
+  #socket: Socket | undefined;
   readonly #keepalive = setInterval(() => this.#checkAlive(), KEEPALIVE_MS).unref();
   #call: OpenCall | undefined;
   #nextId = 1;
@@ -66,6 +76,8 @@ export class GrpcConnection {
   #wasUsed = false;
   #isPinged = false;
   #unsentWrites = 0;
+  #idleWriteTimer: NodeJS.Timeout | undefined;
+  #idleFrames = 0;
   /** The server's windows: what is left of the connection's, and what each call starts with. */
   #window = DEFAULT_WINDOW_BYTES;
   #initialWindow = DEFAULT_WINDOW_BYTES;
@@ -74,28 +86,24 @@ export class GrpcConnection {
 
   constructor(url: string) {
     this.#url = new URL(url);
-    this.#socket = connect(this.#url).setNoDelay().unref();
-    this.#socket.on("error", () => {});
+    this.#connected = this.#connect().catch((error) => this.close(error));
     const settings = [setting(ENABLE_PUSH, 0), setting(INITIAL_WINDOW_SIZE, WINDOW_BYTES)];
     void this.#send(
       Buffer.from(PREFACE),
       frame(SETTINGS, 0, 0, Buffer.concat(settings)),
       frame(WINDOW_UPDATE, 0, 0, uint32(WINDOW_BYTES - DEFAULT_WINDOW_BYTES)),
     );
-    this.#read().then(
-      () => this.close(),
-      (error) => this.close(error),
-    );
   }
 
   /** Whether it can take another call. */
   get isOpen(): boolean {
-    return !this.#socket.destroyed && !this.#isGoingAway && this.#nextId <= MAX_STREAM_ID;
+    const isClosed = this.#closing.signal.aborted || this.#socket?.destroyed;
+    return !isClosed && !this.#isGoingAway && this.#nextId <= MAX_STREAM_ID;
   }
 
   /**
    * The call before must have ended. Nothing is read until `onMessage` resolves, and if it throws
-   * then the call ends.
+   * then the call ends. On a closed connection it ends at once, with the reason for the closing.
    */
   call(path: string, headers: Record<string, string>, onMessage: OpenCall["onMessage"]): GrpcCall {
     const block = headerBlock({
@@ -120,7 +128,9 @@ export class GrpcConnection {
     });
     this.#nextId += 2;
     this.#wasUsed = true;
-    void this.#send(frame(HEADERS, END_HEADERS, id, block));
+    this.#idleFrames = 0;
+    if (this.isOpen) void this.#send(frame(HEADERS, END_HEADERS, id, block));
+    else this.close();
     return {
       ended,
       write: (message) => this.#write(call, message),
@@ -130,8 +140,23 @@ export class GrpcConnection {
 
   close(why: unknown = "the connection was closed"): void {
     clearInterval(this.#keepalive);
-    this.#socket.destroy();
-    if (this.#call) this.#end(this.#call, why);
+    this.#closing.abort(why);
+    this.#socket?.destroy();
+    if (this.#call) this.#end(this.#call, this.#closing.signal.reason);
+  }
+
+  async #connect(): Promise<Socket> {
+    const { protocol, hostname, port } = this.#url;
+    const [host, isTls] = [hostname.replace(/^\[(.*)\]$/, "$1"), protocol !== "http:"];
+    const tcp = await connect(host, Number(port || (isTls ? 443 : 80)), this.#closing.signal);
+    const socket = (this.#socket = isTls ? withTls(tcp, host) : tcp);
+    socket.unref().on("error", () => {});
+    this.#closing.signal.throwIfAborted();
+    this.#read(socket).then(
+      () => this.close(),
+      (error) => this.close(error),
+    );
+    return socket;
   }
 
   #end(call: OpenCall, why: unknown, { wasReset = false } = {}): void {
@@ -139,8 +164,8 @@ export class GrpcConnection {
     this.#call = undefined;
     call.wake?.();
     call.onEnd(why);
-    // A write that waits would keep Node running, and the next call would queue behind it.
-    if (!this.isOpen || this.#socket.writableLength > 0) this.close();
+    // A handshake or a write that waits would keep Node running, and delay the next call.
+    if (!this.isOpen || !this.#socket || this.#socket.writableLength > 0) this.close();
     else if (!wasReset) void this.#send(frame(RST_STREAM, 0, call.id, uint32(CANCEL)));
   }
 
@@ -154,8 +179,17 @@ export class GrpcConnection {
   /** Resolves when the frames have left, or never will. */
   async #send(...frames: Buffer[]): Promise<void> {
     if (++this.#unsentWrites > MAX_UNSENT_WRITES) return this.close("the server does not read");
-    await new Promise((written) => this.#socket.write(Buffer.concat(frames), written));
+    const socket = await this.#connected;
+    if (!this.#call) {
+      this.#idleWriteTimer ??= setTimeout(() => this.#checkIdleWrites(), IDLE_WRITE_MS).unref();
+    }
+    if (socket) await new Promise((written) => socket.write(Buffer.concat(frames), written));
     this.#unsentWrites--;
+  }
+
+  #checkIdleWrites(): void {
+    this.#idleWriteTimer = undefined;
+    if (!this.#call && this.#unsentWrites > 0) this.close("the server does not read");
   }
 
   async #write(call: OpenCall, message: Uint8Array): Promise<void> {
@@ -179,13 +213,13 @@ export class GrpcConnection {
   }
 
   /** Whatever is malformed throws, as does a read beyond the end of a payload. */
-  async #read(): Promise<void> {
+  async #read(socket: Socket): Promise<void> {
     let input = Buffer.alloc(0);
     let [costBytes, periodEndMs] = [0, 0];
-    for await (const chunk of this.#socket) {
+    for await (const chunk of socket) {
       this.#isPinged = false;
       input = Buffer.concat([input, chunk]);
-      while (input.length >= FRAME_HEAD_BYTES && !this.#socket.destroyed) {
+      while (input.length >= FRAME_HEAD_BYTES && !socket.destroyed) {
         const length = input.readUIntBE(0, 3);
         if (length > MAX_FRAME_BYTES) throw new Error("the server does not speak HTTP/2");
         if (input.length < FRAME_HEAD_BYTES + length) break;
@@ -201,6 +235,7 @@ export class GrpcConnection {
   }
 
   async #onFrame(type: number, flags: number, id: number, payload: Buffer): Promise<void> {
+    if (!this.#call && ++this.#idleFrames > MAX_IDLE_FRAMES) throw new Error("too many frames");
     // Frames may still come for a call that has ended.
     const call = this.#call?.id === id ? this.#call : undefined;
     if (type === DATA) {
@@ -267,11 +302,9 @@ class MessageReader {
   }
 }
 
-function connect({ protocol, hostname, port }: URL): Socket {
-  const host = hostname.replace(/^\[(.*)\]$/, "$1");
-  if (protocol === "http:") return connectTcp({ host, port: Number(port || 80) });
+function withTls(socket: Socket, host: string): Socket {
   const name = isIP(host) ? {} : { servername: host };
-  return connectTls({ host, port: Number(port || 443), ALPNProtocols: ["h2"], ...name });
+  return connectTls({ socket, host, ALPNProtocols: ["h2"], ...name });
 }
 
 function frame(type: number, flags: number, id: number, payload: Buffer): Buffer {

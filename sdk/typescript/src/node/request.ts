@@ -3,15 +3,37 @@
 
 import * as http from "node:http";
 import * as https from "node:https";
+import type { Duplex } from "node:stream";
 
 import type { HttpRequest } from "../transport.js";
+import { connect } from "./connect.js";
+
+/** Node hands a request's options to the agent, all but `signal`. */
+type Target = { host: string; port: number | string; connectSignal: AbortSignal };
+
+/** The settings of Node's global agents. */
+const POOL = { keepAlive: true, timeout: 5_000 };
+const [httpAgent, httpsAgent] = [racing(new http.Agent(POOL)), racing(new https.Agent(POOL))];
+
+/** Makes an agent get its TCP connections from `connect`. An HTTPS agent then adds its TLS. */
+function racing(agent: http.Agent): http.Agent {
+  const withTls = agent instanceof https.Agent ? agent.createConnection.bind(agent) : undefined;
+  const createConnection = (target: Target, done: (error: unknown, socket?: Duplex) => void) => {
+    connect(target.host, Number(target.port), target.connectSignal)
+      .then((socket) => withTls?.({ ...target, socket } as https.RequestOptions) ?? socket)
+      .then((socket) => done(null, socket), done);
+  };
+  return Object.assign(agent, { createConnection });
+}
 
 export const request: HttpRequest = (url, signal, post) =>
   new Promise((resolve, reject) => {
     signal.throwIfAborted();
     const target = new URL(url);
-    const options = post ? { method: "POST", headers: post.headers } : {};
-    const call = (target.protocol === "https:" ? https : http).request(target, options);
+    const [client, agent] = target.protocol === "https:" ? [https, httpsAgent] : [http, httpAgent];
+    const method = post ? { method: "POST", headers: post.headers } : {};
+    const options = { ...method, agent, connectSignal: signal };
+    const call = client.request(target, options);
     // With no error, which could reach a socket that has gone back to the pool and has no listener.
     const abort = () => call.destroy();
     signal.addEventListener("abort", abort);

@@ -28,10 +28,16 @@ const ENTRIES_PER_CHECK = 256;
 const MAX_CHECKS = 8;
 /** A stream's timers keep Node running, so one that nobody waits on is ended after this long. */
 const IDLE_MS = 200;
+/**
+ * The least time between two connections to a member. Meanwhile, calls fail as the last one did. It
+ * is below the back-off of a request, so a request's own retry always finds it over.
+ */
+const RECONNECT_MS = 200;
 
 export class GrpcSubmitter implements Submitter {
   /** Members share their capacity among connections, so each client has its own. */
   #connection: GrpcConnection | undefined;
+  #reconnectAtMs = 0;
   #stream: Stream | undefined;
   readonly #silence: SilenceDetector;
 
@@ -56,12 +62,15 @@ export class GrpcSubmitter implements Submitter {
   close(): void {
     this.#stream?.end(new Refusal("unreachable", "The client was closed."));
     this.#connection?.close();
+    this.#connection = undefined;
   }
 
   readonly #open: Open = (token, onMessage) => {
-    if (!this.#connection?.isOpen) {
+    const nowMs = performance.now();
+    if (!this.#connection || (!this.#connection.isOpen && nowMs >= this.#reconnectAtMs)) {
       this.#connection?.close();
       this.#connection = new GrpcConnection(this.url);
+      this.#reconnectAtMs = nowMs + RECONNECT_MS;
     }
     const headers = { ...authorization(token), "larkspur-heartbeats": "1" };
     return this.#connection.call("/larkspur.v1.Member/Submit", headers, onMessage);
