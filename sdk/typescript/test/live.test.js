@@ -15,6 +15,7 @@ import {
   verifyPreconfirmation,
 } from "@larkspur/sdk";
 
+import { GrpcSubmitter } from "../dist/node/stream.js";
 import { binary, startNetwork } from "./network.js";
 
 const network = await startNetwork();
@@ -78,16 +79,31 @@ test("the largest payload goes through", async () => {
   assert.deepEqual(transaction.payload, payload);
 });
 
-test("one stream keeps its order across requests", async () => {
-  const client = new Client(committee, { hedgeAfterMs: 60_000 });
-  const transactions = Array.from({ length: 1_000 }, () =>
-    sender.sign(committee, new Uint8Array(2_000)),
-  );
-  const proofs = await Promise.all(transactions.map((each) => confirm(client, each)));
-  proofs
-    .slice(1)
-    .forEach(({ position }, index) => assert.ok(position.compare(proofs[index].position) > 0));
-  assert.deepEqual(verifyPreconfirmation(committee, proofs[999].bytes), proofs[999]);
+test("one stream keeps its order across requests", async (t) => {
+  // On a busy machine a member may refuse some, or fall silent. Those go to another stream.
+  const moved = new Map();
+  const { submit } = GrpcSubmitter.prototype;
+  t.mock.method(GrpcSubmitter.prototype, "submit", function (transaction, onSilence) {
+    const note = (why) => moved.has(transaction.id) || moved.set(transaction.id, why);
+    const call = submit.call(this, transaction, () => (note("silent"), onSilence()));
+    call.result.catch(({ code }) => note(code));
+    return call;
+  });
+  // Every round must keep the order of what stayed, and in the last round everything must stay.
+  do {
+    moved.clear();
+    const client = new Client(committee, { hedgeAfterMs: 60_000 });
+    const transactions = Array.from({ length: 1_000 }, () =>
+      sender.sign(committee, new Uint8Array(2_000)),
+    );
+    const proofs = await Promise.all(transactions.map((each) => confirm(client, each)));
+    for (const why of moved.values()) assert.match(why, /^(stalled|overloaded|silent)$/);
+    const stayed = proofs.filter(({ id }) => !moved.has(id));
+    stayed
+      .slice(1)
+      .forEach(({ position }, index) => assert.ok(position.compare(stayed[index].position) > 0));
+    assert.deepEqual(verifyPreconfirmation(committee, proofs[999].bytes), proofs[999]);
+  } while (moved.size > 0);
 });
 
 test("HTTP, as in a browser, gives the same position as the stream", async () => {
