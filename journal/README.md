@@ -389,3 +389,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [411](411-both-loaded-campaigns.md) The loaded campaign is played in both its forms. One peer's refusal no longer brings in the ledger, and repeated acknowledgements make room on a full link.
 - [470](470-the-typescript-sdk-races-addresses.md) The TypeScript SDK races a name's addresses, backs off from a dead member, and bounds an idle connection.
 - [471](471-a-test-of-order-assumed-no-refusal.md) A test of a stream's order failed under load because it assumed that no member refuses.
+- [472](472-a-wallet-syncs-every-directory-it-may-have-made.md) A wallet syncs every directory that an earlier process may have made.

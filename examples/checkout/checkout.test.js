@@ -59,17 +59,16 @@ test("a wallet syncs the names of its directories, and what a crash left in them
   const [outer, own] = [join(root, "wallets"), join(root, "wallets", "ann")];
   const synced = new Set();
   t.mock.method(fs, "fsyncSync", (file) => synced.add(fs.fstatSync(file).ino));
+  t.mock.method(fs, "accessSync", (path) => assert.ok(path.startsWith(root), "not writable"));
   syncBuiltinESMExports();
   t.after(
     () => (t.mock.restoreAll(), syncBuiltinESMExports(), fs.rmSync(root, { recursive: true })),
   );
-  for (const expected of [
-    [own, outer, root],
-    [own, outer],
-  ]) {
+  // The second start cannot know whether the first got as far as its syncs.
+  for (const start of ["first", "second"]) {
     synced.clear();
     new Wallet(new Sender(), own);
-    assert.deepEqual(synced, new Set(expected.map((it) => fs.statSync(it).ino)));
+    assert.deepEqual(synced, new Set([own, outer, root].map((it) => fs.statSync(it).ino)), start);
   }
 });
 

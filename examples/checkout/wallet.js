@@ -22,16 +22,13 @@ export class Wallet {
     this.#dir = dir;
     this.#client = client;
     this.#ledger = ledger;
-    const outermost = resolve(fs.mkdirSync(dir, { recursive: true }) ?? dir);
+    fs.mkdirSync(dir, { recursive: true });
     // A power cut must not take a new directory's name, or a file that a crash has left unsynced.
-    syncDirectory(dir);
-    for (
-      let it = resolve(dir);
-      it.length >= outermost.length && it !== dirname(it);
-      it = dirname(it)
-    ) {
-      syncDirectory(dirname(it));
-    }
+    // An earlier process may have made any directory whose parent is writable, and then crashed.
+    let it = resolve(dir);
+    syncDirectory(it);
+    do syncDirectory((it = dirname(it)));
+    while (it !== dirname(it) && isWritable(dirname(it)));
   }
 
   get account() {
@@ -194,6 +191,15 @@ function syncDirectory(path) {
     fs.fsyncSync(directory);
   } finally {
     fs.closeSync(directory);
+  }
+}
+
+function isWritable(path) {
+  try {
+    fs.accessSync(path, fs.constants.W_OK);
+    return true;
+  } catch {
+    return false;
   }
 }
 
