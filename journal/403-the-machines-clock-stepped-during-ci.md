@@ -10,7 +10,7 @@ No check of positions, settlement or proofs failed. A step played with `testing/
 **Fix.** The tests were wrong. `test.sh` now runs each check under `tools/steady-clock`, which derives the wall clock from the steady one. With the same step beneath it, both pass. No limit,
 workload or seed has changed, and nothing is run again. Making the checkers follow the wall clock would not do: a step is a fault that the run did not plan, and members doubt it for 30 s.
 
-**Test.** `the_committee_confirms_throughout_a_lasting_step_of_every_clock` plays that fault on purpose. It passed before too.
+**Test.** `the_committee_confirms_throughout_a_lasting_step_of_every_clock` plays that fault on purpose, for the members' clocks. It passed before too. No test in CI steps the ledger's clock with theirs.
 
 **A second flaw, found on the way.** The audit's faults counted from at most a second after its hosts were launched. At a load average of 200 the members were paused before they were ready, so nothing was recorded
 during the silence, and a falsified record went uncaught. The hosts now get 10 s to start, and the record begins with the faults' clock, as it did on an idle machine.

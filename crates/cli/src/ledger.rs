@@ -81,7 +81,7 @@ pub async fn run(args: Args) -> Result {
     let dirs = Directories::new(args.data, args.mirror);
     if let Some(left) = dirs.left_behind().filter(|_| !is_mirror_named) {
         let error =
-            anyhow!("--data has no mirror beside it, and was last used with {}", left.display());
+            anyhow!("--data was last used with {}, and not with the default mirror", left.display());
         return Err(Failure::from(error).advise(LEFT_BEHIND));
     }
     let service = Service::open(Config {

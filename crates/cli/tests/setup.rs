@@ -175,6 +175,8 @@ fn a_ledger_that_is_moved_does_not_leave_its_mirror_behind() {
          kill $running; wait $running
          refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
          test ! -e moved-mirror
+         mkdir moved-mirror
+         refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
          $ledger --data moved --mirror ledger/data-mirror &
          until larkspur status exit.lkfp; do sleep 0.2; done",
     );

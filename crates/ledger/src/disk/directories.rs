@@ -36,15 +36,15 @@ impl Directories {
         Self::new(parent.join("data"), None)
     }
 
-    /// If the mirror is missing, a directory of the last start that still exists and is not `data`.
-    /// The default mirror moves with `data`, so it would be made from a copy that may be old (G23).
+    /// A third directory that `data` was last used with, if it still exists and `mirror` was not used
+    /// with them. The default mirror moves with `data`, which may be an older copy (G23).
     pub fn left_behind(&self) -> Option<PathBuf> {
-        let noted = fs::read(self.data.join(PATHS)).ok().filter(|_| !self.mirror.exists())?;
-        let data = self.data.canonicalize().ok()?;
+        let [noted, mirrored] = self.both().map(|dir| fs::read(dir.join(PATHS)).ok());
+        let noted = noted.filter(|noted| mirrored.as_ref() != Some(noted))?;
+        let store = |dir: &Path| fs::metadata(dir.join(STORE)).ok().map(|it| (it.dev(), it.ino()));
+        let ours = self.both().map(store);
         let paths = noted.split(|&byte| byte == 0).map(|it| PathBuf::from(OsStr::from_bytes(it)));
-        paths
-            .rev()
-            .find(|it| it.join(STORE).exists() && it.canonicalize().is_ok_and(|it| it != data))
+        paths.rev().find(|dir| store(dir).is_some_and(|it| !ours.contains(&Some(it))))
     }
 
     /// Notes in each directory where both are, for [`Self::left_behind`].
