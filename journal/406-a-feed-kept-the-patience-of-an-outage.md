@@ -7,6 +7,10 @@ beside three healthy members (D66). Without the outage they left that member wit
 
 **Fix.** The next batch puts the limit back, as it does in the Python and TypeScript SDKs.
 
-**Test.** `the_member_that_ends_an_outage_cannot_keep_the_feed_behind`.
+**What failed.** At first that held for a feed's only source too. A second tester showed such a follower falling behind without bound on a link of 2 Mbit/s, as it abandoned every large batch. A source without rivals
+now keeps the limit, as before.
 
-**Cost.** On a link so slow that each of several large batches in a row needs the longer limit, the feed goes round its sources again for each.
+**Tests.** `the_member_that_ends_an_outage_cannot_keep_the_feed_behind` and `a_feed_of_one_source_does_not_abandon_each_large_batch`.
+
+**Cost, and what is left.** With several sources on so slow a link, the feed goes round them again for each large batch. The same tester measured 120 s of lag after 180 s, and 124 s before this fix. That is a known issue.
+Counting arriving bytes as progress would let a Byzantine member hold the feed by trickling them. A remedy must compare the sources' rates, which we have not built.

@@ -80,8 +80,10 @@ pub async fn run(args: Args) -> Result {
     let is_mirror_named = args.mirror.is_some();
     let dirs = Directories::new(args.data, args.mirror);
     if let Some(left) = dirs.left_behind().filter(|_| !is_mirror_named) {
-        let error =
-            anyhow!("--data was last used with {}, and not with the default mirror", left.display());
+        let error = anyhow!(
+            "--data was last used with {}, and not with the default mirror",
+            left.display()
+        );
         return Err(Failure::from(error).advise(LEFT_BEHIND));
     }
     let service = Service::open(Config {

@@ -395,7 +395,8 @@ async fn a_member_that_stopped_during_a_stall_of_the_ledger_prunes_before_it_cat
     stage.hit_all(Action::Kill).await;
     stage.hit(Action::Restart, VICTIM).await;
     stage.status_once(VICTIM, "answers", |_| true).await;
-    stage.status_once(VICTIM, "prunes", |it| it.oldest_height > pruned).await;
+    let prunes = stage.status_once(VICTIM, "prunes", |it| it.oldest_height > pruned);
+    tokio::time::timeout(Duration::from_secs(5), prunes).await.expect("it has pruned nothing");
     stage.finish().await;
 }
 

@@ -23,7 +23,8 @@ use crate::{Client, Error};
 /// How far a source may fall behind log time while we wait for it.
 const LAG_LIMIT: Duration = IN_SYNC_WITHIN;
 /// The limit doubles, up to this, after each pass over the sources that ends in a timeout and no
-/// batch, in case the slow link is our own. The next batch puts it back.
+/// batch, in case the slow link is our own.
+/// The next batch puts it back, if there is another source to turn to.
 const MAX_LAG_LIMIT: Duration = Duration::from_secs(40);
 /// The pause after a pass in which no source had the next batch.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -126,7 +127,7 @@ impl<T: Item> Reader<T> {
             timed_out |= error == Error::timed_out();
             let advanced = self.cursor.log_time_ms() != before;
             if advanced {
-                (timed_out, has_warned) = (false, false);
+                (self.lag_limit, timed_out, has_warned) = (LAG_LIMIT, false, false);
                 self.server_failure = None;
             }
             if let Some(server) = server {
@@ -244,7 +245,7 @@ impl<T: Item> Reader<T> {
                 }
             }
             if let Some(after) = self.cursor.log_time_ms() {
-                if before != Some(after) {
+                if before != Some(after) && self.has_rivals(source) {
                     self.lag_limit = LAG_LIMIT;
                     lag.narrow(LAG_LIMIT);
                 }
@@ -260,6 +261,10 @@ impl<T: Item> Reader<T> {
         Ok(Reopen::Resized)
     }
 
+    fn has_rivals(&self, source: Source) -> bool {
+        source != Source::Ledger && self.client.network.feed_sources.len() > 1
+    }
+
     /// Waits for a source for as long as `lag` allows, and charges it that time.
     async fn wait<R>(
         &mut self,
@@ -268,8 +273,9 @@ impl<T: Item> Reader<T> {
         answer: impl Future<Output = R>,
     ) -> Result<R, Error> {
         let certified = self.client.network.newest_seen.borrow().height;
-        let has_rivals = source != Source::Ledger && self.client.network.feed_sources.len() > 1;
-        if has_rivals && let Some(next) = self.cursor.next_height() {
+        if self.has_rivals(source)
+            && let Some(next) = self.cursor.next_height()
+        {
             lag.update_target(next, certified);
         }
         if !lag.left().is_zero() {
