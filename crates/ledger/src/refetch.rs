@@ -1,8 +1,9 @@
-//! Fetches good copies of the batches that a store has found damaged, from peers or the ledger.
+//! Fetches good copies of the batches that a store has found damaged, from its mirror, peers or the
+//! ledger.
 
 use std::{convert::Infallible, time::Duration};
 
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, stream};
 use larkspur_proof::{Batch, Height};
 use larkspur_store::Repairer;
 use tokio::{task::spawn_blocking, time::sleep};
@@ -30,6 +31,8 @@ pub async fn run<S: Stream<Item = Batch>>(
         let mut below = Height(u64::MAX);
         while let Some((from, count)) = repairer.wanted(below, RUN_BATCHES) {
             let last = from.plus(u64::from(count) - 1);
+            offer(&ledger, &repairer, stream::iter(mirrored(&repairer, from, count).await), count)
+                .await;
             // A source stops at the first batch that it lacks itself, so the last one, which the
             // rest are checked against, is then asked for alone.
             for (from, count) in [(from, count), (last, 1)] {
@@ -44,6 +47,13 @@ pub async fn run<S: Stream<Item = Batch>>(
         }
         sleep(PAUSE).await;
     }
+}
+
+/// The mirror's copies of these batches (W20). Until they are posted, there may be no others.
+async fn mirrored(repairer: &Repairer, from: Height, count: u8) -> Vec<Batch> {
+    let (repairer, heights) = (repairer.clone(), (0..count.into()).map(move |nth| from.plus(nth)));
+    let read = move || heights.filter_map(|height| repairer.mirrored_batch(height)).collect();
+    spawn_blocking(read).await.unwrap_or_default()
 }
 
 /// Gives the store those of `batches` that it wants and that have a valid certificate.

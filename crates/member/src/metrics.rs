@@ -72,7 +72,7 @@ impl Metrics {
             unmirrored_batches: add(
                 registry,
                 "unmirrored_batches",
-                "Batches that are not posted, and that the mirror has yet to copy or check",
+                "Batches that are not settled, and that the mirror has yet to copy or check",
                 Gauge::default(),
             ),
             damaged_batches: add(

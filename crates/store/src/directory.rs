@@ -23,6 +23,9 @@ pub const MANIFESTS: [&str; 2] = ["manifest", "manifest.copy"];
 pub const SAFETY_FILES: [&str; 2] = ["safety.0", "safety.1"];
 pub const END_NOTE: &str = "log.end";
 const SET_ASIDE: &str = "set-aside";
+/// The most room that a free inode stands for. No usual format has fewer inodes than one for each
+/// 4 MiB (ext4's `largefile4`), so this counts only where small files are using them up.
+const BYTES_AN_INODE: u64 = 4 << 20;
 
 /// The kinds of numbered file.
 #[derive(Clone, Copy)]
@@ -33,7 +36,7 @@ pub enum Kind {
     Replacement,
     /// The newest bodies, in the mirror (W19).
     Bodies,
-    /// A batch that is not posted yet, in the mirror (W20). The number is its height.
+    /// A batch that is not settled yet, in the mirror (W20). The number is its height.
     Copy,
 }
 
@@ -162,11 +165,14 @@ impl Directory {
         unless_missing(fs::remove_file(&path)).at(&path)
     }
 
-    /// On the fuller of its disk and its mirror's.
+    /// On the fuller of its disk and its mirror's. A disk that is short of inodes is short of room.
     pub fn free_bytes(&self) -> Result<u64, Error> {
         let disk = rustix::fs::fstatvfs(&self.handle).map_err(io::Error::from).at(&self.path)?;
         let mirrored = self.mirror.as_deref().map_or(Ok(u64::MAX), Self::free_bytes)?;
-        Ok(disk.f_bavail.saturating_mul(disk.f_frsize).min(mirrored))
+        // A file system that makes inodes as it needs them reports none.
+        let inodes = if disk.f_files == 0 { u64::MAX } else { disk.f_favail };
+        let bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        Ok(bytes.min(inodes.saturating_mul(BYTES_AN_INODE)).min(mirrored))
     }
 
     /// Tells the operator of damage that has just been found, and of what is done about it.

@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use larkspur_chain::Body;
 use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Transaction, codec::Codec};
 
 use crate::{
@@ -102,6 +103,16 @@ impl Log {
 
     pub fn catalog_mut(&self) -> RwLockWriteGuard<'_, Catalog> {
         self.catalog.write().expect(NO_PANIC)
+    }
+
+    /// W20: has the mirror's copies of batches give way to these bodies and to the safety state.
+    pub fn make_room_in_mirror<'a>(
+        &self,
+        bodies: impl IntoIterator<Item = &'a Body>,
+    ) -> Result<(), Error> {
+        let Some(copies) = &self.copies else { return Ok(()) };
+        let parts = bodies.into_iter().flat_map(|body| &body.parts);
+        copies.make_room(self, parts.map(|part| part.len() as u64).sum())
     }
 
     pub fn wake_maintenance(&self) {

@@ -1,4 +1,4 @@
-//! The certified batches that the ledger does not have yet, kept a second time in the mirror (W20).
+//! The certified batches that are not settled yet, kept a second time in the mirror (W20).
 //!
 //! Members can derive only their newest batches again from bodies (W19). If every log is lost while
 //! the ledger is behind, these copies are all that is left of the earlier ones.
@@ -26,19 +26,23 @@ use crate::{
     reads::read_file,
 };
 
-/// The note of the posted height. It only spares a start from copying what the ledger already has.
-const POSTED_NOTE: &str = "posted";
+/// The note of the settled height. It only spares a start from copying what is already settled.
+const SETTLED_NOTE: &str = "settled";
 /// Each copy needs a sync of its own, and a disk does several of those in the time of one.
 const COPIED_TOGETHER: usize = 8;
 /// Copies leave this much room, as the member stops if it cannot write a body.
 const RESERVED_BYTES: u64 = 256 << 20;
+/// With less room than this, copies are given up. The margin makes that rare, and soon over.
+const LEAST_BYTES: u64 = 192 << 20;
+/// A round settles thousands of batches at once, and the writer may have to wait for a pass.
+const DELETED_A_PASS: usize = 256;
 
 /// One file for each batch, so that damage costs only that batch and nothing needs an index.
 pub struct MirroredBatches {
     mirror: Arc<Directory>,
     committee: Digest,
-    /// The last batch that the ledger has, by its latest answer.
-    posted: AtomicU64,
+    /// The last batch that is settled, by the latest round that the ledger has shown.
+    settled: AtomicU64,
     /// The log's newest batch when the last pass began, and how many the mirror lacked after it.
     passed: AtomicU64,
     lacking: AtomicU64,
@@ -50,14 +54,16 @@ pub struct MirroredBatches {
 struct Progress {
     /// The copies that have been written, or read and found intact, since the start.
     intact: RangeSet<Height>,
-    /// The copies up to here are deleted.
+    /// The copies up to here are not needed.
     released: Height,
+    /// Those of them that are yet to be deleted.
+    unneeded: Vec<u64>,
 }
 
 impl MirroredBatches {
     pub fn open(mirror: Arc<Directory>, committee: Digest) -> Result<Self, Error> {
-        let note = read_file(&mirror.named(POSTED_NOTE)).unless_damaged_or_unread()?;
-        let posted = note.and_then(|note| {
+        let note = read_file(&mirror.named(SETTLED_NOTE)).unless_damaged_or_unread()?;
+        let settled = note.and_then(|note| {
             let height = unseal(&note)?.strip_prefix(&committee.to_bytes()[..])?;
             u64::from_bytes(height.to_vec()).ok()
         });
@@ -65,15 +71,15 @@ impl MirroredBatches {
         Ok(Self {
             mirror,
             committee,
-            posted: posted.unwrap_or(0).into(),
+            settled: settled.unwrap_or(0).into(),
             passed,
             lacking,
             progress,
         })
     }
 
-    pub fn note_posted(&self, posted: Height) {
-        self.posted.store(posted.0, SeqCst);
+    pub fn note_settled(&self, settled: Height) {
+        self.settled.store(settled.0, SeqCst);
     }
 
     pub fn lacking(&self) -> u64 {
@@ -100,7 +106,31 @@ impl MirroredBatches {
         if log.catalog().newest_height() < due { Ok(()) } else { self.pass(log, 0).map(drop) }
     }
 
-    /// Deletes the copies that are no longer needed. It then copies or checks the batches since the
+    /// Gives copies up if the mirror is short of room for `bytes` more, so that they never stop the
+    /// member. The newest go first, because a batch cannot settle without those before it. One that
+    /// the log cannot replace stays, as it may be the last.
+    pub fn make_room(&self, log: &Log, bytes: u64) -> Result<(), Error> {
+        let room = || Ok::<_, Error>(self.mirror.free_bytes()?.saturating_sub(bytes));
+        if room()? >= LEAST_BYTES {
+            return Ok(());
+        }
+        let mut progress = self.progress.lock().expect(NO_PANIC);
+        let released = progress.released.0.max(self.settled.load(SeqCst));
+        let numbers = self.mirror.numbers(Kind::Copy)?;
+        let (unneeded, needed) = numbers.split_at(numbers.partition_point(|&it| it <= released));
+        for height in unneeded.iter().chain(needed.iter().rev()).copied().map(Height) {
+            if height.0 <= released || intact_in(log, height)?.is_some() {
+                self.mirror.remove(Kind::Copy, height.0)?;
+                progress.intact.remove(height..height.next());
+                if room()? >= RESERVED_BYTES {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes some copies that are no longer needed. It then copies or checks the batches since the
     /// last pass, and up to `older` more, newest first. Says whether another pass would get further.
     pub fn pass(&self, log: &Log, older: usize) -> Result<bool, Error> {
         let mut progress = self.progress.lock().expect(NO_PANIC);
@@ -129,26 +159,25 @@ impl MirroredBatches {
         }
         self.passed.store(newest.0, SeqCst);
         self.lacking.store(lacking - gained, SeqCst);
-        Ok(gained > 0 && gained < lacking)
+        Ok((gained > 0 && gained < lacking) || !progress.unneeded.is_empty())
     }
 
-    /// Deletes the copies of what is posted. A new mirror may not have heard from the ledger, so what
+    /// Deletes copies of what is settled. A new mirror may not have heard from the ledger, so what
     /// the log shows to be settled counts too.
     fn release(&self, progress: &mut Progress, log: &Log, newest: Height) -> Result<(), Error> {
         let batch = log.read(newest, |stored| log.batch(stored)).unless_damaged_or_unread()?;
         let checkpoint = batch.flatten().and_then(|it| Checkpoint::from_bytes(it.checkpoint).ok());
-        let settled = checkpoint.map_or(Height(0), |it| it.state.settled_height);
-        let released = settled.max(Height(self.posted.load(SeqCst)));
-        if std::mem::replace(&mut progress.released, released) == released {
-            return Ok(());
+        let absorbed = checkpoint.map_or(Height(0), |it| it.state.settled_height);
+        let released = absorbed.max(Height(self.settled.load(SeqCst)));
+        if std::mem::replace(&mut progress.released, released) != released {
+            progress.intact.remove(Height(0)..released.next());
+            progress.unneeded = self.mirror.numbers(Kind::Copy)?;
+            progress.unneeded.retain(|&it| it <= released.0);
+            let note = self.mirror.named(SETTLED_NOTE);
+            unless_full(fs::write(&note, seal(self.label(released))).at(&note))?;
         }
-        progress.intact.remove(Height(0)..released.next());
-        let note = self.mirror.named(POSTED_NOTE);
-        fs::write(&note, seal(self.label(released))).at(&note)?;
-        let numbers = self.mirror.numbers(Kind::Copy)?.into_iter();
-        numbers
-            .take_while(|&it| it <= released.0)
-            .try_for_each(|it| self.mirror.remove(Kind::Copy, it))
+        let rest = progress.unneeded.len().saturating_sub(DELETED_A_PASS);
+        progress.unneeded.drain(rest..).try_for_each(|it| self.mirror.remove(Kind::Copy, it))
     }
 
     /// Returns those of `heights` that the mirror now has.
@@ -172,19 +201,34 @@ impl MirroredBatches {
         if self.mirror.free_bytes()? < RESERVED_BYTES {
             return Ok(false);
         }
-        let batch =
-            log.read(height, |stored| log.batch_bytes(stored)).unless_damaged_or_unread()?;
-        let Some(batch) = batch.flatten() else { return Ok(false) };
+        let Some(batch) = intact_in(log, height)? else { return Ok(false) };
         let path = self.mirror.numbered(Kind::Copy, height.0);
         if path.exists() {
             log.directory.report(&Error::damaged(&path, "it is not intact"), "writing it again");
         }
         let next = self.mirror.named(&format!("copy-{slot}.next"));
-        write_synced(&next, &seal([&self.label(height)[..], &batch].concat()))?;
-        fs::rename(&next, &path).at(&path).map(|()| true)
+        let written = write_synced(&next, &seal([&self.label(height)[..], &batch].concat()));
+        let is_copied = unless_full(written.and_then(|()| fs::rename(&next, &path).at(&path)))?;
+        if !is_copied {
+            _ = fs::remove_file(&next);
+        }
+        Ok(is_copied)
     }
 
     fn label(&self, height: Height) -> Vec<u8> {
         [self.committee.to_bytes(), height.to_bytes()].concat()
+    }
+}
+
+/// The encoding of the batch at `height`, if the log has it intact.
+fn intact_in(log: &Log, height: Height) -> Result<Option<Bytes>, Error> {
+    Ok(log.read(height, |stored| log.batch_bytes(stored)).unless_damaged_or_unread()?.flatten())
+}
+
+/// Whether there was room for a write that the member can do without.
+fn unless_full(written: Result<(), Error>) -> Result<bool, Error> {
+    match written {
+        Err(Error::Full(_)) => Ok(false),
+        written => written.map(|()| true),
     }
 }

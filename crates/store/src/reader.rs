@@ -101,10 +101,10 @@ impl Reader {
         *retention = Retention { settled, from_log_time_ms, from_expiry_ms };
     }
 
-    /// Says how far the ledger's log goes, so that the mirror keeps only the batches after that (W20).
-    /// Does not block.
-    pub fn note_posted(&self, posted: Height) {
-        self.0.copies.iter().for_each(|copies| copies.note_posted(posted));
+    /// Says how far a signed round has settled the log, so that the mirror keeps only the batches
+    /// after that (W20). Does not block.
+    pub fn note_settled(&self, settled: Height) {
+        self.0.copies.iter().for_each(|copies| copies.note_settled(settled));
     }
 
     /// The mirror's copy of a batch, which the log may have lost. Its certificate is not verified.

@@ -49,8 +49,9 @@ pub trait Source: Send + Sync + 'static {
     /// A batch's encoding, if it is kept. It may block.
     fn batch_bytes(&self, height: Height) -> io::Result<Option<Bytes>>;
 
-    /// Is told how far the ledger's log goes, whenever the ledger has said. It must not block.
-    fn note_posted(&self, _posted: Height) {}
+    /// Is told how far the log is settled, whenever the ledger has shown a signed round. The posted
+    /// height is not signed, so nothing may be deleted by it. It must not block.
+    fn note_settled(&self, _settled: Height) {}
 }
 
 impl Source for Reader {
@@ -62,8 +63,8 @@ impl Source for Reader {
         Reader::batch_bytes(self, height).map_err(io::Error::other)
     }
 
-    fn note_posted(&self, posted: Height) {
-        Reader::note_posted(self, posted);
+    fn note_settled(&self, settled: Height) {
+        Reader::note_settled(self, settled);
     }
 }
 
@@ -80,7 +81,7 @@ pub enum Role {
 /// outlasts any failure of the ledger or of the source.
 pub async fn run(ledger: BaseLedger, source: impl Source, role: Role) -> Infallible {
     let (status, round_trip) = reach(&ledger).await;
-    source.note_posted(status.posted_height);
+    settled_height(&status).inspect(|&it| source.note_settled(it));
     let rivals = Rivals::new(ledger.committee().size(), progress(&status, &source), round_trip);
     let size = PostSize::new(ledger.committee().size(), progress(&status, &source));
     let mut poster = Poster { ledger, source: Arc::new(source), role, status, rivals, size };
@@ -172,7 +173,7 @@ impl<S: Source> Poster<S> {
     }
 
     fn note_status(&mut self, status: Status) {
-        self.source.note_posted(status.posted_height);
+        settled_height(&status).inspect(|&it| self.source.note_settled(it));
         self.status = status;
     }
 

@@ -1,11 +1,16 @@
 //! The second copy of the safety state on another disk (W18), of the newest bodies (W19), and of the
-//! batches that are not posted (W20).
+//! batches that are not settled (W20).
 
-use std::fs;
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+};
 
 use bytes::Bytes;
 use larkspur_chain::{Body, MIRROR_LAG_BATCHES, MIRRORED_BODIES, Record, Source};
-use larkspur_proof::{Batch, Digest, Height, MemberId};
+use larkspur_proof::{Batch, Digest, Height, MemberId, TransactionDraft, Via};
 use larkspur_store::{OpenError, Options, Store};
 
 use crate::support::*;
@@ -240,7 +245,7 @@ fn empty_batches(count: u64) -> Vec<Batch> {
 }
 
 #[test]
-fn a_mirror_keeps_derived_and_fetched_batches_until_they_are_posted() {
+fn a_mirror_keeps_derived_and_fetched_batches_until_they_are_settled() {
     let (data, mirror) = (Disk::new(), Disk::new());
     let mut store = try_open(&data, &mirror).unwrap();
     append(&mut store, &CHAIN[..10]);
@@ -249,12 +254,12 @@ fn a_mirror_keeps_derived_and_fetched_batches_until_they_are_posted() {
     assert_eq!(copies_in(&mirror.copy(), 40), CHAIN[..20]);
 
     // An old copy of the ledger has less, and then the batches are needed again.
-    for posted in [15, 5] {
+    for settled in [15, 5] {
         let store = try_open(&data, &mirror).unwrap();
-        store.reader.note_posted(Height(posted));
+        store.reader.note_settled(Height(settled));
         drop(store);
         drop(try_open(&data, &mirror).unwrap());
-        assert_eq!(copies_in(&mirror.copy(), 40), CHAIN[posted as usize..20]);
+        assert_eq!(copies_in(&mirror.copy(), 40), CHAIN[settled as usize..20]);
     }
 }
 
@@ -286,4 +291,88 @@ fn a_new_or_damaged_mirror_gets_the_whole_backlog_and_an_old_log_takes_nothing_a
     let before = mirror.files(".unposted");
     drop(try_open(&old, &mirror).unwrap());
     assert_eq!(mirror.files(".unposted"), before);
+}
+
+/// Runs the calling test again in a process that has a file system of its own, with these `limits`,
+/// and returns a mirror on that. It returns `None` to the first process. Not every host allows this.
+fn small_mirror(limits: &str) -> Option<PathBuf> {
+    if let Some(mirror) = env::var_os("SMALL_MIRROR") {
+        return Some(mirror.into());
+    }
+    let mirror = Disk::new();
+    let on_it = || {
+        let script = format!("mount -t tmpfs -o {limits} mirror \"$SMALL_MIRROR\" && exec \"$@\"");
+        let mut command = Command::new("unshare");
+        command.args(["-rm", "sh", "-c", &script, "-"]).env("SMALL_MIRROR", mirror.path());
+        command
+    };
+    if on_it().arg("true").status().is_ok_and(|it| it.success()) {
+        let name = thread::current().name().unwrap().to_owned();
+        let test = on_it().arg(env::current_exe().unwrap()).args(["--exact", &name]).status();
+        assert!(test.unwrap().success());
+    } else {
+        eprintln!("nothing was tested: this host does not let a user mount a file system");
+    }
+    None
+}
+
+fn open_on(data: &Disk, mirror: &Path) -> Result<Store, OpenError> {
+    Store::open_with_mirror(data.path(), Some(mirror), FIXTURE.committee.clone(), options())
+}
+
+fn copied_heights(store: &Store, last: u64) -> Vec<u64> {
+    (1..=last).filter(|&it| store.reader.mirrored_batch(Height(it)).is_some()).collect()
+}
+
+#[test]
+fn copies_do_not_take_the_last_inodes_and_those_count_as_room() {
+    let Some(mirror) = small_mirror("size=4g,nr_inodes=200") else { return };
+    let (data, batches) = (Disk::new(), empty_batches(320));
+    for some in batches.chunks(MIRROR_LAG_BATCHES as usize) {
+        fetch(&mut open_on(&data, &mirror).unwrap(), some);
+    }
+    let store = open_on(&data, &mirror).unwrap();
+    assert!(store.reader.free_bytes().unwrap() < 512 << 20);
+    let copies = copied_heights(&store, 320).len() as u64;
+    assert!(copies >= 128);
+    assert!(store.reader.unmirrored_batches() >= 320 - copies);
+}
+
+/// The copies have left 256 MiB, and then the blocks grow.
+#[test]
+fn copies_give_way_to_bodies() {
+    let Some(mirror) = small_mirror("size=280m") else { return };
+    let (data, mut log, payload) = (Disk::new(), FIXTURE.log(), vec![0; 60_000]);
+    let large = |salt| {
+        let (network, via, expiry_ms) = (FIXTURE.committee.network(), Via::Either, 1_000_000);
+        TransactionDraft { network, via, expiry_ms, salt, payload: &payload }.sign(&FIXTURE.sender)
+    };
+    let batch = |ms| log.append(ms, (ms * 6..ms * 6 + 6).map(large).collect());
+    let mut store = open_on(&data, &mirror).unwrap();
+    fetch(&mut store, &Vec::from_iter((1..=MIRROR_LAG_BATCHES).map(batch)));
+    assert_eq!(store.reader.unmirrored_batches(), 0);
+
+    let parts = vec![Bytes::from(vec![0; 2 << 20])];
+    for height in (100..235).map(Height) {
+        let body = Body { height, key: Digest::ZERO, parts: parts.clone() };
+        store.writer.commit(&write(vec![Record::Body(body)])).unwrap();
+    }
+    wait_until(|| store.reader.unmirrored_batches() == MIRROR_LAG_BATCHES);
+}
+
+#[test]
+fn a_start_on_a_full_mirror_gives_up_the_newest_copies_but_none_that_the_log_lacks() {
+    let Some(mirror) = small_mirror("size=4g,nr_inodes=300") else { return };
+    let (data, batches) = (Disk::new(), empty_batches(200));
+    fetch(&mut open_on(&data, &mirror).unwrap(), &batches[..150]);
+    let old = data.copy();
+    fetch(&mut open_on(&data, &mirror).unwrap(), &batches[150..]);
+    let mut ballast = 0;
+    while fs::write(mirror.join(format!("ballast-{ballast}")), []).is_ok() {
+        ballast += 1;
+    }
+
+    let kept = copied_heights(&open_on(&old, &mirror).unwrap(), 200);
+    let is_kept = |height| kept.contains(&height);
+    assert!((1..=64).chain(151..=200).all(is_kept), "{kept:?}");
 }

@@ -93,7 +93,8 @@ impl Disk {
     }
 
     /// A mirror keeps the safety state (W18), the newest bodies (W19), and the batches after `posted`
-    /// (W20). This one is as far behind with those as a real one may be.
+    /// (W20). This one is as far behind with those as a real one may be. A real one keeps them until
+    /// they settle, which can only help.
     pub fn lose_all_but_the_mirror(&mut self, posted: Height) {
         let mut bodies = [&self.used_bodies[..], &self.bodies].concat();
         let mut mirrored = std::mem::take(&mut self.mirrored);
