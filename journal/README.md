@@ -391,3 +391,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [471](471-a-test-of-order-assumed-no-refusal.md) A test of a stream's order failed under load because it assumed that no member refuses.
 - [472](472-a-wallet-syncs-every-directory-it-may-have-made.md) A wallet syncs every directory that an earlier process may have made.
 - [475](475-copies-give-way.md) A mirror's copies of batches give way to its bodies, repair the log, and are released only by a signed round. Inodes count as room.
+- [481](481-a-failed-start-used-up-the-choice-to-disown.md) A start of the ledger that fails no longer uses up `--disown-once`.

@@ -21,6 +21,8 @@ const LEFT_BEHIND: &str = "name that directory with --mirror, as --data may be a
     have a new mirror made from --data alone, name a new one";
 const DIVERGED: &str = "move away the directory that the network has not followed, and start again. \
     See \"The wrong directory\" in docs/operate/ledger.md";
+const CHOICE_FILE: &str =
+    "write only a round's number to it, in a folder that the ledger may change";
 
 /// Run the stand-in base ledger, which settles certified batches and takes forced transactions
 #[derive(clap::Args)]
@@ -86,6 +88,8 @@ pub async fn run(args: Args) -> Result {
         );
         return Err(Failure::from(error).advise(LEFT_BEHIND));
     }
+    let choice = args.disown_once.as_deref();
+    let disowned = choice.map(read_disowned).transpose()?.flatten();
     let service = Service::open(Config {
         committee: args.committee.load()?,
         key: larkspur_ledger::load_key(&args.key)?,
@@ -93,7 +97,7 @@ pub async fn run(args: Args) -> Result {
         round_length: args.round_seconds,
         // Less than a round, so that what is forced meanwhile is still final within two.
         signing_delay: SIGNING_DELAY.min(args.round_seconds * 3 / 4),
-        disowned_through: args.disown_once.as_deref().map_or(Ok(Round(0)), take_disowned)?,
+        disowned_through: disowned.unwrap_or(Round(0)),
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,
     })
@@ -105,30 +109,36 @@ pub async fn run(args: Args) -> Result {
         None => None,
     };
     let stop = stop_signal()?;
+    // After all that can fail the start, and before anything is signed.
+    if let Some((path, round)) = choice.zip(disowned) {
+        delete_choice(path)?;
+        tracing::warn!(%round, "disowning what another copy has signed up to this round");
+    }
     tracing::info!(address = %api.local_addr()?, "the ledger is serving");
     let served = service.with_test_controls(args.test_controls).serve(api, admin, stop).await;
     served.map_err(|error| advised(error, "repair the disk, and start the ledger again"))
 }
 
-/// Abandoned copies (G22c): the operator's choice holds for one start. A later one may be on an old
-/// copy, and would disown what the chosen directory has signed since.
-fn take_disowned(path: &Path) -> Result<Round> {
-    let take = || -> anyhow::Result<Round> {
+/// Abandoned copies (G22c): the round that the operator has chosen, if the file exists.
+fn read_disowned(path: &Path) -> Result<Option<Round>> {
+    let read = || -> anyhow::Result<Option<Round>> {
         if !path.try_exists()? {
             tracing::warn!(file = %path.display(), "nothing is disowned, as there is no such file");
-            return Ok(Round(0));
+            return Ok(None);
         }
-        let round = Round(fs::read_to_string(path)?.trim().parse()?);
-        fs::remove_file(path)?;
-        File::open(path.with_file_name("."))?.sync_all()?;
-        tracing::warn!(%round, "disowning what another copy has signed up to this round");
-        Ok(round)
+        Ok(Some(Round(fs::read_to_string(path)?.trim().parse()?)))
     };
-    let taken = take().with_context(|| format!("cannot read and delete {}", path.display()));
-    taken.map_err(|error| {
-        Failure::from(error)
-            .advise("write only a round's number to it, in a folder that the ledger may change")
-    })
+    let round = read().with_context(|| format!("cannot read {}", path.display()));
+    round.map_err(|error| Failure::from(error).advise(CHOICE_FILE))
+}
+
+/// The operator's choice holds for one start. A later one may be on an old copy, and would disown
+/// what the chosen directory has signed since.
+fn delete_choice(path: &Path) -> Result {
+    fs::remove_file(path)
+        .and_then(|()| File::open(path.with_file_name("."))?.sync_all())
+        .with_context(|| format!("cannot delete {}", path.display()))
+        .map_err(|error| Failure::from(error).advise(CHOICE_FILE))
 }
 
 fn advised(error: ServiceError, otherwise: &'static str) -> Failure {

@@ -243,6 +243,26 @@ async fn a_later_start_with_the_same_flags_does_not_disown_what_was_signed_since
     assert!(answer.wanted.is_some());
 }
 
+/// First the directories are locked, and then a port is in use.
+#[tokio::test]
+async fn a_start_that_fails_does_not_use_up_the_choice_to_disown() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let choice = choice_to_disown(&stage);
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let flags =
+        ["--disown-once", &choice, "--admin-listen", &taken.local_addr().unwrap().to_string()];
+    for _ in 0..2 {
+        let ended = within("the start fails", ledger_with(&stage, &flags).output()).await.unwrap();
+        let error = String::from_utf8_lossy(&ended.stderr);
+        assert!(!ended.status.success() && fs::exists(&choice).unwrap(), "{error}");
+        stage.cluster.kill_ledger().await;
+    }
+
+    let _ledger = ledger_with(&stage, &flags[..2]).spawn().unwrap();
+    round_from(&stage, Round(1)).await;
+    assert!(!fs::exists(&choice).unwrap());
+}
+
 #[tokio::test]
 async fn members_that_restart_while_the_ledger_is_down_serve_new_readers() {
     let mut stage = Stage::start(committee_of(4)).await;
