@@ -1,5 +1,7 @@
 # 435. Probes on a very narrow link timed out together for good
 
+**Tried and failed.** The fix below stalled settlement on a slow disk, and was undone with its tests ([480](480-shrinking-posts-is-undone.md)). The rest of this entry describes it as it was.
+
 **How it showed.** An independent tester found it ([331](331-a-pause-no-longer-than-the-slow-spell.md)), and it was a known issue. It was worse than we had written: with 31 members on 5 or 15 Mbit/s, nothing was posted in four minutes.
 
 **Cause.** A probe of 4 MiB counts only once all of it has arrived. It fails after about 10 s, as its connection's ping waits behind it. What the kernel has taken is still sent, so the link stays full, and the next probes fail too.

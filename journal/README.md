@@ -378,7 +378,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [421](421-a-stopped-start-looked-like-damage.md) A start that was stopped between the two safety files no longer raises an alarm.
 - [422](422-a-lost-batch-and-an-empty-ledger.md) A member that waits for a lost batch starts at height 1 if the ledger has none.
 - [423](423-prune-by-the-ledgers-settled-batch.md) A member that cannot catch up prunes by the ledger's last settled batch.
-- [435](435-probes-shrink-on-a-narrow-link.md) Posts shrink when they time out and the ledger has stood still for 30 s. Starting small was worse.
+- [435](435-probes-shrink-on-a-narrow-link.md) Tried and undone (480): posts shrank when they timed out and the ledger had stood still for 30 s.
 - [436](436-three-known-issues-of-the-ledger-stay.md) Why a long slow spell, a ledger that keeps restarting, and the ids of a repaired batch stay known issues.
 - [454](454-a-second-queue-for-addresses-that-connect-fast.md) An address that connects fast is sent to a second queue in the kernel, so up to 16 keep nobody else out.
 - [455](455-two-limits-and-a-lead-left-as-they-are.md) Not built: a GOAWAY for surplus connections, and a lower limit on memory. An empty token was no bug.
@@ -391,4 +391,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [471](471-a-test-of-order-assumed-no-refusal.md) A test of a stream's order failed under load because it assumed that no member refuses.
 - [472](472-a-wallet-syncs-every-directory-it-may-have-made.md) A wallet syncs every directory that an earlier process may have made.
 - [475](475-copies-give-way.md) A mirror's copies of batches give way to its bodies, repair the log, and are released only by a signed round. Inodes count as room.
+- [480](480-shrinking-posts-is-undone.md) Posts no longer shrink, as they stayed small for as long as the ledger's disk was slow.
 - [481](481-a-failed-start-used-up-the-choice-to-disown.md) A start of the ledger that fails no longer uses up `--disown-once`.

@@ -37,7 +37,7 @@ pub const MAX_POST_BATCHES: usize = 256;
 
 /// With Linux's default buffers, one connection carries at most 4 MiB in a round trip.
 const BULK_CONNECTIONS: usize = 4;
-pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 /// More rounds than a member reads ahead of its log.
 const REMEMBERED_ROUNDS: usize = 32;

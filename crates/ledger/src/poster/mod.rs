@@ -6,7 +6,6 @@
 
 mod rival;
 mod schedule;
-mod size;
 
 use std::{
     convert::Infallible,
@@ -27,12 +26,13 @@ use tokio::{
 use self::{
     rival::{LostProbe, Progress, Rivals},
     schedule::Schedule,
-    size::{POST_BYTES, PostSize},
 };
 use crate::{BaseLedger, MAX_POST_BATCHES, Posted, Status, base_ledger::off_thread};
 
-/// No post is begun with this many times the limit on its size unanswered.
-const WINDOW_FACTOR: usize = 8;
+/// A post is this large at most, unless it is one batch.
+const POST_BYTES: usize = 4 << 20;
+/// No post is begun with this much unanswered.
+const WINDOW_BYTES: usize = 32 << 20;
 const WINDOW_POSTS: usize = 16;
 /// This many posts in a row with repeats mean a competing poster, and not just one probe.
 const MAX_OVERLAPS: u32 = 3;
@@ -83,8 +83,7 @@ pub async fn run(ledger: BaseLedger, source: impl Source, role: Role) -> Infalli
     let (status, round_trip) = reach(&ledger).await;
     settled_height(&status).inspect(|&it| source.note_settled(it));
     let rivals = Rivals::new(ledger.committee().size(), progress(&status, &source), round_trip);
-    let size = PostSize::new(ledger.committee().size(), progress(&status, &source));
-    let mut poster = Poster { ledger, source: Arc::new(source), role, status, rivals, size };
+    let mut poster = Poster { ledger, source: Arc::new(source), role, status, rivals };
     loop {
         match poster.poll().await {
             Ok(()) => {}
@@ -126,7 +125,6 @@ struct Poster<S> {
     /// The ledger's latest answer.
     status: Status,
     rivals: Rivals,
-    size: PostSize,
 }
 
 impl<S: Source> Poster<S> {
@@ -140,7 +138,6 @@ impl<S: Source> Poster<S> {
         self.note_status(self.ledger.status_for_posting().await?);
         let now = progress(&self.status, &*self.source);
         let before = self.rivals.note_poll(now, asked.elapsed());
-        self.size.note_poll(now);
         self.repost_damaged().await?;
         if self.status.posted_height >= due {
             self.rivals.note_level();
@@ -151,14 +148,13 @@ impl<S: Source> Poster<S> {
         }
         // One probe first (G15), so that little is wasted if the ledger is merely catching up.
         let from = self.status.posted_height.next();
-        let probe = self.read(from, schedule.probe_bytes.min(self.size.limit_bytes)).await?;
+        let probe = self.read(from, schedule.probe_bytes.min(POST_BYTES)).await?;
         if probe.is_empty() {
             return Ok(());
         }
         let (batches, sent) = (probe.len(), Instant::now());
         let posted = self.ledger.post(probe).await;
         let probe = LostProbe { batches, took: sent.elapsed() };
-        self.size.note_post(self.size.limit_bytes, probe.took, posted.is_ok());
         if !posted.as_ref().is_ok_and(|posted| posted.repeats == 0) {
             self.rivals.back_off(probe, Instant::now(), rand::random());
         }
@@ -201,25 +197,19 @@ impl<S: Source> Poster<S> {
         let (mut ticks, mut due) = (tokio::time::interval(interval), self.source.newest());
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
-            let limit_bytes = self.size.limit_bytes;
-            while next <= due
-                && unanswered_bytes < WINDOW_FACTOR * limit_bytes
-                && posts.len() < WINDOW_POSTS
-            {
-                let (ledger, batches) = (self.ledger.clone(), self.read(next, limit_bytes).await?);
+            while next <= due && unanswered_bytes < WINDOW_BYTES && posts.len() < WINDOW_POSTS {
+                let (ledger, batches) = (self.ledger.clone(), self.read(next, POST_BYTES).await?);
                 if batches.is_empty() {
                     return Ok(());
                 }
                 let bytes: usize = batches.iter().map(Bytes::len).sum();
                 (next, unanswered_bytes) =
                     (next.plus(batches.len() as u64), unanswered_bytes + bytes);
-                let sent = Instant::now();
-                posts.spawn(async move { (ledger.post(batches).await, bytes, limit_bytes, sent) });
+                posts.spawn(async move { (bytes, ledger.post(batches).await) });
             }
             tokio::select! {
                 _ = ticks.tick() => due = self.source.newest(),
-                Some(Ok((posted, bytes, limit_bytes, sent))) = posts.join_next() => {
-                    self.size.note_post(limit_bytes, sent.elapsed(), posted.is_ok());
+                Some(Ok((bytes, posted))) = posts.join_next() => {
                     let posted = posted?;
                     let has_settled = settled_height(&posted.status) > settled_height(&self.status);
                     unanswered_bytes -= bytes;

@@ -10,10 +10,21 @@ use std::{
     time::{Duration, Instant},
 };
 
+use axum::{Router, body::to_bytes, extract::Request};
 use bytes::Bytes;
-use larkspur_ledger::poster::{self, Role, Source};
+use larkspur_ledger::{
+    BaseLedger,
+    poster::{self, Role, Source},
+};
 use larkspur_proof::{codec::Codec, fixtures::*, *};
-use tokio::{runtime::Handle, sync::watch, task::JoinSet, time::sleep};
+use tokio::{
+    net::TcpListener,
+    runtime::Handle,
+    sync::watch,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tonic::codegen::Service;
 
 use crate::support::*;
 
@@ -230,4 +241,48 @@ async fn a_non_member_posts_when_members_corrupt_their_posts_and_resumes_after_a
     ledger.start().unwrap();
     certified.settled(&ledger).await;
     outsider.abort();
+}
+
+/// Polls are answered at once. The first post is never answered, and each later one takes 6 s
+/// whatever its size, so small posts would clear the backlog only slowly.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn posts_are_large_after_the_ledgers_disk_has_hung_and_while_it_stays_slow() {
+    let (ledger, certified) = (TestLedger::new(), Certified::default());
+    let mut log = ledger.fixture.log();
+    (0..48).for_each(|_| certified.grow(&ledger, &mut log, 16));
+
+    let channel = larkspur_api::channel(&format!("http://{}", ledger.address())).unwrap();
+    let (posts, largest) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicU64::new(0)));
+    let largest_bytes = largest.clone();
+    let slow_disk = Router::new().fallback(move |request: Request| async move {
+        let ((head, body), mut channel) = (request.into_parts(), channel);
+        let body = to_bytes(body, usize::MAX).await.unwrap();
+        if head.uri.path().ends_with("/Post") {
+            if posts.fetch_add(1, SeqCst) == 0 {
+                std::future::pending::<()>().await;
+            }
+            largest_bytes.fetch_max(body.len() as u64, SeqCst);
+            sleep(Duration::from_secs(6)).await;
+        }
+        let body = tonic::body::Body::new(axum::body::Body::from(body));
+        std::future::poll_fn(|context| channel.poll_ready(context)).await.unwrap();
+        channel.call(Request::from_parts(head, body)).await.unwrap()
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let base = BaseLedger::new(&url, ledger.fixture.committee.clone()).unwrap();
+    let base = base.authenticated(MemberId(0), SecretKey::from_seed(&Fixture::seed(0)));
+    let posting = poster::run(base, certified.clone(), Role::Member(MemberId(0)));
+    let mut tasks = JoinSet::new();
+    tasks.spawn(async { axum::serve(listener, slow_disk).await.unwrap() });
+    tasks.spawn(async { match posting.await {} });
+
+    let cleared = async {
+        while ledger.status().await.posted_height < certified.newest().0 {
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    timeout(Duration::from_secs(300), cleared).await.expect("the backlog is posted");
+    let largest = largest.load(SeqCst);
+    assert!(largest > 3 << 20, "no post had more than {largest} bytes");
 }
