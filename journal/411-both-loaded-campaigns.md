@@ -24,6 +24,6 @@ We also played some with other random delays.
 | 352 | 9 of 11 | 5 of 11 |
 | 399 | 7 of 21 | 4 of 21 |
 
-**What is left.** Variants of 352 and 399 still miss the bound, and their known issues stay. In the traces that we read, twins and honest members catch up together while lanes send a backlog of megabytes,
+**What is left.** An independent review played 40 more variants of 290, and 11 missed the bound, so the five had passed by chance. Variants of 352 and 399 miss it too, and their known issues stay. In the traces that we read, twins and honest members catch up together while lanes send a backlog of megabytes,
 all over the same full uplinks. The bound allows no time for bytes. We found no rule for that.
 One repeat can still fill a very slow link for most of a second: `known_issue_acknowledgements_of_stuck_lanes_fill_very_slow_links`.

@@ -14,4 +14,6 @@
 **What is possible, and not built.** Two QCs on forked chains, with the blocks between them, prove that more than f members are faulty, and name nobody. Members would have to keep and serve their uncertified blocks, all three verifiers would have to read blocks and votes,
 and an honest member of *each* side would have to answer. In the test's case only one does. It knows one valid chain, and holds no signature of the attackers that conflicts with the file, so no evidence of votes can pass that test.
 
+A later review [disputes that last step](409-a-review-of-what-we-called-impossible.md).
+
 **The known issue stays.** `known_issue_one_file_shows_no_fork_that_has_no_tc_and_only_early_certificates`.

@@ -90,7 +90,9 @@ test("one stream keeps its order across requests", async (t) => {
     return call;
   });
   // Every round must keep the order of what stayed, and in the last round everything must stay.
+  let rounds = 0;
   do {
+    assert.ok(++rounds <= 3, "the member refuses in every round");
     moved.clear();
     const client = new Client(committee, { hedgeAfterMs: 60_000 });
     const transactions = Array.from({ length: 1_000 }, () =>

@@ -55,6 +55,15 @@ fn a_committee_that_needs_members_which_are_far_behind_recovers_within_the_bound
     }
 }
 
+/// The same with other random delays, of which about a quarter miss the bound.
+#[test]
+#[should_panic(expected = "a member caught up too late")]
+fn known_issue_a_committee_that_needs_members_which_are_far_behind_recovers_beyond_the_bound() {
+    for scenario in reseeded(&loaded(5_000_000_290, 3)).skip(5) {
+        assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
+    }
+}
+
 /// The quorum needs a member that is hundreds of batches behind, and the fourth member is a pair of twins.
 /// Each run that they fail costs that member a second, and its window then begins small (R10).
 #[test]
