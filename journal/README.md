@@ -331,6 +331,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [407](407-a-moved-ledger-left-its-mirror-behind.md) Moving `--data` to a copy dropped the default mirror.
 - [408](408-five-small-faults-of-settings-and-procedures.md) Bounds on times, the room on a mirror, ignored flags of `join`, and the remedy for a bad sector.
 - [409](409-a-review-of-what-we-called-impossible.md) Four arguments that no rule can help claimed too much.
+- [488](488-a-response-was-uncharged-until-the-next-turn.md) A body that was made at the end of a turn was charged only in the next.
 
 ## The old words
 

@@ -73,7 +73,12 @@ fn cancel(number: u32) -> Vec<u8> {
 fn router() -> Router {
     let drain = async |body: Body| _ = body.into_data_stream().count().await;
     let drip = async || Body::from_stream(stream::repeat_with(|| Ok::<_, Infallible>(vec![0])));
+    let slow = async || {
+        std::thread::sleep(Duration::from_millis(20));
+        vec![0; 200_000]
+    };
     health_and_reflection("larkspur.v1.Member", || true)
+        .route("/slow", get(slow))
         .route("/", get("hello"))
         .route("/long", get(async || vec![0; 70_000]))
         .route("/echo", get(async |headers: HeaderMap| headers))
@@ -166,6 +171,12 @@ impl Scale {
             self.check();
         }
     }
+}
+
+#[tokio::test]
+async fn a_response_that_is_made_at_the_end_of_a_turn_is_charged_at_once() {
+    let mut scale = Scale::http2().await;
+    scale.send(call(0, WHOLE, "/slow", &[])).await;
 }
 
 #[tokio::test]

@@ -151,7 +151,8 @@ impl Call {
 
     /// Charges each part of a response until it has been written, and the next has been made.
     pub(super) fn meter_response(self, body: Body) -> Body {
-        Body::new(Metered { body, call: self, last: Bytes::new() })
+        let whole = self.connection.buffer(body.size_hint().exact().unwrap_or(0) as usize);
+        Body::new(Metered { body, call: self, whole, last: Bytes::new() })
     }
 }
 
@@ -193,6 +194,8 @@ impl Messages {
 struct Metered {
     body: Body,
     call: Call,
+    /// For a body that is made already, which may have to wait for the next turn.
+    whole: Buffered,
     /// `tonic` keeps the buffer of its last message, and would reuse it for ever if it were the only
     /// owner. Holding it too keeps it charged, and makes `tonic` let go of it at the next message.
     last: Bytes,
@@ -210,6 +213,7 @@ impl HttpBody for Metered {
         let polled = Pin::new(&mut self.body).poll_frame(context);
         polled.map_ok(|frame| {
             frame.map_data(|bytes| {
+                self.whole.resize(0);
                 // A short part keeps alive the buffer in which it was made, for which the call pays.
                 let charges = (self.call.connection.buffer(bytes.len()), self.call.clone());
                 self.last = Held::bytes(bytes, charges);
