@@ -5,11 +5,12 @@ final forced transactions were lost, and their round was signed again (B16, D36)
 
 **Cause.** The default mirror is `<data>-mirror`, so it moved too. The ledger took it for lost, and made it from the stale copy. The true mirror was never read.
 
-**Fix.** Each directory notes where both were at the last start. If no mirror is named, the default one was not there at that start, and one of those still exists elsewhere, the ledger refuses and names it.
+**Fix.** Each directory notes where both were at the last start. If no mirror is named, and one of those still exists elsewhere, the ledger refuses and names it.
 A default mirror that is simply lost is restored as before. The page now says to move one directory at a time.
 
-**What failed.** The first fix refused only if nothing was at the default path. A second tester lost the same transactions with an empty folder there, or a stale mirror.
+**What failed.** The first fix refused only if nothing was at the default path. A second tester lost the same transactions with an empty folder there, or a stale mirror. The second fix
+still trusted a copy of the true mirror, with which a third tester lost them. Now nothing at the default path counts.
 
 **Test.** `a_ledger_that_is_moved_does_not_leave_its_mirror_behind`.
 
-**Cost.** One small file, `paths`. Whoever copies *both* directories while the ledger runs, or takes such a copy to another machine, still has old copies of both.
+**Cost.** One small file, `paths`. A true copy of both directories needs `--mirror` at its first start, if the originals are still there. Whoever names two old copies, or takes them to another machine, still has old copies of both.

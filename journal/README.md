@@ -332,6 +332,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [408](408-five-small-faults-of-settings-and-procedures.md) Bounds on times, the room on a mirror, ignored flags of `join`, and the remedy for a bad sector.
 - [409](409-a-review-of-what-we-called-impossible.md) Four arguments that no rule can help claimed too much.
 - [488](488-a-response-was-uncharged-until-the-next-turn.md) A body that was made at the end of a turn was charged only in the next.
+- [489](489-connections-changed-places-at-a-start.md) The second listener was set up late, so a test of the order of admission could fail.
 
 ## The old words
 

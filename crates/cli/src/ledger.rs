@@ -18,7 +18,7 @@ const SIGNING_DELAY: Duration = Duration::from_secs(20);
 const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
     would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
 const LEFT_BEHIND: &str = "name that directory with --mirror, as --data may be an older copy. To \
-    have a new mirror made from --data alone, name a new one";
+    go on without it, name another";
 const DIVERGED: &str = "move away the directory that the network has not followed, and start again. \
     See \"The wrong directory\" in docs/operate/ledger.md";
 const CHOICE_FILE: &str =

@@ -168,7 +168,7 @@ fn a_ledger_that_is_moved_does_not_leave_its_mirror_behind() {
          $ledger --data ledger/data & running=$!
          until curl -s 127.0.1.5:7000; do sleep 0.2; done
          kill $running; wait $running
-         cp -r ledger/data moved
+         cp -r ledger/data moved; cp -r ledger/data-mirror stale
          $ledger --data ledger/data & running=$!
          until curl -s 127.0.1.5:7000; do sleep 0.2; done
          larkspur force exit --ledger-only --wait --out exit.lkfp
@@ -176,6 +176,8 @@ fn a_ledger_that_is_moved_does_not_leave_its_mirror_behind() {
          refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
          test ! -e moved-mirror
          mkdir moved-mirror
+         refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
+         cp -r stale/* moved-mirror
          refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
          $ledger --data moved --mirror ledger/data-mirror &
          until larkspur status exit.lkfp; do sleep 0.2; done",

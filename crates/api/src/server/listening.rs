@@ -41,12 +41,14 @@ impl Listening {
         listener: TcpListener,
         accept: impl FnOnce(Callers) -> F + Send + 'static,
     ) -> Self {
-        let (stop, listener) = (CancellationToken::new(), listener.into_std());
+        // Not on the new thread: until both listen as they should, connections could change places.
+        let listeners = listener.into_std().map(|first| listen_twice(first.into()));
+        let stop = CancellationToken::new();
         let stopped = stop.clone();
         let run = move || {
             let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(async {
-                let callers = Callers::at(listener?.into())?;
+                let callers = Callers::at(listeners?)?;
                 // As a task, it takes turns with those that close connections, and cannot outrun them.
                 tokio::spawn(accept(callers));
                 stopped.cancelled().await;
@@ -58,6 +60,13 @@ impl Listening {
         let thread = thread.spawn(move || run().unwrap_or_else(log)).map_err(log).ok();
         Self { stop, thread }
     }
+}
+
+fn listen_twice(first: Socket) -> Vec<Socket> {
+    _ = first.listen(BACKLOG as i32);
+    let second = second_listener(&first)
+        .inspect_err(|error| tracing::warn!(%error, "cannot listen twice on one port"));
+    [first].into_iter().chain(second).collect()
 }
 
 /// The connections that come to a port.
@@ -72,11 +81,8 @@ pub struct Callers {
 }
 
 impl Callers {
-    fn at(first: Socket) -> io::Result<Self> {
-        _ = first.listen(BACKLOG as i32);
-        let second = second_listener(&first)
-            .inspect_err(|error| tracing::warn!(%error, "cannot listen twice on one port"));
-        let listeners = [first].into_iter().chain(second).map(|it| TcpStream::from_std(it.into()));
+    fn at(listeners: Vec<Socket>) -> io::Result<Self> {
+        let listeners = listeners.into_iter().map(|it| TcpStream::from_std(it.into()));
         Ok(Self { listeners: listeners.collect::<io::Result<_>>()?, state: Mutex::default() })
     }
 

@@ -36,11 +36,10 @@ impl Directories {
         Self::new(parent.join("data"), None)
     }
 
-    /// A third directory that `data` was last used with, if it still exists and `mirror` was not used
-    /// with them. The default mirror moves with `data`, which may be an older copy (G23).
+    /// A third directory that `data` was last used with, if it still exists. The default mirror moves
+    /// with `data`, and both may be older copies (G23).
     pub fn left_behind(&self) -> Option<PathBuf> {
-        let [noted, mirrored] = self.both().map(|dir| fs::read(dir.join(PATHS)).ok());
-        let noted = noted.filter(|noted| mirrored.as_ref() != Some(noted))?;
+        let noted = fs::read(self.data.join(PATHS)).ok()?;
         let store = |dir: &Path| fs::metadata(dir.join(STORE)).ok().map(|it| (it.dev(), it.ino()));
         let ours = self.both().map(store);
         let paths = noted.split(|&byte| byte == 0).map(|it| PathBuf::from(OsStr::from_bytes(it)));

@@ -129,6 +129,8 @@ pub(super) struct Writer {
     disk: Disk,
     slots: Arc<RecentSlots>,
     catch_up: Option<CatchUp>,
+    /// Its file stays until the writer runs, so that a start which fails has disowned nothing (G22c).
+    has_disowned_target: bool,
     /// See [`Command::QuorumHeard`].
     has_heard_quorum: bool,
     key: SecretKey,
@@ -174,6 +176,7 @@ impl Writer {
             disk,
             slots,
             catch_up: None,
+            has_disowned_target: false,
             has_heard_quorum: false,
             key,
             tip,
@@ -192,6 +195,9 @@ impl Writer {
 
     /// Runs until told to stop. After a failure the disk's state is unknown, so it never goes on.
     pub(super) fn run(mut self, mut commands: mpsc::Receiver<Command>) -> Result<(), DiskError> {
+        if self.has_disowned_target {
+            self.disk.remove_target()?;
+        }
         let mut waiting = Vec::new();
         while commands.blocking_recv_many(&mut waiting, QUEUE_LEN) > 0 {
             for command in waiting.drain(..) {

@@ -398,6 +398,23 @@ async fn a_receipt_whose_transaction_is_gone_holds_the_ledger_until_the_operator
 }
 
 #[tokio::test]
+async fn a_start_that_never_serves_has_disowned_nothing() {
+    let mut ledger = TestLedger::new();
+    let past = Past::of(&ledger).await;
+    past.old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    ledger.client().witness(past.newest()).await.unwrap();
+    ledger.stop();
+
+    ledger.disowned_through = Round(5);
+    drop(ledger.open().unwrap());
+    assert!(ledger.copies("catching-up").iter().all(|file| file.exists()), "it has disowned");
+    ledger.disowned_through = Round(0);
+    ledger.start().unwrap();
+    assert_is_catching_up(&ledger).await;
+}
+
+#[tokio::test]
 async fn the_target_of_a_catch_up_that_has_ended_does_not_come_back_with_one_old_directory() {
     let mut ledger = TestLedger::new();
     let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);

@@ -80,8 +80,8 @@ impl TestLedger {
         ledger
     }
 
-    pub fn start(&mut self) -> Result<(), ServiceError> {
-        let service = Service::open(Config {
+    pub fn open(&self) -> Result<Service, ServiceError> {
+        Service::open(Config {
             committee: self.fixture.committee.clone(),
             key: self.fixture.ledger.clone(),
             dirs: self.dirs.clone(),
@@ -90,7 +90,11 @@ impl TestLedger {
             disowned_through: self.disowned_through,
             min_free_disk_bytes: self.min_free_disk_bytes,
             tls: None,
-        })?;
+        })
+    }
+
+    pub fn start(&mut self) -> Result<(), ServiceError> {
+        let service = self.open()?;
         let listeners = self.listeners.each_ref().map(|listener| listener.try_clone().unwrap());
         let (stop, stopped) = oneshot::channel();
         let serve = async move {

@@ -35,8 +35,12 @@ impl Writer {
         // The file can come with one old directory, while the other never needed it, or is done (G23).
         let (has, signed) = (self.state.next_slot(), target.next_slot());
         let is_passed = has > signed || (has == signed && !self.disk.has_target_twice());
-        if target != Seen::default() && (is_passed || newest <= disowned_through) {
+        if target != Seen::default() && is_passed {
             return self.disk.remove_target().map(|()| None);
+        }
+        if target != Seen::default() && newest <= disowned_through {
+            self.has_disowned_target = true;
+            return Ok(None);
         }
         tracing::error!("the directories are an old copy, and have not caught up yet");
         self.raise_target(target.clone())?;
