@@ -27,8 +27,6 @@ pub struct Context {
     pub disk: SyncTimer,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
-    /// The least that it has lately been, which leaves out a queue of this member's own making.
-    pub least_round_trip_ms: u64,
     pub peers: Peers,
     pub buckets: Buckets,
     pub outbox: Outbox,

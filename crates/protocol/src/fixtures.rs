@@ -81,7 +81,6 @@ impl Member {
                 pace: Pace::new(tuning.prompt_ms),
                 disk: Default::default(),
                 round_trip_ms: 0,
-                least_round_trip_ms: 0,
                 peers: Peers::new(me, SIZE),
                 buckets: Buckets::new(&committee, 0),
                 outbox: Default::default(),

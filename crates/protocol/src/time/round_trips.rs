@@ -1,7 +1,6 @@
-//! How long a quorum takes to answer, which scales the leader's deadline (T6) and the least window
-//! for catching up (R10).
+//! How long a quorum takes to answer, which scales the leader's deadline (T6).
 
-use std::{cmp::Reverse, collections::VecDeque};
+use std::cmp::Reverse;
 
 use larkspur_proof::{Committee, MemberId};
 use larkspur_safety::tally::nth_highest;
@@ -12,27 +11,17 @@ use crate::tuning::TIME_REQUEST_MS;
 const MAX_ROUND_TRIP_MS: u64 = 1_000;
 /// How long an answer counts.
 const BELIEVED_MS: u64 = 3 * TIME_REQUEST_MS;
-/// How long a short round trip is remembered. A member that catches up keeps a queue on its link
-/// all the while, and a route that has grown longer is noticed only after this.
-const REMEMBERED_MS: u64 = 60_000;
 
 pub struct RoundTrips {
     quorum: usize,
     /// Each member's newest round trip, and when it ended.
     newest: Vec<Option<(u64, u64)>>,
     of_quorum_ms: u64,
-    /// Its recent values that are below all later ones, and when each was last seen.
-    minima: VecDeque<(u64, u64)>,
 }
 
 impl RoundTrips {
     pub fn new(committee: &Committee) -> Self {
-        Self {
-            quorum: committee.quorum(),
-            newest: vec![None; committee.size()],
-            of_quorum_ms: 0,
-            minima: VecDeque::new(),
-        }
+        Self { quorum: committee.quorum(), newest: vec![None; committee.size()], of_quorum_ms: 0 }
     }
 
     pub fn note(&mut self, member: MemberId, asked_ms: u64, now_ms: u64) {
@@ -41,22 +30,12 @@ impl RoundTrips {
         let recent = self.newest.iter().flatten().filter(|(_, at_ms)| now_ms < at_ms + BELIEVED_MS);
         let fastest = nth_highest(recent.map(|&(trip_ms, _)| Reverse(trip_ms)), self.quorum);
         self.of_quorum_ms = fastest.map_or(0, |trip_ms| trip_ms.0);
-        while self.minima.pop_front_if(|(_, at_ms)| *at_ms + REMEMBERED_MS <= now_ms).is_some() {}
-        if let Some(Reverse(trip_ms)) = fastest {
-            while self.minima.pop_back_if(|(least_ms, _)| *least_ms >= trip_ms).is_some() {}
-            self.minima.push_back((trip_ms, now_ms));
-        }
     }
 
     /// Byzantine members cannot raise this above the round trip to the slowest honest member, as
     /// the honest ones are a quorum. It is 0 while no quorum answers.
     pub fn of_quorum_ms(&self) -> u64 {
         self.of_quorum_ms
-    }
-
-    /// The least that this has lately been: the delay of the route without its queues, as in BBR.
-    pub fn least_ms(&self) -> u64 {
-        self.minima.front().map_or(0, |&(least_ms, _)| least_ms.min(self.of_quorum_ms))
     }
 }
 
@@ -73,18 +52,5 @@ mod tests {
             trips.note(member, 1_000 - trip_ms, 1_000);
         }
         assert_eq!(trips.of_quorum_ms(), 70);
-    }
-
-    /// Member 3 answers at once, and the route to the others grows from 70 to 900 ms in second 5.
-    #[test]
-    fn the_least_follows_a_longer_route_after_a_minute_whatever_f_members_answer() {
-        let mut trips = RoundTrips::new(&Fixture::new(4).committee);
-        for second in 1..70 {
-            let (now_ms, route_ms) = (second * 1_000, if second < 5 { 70 } else { 900 });
-            for (member, trip_ms) in (0..).map(MemberId).zip([0, route_ms, route_ms, 0]) {
-                trips.note(member, now_ms - trip_ms, now_ms);
-            }
-            assert_eq!(trips.least_ms(), if second < 65 { 70 } else { 900 }, "second {second}");
-        }
     }
 }
