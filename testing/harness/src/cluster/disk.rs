@@ -123,6 +123,8 @@ fn remove(dir: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::{io::Read, process::Stdio};
+
     use super::*;
 
     #[test]
@@ -140,5 +142,23 @@ mod tests {
         volume.lose_power().unwrap();
         assert_eq!(fs::read(root.join("synced")).unwrap(), b"kept");
         assert_eq!(fs::read(root.join("cached")).unwrap_or_default(), b"");
+    }
+
+    #[test]
+    fn a_volume_comes_back_though_another_namespace_has_a_copy_of_its_mount() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_cleaner, root) =
+            (guard_that_cleans_up(dir.path(), false).unwrap(), dir.path().join("m"));
+        let volume = match Volume::create(&root) {
+            Ok(volume) => volume,
+            Err(why) => return eprintln!("this host cannot drop unsynced writes: {why}"),
+        };
+        let mut other = Command::new("unshare");
+        other.args(["--mount", "sh", "-c", "echo; read line"]);
+        let mut other = other.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        other.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        volume.lose_power().unwrap();
+        fs::write(root.join("after"), "written").unwrap();
+        other.wait().unwrap();
     }
 }
