@@ -78,6 +78,11 @@ impl Volume {
     pub(super) fn lose_power(&self) -> Result<(), Error> {
         run(Command::new("mount").args(["-o", "remount,abort"]).arg(&self.mount_point))?;
         run(Command::new("umount").arg(&self.mount_point))?;
+        // A mount namespace that anyone has made meanwhile has a copy of the mount, which would keep
+        // the aborted file system alive. Removing the mount point detaches those too.
+        let again =
+            fs::remove_dir(&self.mount_point).and_then(|()| fs::create_dir(&self.mount_point));
+        again.doing_to("renew", &self.mount_point)?;
         self.mount()
     }
 }
