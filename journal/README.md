@@ -395,6 +395,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [471](471-a-test-of-order-assumed-no-refusal.md) A test of a stream's order failed under load because it assumed that no member refuses.
 - [472](472-a-wallet-syncs-every-directory-it-may-have-made.md) A wallet syncs every directory that an earlier process may have made.
 - [475](475-copies-give-way.md) A mirror's copies of batches give way to its bodies, repair the log, and are released only by a signed round. Inodes count as room.
+- [476](476-posted-copies-give-way-first.md) A mirror that is short of room gives up the copies that the ledger has before those that it lacks.
 - [480](480-shrinking-posts-is-undone.md) Posts no longer shrink, as they stayed small for as long as the ledger's disk was slow.
 - [481](481-a-failed-start-used-up-the-choice-to-disown.md) A start of the ledger that fails no longer uses up `--disown-once`.
 - [485](485-a-member-takes-its-own-queue-for-distance.md) Behind a deep buffer, a member that catches up asks for too much. The least round trip cures that, but failed another test.

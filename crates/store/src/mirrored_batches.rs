@@ -28,12 +28,18 @@ use crate::{
 
 /// The note of the settled height. It only spares a start from copying what is already settled.
 const SETTLED_NOTE: &str = "settled";
+/// The note of the posted height, for a start while the ledger is down.
+const POSTED_NOTE: &str = "posted";
 /// Each copy needs a sync of its own, and a disk does several of those in the time of one.
 const COPIED_TOGETHER: usize = 8;
 /// Copies leave this much room, as the member stops if it cannot write a body.
 const RESERVED_BYTES: u64 = 256 << 20;
 /// With less room than this, copies are given up. The margin makes that rare, and soon over.
 const LEAST_BYTES: u64 = 192 << 20;
+/// Copies of posted batches are given up to leave this much: 4 MiB for each that is copied together.
+const ROOM_FOR_UNPOSTED_BYTES: u64 = RESERVED_BYTES + (32 << 20);
+/// A posted batch is copied only with this much room, so that the next pass does not give it up.
+const ROOM_FOR_POSTED_BYTES: u64 = ROOM_FOR_UNPOSTED_BYTES + (32 << 20);
 /// A round settles thousands of batches at once, and the writer may have to wait for a pass.
 const DELETED_A_PASS: usize = 256;
 
@@ -43,6 +49,9 @@ pub struct MirroredBatches {
     committee: Digest,
     /// The last batch that is settled, by the latest round that the ledger has shown.
     settled: AtomicU64,
+    /// The last batch that the ledger says it has. That is not signed, so it only decides which
+    /// copies a mirror keeps when it has no room for all.
+    posted: AtomicU64,
     /// The log's newest batch when the last pass began, and how many the mirror lacked after it.
     passed: AtomicU64,
     lacking: AtomicU64,
@@ -58,24 +67,27 @@ struct Progress {
     released: Height,
     /// Those of them that are yet to be deleted.
     unneeded: Vec<u64>,
+    /// What this run last wrote to the note of the posted height.
+    noted_posted: Option<Height>,
 }
 
 impl MirroredBatches {
     pub fn open(mirror: Arc<Directory>, committee: Digest) -> Result<Self, Error> {
-        let note = read_file(&mirror.named(SETTLED_NOTE)).unless_damaged_or_unread()?;
-        let settled = note.and_then(|note| {
-            let height = unseal(&note)?.strip_prefix(&committee.to_bytes()[..])?;
-            u64::from_bytes(height.to_vec()).ok()
-        });
+        let noted = |name| {
+            let note = read_file(&mirror.named(name)).unless_damaged_or_unread()?;
+            let height = note.and_then(|note| {
+                let height = unseal(&note)?.strip_prefix(&committee.to_bytes()[..])?;
+                u64::from_bytes(height.to_vec()).ok()
+            });
+            Ok::<_, Error>(AtomicU64::new(height.unwrap_or(0)))
+        };
+        let (settled, posted) = (noted(SETTLED_NOTE)?, noted(POSTED_NOTE)?);
         let (passed, lacking, progress) = Default::default();
-        Ok(Self {
-            mirror,
-            committee,
-            settled: settled.unwrap_or(0).into(),
-            passed,
-            lacking,
-            progress,
-        })
+        Ok(Self { mirror, committee, settled, posted, passed, lacking, progress })
+    }
+
+    pub fn note_posted(&self, posted: Height) {
+        self.posted.store(posted.0, SeqCst);
     }
 
     pub fn note_settled(&self, settled: Height) {
@@ -107,24 +119,48 @@ impl MirroredBatches {
     }
 
     /// Gives copies up if the mirror is short of room for `bytes` more, so that they never stop the
-    /// member. The newest go first, because a batch cannot settle without those before it. One that
-    /// the log cannot replace stays, as it may be the last.
+    /// member. Those that the ledger has go first. If that is not enough, the newest go, because a
+    /// batch cannot settle without those before it.
     pub fn make_room(&self, log: &Log, bytes: u64) -> Result<(), Error> {
-        let room = || Ok::<_, Error>(self.mirror.free_bytes()?.saturating_sub(bytes));
-        if room()? >= LEAST_BYTES {
+        let is_short = || Ok::<_, Error>(self.mirror.free_bytes()? < LEAST_BYTES + bytes);
+        if !is_short()? {
             return Ok(());
         }
         let mut progress = self.progress.lock().expect(NO_PANIC);
-        let released = progress.released.0.max(self.settled.load(SeqCst));
-        let numbers = self.mirror.numbers(Kind::Copy)?;
-        let (unneeded, needed) = numbers.split_at(numbers.partition_point(|&it| it <= released));
-        for height in unneeded.iter().chain(needed.iter().rev()).copied().map(Height) {
-            if height.0 <= released || intact_in(log, height)?.is_some() {
+        let (posted, unposted) = self.posted_and_unposted(&progress)?;
+        self.give_up(&mut progress, log, posted.into_iter(), RESERVED_BYTES + bytes)?;
+        if is_short()? {
+            self.give_up(&mut progress, log, unposted.into_iter().rev(), RESERVED_BYTES + bytes)?;
+        }
+        Ok(())
+    }
+
+    /// The heights of the copies, oldest first. If the posted height is too high, that order still
+    /// gives up all that the ledger really has before any that it lacks.
+    fn posted_and_unposted(&self, progress: &Progress) -> Result<(Vec<u64>, Vec<u64>), Error> {
+        let posted = self.posted.load(SeqCst).max(self.settled_height(progress));
+        Ok(self.mirror.numbers(Kind::Copy)?.into_iter().partition(|&it| it <= posted))
+    }
+
+    fn settled_height(&self, progress: &Progress) -> u64 {
+        progress.released.0.max(self.settled.load(SeqCst))
+    }
+
+    /// Deletes the copies at `heights` until the mirror has `room` bytes. One that is not settled,
+    /// and that the log cannot replace, stays, as it may be the last.
+    fn give_up(
+        &self,
+        progress: &mut Progress,
+        log: &Log,
+        mut heights: impl Iterator<Item = u64>,
+        room: u64,
+    ) -> Result<(), Error> {
+        while self.mirror.free_bytes()? < room
+            && let Some(height) = heights.next().map(Height)
+        {
+            if height.0 <= self.settled_height(progress) || intact_in(log, height)?.is_some() {
                 self.mirror.remove(Kind::Copy, height.0)?;
                 progress.intact.remove(height..height.next());
-                if room()? >= RESERVED_BYTES {
-                    break;
-                }
             }
         }
         Ok(())
@@ -137,6 +173,10 @@ impl MirroredBatches {
         let Some(heights) = log.catalog().heights() else { return Ok(false) };
         let (oldest, newest) = heights.into_inner();
         self.release(&mut progress, log, newest)?;
+        let posted = Height(self.posted.load(SeqCst));
+        if progress.noted_posted != Some(posted) && self.write_note(POSTED_NOTE, posted)? {
+            progress.noted_posted = Some(posted);
+        }
 
         let mut wanted = RangeSet::new();
         catalog::insert(&mut wanted, oldest.max(progress.released.next())..newest.next());
@@ -147,8 +187,16 @@ impl MirroredBatches {
         let newest_first = wanted.iter().rev().flat_map(|run| (run.start.0..run.end.0).rev());
         let heights = Vec::from_iter(newest_first.map(Height).take(count));
 
-        let mut gained = 0;
+        let (mut gained, mut expendable) = (0, None);
         for some in heights.chunks(COPIED_TOGETHER) {
+            // A batch that the ledger lacks takes the room of those that it has.
+            if some[0] > posted && self.mirror.free_bytes()? < ROOM_FOR_UNPOSTED_BYTES {
+                let oldest_first = match &mut expendable {
+                    Some(listed) => listed,
+                    None => expendable.insert(self.posted_and_unposted(&progress)?.0.into_iter()),
+                };
+                self.give_up(&mut progress, log, oldest_first, ROOM_FOR_UNPOSTED_BYTES)?;
+            }
             for height in self.copy_together(log, some)? {
                 progress.intact.insert(height..height.next());
                 gained += 1;
@@ -173,11 +221,16 @@ impl MirroredBatches {
             progress.intact.remove(Height(0)..released.next());
             progress.unneeded = self.mirror.numbers(Kind::Copy)?;
             progress.unneeded.retain(|&it| it <= released.0);
-            let note = self.mirror.named(SETTLED_NOTE);
-            unless_full(fs::write(&note, seal(self.label(released))).at(&note))?;
+            self.write_note(SETTLED_NOTE, released)?;
         }
         let rest = progress.unneeded.len().saturating_sub(DELETED_A_PASS);
         progress.unneeded.drain(rest..).try_for_each(|it| self.mirror.remove(Kind::Copy, it))
+    }
+
+    /// Says whether there was room for it.
+    fn write_note(&self, name: &str, height: Height) -> Result<bool, Error> {
+        let note = self.mirror.named(name);
+        unless_full(fs::write(&note, seal(self.label(height))).at(&note))
     }
 
     /// Returns those of `heights` that the mirror now has.
@@ -198,7 +251,9 @@ impl MirroredBatches {
         if self.read(height)?.is_some() {
             return Ok(true);
         }
-        if self.mirror.free_bytes()? < RESERVED_BYTES {
+        let is_posted = height.0 <= self.posted.load(SeqCst);
+        let room = if is_posted { ROOM_FOR_POSTED_BYTES } else { RESERVED_BYTES };
+        if self.mirror.free_bytes()? < room {
             return Ok(false);
         }
         let Some(batch) = intact_in(log, height)? else { return Ok(false) };

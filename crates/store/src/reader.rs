@@ -107,6 +107,12 @@ impl Reader {
         self.0.copies.iter().for_each(|copies| copies.note_settled(settled));
     }
 
+    /// Says how far the ledger claims that its log goes. A mirror that is short of room gives up its
+    /// copies of those batches first (W20). Does not block.
+    pub fn note_posted(&self, posted: Height) {
+        self.0.copies.iter().for_each(|copies| copies.note_posted(posted));
+    }
+
     /// The mirror's copy of a batch, which the log may have lost. Its certificate is not verified.
     pub fn mirrored_batch(&self, height: Height) -> Option<Batch> {
         Batch::from_bytes(self.0.copies.as_ref()?.read(height).ok()??).ok()

@@ -49,9 +49,12 @@ pub trait Source: Send + Sync + 'static {
     /// A batch's encoding, if it is kept. It may block.
     fn batch_bytes(&self, height: Height) -> io::Result<Option<Bytes>>;
 
-    /// Is told how far the log is settled, whenever the ledger has shown a signed round. The posted
-    /// height is not signed, so nothing may be deleted by it. It must not block.
+    /// Is told how far the log is settled, whenever the ledger has shown a signed round. It must not block.
     fn note_settled(&self, _settled: Height) {}
+
+    /// Is told how far the ledger says that its log goes. That is not signed, so nothing for which
+    /// there is room may be deleted by it. It must not block.
+    fn note_posted(&self, _posted: Height) {}
 }
 
 impl Source for Reader {
@@ -65,6 +68,10 @@ impl Source for Reader {
 
     fn note_settled(&self, settled: Height) {
         Reader::note_settled(self, settled);
+    }
+
+    fn note_posted(&self, posted: Height) {
+        Reader::note_posted(self, posted);
     }
 }
 
@@ -81,7 +88,7 @@ pub enum Role {
 /// outlasts any failure of the ledger or of the source.
 pub async fn run(ledger: BaseLedger, source: impl Source, role: Role) -> Infallible {
     let (status, round_trip) = reach(&ledger).await;
-    settled_height(&status).inspect(|&it| source.note_settled(it));
+    note_heights(&status, &source);
     let rivals = Rivals::new(ledger.committee().size(), progress(&status, &source), round_trip);
     let mut poster = Poster { ledger, source: Arc::new(source), role, status, rivals };
     loop {
@@ -112,6 +119,11 @@ async fn reach(ledger: &BaseLedger) -> (Status, Duration) {
 
 fn progress(status: &Status, source: &impl Source) -> Progress {
     Progress { at: Instant::now(), posted: status.posted_height, certified: source.newest() }
+}
+
+fn note_heights(status: &Status, source: &impl Source) {
+    settled_height(status).inspect(|&it| source.note_settled(it));
+    source.note_posted(status.posted_height);
 }
 
 fn settled_height(status: &Status) -> Option<Height> {
@@ -169,7 +181,7 @@ impl<S: Source> Poster<S> {
     }
 
     fn note_status(&mut self, status: Status) {
-        settled_height(&status).inspect(|&it| self.source.note_settled(it));
+        note_heights(&status, &*self.source);
         self.status = status;
     }
 

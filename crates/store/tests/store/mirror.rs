@@ -3,6 +3,7 @@
 
 use std::{
     env, fs,
+    io::{self, Write},
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -295,6 +296,7 @@ fn a_new_or_damaged_mirror_gets_the_whole_backlog_and_an_old_log_takes_nothing_a
 
 /// Runs the calling test again in a process that has a file system of its own, with these `limits`,
 /// and returns a mirror on that. It returns `None` to the first process. Not every host allows this.
+/// There the test fails if `CI` is set, and otherwise passes with a warning.
 fn small_mirror(limits: &str) -> Option<PathBuf> {
     if let Some(mirror) = env::var_os("SMALL_MIRROR") {
         return Some(mirror.into());
@@ -311,7 +313,10 @@ fn small_mirror(limits: &str) -> Option<PathBuf> {
         let test = on_it().arg(env::current_exe().unwrap()).args(["--exact", &name]).status();
         assert!(test.unwrap().success());
     } else {
-        eprintln!("nothing was tested: this host does not let a user mount a file system");
+        let warning = "NOTHING WAS TESTED: this host refuses a mount under `unshare -rm`";
+        assert!(env::var_os("CI").is_none(), "{warning}");
+        // The harness would hide what `eprintln!` prints.
+        writeln!(io::stderr(), "{warning}").unwrap();
     }
     None
 }
@@ -375,4 +380,48 @@ fn a_start_on_a_full_mirror_gives_up_the_newest_copies_but_none_that_the_log_lac
     let kept = copied_heights(&open_on(&old, &mirror).unwrap(), 200);
     let is_kept = |height| kept.contains(&height);
     assert!((1..=64).chain(151..=200).all(is_kept), "{kept:?}");
+}
+
+/// 120 batches are posted and 30 are not. The member restarts while the ledger is down, and
+/// something else has filled the mirror.
+#[test]
+fn posted_copies_give_way_before_unposted_ones() {
+    let Some(mirror) = small_mirror("size=4g,nr_inodes=300") else { return };
+    let data = Disk::new();
+    let mut store = open_on(&data, &mirror).unwrap();
+    fetch(&mut store, &empty_batches(150));
+    store.reader.note_posted(Height(120));
+    drop(store);
+    assert_eq!(copied_heights(&open_on(&data, &mirror).unwrap(), 150).len(), 150);
+    let mut ballast = 0;
+    while fs::write(mirror.join(format!("ballast-{ballast}")), []).is_ok() {
+        ballast += 1;
+    }
+
+    let kept = copied_heights(&open_on(&data, &mirror).unwrap(), 150);
+    assert!((121..=150).all(|it| kept.contains(&it)), "an unposted copy is gone: {kept:?}");
+}
+
+#[test]
+fn unposted_batches_push_posted_copies_out_of_a_full_mirror() {
+    let Some(mirror) = small_mirror("size=4g,nr_inodes=200") else { return };
+    let (data, batches) = (Disk::new(), empty_batches(264));
+    let mut store = open_on(&data, &mirror).unwrap();
+    fetch(&mut store, &batches[..200]);
+    assert!(store.reader.unmirrored_batches() > 0);
+    store.reader.note_posted(Height(200));
+    fetch(&mut store, &batches[200..]);
+    let kept = copied_heights(&store, 264);
+    assert!((201..=264).all(|it| kept.contains(&it)), "an unposted copy is lacking: {kept:?}");
+}
+
+#[test]
+fn a_false_posted_height_costs_a_mirror_that_has_room_no_copies() {
+    let (data, mirror, batches) = (Disk::new(), Disk::new(), empty_batches(20));
+    for some in batches.chunks(10) {
+        let mut store = try_open(&data, &mirror).unwrap();
+        store.reader.note_posted(Height(u64::MAX));
+        fetch(&mut store, some);
+    }
+    assert_eq!(copies_in(&mirror, 20), batches);
 }
