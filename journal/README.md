@@ -396,6 +396,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [472](472-a-wallet-syncs-every-directory-it-may-have-made.md) A wallet syncs every directory that an earlier process may have made.
 - [475](475-copies-give-way.md) A mirror's copies of batches give way to its bodies, repair the log, and are released only by a signed round. Inodes count as room.
 - [476](476-posted-copies-give-way-first.md) A mirror that is short of room gives up the copies that the ledger has before those that it lacks.
+- [477](477-copies-are-deleted-in-the-background.md) Released copies are deleted in the background and outside the lock, so a slow mirror does not hold up the writer.
 - [480](480-shrinking-posts-is-undone.md) Posts no longer shrink, as they stayed small for as long as the ledger's disk was slow.
 - [481](481-a-failed-start-used-up-the-choice-to-disown.md) A start of the ledger that fails no longer uses up `--disown-once`.
 - [485](485-a-member-takes-its-own-queue-for-distance.md) Behind a deep buffer, a member that catches up asks for too much. The least round trip cures that, but failed another test.

@@ -96,10 +96,11 @@ impl Maintenance {
                 progress.prepared_file.store(next, SeqCst);
             }
             self.list_replacements()?;
-            if let Some(copies) = &self.log.copies
-                && copies.pass(&self.log, OLDER_COPIES_A_PASS)?
-            {
-                self.log.wake_maintenance();
+            if let Some(copies) = &self.log.copies {
+                let has_more_to_copy = copies.pass(&self.log, OLDER_COPIES_A_PASS)?;
+                if copies.delete_unneeded()? || has_more_to_copy {
+                    self.log.wake_maintenance();
+                }
             }
             self.exclude_what_broken_runs_lack()?;
             self.ids.rebuild_broken_runs()?;

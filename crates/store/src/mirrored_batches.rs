@@ -40,8 +40,8 @@ const LEAST_BYTES: u64 = 192 << 20;
 const ROOM_FOR_UNPOSTED_BYTES: u64 = RESERVED_BYTES + (32 << 20);
 /// A posted batch is copied only with this much room, so that the next pass does not give it up.
 const ROOM_FOR_POSTED_BYTES: u64 = ROOM_FOR_UNPOSTED_BYTES + (32 << 20);
-/// A round settles thousands of batches at once, and the writer may have to wait for a pass.
-const DELETED_A_PASS: usize = 256;
+/// A round settles thousands of batches at once, and the background has other work too.
+const DELETED_AT_A_TIME: usize = 256;
 
 /// One file for each batch, so that damage costs only that batch and nothing needs an index.
 pub struct MirroredBatches {
@@ -166,8 +166,21 @@ impl MirroredBatches {
         Ok(())
     }
 
-    /// Deletes some copies that are no longer needed. It then copies or checks the batches since the
-    /// last pass, and up to `older` more, newest first. Says whether another pass would get further.
+    /// Deletes some copies that are no longer needed, and says whether more may be left. A deletion
+    /// can be slow, so it is done outside the lock, for which the writer may be waiting.
+    pub fn delete_unneeded(&self) -> Result<bool, Error> {
+        let progress = || self.progress.lock().expect(NO_PANIC);
+        for _ in 0..DELETED_AT_A_TIME {
+            let Some(height) = progress().unneeded.pop().map(Height) else { return Ok(false) };
+            self.mirror.remove(Kind::Copy, height.0)?;
+            // An old copy of the ledger may have had a pass count on it again meanwhile.
+            progress().intact.remove(height..height.next());
+        }
+        Ok(true)
+    }
+
+    /// Copies or checks the batches since the last pass, and up to `older` more, newest first. Says
+    /// whether another pass would get further.
     pub fn pass(&self, log: &Log, older: usize) -> Result<bool, Error> {
         let mut progress = self.progress.lock().expect(NO_PANIC);
         let Some(heights) = log.catalog().heights() else { return Ok(false) };
@@ -207,10 +220,10 @@ impl MirroredBatches {
         }
         self.passed.store(newest.0, SeqCst);
         self.lacking.store(lacking - gained, SeqCst);
-        Ok((gained > 0 && gained < lacking) || !progress.unneeded.is_empty())
+        Ok(gained > 0 && gained < lacking)
     }
 
-    /// Deletes copies of what is settled. A new mirror may not have heard from the ledger, so what
+    /// Lists the copies of what is settled. A new mirror may not have heard from the ledger, so what
     /// the log shows to be settled counts too.
     fn release(&self, progress: &mut Progress, log: &Log, newest: Height) -> Result<(), Error> {
         let batch = log.read(newest, |stored| log.batch(stored)).unless_damaged_or_unread()?;
@@ -223,8 +236,7 @@ impl MirroredBatches {
             progress.unneeded.retain(|&it| it <= released.0);
             self.write_note(SETTLED_NOTE, released)?;
         }
-        let rest = progress.unneeded.len().saturating_sub(DELETED_A_PASS);
-        progress.unneeded.drain(rest..).try_for_each(|it| self.mirror.remove(Kind::Copy, it))
+        Ok(())
     }
 
     /// Says whether there was room for it.

@@ -316,7 +316,7 @@ fn small_mirror(limits: &str) -> Option<PathBuf> {
         let warning = "NOTHING WAS TESTED: this host refuses a mount under `unshare -rm`";
         assert!(env::var_os("CI").is_none(), "{warning}");
         // The harness would hide what `eprintln!` prints.
-        writeln!(io::stderr(), "{warning}").unwrap();
+        io::stderr().write_all(format!("{warning}\n").as_bytes()).unwrap();
     }
     None
 }
@@ -424,4 +424,18 @@ fn a_false_posted_height_costs_a_mirror_that_has_room_no_copies() {
         fetch(&mut store, some);
     }
     assert_eq!(copies_in(&mirror, 20), batches);
+}
+
+/// The start and the writer make the same pass over the copies, and must not wait for deletions.
+/// Here those fail, as the copy is a directory, so the start would fail if it tried one.
+#[test]
+fn only_the_background_deletes_settled_copies() {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    let mut store = try_open(&data, &mirror).unwrap();
+    fetch(&mut store, &empty_batches(MIRROR_LAG_BATCHES));
+    let oldest = mirror.files(".unposted").remove(0);
+    store.reader.note_settled(Height(10));
+    drop(store);
+    fs::create_dir(oldest).unwrap();
+    assert!(try_open(&data, &mirror).is_ok(), "the pass deleted a copy");
 }
