@@ -415,6 +415,57 @@ fn unposted_batches_push_posted_copies_out_of_a_full_mirror() {
     assert!((201..=264).all(|it| kept.contains(&it)), "an unposted copy is lacking: {kept:?}");
 }
 
+/// `small_mirror` for a test that is expected to fail with `message`. The second process succeeds
+/// only if it has failed with that, and then the first must do the same. On a host that refuses the
+/// mount it does so too, after the warning.
+fn small_mirror_for_a_failure(limits: &str, message: &str) -> PathBuf {
+    small_mirror(limits).unwrap_or_else(|| panic!("{message} (left to the second process)"))
+}
+
+/// Takes every inode that is left, and returns the files that hold them.
+fn fill(mirror: &Path) -> Vec<PathBuf> {
+    let paths = (0..).map(|number| mirror.join(format!("ballast-{number}")));
+    paths.take_while(|path| fs::write(path, []).is_ok()).collect()
+}
+
+/// As `posted_copies_give_way_before_unposted_ones`, but an impostor has had the last word.
+#[test]
+#[should_panic(expected = "a posted copy has outlasted an unposted one")]
+fn known_issue_a_false_posted_height_makes_a_full_mirror_keep_the_wrong_copies() {
+    let message = "a posted copy has outlasted an unposted one";
+    let mirror = small_mirror_for_a_failure("size=4g,nr_inodes=300", message);
+    let data = Disk::new();
+    fetch(&mut open_on(&data, &mirror).unwrap(), &empty_batches(150));
+    for posted in [120, 0] {
+        open_on(&data, &mirror).unwrap().reader.note_posted(Height(posted));
+    }
+    assert_eq!(copied_heights(&open_on(&data, &mirror).unwrap(), 150).len(), 150);
+    fill(&mirror);
+
+    let kept = copied_heights(&open_on(&data, &mirror).unwrap(), 150);
+    if !(121..=150).all(|it| kept.contains(&it)) {
+        assert!(kept.iter().any(|&it| it <= 120), "no posted copy is left either: {kept:?}");
+        panic!("{message}: {kept:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the start has failed: Disk(Full(")]
+fn known_issue_a_start_fails_on_a_full_mirror_if_the_log_has_none_of_its_copies() {
+    let message = "the start has failed: Disk(Full(";
+    let mirror = small_mirror_for_a_failure("size=4g,nr_inodes=300", message);
+    fetch(&mut open_on(&Disk::new(), &mirror).unwrap(), &empty_batches(150));
+    let ballast = fill(&mirror);
+
+    let data = Disk::new();
+    let start = || open_on(&data, &mirror).map(|store| copied_heights(&store, 150).len());
+    let on_the_full_mirror = start();
+    // Only room was lacking, and no copy has been lost.
+    ballast.iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert_eq!(start().unwrap(), 150);
+    on_the_full_mirror.expect("the start has failed");
+}
+
 #[test]
 fn a_false_posted_height_costs_a_mirror_that_has_room_no_copies() {
     let (data, mirror, batches) = (Disk::new(), Disk::new(), empty_batches(20));
