@@ -9,7 +9,7 @@ final forced transactions were lost, and their round was signed again (B16, D36)
 A default mirror that is simply lost is restored as before. The page now says to move one directory at a time.
 
 **What failed.** The first fix refused only if nothing was at the default path. A second tester lost the same transactions with an empty folder there, or a stale mirror. The second fix
-still trusted a copy of the true mirror, with which a third tester lost them. Now nothing at the default path counts.
+still trusted a copy of the true mirror, with which a third tester lost them. A fourth lost them with a stale mirror beside an empty `--data`, which has no note. Now the notes of both count.
 
 **Test.** `a_ledger_that_is_moved_does_not_leave_its_mirror_behind`.
 

@@ -82,10 +82,7 @@ pub async fn run(args: Args) -> Result {
     let is_mirror_named = args.mirror.is_some();
     let dirs = Directories::new(args.data, args.mirror);
     if let Some(left) = dirs.left_behind().filter(|_| !is_mirror_named) {
-        let error = anyhow!(
-            "--data was last used with {}, and not with the default mirror",
-            left.display()
-        );
+        let error = anyhow!("--data or the default mirror was last used with {}", left.display());
         return Err(Failure::from(error).advise(LEFT_BEHIND));
     }
     let choice = args.disown_once.as_deref();

@@ -179,6 +179,9 @@ fn a_ledger_that_is_moved_does_not_leave_its_mirror_behind() {
          refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
          cp -r stale/* moved-mirror
          refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
+         mv moved whole; mkdir moved
+         refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
+         rmdir moved; mv whole moved
          $ledger --data moved --mirror ledger/data-mirror &
          until larkspur status exit.lkfp; do sleep 0.2; done",
     );

@@ -120,10 +120,11 @@ async fn a_flooder_is_not_read_beyond_its_budget() {
     assert!((1.0..256.0 * MIB).contains(&counted(&report, "peer_received_bytes")), "{report}");
 }
 
-/// It would send 128 MiB, in messages of 16.
+/// It would send 384 MiB, in messages of 16. The bytes show that the ban is prompt, as on a busy
+/// machine the first message alone can take seconds to make and deliver.
 #[tokio::test]
 async fn a_member_that_sends_junk_loses_its_link_and_gets_no_other() {
-    let report = withstand("flood-junk", 4, SECONDS, "").await;
+    let report = withstand("flood-junk", 4, FLOOD_SECONDS, "").await;
     assert_eq!(counted(&report, "peer_violations"), 1.0, "{report}");
     assert!((1.0..24.0 * MIB).contains(&counted(&report, "peer_received_bytes")), "{report}");
 }

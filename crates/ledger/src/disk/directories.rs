@@ -36,14 +36,15 @@ impl Directories {
         Self::new(parent.join("data"), None)
     }
 
-    /// A third directory that `data` was last used with, if it still exists. The default mirror moves
+    /// A third directory that either was last used with, if it still exists. The default mirror moves
     /// with `data`, and both may be older copies (G23).
     pub fn left_behind(&self) -> Option<PathBuf> {
-        let noted = fs::read(self.data.join(PATHS)).ok()?;
+        let noted = self.both().map(|dir| fs::read(dir.join(PATHS)).unwrap_or_default());
         let store = |dir: &Path| fs::metadata(dir.join(STORE)).ok().map(|it| (it.dev(), it.ino()));
         let ours = self.both().map(store);
-        let paths = noted.split(|&byte| byte == 0).map(|it| PathBuf::from(OsStr::from_bytes(it)));
-        paths.rev().find(|dir| store(dir).is_some_and(|it| !ours.contains(&Some(it))))
+        let paths = noted.iter().flat_map(|it| it.rsplit(|&byte| byte == 0));
+        let mut paths = paths.filter(|it| !it.is_empty()).map(|it| OsStr::from_bytes(it).into());
+        paths.find(|dir: &PathBuf| store(dir).is_some_and(|it| !ours.contains(&Some(it))))
     }
 
     /// Notes in each directory where both are, for [`Self::left_behind`].
