@@ -13,4 +13,4 @@ still trusted a copy of the true mirror, with which a third tester lost them. A 
 
 **Test.** `a_ledger_that_is_moved_does_not_leave_its_mirror_behind`.
 
-**Cost.** One small file, `paths`. A true copy of both directories needs `--mirror` at its first start, if the originals are still there. Whoever names two old copies, or takes them to another machine, still has old copies of both.
+**Cost.** One small file, `paths`. A move back needs `--mirror` too, while the directory that was left still exists. A true copy of both directories needs `--mirror` at its first start, if the originals are still there. Whoever names two old copies, or takes them to another machine, still has old copies of both.

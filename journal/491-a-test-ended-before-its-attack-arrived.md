@@ -6,4 +6,6 @@
 
 **Fix.** It runs for 12 s, like the other floods. Its assertions are the same: exactly one violation, and under 24 MiB received, of an attack that is now three times as long. That bound on bytes is what shows the ban to be prompt.
 
+**What is left.** With twelve copies on three busy cores, one of 12 still counted none, in a run whose median latency was 4.6 s. We inferred the cause from the load, and did not trace the message.
+
 **Cost.** It no longer shows that a ban comes within 4 s of the load's start, which nothing promises.
