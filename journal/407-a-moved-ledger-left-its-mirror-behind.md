@@ -11,6 +11,9 @@ A default mirror that is simply lost is restored as before. The page now says to
 **What failed.** The first fix refused only if nothing was at the default path. A second tester lost the same transactions with an empty folder there, or a stale mirror. The second fix
 still trusted a copy of the true mirror, with which a third tester lost them. A fourth lost them with a stale mirror beside an empty `--data`, which has no note. Now the notes of both count.
 
+**What is left.** A fifth tester moved the mirror between the copy and the start, and was advised to use the retired one. A copy without `paths` is not refused. And a mirror that is put back from before a move is refused until
+it is named, though it could be restored. Left to try: compare the noted directories' commit points, or require `--mirror`.
+
 **Test.** `a_ledger_that_is_moved_does_not_leave_its_mirror_behind`.
 
 **Cost.** One small file, `paths`. A move back needs `--mirror` too, while the directory that was left still exists. A true copy of both directories needs `--mirror` at its first start, if the originals are still there. Whoever names two old copies, or takes them to another machine, still has old copies of both.

@@ -120,8 +120,8 @@ async fn a_flooder_is_not_read_beyond_its_budget() {
     assert!((1.0..256.0 * MIB).contains(&counted(&report, "peer_received_bytes")), "{report}");
 }
 
-/// It would send 384 MiB, in messages of 16. The bytes show that the ban is prompt, as on a busy
-/// machine the first message alone can take seconds to make and deliver.
+/// It would send 384 MiB, in messages of 16. On a busy machine the first alone can take seconds to
+/// make and deliver.
 #[tokio::test]
 async fn a_member_that_sends_junk_loses_its_link_and_gets_no_other() {
     let report = withstand("flood-junk", 4, FLOOD_SECONDS, "").await;

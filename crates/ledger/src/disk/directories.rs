@@ -93,6 +93,22 @@ fn sibling(data: &Path) -> PathBuf {
 mod tests {
     use super::*;
 
+    /// The data is copied, the mirror then moves, and the ledger is started on the copy.
+    #[test]
+    #[should_panic(expected = "it names a retired directory")]
+    fn known_issue_a_moved_ledger_can_be_advised_to_use_a_retired_mirror() {
+        let root = tempfile::tempdir().unwrap();
+        let [data, retired, mirror, copy] = ["a", "a-mirror", "m", "b"].map(|name| {
+            fs::create_dir_all(root.path().join(name).join(STORE)).unwrap();
+            root.path().join(name).canonicalize().unwrap()
+        });
+        Directories::new(data.clone(), Some(retired)).note_paths().unwrap();
+        fs::copy(data.join(PATHS), copy.join(PATHS)).unwrap();
+        Directories::new(data.clone(), Some(mirror.clone())).note_paths().unwrap();
+        let named = Directories::new(copy, None).left_behind().unwrap();
+        assert!([data, mirror].contains(&named), "it names a retired directory");
+    }
+
     #[test]
     fn the_default_mirror_is_beside_the_data_and_never_inside_it() {
         let mirror = |data: &str| Directories::new(data.into(), None).mirror;
