@@ -335,6 +335,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [489](489-connections-changed-places-at-a-start.md) The second listener was set up late, so a test of the order of admission could fail.
 - [490](490-another-namespace-kept-an-aborted-volume.md) The harness's power loss left a volume read-only if another mount namespace existed.
 - [491](491-a-test-ended-before-its-attack-arrived.md) The test of junk from a member could end before the junk had arrived.
+- [500](500-a-check-gave-up-on-a-ledger-that-was-starting.md) A check gave up on a ledger that was starting.
 
 ## The old words
 

@@ -206,6 +206,19 @@ async fn shares_of_a_load_are_checked_apart_and_added_up_and_a_mutated_one_fails
 }
 
 #[tokio::test]
+async fn a_check_waits_for_a_ledger_that_is_still_starting() {
+    let mut cluster = Cluster::start(&Options::new(BINARY, 4)).await.unwrap();
+    let dir = cluster.layout().dir().to_owned();
+    finish(start(&dir, "load --committee committee.json --rate 50 --seconds 1 --history h"), 0);
+    cluster.kill_ledger().await;
+    let checking = start(&dir, "check --committee committee.json h");
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.heal_all().await.unwrap();
+    let report = finish(checking, 0);
+    assert!(report["offered"] == 50 && report["settled"] == report["confirmed"], "{report}");
+}
+
+#[tokio::test]
 async fn a_committee_cut_off_from_the_ledger_confirms_and_settles_after_the_heal() {
     let options = Options { cuttable: true, ..Options::new(BINARY, 4) };
     let mut cluster = Cluster::start(&options).await.unwrap();

@@ -122,8 +122,7 @@ async fn wait_for_settlement(
 ) -> Result<Option<FinalRound>, Error> {
     let (mut posted, mut progressed) = (0, Instant::now());
     loop {
-        let status = ledger.status(v1::LedgerStatusRequest {}).await.map_err(unreadable)?;
-        let v1::LedgerStatus { posted_height, final_round, round_ms, .. } = status.into_inner();
+        let v1::LedgerStatus { posted_height, final_round, round_ms, .. } = status(ledger).await?;
         let last = (!final_round.is_empty()).then(|| FinalRound::from_bytes(final_round));
         let last = last.transpose().map_err(unreadable)?;
         if posted < posted_height.min(required.height.0) {
@@ -135,6 +134,17 @@ async fn wait_for_settlement(
             return Ok(last);
         }
         tokio::time::sleep(POLL).await;
+    }
+}
+
+/// Waits for a ledger that is down, as a fault may have ended just before the load did.
+async fn status(ledger: &mut LedgerClient<Channel>) -> Result<v1::LedgerStatus, Error> {
+    let began = Instant::now();
+    loop {
+        match ledger.status(v1::LedgerStatusRequest {}).await {
+            Err(_) if began.elapsed() < TIMEOUT => tokio::time::sleep(POLL).await,
+            answer => return Ok(answer.map_err(unreadable)?.into_inner()),
+        }
     }
 }
 
