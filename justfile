@@ -29,6 +29,9 @@ format:
 test *arguments: (install "cargo-nextest" "0.9.143")
     {{ nextest }} {{ arguments }}
 
+# Run every Rust test
+rust: logic servers
+
 # Measure a committee on this machine, as in `just bench --members 4 --rate 1000`
 bench *arguments: build
     "$LARKSPUR_BIN" bench {{ arguments }}
@@ -58,14 +61,18 @@ lint:
 [group("checks")]
 dependencies: (deny "licenses bans sources")
 
-# Every Rust test, in four turns, so that tests with timeouts do not compete with the heavy ones
+# The Rust tests that only compute, and those in documentation
 [group("checks")]
-rust: (install "cargo-nextest" "0.9.143")
-    nice {{ nextest }} -E '{{ computing }}'
+logic: (install "cargo-nextest" "0.9.143")
+    {{ nextest }} -E '{{ computing }}'
+    cargo test --locked --workspace --doc --quiet
+
+# The other Rust tests, in three turns. They use real sockets, disks and time
+[group("checks")]
+servers: (install "cargo-nextest" "0.9.143")
     {{ nextest }} -E 'not ({{ computing }} or {{ system }} or {{ byzantine }})'
     {{ nextest }} -E '{{ system }}'
     {{ nextest }} -E '{{ byzantine }}'
-    cargo test --locked --workspace --doc --quiet
 
 # A campaign of the simulator, and then the bugs that are planted to test it and the fuzzer
 [group("checks")]
