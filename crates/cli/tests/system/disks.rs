@@ -383,10 +383,12 @@ async fn a_member_that_stopped_during_a_stall_of_the_ledger_prunes_before_it_cat
     let mut stage = Stage::start(forgetful(10_000)).await;
     stage.hit_all(Action::LedgerStall).await;
     let pruned = fill_files(&stage).await;
-    let expired_ms = stage.till.sign(1, 0)[0].id().expiry_ms();
+    // An id holds up pruning until the log on disk is past the whole second of its expiry (W7).
+    let expired_s = stage.till.sign(1, 0)[0].id().expiry_ms() / 1_000;
     let is_past =
-        |it: &MemberStatus| it.certified.iter().any(|it| it.header.log_time_ms > expired_ms);
+        |it: &MemberStatus| it.certified.iter().any(|it| it.header.log_time_ms / 1_000 > expired_s);
     stage.status_once(VICTIM, "is past every expiry", is_past).await;
+    until_victim_has_synced(&stage).await;
     stage.hit(Action::Kill, VICTIM).await;
     stage.hit_all(Action::LedgerResume).await;
     stage.status_once(MemberId(0), "prunes", |it| it.oldest_height > pruned).await;
@@ -394,10 +396,22 @@ async fn a_member_that_stopped_during_a_stall_of_the_ledger_prunes_before_it_cat
     // With no peer to catch up from, its log cannot grow, as on a full disk.
     stage.hit_all(Action::Kill).await;
     stage.hit(Action::Restart, VICTIM).await;
-    stage.status_once(VICTIM, "answers", |_| true).await;
+    let restarted = stage.status(VICTIM).await;
+    assert!(is_past(&restarted), "{restarted:?}");
     let prunes = stage.status_once(VICTIM, "prunes", |it| it.oldest_height > pruned);
     tokio::time::timeout(Duration::from_secs(5), prunes).await.expect("it has pruned nothing");
     stage.finish().await;
+}
+
+/// A member shows a certificate before it has stored it, so a kill can lose the newest (R5). Its
+/// final share of a new batch waits for a sync of its log (D2), which has all that it showed before.
+async fn until_victim_has_synced(stage: &Stage) {
+    let new = stage.till.confirm(1).await[0].certified.header().height;
+    let has_signed = |status: &MemberStatus| {
+        let mut newest = status.certified.iter();
+        newest.any(|it| it.header.height >= new && it.certificate.signers.contains(VICTIM))
+    };
+    stage.status_once(VICTIM, "signs a new batch", has_signed).await;
 }
 
 /// Damages the place in a member's log that holds `part`.
