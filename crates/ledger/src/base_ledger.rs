@@ -29,6 +29,7 @@ use tonic::{Request, Streaming};
 use crate::{
     SEEN_ROUND_HEADER,
     excerpt::{Excerpt, Wanted},
+    posted_height,
     witness::{Challenge, Memory, Seen, optional},
 };
 
@@ -46,8 +47,10 @@ const NO_PANIC: &str = "nothing panics while the lock is held";
 /// The ledger's status.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// The last batch that it has checked and stored. Unsigned, so prune only by `final_round`.
+    /// The last batch that it has checked and stored. It is not final, so prune only by `final_round`.
     pub posted_height: Height,
+    /// Whether the ledger has signed that height. An impostor can still repeat an old one.
+    pub is_posted_height_signed: bool,
     /// The newest final round, verified.
     pub final_round: Option<FinalRound>,
     /// How long a round lasts.
@@ -292,18 +295,16 @@ impl BaseLedger {
         Ok(inbox)
     }
 
-    fn verify_status(&self, status: v1::LedgerStatus) -> Result<Status, Refusal> {
+    pub(crate) fn verify_status(&self, status: v1::LedgerStatus) -> Result<Status, Refusal> {
         let final_round = optional::<FinalRound>(status.final_round)?;
         final_round.iter().try_for_each(|round| round.verify(&self.committee))?;
         let round_length = Duration::from_millis(status.round_ms);
         let from = Height(status.damaged_from);
         let damaged = from..from.plus(u64::from(status.damaged_count).min(MAX_POST_BATCHES as u64));
-        Ok(Status {
-            posted_height: Height(status.posted_height),
-            final_round,
-            round_length,
-            damaged,
-        })
+        let posted_height = Height(status.posted_height);
+        let is_posted_height_signed =
+            posted_height::is_signed(&self.committee, posted_height, status.posted_signature);
+        Ok(Status { posted_height, is_posted_height_signed, final_round, round_length, damaged })
     }
 }
 

@@ -9,6 +9,7 @@ mod base_ledger;
 mod disk;
 mod excerpt;
 mod key;
+mod posted_height;
 pub mod poster;
 pub mod refetch;
 mod rejection;

@@ -29,7 +29,7 @@ use crate::{
 /// The note of the settled height. It only spares a start from copying what is already settled.
 const SETTLED_NOTE: &str = "settled";
 /// The note of the posted height, for a start while the ledger is down.
-const POSTED_NOTE: &str = "posted";
+const POSTED_NOTE: &str = "signed-posted";
 /// Each copy needs a sync of its own, and a disk does several of those in the time of one.
 const COPIED_TOGETHER: usize = 8;
 /// Copies leave this much room, as the member stops if it cannot write a body.
@@ -49,8 +49,8 @@ pub struct MirroredBatches {
     committee: Digest,
     /// The last batch that is settled, by the latest round that the ledger has shown.
     settled: AtomicU64,
-    /// The last batch that the ledger says it has. That is not signed, so it only decides which
-    /// copies a mirror keeps when it has no room for all.
+    /// The highest posted height that the ledger has signed, as an impostor can repeat a lower one.
+    /// It is not final, so it only decides which copies a mirror keeps when it has no room for all.
     posted: AtomicU64,
     /// The log's newest batch when the last pass began, and how many the mirror lacked after it.
     passed: AtomicU64,
@@ -87,7 +87,7 @@ impl MirroredBatches {
     }
 
     pub fn note_posted(&self, posted: Height) {
-        self.posted.store(posted.0, SeqCst);
+        self.posted.fetch_max(posted.0, SeqCst);
     }
 
     pub fn note_settled(&self, settled: Height) {

@@ -107,8 +107,8 @@ impl Reader {
         self.0.copies.iter().for_each(|copies| copies.note_settled(settled));
     }
 
-    /// Says how far the ledger claims that its log goes. A mirror that is short of room gives up its
-    /// copies of those batches first (W20). Does not block.
+    /// Gives a posted height that the ledger has signed. A mirror that is short of room first gives up
+    /// its copies up to the highest of these (W20). Does not block.
     pub fn note_posted(&self, posted: Height) {
         self.0.copies.iter().for_each(|copies| copies.note_posted(posted));
     }

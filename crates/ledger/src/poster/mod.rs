@@ -52,8 +52,8 @@ pub trait Source: Send + Sync + 'static {
     /// Is told how far the log is settled, whenever the ledger has shown a signed round. It must not block.
     fn note_settled(&self, _settled: Height) {}
 
-    /// Is told how far the ledger says that its log goes. That is not signed, so nothing for which
-    /// there is room may be deleted by it. It must not block.
+    /// Is told a height that the ledger has signed as posted, which may be an old one. That is not
+    /// final, so nothing for which there is room may be deleted by it. It must not block.
     fn note_posted(&self, _posted: Height) {}
 }
 
@@ -123,7 +123,9 @@ fn progress(status: &Status, source: &impl Source) -> Progress {
 
 fn note_heights(status: &Status, source: &impl Source) {
     settled_height(status).inspect(|&it| source.note_settled(it));
-    source.note_posted(status.posted_height);
+    if status.is_posted_height_signed {
+        source.note_posted(status.posted_height);
+    }
 }
 
 fn settled_height(status: &Status) -> Option<Height> {
@@ -265,5 +267,51 @@ impl<S: Source> Poster<S> {
             Ok(batches)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use larkspur_api::v1;
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+    use crate::posted_height;
+
+    #[derive(Default)]
+    struct Noted(Mutex<Vec<Height>>);
+
+    impl Source for Noted {
+        fn newest(&self) -> Height {
+            Height(0)
+        }
+
+        fn batch_bytes(&self, _: Height) -> io::Result<Option<Bytes>> {
+            Ok(None)
+        }
+
+        fn note_posted(&self, posted: Height) {
+            self.0.lock().unwrap().push(posted);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_posted_height_that_the_ledger_has_not_signed_is_not_noted() {
+        let (fixture, noted) = (Fixture::new(4), Noted::default());
+        let ledger = BaseLedger::new("http://127.0.0.1:1", fixture.committee.clone()).unwrap();
+        let sign = |height, key| posted_height::sign(&fixture.committee, Height(height), key);
+        let answers = [
+            (120, sign(120, &fixture.ledger)),
+            (150, Bytes::new()),
+            (150, sign(120, &fixture.ledger)),
+            (150, sign(150, &fixture.sender)),
+        ];
+        for (posted_height, posted_signature) in answers {
+            let status = v1::LedgerStatus { posted_height, posted_signature, ..Default::default() };
+            note_heights(&ledger.verify_status(status).unwrap(), &noted);
+        }
+        assert_eq!(*noted.0.lock().unwrap(), [Height(120)]);
     }
 }

@@ -23,6 +23,7 @@ use super::{
     inclusion::{ForceAnswer, Inclusion},
     witnesses::Told,
 };
+use crate::posted_height;
 use crate::{
     Rejection,
     witness::{Caller, Seen, optional},
@@ -41,11 +42,16 @@ impl Grpc {
     fn ledger_status(&self) -> v1::LedgerStatus {
         let wanted = self.0.batches.stores.wanted(u8::MAX);
         let (damaged_from, damaged_count) = wanted.unwrap_or_default();
-        let tip = self.0.tip.borrow();
+        let tip = self.0.tip.borrow().clone();
         v1::LedgerStatus {
             damaged_from: damaged_from.0,
             damaged_count: damaged_count.into(),
             posted_height: tip.posted.height.0,
+            posted_signature: posted_height::sign(
+                &self.0.committee,
+                tip.posted.height,
+                &self.0.key,
+            ),
             final_round: tip.final_round.as_ref().map(encode).unwrap_or_default(),
             settled_ahead: tip.settled_ahead,
             round_ms: self.0.round_length.as_millis() as u64,

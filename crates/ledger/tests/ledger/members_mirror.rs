@@ -32,7 +32,16 @@ fn write_log(ledger: &TestLedger, dir: &Path) -> [Batch; 3] {
     })
 }
 
-/// Whoever answers at the ledger's address can claim any posted height, but cannot sign a round.
+#[tokio::test]
+async fn the_ledger_signs_its_posted_height() {
+    let (ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());
+    let batches = write_log(&ledger, dir.path());
+    ledger.post(&[&batches[0], &batches[1]]).await.unwrap();
+    let status = ledger.base().status().await.unwrap();
+    assert_eq!((status.posted_height, status.is_posted_height_signed), (Height(2), true));
+}
+
+/// A posted batch is not final, as an old copy of the ledger can lack it.
 #[tokio::test]
 async fn the_posted_height_releases_no_copies() {
     let (ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());

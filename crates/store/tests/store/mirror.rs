@@ -428,12 +428,11 @@ fn fill(mirror: &Path) -> Vec<PathBuf> {
     paths.take_while(|path| fs::write(path, []).is_ok()).collect()
 }
 
-/// As `posted_copies_give_way_before_unposted_ones`, but an impostor has had the last word.
+/// As `posted_copies_give_way_before_unposted_ones`, but an impostor has repeated an old height.
 #[test]
-#[should_panic(expected = "a posted copy has outlasted an unposted one")]
-fn known_issue_a_false_posted_height_makes_a_full_mirror_keep_the_wrong_copies() {
+fn an_old_posted_height_does_not_make_a_full_mirror_keep_the_wrong_copies() {
     let message = "a posted copy has outlasted an unposted one";
-    let mirror = small_mirror_for_a_failure("size=4g,nr_inodes=300", message);
+    let Some(mirror) = small_mirror("size=4g,nr_inodes=300") else { return };
     let data = Disk::new();
     fetch(&mut open_on(&data, &mirror).unwrap(), &empty_batches(150));
     for posted in [120, 0] {
