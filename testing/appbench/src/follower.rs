@@ -9,11 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
-use larkspur_api::v1::{
-    FollowRequest, FollowResponse, follow_request::From, follow_response::Item,
-};
-use larkspur_client::proof::{CertifiedHeader, Height, codec::Codec};
+use anyhow::{Context, Result};
+use larkspur_client::proof::Height;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::{
@@ -21,9 +18,9 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-use tonic::Streaming;
 
 use crate::{
+    feed::{Feed, Server},
     latency,
     load::{Load, key},
     network::{self, DEADLINE, Network},
@@ -54,13 +51,14 @@ type Arrivals = Vec<(Height, Instant, u32)>;
 
 pub async fn run(args: Args) -> Result<Value> {
     let network = Network::start(&args.network).await?;
-    let (url, source) = (&network.follower.api.url, &network.cluster.committee().file().members[0]);
+    let source = Server::member(&network.cluster.committee().file().members[0].url);
+    let follower = Server::follower(&network.follower.api.url);
     let last = watch::Sender::new(Height(u64::MAX));
-    let reference = tokio::spawn(read(open(&source.url, None, true).await?, last.subscribe()));
+    let reference = tokio::spawn(read(source.follow(None, true).await?, last.subscribe()));
     let mut readers = [JoinSet::new(), JoinSet::new()];
     for number in 0..args.header_feeds + args.full_feeds {
         let headers_only = number < args.header_feeds;
-        let feed = open(url, None, headers_only).await?;
+        let feed = follower.follow(None, headers_only).await?;
         readers[usize::from(!headers_only)].spawn(read(feed, last.subscribe()));
     }
 
@@ -75,7 +73,7 @@ pub async fn run(args: Args) -> Result<Value> {
     let (before, began) = (network.follower.usage()?, Instant::now());
     let (outcomes, (half, mut slow)) = tokio::try_join!(load.play(&network.client), async {
         let half = half.wait_for(Option::is_some).await?.context("no halfway")?;
-        Ok((half, open_slow_readers(url, args.slow_feeds).await?))
+        Ok((half, open_slow_readers(&follower, args.slow_feeds).await?))
     })?;
     let (after, elapsed) = (network.follower.usage()?, began.elapsed());
     if let Some(ended) = slow.try_join_next() {
@@ -107,47 +105,30 @@ pub async fn run(args: Args) -> Result<Value> {
         "confirmation_latency": latency::summary(outcomes.iter().flatten().map(|it| it.latency)),
         "header_feed_lag": lags[0],
         "full_feed_lag": lags[1],
+        "feeds_reopened": { "source": source.reopened(), "follower": follower.reopened() },
         "follower_cores": (after.cpu - before.cpu).div_duration_f32(elapsed),
         "follower_max_rss_mib": after.max_rss_kib >> 10,
     }))
 }
 
-async fn open(
-    url: &str,
-    from: Option<From>,
-    headers_only: bool,
-) -> Result<Streaming<FollowResponse>> {
-    let mut server = larkspur_api::member_client(url)?;
-    Ok(server.follow(FollowRequest::of(from, headers_only)).await?.into_inner())
-}
-
-/// Reads up to the `last` height, and fails on a gap. A batch's encoding begins with its header.
-async fn read(
-    mut feed: Streaming<FollowResponse>,
-    last: watch::Receiver<Height>,
-) -> Result<Arrivals> {
+/// Reads up to the `last` height.
+async fn read(mut feed: Feed, last: watch::Receiver<Height>) -> Result<Arrivals> {
     let mut arrivals = Arrivals::new();
     while arrivals.last().is_none_or(|&(height, ..)| height < *last.borrow()) {
-        let item = feed.message().await?.and_then(|it| it.item).context("a feed ended")?;
-        if let Item::Batch(mut bytes) | Item::CertifiedHeader(mut bytes) = item {
-            let header = CertifiedHeader::read(&mut bytes)?.header;
-            let is_next =
-                arrivals.last().is_none_or(|&(height, ..)| height.next() == header.height);
-            ensure!(is_next, "a feed skipped to height {}", header.height);
-            arrivals.push((header.height, Instant::now(), header.count));
-        }
+        let header = feed.next().await?;
+        arrivals.push((header.height, Instant::now(), header.count));
     }
     Ok(arrivals)
 }
 
-async fn open_slow_readers(url: &str, count: usize) -> Result<JoinSet<Result<()>>> {
+async fn open_slow_readers(follower: &Server, count: usize) -> Result<JoinSet<Result<()>>> {
     let mut readers = JoinSet::new();
     for number in 0..count {
-        let mut feed = open(url, Some(From::Height(1)), false).await?;
+        let mut feed = follower.follow(Some(Height(1)), false).await?;
         let pause = if number % 2 == 0 { SLOW_READ } else { Duration::MAX };
         readers.spawn(async move {
             loop {
-                feed.message().await?.context("the follower hung up")?;
+                feed.next().await?;
                 sleep(pause).await;
             }
         });

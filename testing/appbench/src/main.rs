@@ -2,6 +2,7 @@
 //! machine. `docs/benchmarking.md` is the guide. Each prints a JSON report, and exits with an error
 //! if anything that it checks is wrong. Being slow is not an error.
 
+mod feed;
 mod follower;
 mod latency;
 mod load;
