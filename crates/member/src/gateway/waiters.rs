@@ -89,7 +89,8 @@ impl Waiters {
                 (Some(index), _) if index < head.end_index => {
                     admitted.certified.push((index, ticket));
                 }
-                (Some(_), Some(_)) => refuse(Code::AlreadySequenced, ticket),
+                // Its certificate is still to come, so the client must not give up.
+                (Some(_), Some(_)) => refuse(Code::Pending, ticket),
                 (None, Some(code)) => refuse(code, ticket),
                 // Sequenced, and only its certificate is missing.
                 (Some(_), None) => table.add(id, ticket, u64::MAX),

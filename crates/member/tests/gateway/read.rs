@@ -188,7 +188,9 @@ async fn a_member_that_takes_nothing_still_says_what_awaits_only_its_certificate
     rig.sequence(&sent);
     rig.refuse(Some(Code::Stalled));
     stream.send(&sent).await;
-    assert_eq!(stream.outcomes().await, [Err(Code::AlreadySequenced)]);
+    // Clients give up after a final code, though the proof may come a moment later.
+    assert_eq!(stream.outcomes().await, [Err(Code::Pending)]);
+    assert!(!Code::Pending.retry().is_final());
 }
 
 #[tokio::test]
