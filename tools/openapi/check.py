@@ -6,11 +6,8 @@ schema accepts.
 """
 
 import base64
-import itertools
 import json
 import os
-import random
-import socket
 import subprocess
 import tempfile
 import time
@@ -20,20 +17,10 @@ import jsonschema
 import requests
 import schemathesis
 
+import hooks
+
 BINARY = os.environ["LARKSPUR_BIN"]
 CONFIG = Path(__file__).resolve().parent / "schemathesis.toml"
-
-
-def free_base_port():
-    """A base for `larkspur dev` whose ports are all free, and below those of outgoing sockets."""
-    while True:
-        base = random.randrange(10_000, 30_000)
-        try:
-            for offset in itertools.product((0, 100, 200, 300), range(4)):
-                socket.create_server(("127.0.0.1", base + sum(offset))).close()
-            return base
-        except OSError:
-            continue
 
 
 def until(what, attempt):
@@ -84,7 +71,8 @@ class Api:
 
     def fuzz(self):
         assert not self.unchecked, f"no real request was sent to {self.unchecked}"
-        subprocess.run(["schemathesis", "--config-file", CONFIG, "run", self.document_url], check=True)
+        command = ["schemathesis", "--config-file", CONFIG, "run", self.document_url]
+        subprocess.run(command, check=True, env=os.environ | {"SCHEMATHESIS_HOOKS": hooks.__file__})
 
 
 def signed(payload, *options):
@@ -93,8 +81,7 @@ def signed(payload, *options):
     return {"transaction": base64.b64encode(Path(f"{payload}.lktx").read_bytes()).decode()}
 
 
-def check(base_port):
-    ledger, member = (Api(f"http://127.0.0.1:{base_port + offset}") for offset in (0, 200))
+def check(ledger, member):
     member.look_up(member.succeed("POST", "/v1/transactions", body=signed("submitted")))
     member.succeed("GET", "/v1/committee")
     ledger.look_up(ledger.succeed("POST", "/v1/forced", body=signed("forced")))
@@ -109,11 +96,12 @@ def main():
     with tempfile.TemporaryDirectory() as directory:
         os.chdir(directory)
         os.environ["LARKSPUR_COMMITTEE"] = "network/committee.json"
-        port = free_base_port()
-        command = [BINARY, "dev", "--dir", "network", f"--base-port={port}", "--round-seconds=1"]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as network:
+        command = [BINARY, "dev", "--dir", "network", "--json", "--base-port=0", "--round-seconds=1"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as network:
             try:
-                check(port)
+                # It prints this line once every member is ready.
+                started = json.loads(network.stdout.readline())
+                check(Api(started["ledger"]), Api(started["members"][0]))
             finally:
                 network.terminate()
 

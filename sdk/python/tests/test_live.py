@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+from collections import defaultdict
 from contextlib import aclosing
 
 import pytest
@@ -26,6 +27,7 @@ from larkspur import (
     Transaction,
     Unknown,
 )
+from larkspur._stream import Stream
 
 KEY = SenderKey.generate()
 TIMEOUT_S = 120
@@ -105,12 +107,26 @@ async def test_an_expired_transaction_is_proved_dead_and_a_confirmed_one_settled
         assert await client.fate(unsent) == NotYetKnown()
 
 
-async def test_one_stream_keeps_its_order_across_requests(dev):
-    async with Client(dev.committee, Options(hedge_after_s=30, prefer=[1])) as client:
-        transactions = [KEY.sign(dev.committee, bytes(10_000)) for _ in range(300)]
-        outcomes = await asyncio.gather(*[await client.send(each) for each in transactions])
-    positions = [outcome.preconfirmation.position for outcome in outcomes]
-    assert positions == sorted(set(positions))
+async def test_one_stream_keeps_its_order_across_requests(dev, monkeypatch):
+    # On a busy machine a member may refuse some, or fall silent. Those go to another stream.
+    asked, send = defaultdict(list), Stream.send
+
+    def note(stream, *attempts):
+        for attempt in attempts:
+            asked[attempt.transaction.id].append(attempt.member)
+        send(stream, *attempts)
+
+    monkeypatch.setattr(Stream, "send", note)
+    # Every round must keep the order of what stayed, and in the last round everything must stay.
+    async with asyncio.timeout(TIMEOUT_S):
+        stayed = []
+        while len(stayed) < 300:
+            async with Client(dev.committee, Options(hedge_after_s=30, prefer=[1])) as client:
+                transactions = [KEY.sign(dev.committee, bytes(10_000)) for _ in range(300)]
+                outcomes = await asyncio.gather(*[await client.send(each) for each in transactions])
+            proofs = [outcome.preconfirmation for outcome in outcomes]
+            stayed = [proof.position for proof in proofs if asked[proof.id] == [1]]
+            assert stayed == sorted(set(stayed))
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])

@@ -78,8 +78,9 @@ for (const [name, reach] of Object.entries(REACH)) {
   test(`${name} does not wait for a silent address, if the next one answers`, async (t) => {
     const { port } = await slowServer(t);
     const second = createHttpServer((_, response) => response.end());
-    await listen(t, second, port, "127.0.0.2");
-    resolveTo(t, "127.0.0.1", "127.0.0.2");
+    // No other test calls from this address, so the same port is free there.
+    await listen(t, second, port, "127.254.0.2");
+    resolveTo(t, "127.0.0.1", "127.254.0.2");
     await reach(`http://member.test:${port}`);
   });
 
