@@ -1,7 +1,7 @@
 # 409: A review of what we called impossible
 
 An independent reviewer read each argument that no rule can fix a known issue. These hold: a quorum of lost disks, both of journal 209, journal 401, the ledger that keeps restarting, and rules about copies in a lane.
-So does that about old copies of both of the ledger's directories, for a lost receipt. Four claimed too much, and the README now says less. **None of the ideas below has been built or run.**
+So does that about old copies of both of the ledger's directories, for a lost receipt. Four claimed too much, and the README now says less. **None of the ideas below had been built or run.** [Journal 543](543-two-of-the-reviewers-ideas-were-tried.md) has since tried the second and the fourth.
 
 | known issue | the reviewer's idea | what it would cost |
 |---|---|---|

@@ -12,3 +12,6 @@ Nothing moves while the data directory has less than 256 MiB of room, and so not
 **Cost.** Such a start takes two syncs for each copy that it moves, which we have not measured. Until it settles, a moved batch is on the log's disk twice, and is lost with that disk.
 
 **The quota stays open**, and now has a test: `known_issue_copies_do_not_give_way_under_a_quota`. Setting a real quota takes privileges, so the test mounts a small file system over the open mirror. Writes then fail while the disk reports room, as under a quota.
+
+We tried one fix, and did not keep it. When a body did not fit, the writer cut off the torn record, gave up 64 copies and wrote it again. The test's commit then succeeded. But the background took the room for copies again,
+and 4 s later `safety.1.next`, which every start writes, could not be created. Every write to the mirror would need that treatment, also before a start has read its log. Reading the quota takes `quotactl`, and so unsafe code.

@@ -408,3 +408,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [520](520-the-follower-benchmark-failed-for-being-slow.md) The follower's benchmark reopens a feed that a server rightly ends for being out of sync, and checks that claim.
 - [521](521-a-stall-made-clients-give-up-on-a-proof.md) A stalled member says `pending` of a transaction that lacks only its certificate, so that clients do not give up.
 - [522](522-checks-that-failed-by-chance.md) Six ways in which the checks of the SDKs, the deployment, the APIs and the audit failed on a busy machine.
+- [542](542-no-backup-holds-all-that-is-forced.md) No backup holds all that can be forced, and one on disk only moved the limit.
+- [543](543-two-of-the-reviewers-ideas-were-tried.md) Closing rounds by the believed time gave a transaction two slots, and one member's blocks can show some forks.
