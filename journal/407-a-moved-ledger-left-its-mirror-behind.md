@@ -12,7 +12,7 @@ A default mirror that is simply lost is restored as before. The page now says to
 still trusted a copy of the true mirror, with which a third tester lost them. A fourth lost them with a stale mirror beside an empty `--data`, which has no note. Now the notes of both count.
 
 **What is left.** A fifth tester moved the mirror between the copy and the start, and was advised to use the retired one. A copy without `paths` is not refused. And a mirror that is put back from before a move is refused until
-it is named, though it could be restored. Left to try: compare the noted directories' commit points, or require `--mirror`.
+it is named, though it could be restored. Left to try: compare the noted directories' commit points, or require `--mirror`. [530](530-the-mirror-is-named-unless-nothing-has-moved.md) has since replaced this guard.
 
 **Test.** `a_ledger_that_is_moved_does_not_leave_its_mirror_behind`.
 

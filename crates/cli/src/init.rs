@@ -76,7 +76,7 @@ pub fn run(args: Args, output: Output) -> Result {
         "Laid out {members} members in {dir}, with fingerprint {fingerprint}.\n\
          Start the ledger, and then each member:\n\n  \
          larkspur ledger --committee {ledger}/committee.json --key {ledger}/ledger.key \\\n    \
-         --data {ledger}/data --listen 0.0.0.0:{port}\n  \
+         --data {ledger}/data --mirror {ledger}/data-mirror --listen 0.0.0.0:{port}\n  \
          larkspur member --config {}",
         layout.config(MemberId(0)).display(),
     );

@@ -7,18 +7,22 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use larkspur_api::server::Tls;
-use larkspur_ledger::{Config, Directories, DiskError, Service, ServiceError};
+use larkspur_ledger::{Config, Directories, DiskError, LastStart, Service, ServiceError};
 use larkspur_proof::Round;
 
-use crate::common::{CommitteeArg, Failure, Result, bind, reserve_descriptors, stop_signal};
+use crate::common::{
+    Advise, CommitteeArg, Failure, Result, bind, reserve_descriptors, stop_signal,
+};
 
 /// The longest wait for witnesses after a start: time for members to start again after a power cut,
 /// and less than a client waits for an answer.
 const SIGNING_DELAY: Duration = Duration::from_secs(20);
 const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
     would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
-const LEFT_BEHIND: &str = "name that directory with --mirror, as --data may be an older copy. To \
-    go on without it, name another";
+const NAME_THE_MIRROR: &str = "name the mirror that the ledger last ran with, or its new place if \
+    --data has not moved, with --mirror. See \"The directories\" in docs/operate/ledger.md";
+const LAST_START_FILE: &str = "let the ledger write in the folder of its key. Or delete that file, \
+    and always name --mirror";
 const DIVERGED: &str = "move away the directory that the network has not followed, and start again. \
     See \"The wrong directory\" in docs/operate/ledger.md";
 const CHOICE_FILE: &str =
@@ -35,7 +39,8 @@ pub struct Args {
     /// The ledger's directory, as `larkspur setup ledger` or `larkspur init` made it
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Its second directory, for another disk. Either is restored from the other [default: DATA-mirror]
+    /// Its second directory, for another disk. Either is restored from the other. Name it
+    /// whenever either has moved [default: DATA-mirror]
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
     /// Where to serve gRPC and HTTP/JSON
@@ -81,16 +86,19 @@ pub async fn run(args: Args) -> Result {
     let tls_files = args.tls_certificate.zip(args.tls_key);
     let is_mirror_named = args.mirror.is_some();
     let dirs = Directories::new(args.data, args.mirror);
-    if let Some(left) = dirs.left_behind().filter(|_| !is_mirror_named) {
-        let error = anyhow!("--data or the default mirror was last used with {}", left.display());
-        return Err(Failure::from(error).advise(LEFT_BEHIND));
+    let key = larkspur_ledger::load_key(&args.key)?;
+    let last_start = LastStart::beside(&args.key);
+    if !is_mirror_named && !last_start.allows(&dirs) {
+        let error =
+            anyhow!("the ledger is not known to have last run on --data and its default mirror");
+        return Err(Failure::from(error).advise(NAME_THE_MIRROR));
     }
     let choice = args.disown_once.as_deref();
     let disowned = choice.map(read_disowned).transpose()?.flatten();
     let service = Service::open(Config {
         committee: args.committee.load()?,
-        key: larkspur_ledger::load_key(&args.key)?,
-        dirs,
+        key,
+        dirs: dirs.clone(),
         round_length: args.round_seconds,
         // Less than a round, so that what is forced meanwhile is still final within two.
         signing_delay: SIGNING_DELAY.min(args.round_seconds * 3 / 4),
@@ -106,6 +114,8 @@ pub async fn run(args: Args) -> Result {
         None => None,
     };
     let stop = stop_signal()?;
+    // Only now, so that a start that fails is not taken for a move (G23a).
+    last_start.update(&dirs).advise(LAST_START_FILE)?;
     // After all that can fail the start, and before anything is signed.
     if let Some((path, round)) = choice.zip(disowned) {
         delete_choice(path)?;

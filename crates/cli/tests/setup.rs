@@ -151,7 +151,7 @@ fn the_ledger_refuses_an_empty_directory_and_catches_up_on_an_old_copy() {
          larkspur status first.lkpc --wait
          until larkspur submit again --json | grep -E '\"[1-9][0-9]*:[0-9]+\"'; do sleep 1; done
          kill $running; wait $running
-         $ledger --data old 2> old.log &
+         $ledger --data old --mirror old-mirror 2> old.log &
          until grep 'has caught up' old.log; do sleep 0.2; done
          larkspur status first.lkpc --wait
          larkspur submit last --out last.lkpc
@@ -173,17 +173,70 @@ fn a_ledger_that_is_moved_does_not_leave_its_mirror_behind() {
          until curl -s 127.0.1.5:7000; do sleep 0.2; done
          larkspur force exit --ledger-only --wait --out exit.lkfp
          kill $running; wait $running
-         refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
+         refused 1 'with --mirror' timeout 20 $ledger --data moved
          test ! -e moved-mirror
          mkdir moved-mirror
-         refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
+         refused 1 'with --mirror' timeout 20 $ledger --data moved
          cp -r stale/* moved-mirror
-         refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
+         refused 1 'with --mirror' timeout 20 $ledger --data moved
          mv moved whole; mkdir moved
-         refused 1 'ledger/data-mirror' timeout 20 $ledger --data moved
+         refused 1 'with --mirror' timeout 20 $ledger --data moved
          rmdir moved; mv whole moved
          $ledger --data moved --mirror ledger/data-mirror &
          until larkspur status exit.lkfp; do sleep 0.2; done",
+    );
+}
+
+/// The data is copied, before the first start and after it. The mirror then moves, and a transaction
+/// is forced that no member sees.
+#[test]
+fn a_moved_ledger_is_neither_started_on_a_retired_mirror_nor_advised_to_use_it() {
+    follow_guide(
+        JOINED,
+        "export LARKSPUR_COMMITTEE=committee.json
+         ledger='larkspur ledger --key ledger/ledger.key --listen 127.0.1.5:7000 --round-seconds 1'
+         start() {
+           $ledger $@ & running=$!
+           until curl -s 127.0.1.5:7000; do kill -0 $running; sleep 0.2; done
+         }
+         stop() { kill $running; wait $running; }
+         cp -r ledger/data unused
+         start --data ledger/data; stop
+         cp -r ledger/data copy; cp -r ledger/data interrupted; rm interrupted/rounds
+         start --data ledger/data --mirror true-mirror
+         larkspur force exit --ledger-only --wait --out exit.lkfp; stop
+         for data in copy unused interrupted ledger/data; do
+           refused 1 'with --mirror' timeout 20 $ledger --data $data
+           test $(grep -c data-mirror refusal) = 0
+         done
+         start --data copy --mirror true-mirror
+         until larkspur status exit.lkfp; do sleep 0.2; done",
+    );
+}
+
+#[test]
+fn a_ledger_that_stays_in_place_restores_either_directory_without_a_named_mirror() {
+    follow_guide(
+        JOINED,
+        "export LARKSPUR_COMMITTEE=committee.json
+         ledger='larkspur ledger --key ledger/ledger.key --listen 127.0.1.5:7000 --round-seconds 1'
+         start() {
+           $ledger $@ & running=$!
+           until curl -s 127.0.1.5:7000; do kill -0 $running; sleep 0.2; done
+         }
+         stop() { kill $running; wait $running; }
+         start --data ledger/data; stop
+         cp -r ledger/data-mirror from-before-the-move
+         start --data moved --mirror ledger/data-mirror; stop
+         start --data moved --mirror moved-mirror
+         larkspur force exit --ledger-only --wait --out exit.lkfp; stop
+         for dir in moved-mirror moved; do
+           for replacement in 'cp -r from-before-the-move' mkdir true; do
+             rm -r $dir; $replacement $dir
+             start --data moved
+             until larkspur status exit.lkfp; do sleep 0.2; done; stop
+           done
+         done",
     );
 }
 

@@ -20,7 +20,7 @@ pub mod witness;
 
 pub use archive::{Archive, MemoryArchive};
 pub use base_ledger::{BaseLedger, MAX_POST_BATCHES, Posted, Status};
-pub use disk::{Directories, DiskError, create_directories};
+pub use disk::{Directories, DiskError, LastStart, create_directories};
 pub use key::{generate_key, load_key, load_seed};
 pub use larkspur_store::key_file::KeysError;
 pub use rejection::Rejection;

@@ -2,19 +2,12 @@
 //! can restore the other, and it does no harm to swap them.
 
 use std::{
-    ffi::OsStr,
     fs,
-    os::unix::{
-        ffi::{OsStrExt, OsStringExt},
-        fs::MetadataExt,
-    },
+    os::unix::fs::MetadataExt,
     path::{Component, Path, PathBuf},
 };
 
-use super::{At, DiskError, STORE};
-use crate::replace_file::replace_file;
-
-const PATHS: &str = "paths";
+use super::{At, DiskError};
 
 /// Where the ledger keeps everything twice.
 #[derive(Clone, Debug)]
@@ -34,26 +27,6 @@ impl Directories {
     /// `data` and `data-mirror`, both in `parent`.
     pub fn under(parent: &Path) -> Self {
         Self::new(parent.join("data"), None)
-    }
-
-    /// A third directory that either was last used with, if it still exists. The default mirror moves
-    /// with `data`, and both may be older copies (G23).
-    pub fn left_behind(&self) -> Option<PathBuf> {
-        let noted = self.both().map(|dir| fs::read(dir.join(PATHS)).unwrap_or_default());
-        let store = |dir: &Path| fs::metadata(dir.join(STORE)).ok().map(|it| (it.dev(), it.ino()));
-        let ours = self.both().map(store);
-        let paths = noted.iter().flat_map(|it| it.rsplit(|&byte| byte == 0));
-        let mut paths = paths.filter(|it| !it.is_empty()).map(|it| OsStr::from_bytes(it).into());
-        paths.find(|dir: &PathBuf| store(dir).is_some_and(|it| !ours.contains(&Some(it))))
-    }
-
-    /// Notes in each directory where both are, for [`Self::left_behind`].
-    pub(super) fn note_paths(&self) -> Result<(), DiskError> {
-        let [data, mirror] = self.both().map(|dir| dir.canonicalize().at(dir));
-        let paths = [data?, mirror?].map(|it| it.into_os_string().into_vec()).join(&0);
-        let files = self.both().map(|dir| dir.join(PATHS));
-        let mut outdated = files.iter().filter(|file| !fs::read(file).is_ok_and(|it| it == paths));
-        outdated.try_for_each(|file| replace_file(file, &paths).at(file))
     }
 
     pub(super) fn both(&self) -> [&Path; 2] {
@@ -92,22 +65,6 @@ fn sibling(data: &Path) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// The data is copied, the mirror then moves, and the ledger is started on the copy.
-    #[test]
-    #[should_panic(expected = "it names a retired directory")]
-    fn known_issue_a_moved_ledger_can_be_advised_to_use_a_retired_mirror() {
-        let root = tempfile::tempdir().unwrap();
-        let [data, retired, mirror, copy] = ["a", "a-mirror", "m", "b"].map(|name| {
-            fs::create_dir_all(root.path().join(name).join(STORE)).unwrap();
-            root.path().join(name).canonicalize().unwrap()
-        });
-        Directories::new(data.clone(), Some(retired)).note_paths().unwrap();
-        fs::copy(data.join(PATHS), copy.join(PATHS)).unwrap();
-        Directories::new(data.clone(), Some(mirror.clone())).note_paths().unwrap();
-        let named = Directories::new(copy, None).left_behind().unwrap();
-        assert!([data, mirror].contains(&named), "it names a retired directory");
-    }
 
     #[test]
     fn the_default_mirror_is_beside_the_data_and_never_inside_it() {

@@ -54,7 +54,6 @@ impl Disk {
         let posted = posted_height(&headers, &stores, settled, saved)?;
 
         target::pass_on(dirs, points)?;
-        dirs.note_paths()?;
         // First, as the newer commit point would make it look like a record that has left.
         [&rounds.rounds, &rounds.forced].iter().try_for_each(|file| file.cut_disregarded())?;
 

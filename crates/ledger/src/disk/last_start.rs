@@ -1,0 +1,117 @@
+//! When the ledger may start without a named mirror (G23a).
+//!
+//! The default mirror moves with the data directory. Nothing in either directory can show that it
+//! has been left, because a copy has the same files, only older. So the record is beside the key.
+
+use std::{
+    fs,
+    io::ErrorKind,
+    os::unix::ffi::OsStrExt,
+    path::{self, Path, PathBuf},
+};
+
+use super::{At, Directories, DiskError};
+use crate::replace_file;
+
+/// What set-up records. Nothing has been signed, so no copy of the directories can be old.
+const NEVER_STARTED: &[u8] = b"never started\n";
+
+/// The file beside the ledger's key that says on which directories it was last started.
+#[derive(Debug)]
+pub struct LastStart {
+    path: PathBuf,
+}
+
+impl LastStart {
+    /// The record of the key in the file `key`. It need not exist.
+    pub fn beside(key: &Path) -> Self {
+        Self { path: resolve(key).with_added_extension("last-start") }
+    }
+
+    /// Makes the record, for a key that was just made. Without one, the mirror must always be named.
+    pub fn create(&self) -> Result<(), DiskError> {
+        replace_file(&self.path, NEVER_STARTED).at(&self.path)
+    }
+
+    /// Whether this is the first start, or the last was on the same two directories.
+    pub fn allows(&self, dirs: &Directories) -> bool {
+        fs::read(&self.path).is_ok_and(|last| last == NEVER_STARTED || last == encode(dirs))
+    }
+
+    /// Records a start on `dirs`, if there is a record. Call it before anything is signed.
+    pub fn update(&self, dirs: &Directories) -> Result<(), DiskError> {
+        let places = encode(dirs);
+        match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            Ok(last) if last == places => Ok(()),
+            _ => replace_file(&self.path, &places).at(&self.path),
+        }
+    }
+}
+
+/// Each path ends with a zero, which no path contains.
+fn encode(dirs: &Directories) -> Vec<u8> {
+    dirs.both().map(|dir| [resolve(dir).as_os_str().as_bytes(), &[0]].concat()).concat()
+}
+
+/// The absolute path without symbolic links. It stays the same if the directory is lost.
+fn resolve(path: &Path) -> PathBuf {
+    let path = path::absolute(path).unwrap_or_else(|_| path.into());
+    path.canonicalize().unwrap_or_else(|_| match path.parent().zip(path.file_name()) {
+        Some((parent, name)) => resolve(parent).join(name),
+        None => path.clone(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    /// The data is copied, the mirror then moves, and the ledger is started on the copy.
+    #[test]
+    fn after_a_move_only_the_directories_of_the_last_start_are_allowed() {
+        let root = tempfile::tempdir().unwrap();
+        let default = |data| Directories::new(root.path().join(data), None);
+        let last = LastStart::beside(&root.path().join("key"));
+        last.create().unwrap();
+        assert!(last.allows(&default("a")) && last.allows(&default("b")));
+        last.update(&default("a")).unwrap();
+        assert!(last.allows(&default("a")) && !last.allows(&default("b")));
+        last.update(&Directories { mirror: root.path().join("m"), ..default("a") }).unwrap();
+        assert!(!last.allows(&default("a")) && !last.allows(&default("b")));
+    }
+
+    #[test]
+    fn a_missing_or_damaged_record_allows_nothing() {
+        let root = tempfile::tempdir().unwrap();
+        let (last, dirs) =
+            (LastStart::beside(&root.path().join("key")), Directories::under(root.path()));
+        last.update(&dirs).unwrap();
+        assert!(!last.allows(&dirs));
+        for whole in [NEVER_STARTED, &encode(&dirs)] {
+            for length in 0..whole.len() {
+                fs::write(&last.path, &whole[..length]).unwrap();
+                assert!(!last.allows(&dirs));
+            }
+        }
+    }
+
+    #[test]
+    fn a_link_that_is_pointed_elsewhere_is_a_move() {
+        let root = tempfile::tempdir().unwrap();
+        let [here, there, link] = ["here", "there", "link"].map(|name| root.path().join(name));
+        for dir in [&here, &there] {
+            fs::create_dir(dir).unwrap();
+        }
+        symlink(&here, &link).unwrap();
+        let last = LastStart::beside(&root.path().join("key"));
+        last.create().unwrap();
+        last.update(&Directories::under(&link)).unwrap();
+        fs::remove_file(&link).unwrap();
+        symlink(&there, &link).unwrap();
+        assert!(last.allows(&Directories::under(&here)));
+        assert!(!last.allows(&Directories::under(&link)));
+    }
+}
