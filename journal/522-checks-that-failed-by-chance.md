@@ -10,6 +10,7 @@ Apart from [520](520-the-follower-benchmark-failed-for-being-slow.md) and [521](
 | `openapi`, with frozen members | Schemathesis takes `stalled` for a server error. | A request that is answered so is sent again, and the next answer must pass every check. |
 | `deploy`, with frozen members | A payment that was only there to feed the dashboard was refused. | It is made again. Each panel still needs one that is confirmed. |
 | `python`: one stream's order, with frozen members | Refused transactions move to another member, which no order is promised for. | As in TypeScript, every round must keep the order of what stayed, and in the last all must stay. |
+| `python`: a single payment, with frozen members | All members refused it as `stalled`. | Those tests send it again after that code. The guide's programs and the tests in bulk still need a committee that does not stall as a whole. |
 | `typescript`: an address in use, once | Other checks call from 127.0.0.2. | It has an address of its own. |
 
 Found by reading: `openapi` chose its ports before it bound them, did not wait until the members were ready, and left Hypothesis to judge the machine's speed. And the Python lints and test tools had no upper bounds.

@@ -411,3 +411,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [542](542-no-backup-holds-all-that-is-forced.md) No backup holds all that can be forced, and one on disk only moved the limit.
 - [543](543-two-of-the-reviewers-ideas-were-tried.md) Closing rounds by the believed time gave a transaction two slots, and one member's blocks can show some forks.
 - [530](530-the-mirror-is-named-unless-nothing-has-moved.md) The ledger takes its default mirror only at its first start, or on the same directories as at its last.
+- [522](522-checks-that-failed-by-chance.md) How the checks of the SDKs, the deployment, the APIs and the audit failed on a busy machine.
