@@ -336,6 +336,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [490](490-another-namespace-kept-an-aborted-volume.md) The harness's power loss left a volume read-only if another mount namespace existed.
 - [491](491-a-test-ended-before-its-attack-arrived.md) The test of junk from a member could end before the junk had arrived.
 - [500](500-a-check-gave-up-on-a-ledger-that-was-starting.md) A check gave up on a ledger that was starting.
+- [501](501-a-restart-forgot-a-fork.md) A restart made a runner forget a fork.
+- [502](502-a-fork-stopped-runners-of-the-settled-log.md) A fork stopped runners of the settled log.
+- [503](503-a-follower-dropped-the-round-that-showed-a-fork.md) A follower dropped the round that showed a fork.
 
 ## The old words
 

@@ -1,6 +1,6 @@
 //! Feeding the log to an application.
 
-use std::{convert::Infallible, iter};
+use std::{convert::Infallible, future::pending, iter};
 
 use futures::FutureExt;
 use larkspur_client::{
@@ -75,19 +75,40 @@ impl Runner {
         self.heads.subscribe()
     }
 
-    /// Runs until it is dropped, the application fails or the log forks. While no source has the
-    /// next batch it waits, and never executes anything beyond it.
+    /// Runs until it is dropped, the application fails or the log that it executes forks. While no
+    /// source has the next batch it waits, and never executes anything beyond it.
     pub async fn run(self, application: impl Application) -> Result<Infallible, Error> {
+        let track = async {
+            let Err(fork) = self.track_certified().await;
+            if self.finality == Finality::Certified {
+                return Err(fork);
+            }
+            tracing::error!(%fork, "the certified log has forked; the settled one is not affected");
+            pending().await
+        };
         tokio::select! {
             biased;
             failed = self.execute(application) => failed,
-            failed = self.track_certified() => failed,
+            failed = track => failed,
         }
     }
 
-    async fn execute(&self, mut application: impl Application) -> Result<Infallible, Error> {
+    async fn execute(&self, application: impl Application) -> Result<Infallible, Error> {
         let saved = application.cursor().map_err(Error::Application)?;
-        let (mut cursor, mut feed) = self.resume(saved).await?;
+        let (cursor, feed) = self.resume(saved).await?;
+        tokio::select! {
+            biased;
+            Err(fork) = self.check_until_settled(cursor.clone()) => Err(fork),
+            failed = self.execute_from(cursor, feed, application) => failed,
+        }
+    }
+
+    async fn execute_from(
+        &self,
+        mut cursor: Cursor,
+        mut feed: Feed<Batch>,
+        mut application: impl Application,
+    ) -> Result<Infallible, Error> {
         loop {
             let first = feed.next().await;
             let ready = iter::once(first).chain(iter::from_fn(|| feed.next().now_or_never()));
@@ -130,6 +151,24 @@ impl Runner {
                 Update::Batch(_) => return Err(Error::Diverged(height)),
                 // A feed gives no round before its first batch.
                 Update::Settled(_) => {}
+            }
+        }
+    }
+
+    /// Compares the ledger's rounds with what was executed, but not settled, before this start.
+    /// The feed cannot: a round that settles another log may end before the feed began.
+    async fn check_until_settled(&self, Cursor { last, settled }: Cursor) -> Result<(), Error> {
+        if self.finality == Finality::Settled || settled.height == last.height {
+            return Ok(());
+        }
+        let mut headers = self.client.follow_headers(Start::Height(settled.height.next()));
+        loop {
+            match headers.next().await? {
+                Update::Batch(it) if it.header.height == last.height && it.header != last => {
+                    return Err(Error::Diverged(last.height));
+                }
+                Update::Settled(it) if it.header.settled_height >= last.height => return Ok(()),
+                _ => {}
             }
         }
     }

@@ -91,11 +91,15 @@ async fn read_feed(
                 // The receiver lives as long as this task.
                 _ = unwritten.send(batch).await;
             }
-            Err(larkspur_client::Error::Contradiction(ref contradiction))
-                if let Contradiction::Fork { later, .. } = &**contradiction =>
-            {
-                return Ok(Some(later.clone()));
-            }
+            Err(larkspur_client::Error::Contradiction(contradiction)) => match *contradiction {
+                Contradiction::Fork { later, .. } => return Ok(Some(later)),
+                Contradiction::SettledElsewhere { newest, round } => {
+                    let shared = shared.clone();
+                    spawn_blocking(move || shared.report_settlement(&round, &newest)).await?;
+                    return Ok(None);
+                }
+                _ => return Ok(None),
+            },
             Err(_) => return Ok(None),
         }
     }

@@ -192,6 +192,9 @@ impl Shared {
                     if let Some(newest) = status.certified {
                         self.check_shown(source, newest.into(), &mut asked).await?;
                     }
+                    if let Some(round) = status.final_round {
+                        self.compare_round(round).await?;
+                    }
                 }
                 Err(error) => {
                     self.answering.lock().remove(&source);

@@ -7,7 +7,9 @@ use std::{
 };
 
 use futures::StreamExt;
-use larkspur_proof::{Batch, FinalRound, Height, Inbox, Round, Transaction, codec::Codec};
+use larkspur_proof::{
+    Batch, CertifiedHeader, FinalRound, Height, Inbox, Round, Transaction, codec::Codec,
+};
 use tokio::time::sleep;
 
 use crate::{claims::Finding, error::Error, shared::Shared};
@@ -30,8 +32,13 @@ impl Shared {
             {
                 compared = height;
             }
-            self.until_repaired(move |shared| shared.check_settlement(&round)).await?;
+            self.compare_round(round).await?;
         }
+    }
+
+    /// For a verified round, whoever has passed it on.
+    pub(crate) async fn compare_round(self: &Arc<Self>, round: FinalRound) -> Result<(), Error> {
+        self.until_repaired(move |shared| shared.check_settlement(&round)).await
     }
 
     /// Checks every round in full once the chain has absorbed it, and prunes what it settles.
@@ -90,12 +97,17 @@ impl Shared {
         );
         let last = last.filter(|it| it.header.end() != round_header.settled_head);
         let next = next.filter(|it| it.header.history_root != round_header.settled_root);
-        let Some(certified) = last.or(next) else { return Ok(()) };
-        let (number, height) = (round_header.round, certified.header.height);
+        if let Some(certified) = last.or(next) {
+            self.report_settlement(round, &certified);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn report_settlement(&self, round: &FinalRound, certified: &CertifiedHeader) {
+        let (number, height) = (round.header.round, certified.header.height);
         let summary = format!("round {number} settles a log that contradicts height {height}");
         let proof = [("round", round.to_bytes()), ("header", certified.to_bytes())];
         self.alarms.raise("ledger_settlement", summary, Vec::new(), &proof);
-        Ok(())
     }
 
     /// A segment must name the round that opened it, and begin with just what that round forced.

@@ -3,14 +3,17 @@
 use std::{fs::File, io::Read, os::unix::fs::FileExt};
 
 use futures::StreamExt;
-use larkspur_follower::Role;
+use larkspur_follower::{Begin, Role};
 use larkspur_proof::{
     Batch, CertifiedHeader, Committee, Entries, FinalRound, Height, Inbox, Position, Round,
     codec::Codec,
 };
 use serde_json::json;
 
-use crate::stage::{Chain, Stage, eventually};
+use crate::{
+    member::Script,
+    stage::{Chain, Stage, eventually},
+};
 
 async fn round(stage: &Stage, number: u64) -> Inbox {
     stage.ledger.rounds(Round(number)).next().await.unwrap()
@@ -97,6 +100,23 @@ async fn a_ledger_that_settles_the_other_fork_is_noticed() {
     assert_eq!(round.verify(&stage.committee).and(certified.verify(&stage.committee)), Ok(()));
     assert_eq!((round.header.settled_height, certified.header.height), (Height(2), Height(3)));
     assert!(alarm.culprits.is_empty());
+}
+
+#[tokio::test]
+async fn a_round_that_settles_the_other_fork_is_noticed_if_only_sources_pass_it_on() {
+    for is_in_feeds in [true, false] {
+        let (mut stage, mut ours) = Stage::new().await;
+        let round = Some(stage.settle_a_rival_of(&mut ours).await);
+        stage.silence_ledger();
+        stage.config.begin = Begin::First;
+        let (relayed_round, shown_round) = if is_in_feeds { (round, None) } else { (None, round) };
+        let chain = ours.batches;
+        stage.script(0..4, Script { chain, relayed_round, shown_round, ..Script::default() });
+        stage.start();
+        let alarm = stage.until_alarm("ledger_settlement").await;
+        let round: FinalRound = stage.file(&alarm.files[0]).await;
+        assert_eq!(round.header.settled_height, Height(2));
+    }
 }
 
 #[tokio::test]

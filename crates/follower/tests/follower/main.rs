@@ -1,5 +1,6 @@
 //! A follower or a watcher over real sockets, between scripted members and a real ledger.
 
+mod applications;
 mod committee;
 mod ledger;
 mod member;

@@ -8,7 +8,7 @@ use larkspur_api::{
         member_server::Member,
     },
 };
-use larkspur_proof::{Ancestor, Batch, Digest, Opening, Tc, codec::Codec};
+use larkspur_proof::{Ancestor, Batch, Digest, FinalRound, Opening, Tc, codec::Codec};
 use tokio::sync::watch;
 use tonic::{Request, Response, Result, Streaming};
 
@@ -18,6 +18,10 @@ pub struct Script {
     pub chain: Vec<Batch>,
     /// It shows its newest header, and refuses feeds.
     pub withholds: bool,
+    /// What each of its feeds begins with.
+    pub relayed_round: Option<FinalRound>,
+    /// What its status has.
+    pub shown_round: Option<FinalRound>,
     /// It serves only `Forensics`.
     pub is_halted: bool,
     /// It has pruned the heights up to this.
@@ -58,18 +62,24 @@ impl Member for Scripted {
         &self,
         request: Request<v1::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>> {
-        let (Some(From::Height(from)), false) =
-            (request.into_inner().from, self.script.borrow().withholds)
-        else {
+        let v1::FollowRequest { from, headers_only, .. } = request.into_inner();
+        let (Some(From::Height(from)), false) = (from, self.script.borrow().withholds) else {
             return Err(Code::Stalled.into());
         };
-        let next = async |(mut script, index): (watch::Receiver<Script>, usize)| {
+        let next = move |(mut script, index): (watch::Receiver<Script>, usize)| async move {
             let has_it = script.wait_for(|script| index < script.chain.len()).await.ok()?;
-            let item = Some(Item::Batch(has_it.chain[index].to_bytes().into()));
+            let item = Some(match &has_it.chain[index] {
+                batch if headers_only => Item::CertifiedHeader(batch.certified.to_bytes().into()),
+                batch => Item::Batch(batch.to_bytes().into()),
+            });
             drop(has_it);
             Some((Ok(v1::FollowResponse { item }), (script, index + 1)))
         };
-        Ok(Response::new(stream::unfold((self.script.clone(), from as usize - 1), next).boxed()))
+        let round = self.script.borrow().relayed_round.as_ref().map(Codec::to_bytes);
+        let round =
+            round.map(|it| Ok(v1::FollowResponse { item: Some(Item::FinalRound(it.into())) }));
+        let batches = stream::unfold((self.script.clone(), from as usize - 1), next);
+        Ok(Response::new(stream::iter(round).chain(batches).boxed()))
     }
 
     async fn status(&self, _: Request<v1::StatusRequest>) -> Result<Response<v1::MemberStatus>> {
@@ -77,7 +87,9 @@ impl Member for Scripted {
             return Err(tonic::Status::unimplemented(""));
         }
         let newest = self.script.borrow().chain.last().map(|batch| batch.certified.to_bytes());
+        let round = self.script.borrow().shown_round.as_ref().map(Codec::to_bytes);
         Ok(Response::new(v1::MemberStatus {
+            final_round: round.unwrap_or_default().into(),
             fingerprint: self.fingerprint.to_bytes().into(),
             certified_header: newest.unwrap_or_default().into(),
             ..Default::default()

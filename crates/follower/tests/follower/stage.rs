@@ -18,7 +18,7 @@ use larkspur_api::{
 use larkspur_follower::{Alarm, Config, Follower};
 use larkspur_ledger::{BaseLedger, Service};
 use larkspur_proof::{
-    Batch, Committee, Evidence, Height, Preconfirmation, Round,
+    Batch, Committee, Evidence, FinalRound, Height, Preconfirmation, Round,
     codec::Codec,
     fixtures::{Fixture, Log},
 };
@@ -217,6 +217,20 @@ impl Stage {
             (round.header.settled_root == chain.log.history.root()).then_some(())
         })
         .await;
+    }
+
+    /// Settles one side of a fork, and returns the round that did. The other side is longer, and
+    /// only its digests show that it has lost.
+    pub async fn settle_a_rival_of(&self, losing: &mut Chain) -> FinalRound {
+        let mut winning = losing.add(0..2).fork();
+        losing.add(2..4).add(4..5).add(5..6).add(6..7);
+        self.settle(winning.add(10..12)).await;
+        self.ledger.status().await.unwrap().final_round.unwrap()
+    }
+
+    /// From here on, the ledger takes connections and answers nothing.
+    pub fn silence_ledger(&mut self) {
+        self.stop_ledger = oneshot::channel().0;
     }
 
     /// One exchange with the watcher: `request` is like `GET /path`.

@@ -1,0 +1,83 @@
+//! An application's runner, between members on the losing side of a fork and the ledger.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use larkspur_application::{Application, Batch, BoxError, Cursor, Error, Finality, Runner};
+use larkspur_client::{Client, Options};
+use larkspur_proof::Height;
+use tokio::time::timeout;
+
+use crate::{member::Script, stage::Stage};
+
+/// An application whose only state is its cursor.
+#[derive(Clone, Default)]
+struct Bookmark(Arc<Mutex<Option<Cursor>>>);
+
+impl Application for Bookmark {
+    fn cursor(&self) -> Result<Option<Cursor>, BoxError> {
+        Ok(self.0.lock().unwrap().clone())
+    }
+
+    fn execute(&mut self, _: &Batch) -> Result<(), BoxError> {
+        Ok(())
+    }
+
+    fn commit(&mut self, cursor: &Cursor) -> Result<(), BoxError> {
+        *self.0.lock().unwrap() = Some(cursor.clone());
+        Ok(())
+    }
+}
+
+/// Runs until it has executed `height`, or stops.
+async fn run(
+    stage: &Stage,
+    finality: Finality,
+    state: &Bookmark,
+    height: u64,
+) -> Result<(), Error> {
+    let client = Client::new(stage.committee.clone(), Options::default()).unwrap();
+    let runner = Runner::new(client, finality);
+    let mut heads = runner.heads();
+    let run = async {
+        tokio::select! {
+            biased;
+            Err(error) = runner.run(state.clone()) => Err(error),
+            _ = heads.wait_for(|it| it.executed.height == Height(height)) => Ok(()),
+        }
+    };
+    timeout(Duration::from_secs(90), run).await.expect("the runner gets there, or stops")
+}
+
+#[tokio::test]
+async fn a_runner_stops_if_what_it_executed_before_a_restart_has_lost() {
+    let (mut stage, mut losing) = Stage::new().await;
+    let relayed_round = Some(stage.settle_a_rival_of(&mut losing).await);
+    stage.silence_ledger();
+    stage.serve(0..4, &losing);
+    let state = Bookmark::default();
+    run(&stage, Finality::Certified, &state, 5).await.unwrap();
+
+    stage.script(0..4, Script { chain: losing.batches, relayed_round, ..Script::default() });
+    let stopped = run(&stage, Finality::Certified, &state, u64::MAX).await;
+    assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
+}
+
+#[tokio::test]
+async fn a_runner_of_the_settled_log_goes_on_beside_members_that_have_lost() {
+    let (stage, mut winning) = Stage::new().await;
+    let mut losing = winning.add(0..2).fork();
+    stage.settle(winning.add(2..4)).await;
+    let relayed_round = stage.ledger.status().await.unwrap().final_round;
+    let chain = losing.add(10..12).batches.clone();
+    stage.script(0..4, Script { chain, relayed_round, ..Script::default() });
+
+    let (state, settle_more) = (Bookmark::default(), async {
+        // Long enough for it to hear from the members.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        stage.settle(winning.add(4..5)).await;
+    });
+    tokio::join!(run(&stage, Finality::Settled, &state, 3), settle_more).0.unwrap();
+}
