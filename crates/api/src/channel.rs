@@ -44,13 +44,7 @@ pub enum ChannelError {
 ///
 /// It must be called inside a tokio runtime.
 pub fn channel(url: &str) -> Result<Channel, ChannelError> {
-    let bad_url = || ChannelError::Url(url.to_owned());
-    let endpoint = Endpoint::from_shared(url.to_owned()).map_err(|_| bad_url())?;
-    let endpoint = match endpoint.uri().scheme_str() {
-        Some("http") => endpoint,
-        Some("https") => endpoint.tls_config(ClientTlsConfig::new().with_native_roots())?,
-        _ => return Err(bad_url()),
-    };
+    let endpoint = endpoint(url, ClientTlsConfig::new().with_native_roots())?;
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
     // Tuning fails only for a socket that is already broken, which its first use will show.
@@ -68,6 +62,21 @@ pub fn channel(url: &str) -> Result<Channel, ChannelError> {
         .keep_alive_while_idle(true)
         .connect_with_connector_lazy(connector);
     Ok(channel.map_response(without_details))
+}
+
+/// Whether [`channel`] accepts `url`, given a system with trusted roots.
+pub fn is_valid_url(url: &str) -> bool {
+    endpoint(url, ClientTlsConfig::new()).is_ok()
+}
+
+fn endpoint(url: &str, tls: ClientTlsConfig) -> Result<Endpoint, ChannelError> {
+    let bad_url = || ChannelError::Url(url.to_owned());
+    let endpoint = Endpoint::from_shared(url.to_owned()).map_err(|_| bad_url())?;
+    match endpoint.uri().scheme_str() {
+        Some("http") => Ok(endpoint),
+        Some("https") => Ok(endpoint.tls_config(tls)?),
+        _ => Err(bad_url()),
+    }
 }
 
 /// `tonic` panics if a status's details are not base64, so any server could stop its clients. We

@@ -15,7 +15,7 @@ pub mod token;
 #[cfg(feature = "server")]
 pub mod uptime;
 
-pub use channel::{Channel, ChannelError, channel, ledger_client, member_client};
+pub use channel::{Channel, ChannelError, channel, is_valid_url, ledger_client, member_client};
 pub use code::{Code, Retry};
 pub use refusal::{ErrorBody, Refusal};
 

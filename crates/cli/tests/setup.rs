@@ -380,6 +380,37 @@ fn a_mistake_in_joining_does_not_cost_the_permit() {
 }
 
 #[test]
+fn a_machine_without_trusted_roots_is_not_told_to_spend_its_permit() {
+    let more = format!(
+        "sed -i 's|http://127.0.1.4|https://127.0.1.4|' committee.json
+         refused 1 'cannot set up TLS' env SSL_CERT_FILE=none SSL_CERT_DIR=none {JOIN_ALDER}
+         test $(grep -c empty-disk refusal) = 0
+         grep 'join again' refusal
+         test -e alder/member.key.permit"
+    );
+    follow_guide(CHECKED, &more);
+}
+
+#[test]
+fn no_step_accepts_a_url_that_clients_cannot_use() {
+    follow_guide(
+        CHECKED,
+        r#"entry() { larkspur setup member --dir $1 --name a --peer-address a:1 --url "$2"; }
+         for url in http://::1:7200 http://a:port:7200 http://a:port http://a:65536 http://a:              http://:7200 'http://[::1' https://a..b; do
+           refused 2 'a URL' entry new "$url"
+           sed "s|http://127.0.1.4:7200|$url|" dogwood/entry.json > bad-entry.json
+           refused 3 'a URL' larkspur setup committee {alder,birch,cedar}/entry.json bad-entry.json                --ledger ledger/entry.json --out new.json
+           sed "s|http://127.0.1.4:7200|$url|" committee.json > bad.json
+           refused 3 'a URL' larkspur setup check --dir alder --committee bad.json
+         done
+         export SSL_CERT_FILE=none SSL_CERT_DIR=none
+         for url in 'http://[::1]:7200' 'http://[::1]' https://a.example https://10.0.0.1:7200; do
+           entry $(mktemp -d -p .) "$url"
+         done"#,
+    );
+}
+
+#[test]
 fn joining_again_does_not_ignore_another_directory() {
     let more = format!(
         "{JOIN_ALDER} --empty-disk --data log

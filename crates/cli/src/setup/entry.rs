@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use larkspur_api::is_valid_url;
 use larkspur_ledger::{Directories, LastStart, create_directories};
 use larkspur_member::Keys;
 use larkspur_proof::LedgerEntry;
@@ -95,9 +96,16 @@ pub(super) fn address(text: &str) -> anyhow::Result<String> {
     Ok(text.into())
 }
 
+/// A client refuses the whole committee file if it cannot parse one URL, so its parser decides.
 pub(super) fn url(text: &str) -> anyhow::Result<String> {
     let rest = text.strip_prefix("http://").or(text.strip_prefix("https://")).unwrap_or_default();
     let is_plain = rest.chars().all(|c| c.is_ascii_alphanumeric() || ".-_:[]".contains(c));
-    ensure!(is_plain && !rest.is_empty(), "a URL is http:// or https://, a host and maybe a port");
+    // That parser accepts an empty host, and takes a port that is no number for the default one.
+    let (host, port) =
+        rest.rsplit_once(':').filter(|_| !rest.ends_with(']')).unwrap_or((rest, "80"));
+    ensure!(
+        is_plain && !host.is_empty() && port.parse::<u16>().is_ok() && is_valid_url(text),
+        "a URL is http:// or https://, a host and maybe a port, with an IPv6 address in brackets"
+    );
     Ok(text.into())
 }

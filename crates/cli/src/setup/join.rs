@@ -19,6 +19,8 @@ use crate::common::{Advise, Exit, Failure, Output, Result};
 
 const START_EMPTY: &str = "start the member on an empty disk, and it will recover from the others. \
     `larkspur setup join --empty-disk` prepares that. See \"A lost disk\" in docs/operate/runbook.md";
+const JOIN_AGAIN: &str = "fix that, and join again with the same flags. An https URL needs the \
+    system's trusted roots (the package ca-certificates), or SSL_CERT_FILE";
 
 /// Step 4, for a member: write its configuration, and make its founding disk
 ///
@@ -69,7 +71,7 @@ pub fn run(args: &Args, output: Output) -> Result {
     let me = (keys.member_in(&committee).context("these keys are no member's in this committee"))
         .advise("tell all the other operators, and have the file assembled again")?;
     if !args.empty_disk {
-        require_unused(&key, &committee).advise(START_EMPTY)?;
+        require_unused(&key, &committee)?;
     }
 
     let path = args.dir.join("member.toml");
@@ -101,13 +103,13 @@ fn require_fingerprint(committee: &Committee, path: &Path, agreed: Digest) -> Re
 fn require_unused(key: &Path, committee: &Arc<Committee>) -> Result {
     let reason = if !permit::exists(key) {
         "these keys have joined before"
-    } else if has_begun(committee)? {
+    } else if has_begun(committee).advise(JOIN_AGAIN)? {
         "this network has already certified batches"
     } else {
         return Ok(());
     };
-    Err(anyhow!("{reason}, and a founding disk for keys that have signed could fork the log")
-        .into())
+    Err(anyhow!("{reason}, and a founding disk for keys that have signed could fork the log"))
+        .advise(START_EMPTY)
 }
 
 /// Whether any member shows a valid certificate, or the ledger has taken one. No minority can forge
