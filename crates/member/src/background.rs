@@ -21,7 +21,7 @@ use tokio::{
     runtime::Handle,
     sync::{mpsc, watch},
     task::spawn_blocking,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -38,6 +38,8 @@ use crate::{
 /// Requests for batches beyond this many from one peer are dropped.
 const MAX_REQUESTS: usize = 16;
 pub const DISK_WATCH_INTERVAL: Duration = Duration::from_millis(200);
+/// A shorter outage of the ledger, such as its restart, is not logged.
+const NOTABLE_OUTAGE: Duration = Duration::from_secs(5);
 
 pub struct Background {
     runtime: Handle,
@@ -96,6 +98,7 @@ impl Background {
         };
         let followed = rounds.followed.subscribe();
         runtime.spawn(rounds.run(finding.clone()));
+        runtime.spawn(report_outages(finding.clone(), metrics.clone()));
         let retention_ms = config.retention_seconds.saturating_mul(1_000);
         runtime.spawn(prune(reader.clone(), ledger.clone(), followed, retention_ms));
         let queues = committee.ids().map(|peer| links.queue(peer).clone()).collect();
@@ -224,6 +227,23 @@ async fn publish_rounds(memory: Arc<Memory>, status: watch::Sender<Status>) {
         let known = status.borrow().final_round.clone();
         let newest = memory.round_other_than(known).await;
         status.send_modify(|status| status.final_round = newest);
+    }
+}
+
+/// Nothing else shows that this member alone cannot reach the ledger, as rounds also come in blocks.
+async fn report_outages(
+    mut finding: watch::Receiver<Finding>,
+    metrics: Arc<Metrics>,
+) -> Option<()> {
+    loop {
+        if timeout(NOTABLE_OUTAGE, finding.wait_for(|it| it.is_reached)).await.is_err() {
+            tracing::warn!("cannot reach the ledger");
+            finding.wait_for(|it| it.is_reached).await.ok()?;
+            tracing::info!("the ledger answers again");
+        }
+        metrics.reaches_ledger.set(1);
+        finding.wait_for(|it| !it.is_reached).await.ok()?;
+        metrics.reaches_ledger.set(0);
     }
 }
 

@@ -35,6 +35,7 @@ pub struct Metrics {
     pub disk_damage: Counter,
     pub damaged_batches: Gauge,
     pub unmirrored_batches: Gauge,
+    pub reaches_ledger: Gauge,
 }
 
 impl Metrics {
@@ -79,6 +80,12 @@ impl Metrics {
                 registry,
                 "damaged_batches",
                 "Batches that await repair",
+                Gauge::default(),
+            ),
+            reaches_ledger: add(
+                registry,
+                "reaches_ledger",
+                "1 while the ledger answers this member",
                 Gauge::default(),
             ),
             free_disk_bytes: add(

@@ -4,7 +4,7 @@ use larkspur_client::{Code, Forced, Inclusion, Key, Outcome, Route};
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
 use larkspur_proof::{Height, MemberId, MemberSet, Parameters, Position, Transaction};
 
-use crate::stage::{Stage, committee_of, within};
+use crate::stage::{Stage, committee_of, until, within};
 
 #[tokio::test]
 async fn forcing_contradicts_nothing_while_the_committee_is_dead() {
@@ -149,15 +149,15 @@ async fn members_prune_only_what_is_final_on_the_ledger() {
     }
     assert!(client.ledger_status().await.unwrap().posted_height >= unsettled);
 
-    // A member that has not seen the round cannot know that they are final.
-    let (blind, seeing) = (MemberId(0), [1, 2, 3].map(MemberId));
-    stage.cluster.cut_from_ledger(MemberSet::from_iter([blind])).unwrap();
+    // A member that cannot reach the ledger learns that they are final from the rounds in blocks.
+    let cut_off = MemberId(0);
+    stage.cluster.cut_from_ledger(MemberSet::from_iter([cut_off])).unwrap();
     stage.hit_all(Action::LedgerResume).await;
-    for member in seeing {
+    for member in everyone.iter() {
         let status = stage.status_once(member, "prunes", |it| it.oldest_height > unsettled).await;
         assert!(status.oldest_height <= stage.round().await.settled_height.next());
     }
-    assert!(stage.status(blind).await.oldest_height <= unsettled);
+    until("it warns", async || stage.log(cut_off).contains("cannot reach the ledger")).await;
     stage.finish().await;
 }
 
