@@ -244,3 +244,64 @@ tests:
             exp_annotations:
               summary: A client holds a certificate that no member serves.
               runbook: runbook.md#evidence-appears
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_reaches_ledger{instance="bad"}', values: 0x60 }
+      - { series: 'larkspur_reaches_ledger{instance="good"}', values: 1x6 0x3 1x50 }
+    alert_rule_test:
+      - alertname: LarkspurCannotReachLedger
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The ledger does not answer this member.
+              runbook: runbook.md#a-member-cannot-reach-the-ledger
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_unmirrored_batches{instance="bad"}', values: 9x60 }
+      - { series: 'larkspur_unmirrored_batches{instance="good"}', values: 0x14 9x25 0x20 }
+    alert_rule_test:
+      - alertname: LarkspurMirrorBehind
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The mirror has lacked batches that are not settled for half an hour.
+              runbook: runbook.md#a-mirror
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_ledger_damaged_batches{instance="bad"}', values: 1x60 }
+      - { series: 'larkspur_ledger_damaged_batches{instance="good"}', values: 0x14 1x25 0x20 }
+    alert_rule_test:
+      - alertname: LarkspurLedgerLostBatches
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The ledger has been unable to repair some batches for half an hour.
+              runbook: runbook.md#a-damaged-disk
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_watcher_members_answering{instance="bad"}', values: 20x60 }
+      - { series: 'larkspur_watcher_members_answering{instance="good"}', values: 21x60 }
+      - { series: 'larkspur_quorum{instance="member"}', values: 21x60 }
+    alert_rule_test:
+      - alertname: LarkspurWatcherHearsNoQuorum
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: Fewer than a quorum answer the watcher, so it could miss a fork.
+              runbook: runbook.md#the-committee-has-stopped
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_watcher_checked_round{instance="bad"}', values: 7x60 }
+      - { series: 'larkspur_watcher_checked_round{instance="good"}', values: 7x12 8x12 9x12 10x30 }
+    alert_rule_test:
+      - alertname: LarkspurRoundsNotAbsorbed
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The watcher has seen no round absorbed for half an hour.
+              runbook: runbook.md#a-stalled-ledger

@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: The member has found damage on its disk since it started.
           runbook: runbook.md#a-damaged-disk
+      - alert: LarkspurMirrorBehind
+        expr: larkspur_unmirrored_batches > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The mirror has lacked batches that are not settled for half an hour.
+          runbook: runbook.md#a-mirror
       - alert: LarkspurDiskFilling
         expr: predict_linear(larkspur_free_disk_bytes[15m], 3600) < 2^30
         for: 5m
@@ -78,6 +85,13 @@ groups:
         annotations:
           summary: Nothing has settled for half an hour, so nothing is pruned.
           runbook: runbook.md#a-stalled-ledger
+      - alert: LarkspurCannotReachLedger
+        expr: larkspur_reaches_ledger == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The ledger does not answer this member.
+          runbook: runbook.md#a-member-cannot-reach-the-ledger
       - alert: LarkspurPeerViolation
         expr: increase(larkspur_peer_violations_total[15m]) > 0
         labels: { severity: warning }
@@ -106,6 +120,13 @@ groups:
         annotations:
           summary: No batch has reached the ledger.
           runbook: runbook.md#a-stalled-ledger
+      - alert: LarkspurLedgerLostBatches
+        expr: larkspur_ledger_damaged_batches > 0
+        for: 30m
+        labels: { severity: page }
+        annotations:
+          summary: The ledger has been unable to repair some batches for half an hour.
+          runbook: runbook.md#a-damaged-disk
       - alert: LarkspurLedgerDiskFilling
         expr: predict_linear(larkspur_ledger_free_disk_bytes[1h], 86400) < 2^30
         for: 15m
@@ -128,6 +149,20 @@ groups:
         annotations:
           summary: The watcher sees no new batches, so it could miss a fork.
           runbook: runbook.md#the-committee-has-stopped
+      - alert: LarkspurWatcherHearsNoQuorum
+        expr: larkspur_watcher_members_answering < scalar(max(larkspur_quorum))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Fewer than a quorum answer the watcher, so it could miss a fork.
+          runbook: runbook.md#the-committee-has-stopped
+      - alert: LarkspurRoundsNotAbsorbed
+        expr: changes(larkspur_watcher_checked_round[30m]) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The watcher has seen no round absorbed for half an hour.
+          runbook: runbook.md#a-stalled-ledger
       - alert: LarkspurCertificateNotServed
         expr: larkspur_watcher_held_preconfirmations > 0
         for: 10m
