@@ -26,8 +26,6 @@ DASHBOARD = (DEPLOY / "grafana/dashboard.json").read_text()
 RULES = [rule for group in yaml.safe_load(ALERTS)["groups"] for rule in group["rules"]]
 PORTS = [7000, 7001, 7900, 7990] + [base + m for base in (7100, 7200, 7300) for m in range(4)]
 PROMETHEUS_PORT = 7990
-# Exit codes of `larkspur submit`.
-REFUSED, UNKNOWN = 4, 5
 
 
 def check_alerts_are_tested_and_explained():
@@ -155,13 +153,7 @@ def check_promtool_accepts_every_targets_metrics(network):
 
 def check_every_panel_has_data(network):
     def has_data(query):
-        try:
-            network.run("larkspur", "submit", "pay 5 to Bo")
-        except subprocess.CalledProcessError as error:
-            # Members on a busy machine may stall for a moment, and then the payment is made again.
-            if error.returncode not in (REFUSED, UNKNOWN):
-                raise
-            return False
+        network.run("larkspur", "submit", "pay 5 to Bo")
         return set(network.values(query)) - {"NaN"}
 
     for panel in json.loads(DASHBOARD)["panels"]:

@@ -6,7 +6,7 @@
 **Cause.** The schedule restarts the ledger 5.5 s before the load ends. A start makes 58 syncs and reads two log files of 32 MiB, which takes longer than that when disks and cores are busy.
 `larkspur check`, and so `host load`, waited a minute for a ledger that settles nothing, but failed at once if it did not listen yet. Any schedule whose last fault hits the ledger could end so.
 
-**Fix.** While it waits for settlement, the checker gives a ledger that does not answer the same minute. The test is unchanged, and so is every judgement of the record. Eight of eight runs then passed, with syncs of up to 300 ms more.
+**Fix.** While it waits for settlement, the checker gives a ledger that it cannot reach the same minute. The test is unchanged, and so is every judgement of the record. Eight of eight runs then passed, with syncs of up to 300 ms more.
 
 **Test.** `a_check_waits_for_a_ledger_that_is_still_starting`, which failed before.
 

@@ -11,6 +11,7 @@ turns elsewhere. The SDKs do so. The benchmark's plain gRPC readers took any end
 Two checks are new. The follower's claim must be true: its last batch must be more than 2.5 s old. And the slow readers are checked for gaps too.
 
 **What it no longer does.** It does not fail if the follower is 2.5 s behind for a while. That slow readers hold up nobody is tested without a clock, by `readers_that_stop_reading_hold_up_no_other_and_miss_nothing`.
+At an independent reviewer's request, that test now also makes the follower take in 40 batches while those readers stand still.
 
 **Tests.** `a_feed_may_end_only_because_its_server_is_out_of_sync`. The benchmark then passed 9 runs of 9 with the members frozen, and over 50 on the busy machine with no failure.
 

@@ -17,8 +17,6 @@ import jsonschema
 import requests
 import schemathesis
 
-import hooks
-
 BINARY = os.environ["LARKSPUR_BIN"]
 CONFIG = Path(__file__).resolve().parent / "schemathesis.toml"
 
@@ -71,8 +69,7 @@ class Api:
 
     def fuzz(self):
         assert not self.unchecked, f"no real request was sent to {self.unchecked}"
-        command = ["schemathesis", "--config-file", CONFIG, "run", self.document_url]
-        subprocess.run(command, check=True, env=os.environ | {"SCHEMATHESIS_HOOKS": hooks.__file__})
+        subprocess.run(["schemathesis", "--config-file", CONFIG, "run", self.document_url], check=True)
 
 
 def signed(payload, *options):

@@ -12,7 +12,7 @@ fi
 export LARKSPUR_BIN
 
 [[ -d .venv ]] || python3 -m venv .venv
-export PATH=$PWD/.venv/bin:$PATH no_proxy=127.0.0.1 PYTHONDONTWRITEBYTECODE=1
+export PATH=$PWD/.venv/bin:$PATH no_proxy=127.0.0.1
 # A newer Hypothesis would draw other requests from the same seed.
 pip install --quiet --disable-pip-version-check 'schemathesis==4.32.5' 'hypothesis<6.180' 'jsonschema>=4,<5'
 python check.py

@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import time
-from collections import defaultdict
 from contextlib import aclosing
 
 import pytest
@@ -27,22 +26,9 @@ from larkspur import (
     Transaction,
     Unknown,
 )
-from larkspur._stream import Stream
 
 KEY = SenderKey.generate()
 TIMEOUT_S = 120
-
-
-class PatientClient(Client):
-    """Waits out a stall of the whole committee, which a busy machine can cause at any moment."""
-
-    async def submit(self, transaction):
-        async with asyncio.timeout(TIMEOUT_S):
-            while True:
-                outcome = await super().submit(transaction)
-                if not (isinstance(outcome, Refused) and outcome.refusal.code == "stalled"):
-                    return outcome
-                await asyncio.sleep(0.25)
 
 
 async def test_either_kind_of_certificate_can_be_asked_for_and_an_early_one_is_upgraded(dev):
@@ -50,9 +36,9 @@ async def test_either_kind_of_certificate_can_be_asked_for_and_an_early_one_is_u
         return (await client.submit(KEY.sign(dev.committee, b"pay"))).preconfirmation
 
     async with asyncio.timeout(TIMEOUT_S):
-        async with PatientClient(dev.committee, Options(certificate="final")) as client:
+        async with Client(dev.committee, Options(certificate="final")) as client:
             assert (await pay(client)).kind == "final"
-        async with PatientClient(dev.committee) as client:
+        async with Client(dev.committee) as client:
             # The final certificate may come first now and then.
             while (early := await pay(client)).kind != "early":
                 pass
@@ -65,7 +51,7 @@ async def test_either_kind_of_certificate_can_be_asked_for_and_an_early_one_is_u
 
 
 async def test_a_payment_is_confirmed_found_and_settled_at_one_position(dev):
-    async with asyncio.timeout(TIMEOUT_S), PatientClient(dev.committee) as client:
+    async with asyncio.timeout(TIMEOUT_S), Client(dev.committee) as client:
         transaction = KEY.sign(dev.committee, b"pay")
         assert await client.lookup(transaction.id) is None
         assert await client.lookup(Position(2**40, 0)) is None
@@ -91,7 +77,7 @@ async def test_refusals_carry_their_codes(dev):
         "lifetime_too_long": KEY.sign(dev.committee, b"", expiry_ms=now_ms + 3_600_000),
         "ledger_only": KEY.sign(dev.committee, b"", ledger_only=True),
     }
-    async with PatientClient(dev.committee) as client:
+    async with Client(dev.committee) as client:
         for code, transaction in cases.items():
             outcome = await client.submit(transaction)
             assert isinstance(outcome, Refused) and outcome.refusal.code == code, outcome
@@ -101,7 +87,7 @@ async def test_refusals_carry_their_codes(dev):
 
 async def test_a_committee_only_transaction_is_confirmed_and_cannot_be_forced(dev):
     quote = KEY.sign(dev.committee, b"bid 99", committee_only=True)
-    async with PatientClient(dev.committee) as client:
+    async with Client(dev.committee) as client:
         with pytest.raises(Refusal, match="committee_only"):
             await client.force(quote)
         assert isinstance(await client.submit(quote), Confirmed)
@@ -112,33 +98,19 @@ async def test_a_committee_only_transaction_is_confirmed_and_cannot_be_forced(de
 async def test_an_expired_transaction_is_proved_dead_and_a_confirmed_one_settled(dev):
     late = KEY.sign(dev.committee, b"", expiry_ms=int(time.time() * 1000) - 60_000)
     live, unsent = KEY.sign(dev.committee, b"live"), KEY.sign(dev.committee, b"unsent")
-    async with asyncio.timeout(TIMEOUT_S), PatientClient(dev.committee) as client:
+    async with asyncio.timeout(TIMEOUT_S), Client(dev.committee) as client:
         assert isinstance(await client.submit(live), Confirmed)
         assert isinstance(await client.wait_fate(late), Dead)
         assert isinstance(await client.wait_fate(live), Settled)
         assert await client.fate(unsent) == NotYetKnown()
 
 
-async def test_one_stream_keeps_its_order_across_requests(dev, monkeypatch):
-    # On a busy machine a member may refuse some, or fall silent. Those go to another stream.
-    asked, send = defaultdict(list), Stream.send
-
-    def note(stream, *attempts):
-        for attempt in attempts:
-            asked[attempt.transaction.id].append(attempt.member)
-        send(stream, *attempts)
-
-    monkeypatch.setattr(Stream, "send", note)
-    # Every round must keep the order of what stayed, and in the last round everything must stay.
-    async with asyncio.timeout(TIMEOUT_S):
-        stayed = []
-        while len(stayed) < 300:
-            async with Client(dev.committee, Options(hedge_after_s=30, prefer=[1])) as client:
-                transactions = [KEY.sign(dev.committee, bytes(10_000)) for _ in range(300)]
-                outcomes = await asyncio.gather(*[await client.send(each) for each in transactions])
-            proofs = [outcome.preconfirmation for outcome in outcomes]
-            stayed = [proof.position for proof in proofs if asked[proof.id] == [1]]
-            assert stayed == sorted(set(stayed))
+async def test_one_stream_keeps_its_order_across_requests(dev):
+    async with Client(dev.committee, Options(hedge_after_s=30, prefer=[1])) as client:
+        transactions = [KEY.sign(dev.committee, bytes(10_000)) for _ in range(300)]
+        outcomes = await asyncio.gather(*[await client.send(each) for each in transactions])
+    positions = [outcome.preconfirmation.position for outcome in outcomes]
+    assert positions == sorted(set(positions))
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])

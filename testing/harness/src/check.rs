@@ -141,8 +141,10 @@ async fn wait_for_settlement(
 async fn status(ledger: &mut LedgerClient<Channel>) -> Result<v1::LedgerStatus, Error> {
     let began = Instant::now();
     loop {
-        match ledger.status(v1::LedgerStatusRequest {}).await {
-            Err(_) if began.elapsed() < TIMEOUT => tokio::time::sleep(POLL).await,
+        match ledger.status(v1::LedgerStatusRequest {}).await.map_err(Refusal::from) {
+            Err(Refusal { code: Code::Unreachable, .. }) if began.elapsed() < TIMEOUT => {
+                tokio::time::sleep(POLL).await;
+            }
             answer => return Ok(answer.map_err(unreadable)?.into_inner()),
         }
     }

@@ -173,7 +173,8 @@ impl Layout {
         let ledger = self.ledger();
         fs::create_dir_all(&ledger).doing_to("create", &ledger)?;
         let key = larkspur_ledger::generate_key(&self.ledger_key()).map_err(failed)?;
-        larkspur_ledger::create_directories(&self.ledger_directories(), &key).map_err(failed)?;
+        let dirs = larkspur_ledger::Directories::new(self.ledger_data(), None);
+        larkspur_ledger::create_directories(&dirs, &key).map_err(failed)?;
         larkspur_ledger::LastStart::beside(&self.ledger_key()).create().map_err(failed)?;
         let issuer = larkspur_ledger::generate_key(&self.dir.join(ISSUER_FILE)).map_err(failed)?;
         let keys: Vec<_> = plan.members.iter().map(|_| Keys::generate()).collect();
@@ -255,10 +256,6 @@ impl Layout {
     /// The ledger's first directory. Its mirror is the default one, beside it.
     pub fn ledger_data(&self) -> PathBuf {
         self.ledger().join("data")
-    }
-
-    pub(crate) fn ledger_directories(&self) -> larkspur_ledger::Directories {
-        larkspur_ledger::Directories::new(self.ledger_data(), None)
     }
 
     /// The ledger's key file.

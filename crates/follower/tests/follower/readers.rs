@@ -242,7 +242,7 @@ async fn it_is_in_sync_once_a_clock_that_was_ahead_at_its_start_is_put_right() {
 async fn readers_that_stop_reading_hold_up_no_other_and_miss_nothing() {
     let (mut stage, mut ours) = follower_stage().await;
     let (network, payload) = (stage.committee.network(), &vec![7; 65_000][..]);
-    for height in 1..=40 {
+    for height in 1..=80 {
         let sign = |salt| {
             TransactionDraft { network, via: Via::Either, expiry_ms: 200_000, salt, payload }
                 .sign(&ours.fixture.sender)
@@ -250,14 +250,18 @@ async fn readers_that_stop_reading_hold_up_no_other_and_miss_nothing() {
         let transactions = (height * 16..(height + 1) * 16).map(sign).collect();
         ours.batches.push(ours.log.append(height * 1_000, transactions));
     }
-    stage.serve(0..4, &ours);
+    stage.serve(0..4, &Chain { batches: ours.batches[..40].to_vec(), ..ours.clone() });
     stage.start();
     stage.until_height(Height(40)).await;
     let mut stopped = Vec::new();
     for _ in 0..4 {
         stopped.push(open_feed(&stage).await.unwrap());
     }
-    assert!(read(&stage, stage.url(), 40).await == ours.batches);
+    assert!(read(&stage, stage.url(), 40).await == ours.batches[..40]);
+    // Nor do they hold up what the follower takes in.
+    stage.serve(0..4, &ours);
+    stage.until_height(Height(80)).await;
+    assert!(read(&stage, stage.url(), 80).await == ours.batches);
 
     let mut expected = ours.batches.iter().map(Codec::to_bytes).peekable();
     while expected.peek().is_some() {
