@@ -419,3 +419,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [543](543-two-of-the-reviewers-ideas-were-tried.md) Closing rounds by the believed time gave a transaction two slots, and one member's blocks can show some forks.
 - [530](530-the-mirror-is-named-unless-nothing-has-moved.md) The ledger takes its default mirror only at its first start, or on the same directories as at its last.
 - [522](522-checks-that-failed-by-chance.md) How the checks of the SDKs, the deployment, the APIs and the audit failed on a busy machine.
+- [580](580-one-bad-record-cost-a-mirror-its-later-blocks.md) One bad record cost a mirror its later blocks; a start now steps over it, and sets aside what it cuts.

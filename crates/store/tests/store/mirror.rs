@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_chain::{Body, MIRROR_LAG_BATCHES, MIRRORED_BODIES, Record, Source};
-use larkspur_proof::{Batch, Digest, Height, MemberId, TransactionDraft, Via};
+use larkspur_proof::{Batch, Digest, Height, MemberId, TransactionDraft, Via, codec::Codec};
 use larkspur_store::{OpenError, Options, Store};
 
 use crate::support::*;
@@ -155,6 +155,77 @@ fn a_torn_or_damaged_copy_costs_only_the_rest_of_its_file() {
         write_bodies(&mut try_open(&data, &mirror).unwrap(), [3]);
         assert_eq!(bodies_of(&Disk::new(), &mirror), [1, 2, 3], "at {at}");
     }
+}
+
+/// A mirror with three bodies, in which `damage` has changed the second record, and that file's bytes.
+fn mirror_with_a_damaged_record(damage: impl FnOnce(&mut [u8])) -> (Disk, Vec<u8>) {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    write_bodies(&mut try_open(&data, &mirror).unwrap(), 1..=3);
+    let path = &mirror.files(".bodies")[0];
+    let record = fs::read(path).unwrap().len() / 3;
+    edit(path, |it| damage(&mut it[record..2 * record]));
+    (mirror, fs::read(path).unwrap())
+}
+
+#[test]
+fn a_damaged_body_in_the_mirror_costs_no_other() {
+    let (mirror, _) = mirror_with_a_damaged_record(|record| record[record.len() - 6] ^= 1);
+    write_bodies(&mut try_open(&Disk::new(), &mirror).unwrap(), [4]);
+    assert_eq!(bodies_of(&Disk::new(), &mirror), [1, 3, 4]);
+}
+
+#[test]
+fn a_start_sets_aside_what_it_cuts_off_the_mirrors_bodies() {
+    let (data, (mirror, bytes)) = (Disk::new(), mirror_with_a_damaged_record(|it| it.fill(0)));
+    drop(try_open(&data, &mirror).unwrap());
+    assert!(data.has_anywhere(&bytes[bytes.len() / 3..]), "the start has destroyed a body");
+}
+
+#[test]
+#[should_panic(expected = "an intact body was not restored")]
+fn known_issue_a_damaged_header_hides_the_later_bodies_of_its_file() {
+    let (mirror, _) = mirror_with_a_damaged_record(|record| record.fill(0));
+    assert!(bodies_of(&Disk::new(), &mirror).contains(&3), "an intact body was not restored");
+}
+
+/// Clients choose most of a body's bytes, so a start must not search it for records.
+#[test]
+fn a_record_inside_a_torn_or_damaged_body_is_not_restored() {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    let mut store = try_open(&data, &mirror).unwrap();
+    write_bodies(&mut store, [9]);
+    let path = &mirror.files(".bodies")[0];
+    let forged = fs::read(path).unwrap();
+    let parts = vec![forged.clone().into(), "end".into()];
+    let body = Body { height: Height(1), key: Digest::ZERO, parts };
+    store.writer.commit(&write(vec![Record::Body(body)])).unwrap();
+    drop(store);
+    let outer = fs::read(path).unwrap().split_off(forged.len());
+    let kept = &outer[..outer.len() - 7];
+    for end in [&[][..], &[0; 7]] {
+        fs::write(path, [kept, end].concat()).unwrap();
+        assert!(bodies_of(&Disk::new(), &mirror).is_empty());
+    }
+}
+
+/// Body 1 has the highest QC and no certificate, and each failed view adds a vote for another child of it.
+#[test]
+#[should_panic(expected = "rivals have pushed their parent out")]
+fn known_issue_rival_blocks_push_an_uncertified_one_out_of_the_mirror() {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    let mut store = try_open(&data, &mirror).unwrap();
+    write_bodies(&mut store, [1]);
+    let rival = |view| {
+        let key = Digest::from_bytes(Bytes::from(format!("{view:032}"))).unwrap();
+        Record::Body(Body { height: Height(2), key, parts: vec!["body 2".into()] })
+    };
+    let rivals = Vec::from_iter((0..2 * MIRRORED_BODIES).map(rival));
+    for some in rivals.chunks(MIRRORED_BODIES) {
+        store.writer.commit(&write(some.to_vec())).unwrap();
+    }
+    write_bodies(&mut store, [2]);
+    drop(store);
+    assert!(bodies_of(&Disk::new(), &mirror).contains(&1), "rivals have pushed their parent out");
 }
 
 #[test]
