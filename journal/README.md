@@ -420,3 +420,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [530](530-the-mirror-is-named-unless-nothing-has-moved.md) The ledger takes its default mirror only at its first start, or on the same directories as at its last.
 - [522](522-checks-that-failed-by-chance.md) How the checks of the SDKs, the deployment, the APIs and the audit failed on a busy machine.
 - [580](580-one-bad-record-cost-a-mirror-its-later-blocks.md) One bad record cost a mirror its later blocks; a start now steps over it, and sets aside what it cuts.
+- [560](560-feeds-ask-the-ledger.md) Python and TypeScript feeds ask the ledger for its newest round, as members on a rejected log keep it back.
+- [561](561-one-source-and-bursts.md) Python knows when it has only one source, which still does not save a feed from bursts on a narrow link.

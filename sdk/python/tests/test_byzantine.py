@@ -704,6 +704,88 @@ async def test_a_round_that_settles_another_log_is_raised(connect, sent_after):
         _ = [batch async for batch in client.follow(1)]
 
 
+FORKED = "of a log that forks at height 1"
+
+
+@pytest.fixture
+def asks_the_ledger_often(monkeypatch):
+    monkeypatch.setattr("larkspur._feed._LEDGER_EVERY_S", 0.05)
+
+
+def has_closed(name):
+    return answers("Status", ledger_pb2.LedgerStatus(final_round=vector("final_rounds", name)))
+
+
+def mismatches():
+    """Serves its log and no round, as a member does whose log the ledger has rejected."""
+
+    async def follow(request, context):
+        request = common_pb2.FollowRequest.FromString(request)
+        for batch in list(LOG.values())[request.height - 1 :]:
+            header = {"certified_header": VERIFIER.batch(batch).certified.encoded}
+            item = header if request.headers_only else {"batch": batch}
+            yield common_pb2.FollowResponse(**item).SerializeToString()
+        await context.abort(grpc.StatusCode.ABORTED, "", (("larkspur-code", "ledger_mismatch"),))
+
+    return {"Follow": grpc.unary_stream_rpc_method_handler(follow)}
+
+
+@pytest.mark.parametrize("start", [1, 3, NEWEST], ids=["before it", "after it", "at a bookmark"])
+@pytest.mark.usefixtures("asks_the_ledger_often")
+async def test_a_round_that_the_members_keep_back_is_raised(connect, start):
+    client = await connect(DOWN, *[mismatches()] * 3, ledger=has_closed(FORKED), deadline_s=100)
+    with pytest.raises(SafetyViolation, match="settles another log"):
+        _ = [batch async for batch in client.follow(start)]
+
+
+@pytest.mark.parametrize("name", ["the first", "the second", "another signer"])
+@pytest.mark.usefixtures("asks_the_ledger_often")
+async def test_a_round_that_agrees_or_is_forged_ends_no_feed(connect, name):
+    client = await connect(*[mismatches()] * 4, ledger=has_closed(name), deadline_s=1)
+    with pytest.raises(Refusal, match="no member serves"):
+        _ = [batch async for batch in client.follow(NEWEST)]
+
+
+@pytest.mark.usefixtures("asks_the_ledger_often")
+async def test_a_header_without_a_certificate_is_not_held_against_the_ledger(connect):
+    forged = VERIFIER.batch(LOG[2]).certified.encoded[:-48] + OTHER.certified.signature
+    client = await connect(*[feeds({2: forged})] * 4, ledger=has_closed(FORKED), silence_s=0.3)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(anext(client.follow_headers(NEWEST)), 1)
+
+
+@pytest.mark.usefixtures("asks_the_ledger_often")
+async def test_a_feed_does_not_wait_for_the_ledger(connect):
+    async def hang(request, context):
+        await asyncio.Future()
+
+    frozen = {"Status": grpc.unary_unary_rpc_method_handler(hang)}
+    client = await connect(*[feeds(LOG, every_s=0.1)] * 4, ledger=frozen, deadline_s=1000)
+    async with aclosing(client.follow(1)) as feed:
+        assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
+
+
+async def test_a_feed_does_not_leave_its_only_source_for_being_ahead_of_itself(
+    connect, monkeypatch
+):
+    monkeypatch.setattr("larkspur._feed._TARGET_SHARE", 0.0001)
+    asked = []
+
+    async def follow(request, context):
+        asked.append(request)
+        await asyncio.sleep(0.5)
+        async for response in feeds(LOG)["Follow"].unary_stream(request, context):
+            yield response
+
+    source = {"Follow": grpc.unary_stream_rpc_method_handler(follow)}
+    url = (await connect(source, DOWN, DOWN, DOWN)).options.member_urls[0]
+    options = Options(member_urls=dict.fromkeys(range(4), url), silence_s=1000)
+    async with Client(COMMITTEE, options) as client, aclosing(client.follow(1)) as feed:
+        client._newest.height = NEWEST.header.height
+        assert await anext(feed) == VERIFIER.batch(LOG[1])
+    assert len(asked) == 1
+
+
 async def test_a_transaction_is_dead_only_by_a_proof_that_verifies_and_is_about_it(connect):
     async def fate(name, transaction):
         absence = ledger_pb2.AbsenceResponse(proof=vector("absence_proofs", name))

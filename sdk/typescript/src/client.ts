@@ -19,6 +19,8 @@ import { SafetyViolation } from "./violation.js";
 export interface ClientOptions {
   /** The members to ask, nearest first. By default all those of the committee file, shuffled. */
   memberUrls?: readonly string[];
+  /** Where feeds ask for the ledger's newest round. By default as in the committee file. */
+  ledgerUrl?: string;
   /**
    * How long to wait for one member before also asking the next. By default 500 ms. Over gRPC, it is
    * a fifth of this and a round trip if the member sends no heartbeats either.
@@ -67,6 +69,7 @@ export class Client {
   readonly #members: Members;
   readonly #verifier: Verifier;
   readonly #newest: Newest;
+  readonly #ledgerUrl: string;
   readonly #token: Token | undefined;
   readonly #certificate: CertificateKind;
   readonly #submitters = new Map<string, Submitter>();
@@ -80,6 +83,7 @@ export class Client {
     this.#members = new Members(urls, committee.maxFaulty, options.hedgeAfterMs ?? 500);
     this.#verifier = new Verifier(committee);
     this.#newest = new Newest(this.#verifier, this.#members);
+    this.#ledgerUrl = options.ledgerUrl ?? committee.ledger.url;
     this.#token = options.token;
     this.#certificate = options.certificate ?? "early";
     this.#slots = new Slots(options.maxInFlight ?? 10_000);
@@ -155,7 +159,7 @@ export class Client {
    * itself. It throws only a `ForkError`, `SettledElsewhere`, or the refusal `pruned`.
    */
   follow(options: FollowOptions = {}): AsyncGenerator<FeedEvent, void> {
-    return new Feed(this.#verifier, this.#members, this.#newest, options).events();
+    return new Feed(this.#verifier, this.#members, this.#newest, this.#ledgerUrl, options).events();
   }
 
   /**

@@ -15,6 +15,7 @@ import { SettledElsewhere, Settlement } from "./settled.js";
 import { Scope, sleep, within } from "./time.js";
 import type { HttpResponse } from "./transport.js";
 import type { Verifier } from "./verifier.js";
+import { LedgerWatch } from "./watch.js";
 
 /** How much may be read ahead to share one check of a certificate. */
 const MAX_RUN_LINES = 256;
@@ -79,19 +80,24 @@ export class Feed {
   /** How many members have run out of time since the last batch. */
   #timeouts = 0;
   readonly #settlement = new Settlement();
+  readonly #watch: LedgerWatch;
 
   constructor(
     readonly verifier: Verifier,
     readonly members: Members,
     readonly newest: Newest,
+    ledgerUrl: string,
     readonly options: FollowOptions,
-  ) {}
+  ) {
+    this.#watch = new LedgerWatch(verifier, ledgerUrl, this.#settlement);
+  }
 
   async *events(): AsyncGenerator<FeedEvent, void> {
     const scope = new Scope(this.options.signal);
     try {
       this.#firstHeight = this.options.fromHeight ?? (await this.newest.survey(scope.signal));
       this.newest.poll(scope.signal);
+      this.#watch.poll(this.members.urls, scope.signal);
       yield* this.#fromAnyMember();
     } finally {
       scope.close();
@@ -106,6 +112,7 @@ export class Feed {
       for (const url of this.members.urls) {
         const why = yield* this.#fromMember(url);
         if (signal?.aborted) return;
+        this.#watch.throwIfSettledElsewhere();
         this.members.demote(url);
         onFailover?.(url, why);
         if (why.code === "pruned") pruned.push(why);
@@ -151,6 +158,7 @@ export class Feed {
         if (!lines) break;
         for await (const event of this.#verify(lines)) {
           scope.signal.throwIfAborted();
+          this.#watch.throwIfSettledElsewhere();
           yield event;
         }
         lag.credit(this.#logMsSince(before));

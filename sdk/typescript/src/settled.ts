@@ -15,7 +15,7 @@ export class SettledElsewhere extends Error {
 
   constructor(
     readonly round: FinalRound,
-    /** The newest header of the feed's log. */
+    /** The newest header of the feed's log, or a member's just after a round that ends before the feed. */
     readonly newest: Header,
   ) {
     super(`Round ${round.round} settles another log than the one with batch ${newest.height}.`);
@@ -43,6 +43,21 @@ export class Settlement {
     const newest = this.#newest;
     if (newest && rulesOut(round, newest)) throw new SettledElsewhere(round, newest);
     this.#waiting.splice(MAX_WAITING - 1, Infinity, round);
+  }
+
+  /** Whether the feed has given a batch, and has yet to reach the last that `round` settles. */
+  isBehind(round: FinalRound): boolean {
+    return this.#newest !== undefined && this.#newest.height < round.settledHeight;
+  }
+
+  /** Compares a verified round, and does not keep it. False if it ends before our digests. */
+  check(round: FinalRound): boolean {
+    const newest = this.#newest;
+    if (!newest) return true;
+    const at = this.#digests.length - 1 - Number(newest.height - round.settledHeight);
+    const differs = (this.#digests[at] ?? round.settledDigest) !== round.settledDigest;
+    if (differs || rulesOut(round, newest)) throw new SettledElsewhere(round, newest);
+    return at >= 0;
   }
 
   /** The rounds now proved to settle this log. One that ends before the feed began is dropped. */

@@ -237,3 +237,64 @@ test("a round is given after the last batch that it settles", async (t) => {
   }
   assert.deepEqual(types, ["batch", "batch", "batch", "round", "batch"]);
 });
+
+/** Serves its log and no round, as a member does whose log the ledger has rejected. */
+const mismatches = (response, url) => {
+  const lines = log
+    .slice(url.searchParams.get("height") - 1)
+    .map((batch) => ({ ...batchLine(batch), certified_header: base64(headerOf(batch).bytes) }));
+  sends(...lines, { type: "error", code: "ledger_mismatch" })(response);
+};
+const hasClosed = (name) => answers({ settled: roundLine(name) });
+const FORKED = "of a log that forks at height 1";
+
+/** The heights that a feed gives, which asks `ledger` often, until `ledger` has had `calls` calls. */
+async function followBeside(t, ledger, members, fromHeight, calls = Infinity) {
+  const { setInterval } = globalThis;
+  t.mock.method(globalThis, "setInterval", (work, ms) => setInterval(work, Math.min(ms, 200)));
+  const controller = new AbortController();
+  const heights = [];
+  const counted = (response) => {
+    if (heights.at(-1) === log.length && --calls === 0) controller.abort();
+    ledger(response);
+  };
+  const [ledgerUrl] = (await serveAll(t, counted)).urls;
+  const client = new Client(committee, {
+    memberUrls: (await serve(t, ...members)).urls,
+    ledgerUrl,
+  });
+  t.after(() => controller.abort());
+  for await (const { header } of client.follow({ fromHeight, signal: controller.signal })) {
+    heights.push(Number(header.height));
+  }
+  return heights;
+}
+
+for (const fromHeight of [1n, 4n]) {
+  test(`a round that the members keep back is raised in a feed from ${fromHeight}`, async (t) => {
+    const members = [refuses("pruned"), mismatches];
+    await assert.rejects(followBeside(t, hasClosed(FORKED), members, fromHeight), {
+      name: "SettledElsewhere",
+    });
+  });
+}
+
+const HARMLESS_LEDGERS = {
+  agrees: hasClosed("the first"),
+  "is forged": hasClosed("another signer"),
+  "is frozen": freezes,
+};
+
+for (const [what, ledger] of Object.entries(HARMLESS_LEDGERS)) {
+  test(`a feed goes on beside a ledger that ${what}`, async (t) => {
+    assert.deepEqual(await followBeside(t, ledger, [mismatches], 1n, 5), [1, 2, 3, 4]);
+  });
+}
+
+test("a header without a certificate is not held against the ledger", async (t) => {
+  const { bytes } = headerOf(log[1]);
+  const forged = { type: "batch", certified_header: base64(bytes.with(32, bytes[32] + 1)) };
+  const forges = (response, url) =>
+    (url.searchParams.get("height") === "2" ? sends(forged) : mismatches)(response, url);
+  assert.deepEqual(await followBeside(t, hasClosed(FORKED), [forges], 4n, 5), [4]);
+});

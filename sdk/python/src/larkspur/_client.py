@@ -201,14 +201,15 @@ class Client:
         Raises `SafetyViolation` at a fork, or if a round of the ledger settles another log. Raises
         `Refusal` if the start is pruned, or no member serves anything for `deadline_s`.
         """
-        return Feed(self._members, self._newest, self.verifier.batch, False, start).items()
+        verify = self.verifier.batch
+        return Feed(self._members, self._newest, self.final_round, verify, False, start).items()
 
     def follow_headers(
         self, start: int | CertifiedHeader | None = None
     ) -> AsyncGenerator[CertifiedHeader, None]:
         """Like `follow`, without the transactions."""
         verify = self.verifier.certified_header
-        return Feed(self._members, self._newest, verify, True, start).items()
+        return Feed(self._members, self._newest, self.final_round, verify, True, start).items()
 
     def staleness_s(self, log_time_ms: int) -> float:
         """How far behind a reader is whose last batch has this log time.

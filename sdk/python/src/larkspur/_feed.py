@@ -3,8 +3,9 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncGenerator, Callable
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from contextlib import aclosing, suppress
+from itertools import cycle
 from typing import Any, Generic, TypeVar
 
 import grpc
@@ -12,10 +13,11 @@ import grpc
 from ._chain import Batch, CertifiedHeader
 from ._errors import Refusal, SafetyViolation
 from ._evidence import Claim, Evidence
+from ._ledger import FinalRound
 from ._members import Members
 from ._newest import Newest
-from ._rpc import as_refusal
-from ._settlement import Settlement
+from ._rpc import Server, as_refusal
+from ._settlement import Settlement, settled_elsewhere
 from .v1.common_pb2 import FollowRequest, FollowResponse
 
 Item = TypeVar("Item", Batch, CertifiedHeader)
@@ -24,6 +26,10 @@ Item = TypeVar("Item", Batch, CertifiedHeader)
 _PAUSE_S = 0.2
 # How often the time limits may double, when the slow link may be our own.
 _MAX_DOUBLINGS = 4
+# The share of `silence_s` in which a member must deliver what another has proved to be certified.
+_TARGET_SHARE = 1 / 4
+# A feed asks the ledger for its newest round this often, whatever the members do.
+_LEDGER_EVERY_S = 10.0
 
 
 class Feed(Generic[Item]):
@@ -31,12 +37,16 @@ class Feed(Generic[Item]):
         self,
         members: Members,
         newest: Newest,
+        final_round: Callable[[], Awaitable[FinalRound | None]],
         verify: Callable[[bytes], Item],
         headers_only: bool,
         start: int | CertifiedHeader | None,
     ) -> None:
         self._members = members
         self._newest = newest
+        self._final_round = final_round
+        # Several members may have been given one URL, such as a follower's.
+        self._sources = len({server.url for server in members.servers})
         self._verify: Callable[[bytes], Item] = verify
         self._headers_only = headers_only
         self._last = start if isinstance(start, CertifiedHeader) else None
@@ -46,15 +56,50 @@ class Feed(Generic[Item]):
         # How many members have run out of time since the last batch.
         self._timeouts = 0
         self._settlement = Settlement()
+        # What `_watch_ledger` has found, to be raised to the reader.
+        self._violation: SafetyViolation | None = None
         if self._last:
             self._settlement.add_header(self._last)
 
     async def items(self) -> AsyncGenerator[Item, None]:
         self._height = self._height or await self._newest.survey()
-        with self._newest.polling():
+        with self._newest.polling(self._watch_ledger()):
             async with aclosing(self._from_any_member()) as items:
                 async for item in items:
+                    if self._violation:
+                        raise self._violation
                     yield item
+
+    async def _watch_ledger(self) -> None:
+        """Compares the ledger's newest round with this log: members on another keep rounds back."""
+        ahead = None
+        try:
+            for server in cycle(self._members.servers):
+                await asyncio.sleep(_LEDGER_EVERY_S)
+                with suppress(Refusal):
+                    if self._last and (final := ahead or await self._final_round()):
+                        # Kept until it is reached, or a feed that lags might compare none.
+                        ahead = final if final.settled_height > self._last.header.height else None
+                        if not self._settlement.check(final):
+                            await self._check_member(server, final)
+        except SafetyViolation as violation:
+            self._violation = violation
+
+    async def _check_member(self, server: Server, final: FinalRound) -> None:
+        """Compares a round that ends before this feed with a member's header just after it."""
+        request = FollowRequest(height=final.settled_height + 1, headers_only=True)
+        follow: Any = server.channel.unary_stream(server.path("Follow"))
+        call = follow(request.SerializeToString(), timeout=self._members.options.silence_s)
+        try:
+            with as_refusal():
+                while (message := await call.read()) is not grpc.aio.EOF:
+                    if data := FollowResponse.FromString(message).certified_header:
+                        certified = self._members.verifier.certified_header(data)
+                        if final.rules_out(certified.header):
+                            raise settled_elsewhere(final, certified)
+                        return
+        finally:
+            call.cancel()
 
     async def _from_any_member(self) -> AsyncGenerator[Item, None]:
         members = self._members
@@ -69,6 +114,8 @@ class Feed(Generic[Item]):
                             served_at, refusals = time.monotonic(), []
                 except Refusal as refusal:
                     refusals.append(refusal)
+                if self._violation:
+                    raise self._violation
             pruned = [refusal for refusal in refusals if refusal.code == "pruned"]
             all_refused = len(refusals) == len(members.servers)
             if all_refused and len(pruned) >= members.verifier.committee.quorum:
@@ -90,9 +137,9 @@ class Feed(Generic[Item]):
         target, target_left_s = 0, math.inf
         try:
             while True:
-                if self._height and self._height > target:
+                if self._sources > 1 and self._height and self._height > target:
                     target = self._newest.height
-                    target_left_s = limit_s / 4 if self._height <= target else math.inf
+                    target_left_s = limit_s * _TARGET_SHARE if self._height <= target else math.inf
                 with as_refusal():
                     data, waited_s = await self._wait(call, min(limit_s - behind_s, target_left_s))
                     behind_s, target_left_s = behind_s + waited_s, target_left_s - waited_s
@@ -110,7 +157,8 @@ class Feed(Generic[Item]):
         One of any f+1 members is honest. If that many run out of time, the batch may be too large
         for our own link, so the limit doubles until it has come.
         """
-        doublings = self._timeouts // (self._members.verifier.committee.max_faulty + 1)
+        weak_quorum = min(self._members.verifier.committee.max_faulty + 1, self._sources)
+        doublings = self._timeouts // weak_quorum
         stretch, asked_at = 1 << min(doublings, _MAX_DOUBLINGS), time.monotonic()
         try:
             async with asyncio.timeout(left_s * stretch):

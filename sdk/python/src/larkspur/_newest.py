@@ -1,7 +1,7 @@
 """Finding out how far the log has got, without relying on a feed's own member."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Coroutine, Iterator
 from contextlib import contextmanager, suppress
 from itertools import cycle
 
@@ -27,14 +27,16 @@ class Newest:
         self._pollers: set[asyncio.Task[None]] = set()
 
     @contextmanager
-    def polling(self) -> Iterator[None]:
-        """Keeps it up to date meanwhile."""
-        self._pollers.add(poller := asyncio.create_task(self._poll()))
+    def polling(self, also: Coroutine[None, None, None]) -> Iterator[None]:
+        """Keeps it up to date meanwhile, and runs the feed's own poller `also` for as long."""
+        pollers = {asyncio.create_task(self._poll()), asyncio.create_task(also)}
+        self._pollers |= pollers
         try:
             yield
         finally:
-            poller.cancel()
-            self._pollers.discard(poller)
+            for poller in pollers:
+                poller.cancel()
+            self._pollers -= pollers
 
     def close(self) -> None:
         for poller in self._pollers:

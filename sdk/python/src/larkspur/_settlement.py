@@ -12,6 +12,11 @@ _MAX_DIGESTS = 1 << 20
 _MAX_WAITING = 16
 
 
+def settled_elsewhere(final: FinalRound, certified: CertifiedHeader) -> SafetyViolation:
+    message = f"round {final.round} settles another log than that of {certified.header.height}"
+    return SafetyViolation(message, certified.encoded, final.encoded)
+
+
 class Settlement:
     """Raises `SafetyViolation` if the ledger has settled another log than the feed's."""
 
@@ -39,16 +44,23 @@ class Settlement:
             self._waiting.append(final)
             self._compare()
 
+    def check(self, final: FinalRound) -> bool:
+        """Compares a verified round, and does not keep it. False if it ends before our digests."""
+        if self._newest is None:
+            return True
+        header = self._newest.header
+        at = len(self._digests) - 1 - (header.height - final.settled_height)
+        differs = 0 <= at < len(self._digests) and self._digests[at] != final.settled_digest
+        if differs or final.rules_out(header):
+            raise settled_elsewhere(final, self._newest)
+        return at >= 0
+
     def _compare(self) -> None:
         if self._newest is None:
             return
         header = self._newest.header
         for final in self._waiting:
-            at = len(self._digests) - 1 - (header.height - final.settled_height)
-            differs = 0 <= at < len(self._digests) and self._digests[at] != final.settled_digest
-            if differs or final.rules_out(header):
-                message = f"round {final.round} settles another log than that of {header.height}"
-                raise SafetyViolation(message, self._newest.encoded, final.encoded)
+            self.check(final)
         while self._waiting and self._waiting[0].settled_height <= header.height:
             unsettled = header.height - self._waiting.popleft().settled_height
             while len(self._digests) > unsettled + 1:
