@@ -101,7 +101,7 @@ pub async fn run(args: Args) -> Result {
         dirs: dirs.clone(),
         round_length: args.round_seconds,
         // Less than a round, so that what is forced meanwhile is still final within two.
-        signing_delay: SIGNING_DELAY.min(args.round_seconds * 3 / 4),
+        signing_delay: SIGNING_DELAY.min(args.round_seconds.saturating_mul(3) / 4),
         disowned_through: disowned.unwrap_or(Round(0)),
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,

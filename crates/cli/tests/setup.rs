@@ -454,6 +454,35 @@ fn bad_entries_make_no_committee_and_keys_are_never_replaced() {
 }
 
 #[test]
+fn a_directory_that_has_an_entry_gets_no_second_key() {
+    follow_guide(
+        KEYS,
+        r#"before=$(find alder ledger | sort)
+         refused 1 'never replaced' larkspur setup ledger --dir alder --url http://a
+         refused 1 'never replaced' larkspur setup member --dir ledger --name a --peer-address a:1 --url http://a
+         [ "$(find alder ledger | sort)" = "$before" ]"#,
+    );
+}
+
+#[test]
+fn no_committee_is_assembled_with_a_lifetime_of_zero() {
+    follow_guide(
+        KEYS,
+        "refused 2 max-lifetime-ms larkspur setup committee {alder,birch,cedar,dogwood}/entry.json \
+           --ledger ledger/entry.json --max-lifetime-ms 0",
+    );
+}
+
+#[test]
+fn the_ledger_refuses_an_enormous_round_without_a_panic() {
+    follow_guide(
+        CHECKED,
+        "refused 1 'a round' larkspur ledger --committee committee.json --key ledger/ledger.key \
+           --data ledger/data --listen 127.0.1.5:7000 --round-seconds 1e19",
+    );
+}
+
+#[test]
 fn every_key_of_the_configuration_is_documented_with_its_default() {
     let address = "127.0.0.1:1".parse().unwrap();
     let config = json!(Config {

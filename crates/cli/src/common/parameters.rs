@@ -9,6 +9,7 @@ pub struct ParameterArgs {
     max_payload_bytes: u32,
     /// How far ahead a transaction's expiry may be
     #[arg(long, value_name = "MS", default_value_t = Parameters::default().max_lifetime_ms)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     max_lifetime_ms: u32,
     /// The most positions in one segment
     #[arg(long, value_name = "N", default_value_t = Parameters::default().max_segment_length)]

@@ -52,7 +52,7 @@ pub struct LedgerArgs {
 }
 
 pub fn member(args: MemberArgs, output: Output) -> Result {
-    create_dir(&args.dir).advise(KEEP_KEYS)?;
+    create_unused_dir(&args.dir).advise(KEEP_KEYS)?;
     let (keys, path) = (Keys::generate(), args.dir.join("member.key"));
     keys.save(&path).advise(KEEP_KEYS)?;
     permit::issue(&path)?;
@@ -60,7 +60,7 @@ pub fn member(args: MemberArgs, output: Output) -> Result {
 }
 
 pub fn ledger(args: LedgerArgs, output: Output) -> Result {
-    create_dir(&args.dir).advise(KEEP_KEYS)?;
+    create_unused_dir(&args.dir).advise(KEEP_KEYS)?;
     let path = args.dir.join("ledger.key");
     let key = larkspur_ledger::generate_key(&path).advise(KEEP_KEYS)?;
     // Only a new key gets a directory (G21), so one that could not get it is of no use.
@@ -74,6 +74,13 @@ pub fn ledger(args: LedgerArgs, output: Output) -> Result {
         LastStart::beside(&path).create().advise(KEEP_KEYS)?;
     }
     publish(&LedgerEntry { key, url: args.url }, &path, output)
+}
+
+/// A directory holds one entry, so one that has it is refused before anything is made there.
+fn create_unused_dir(dir: &Path) -> anyhow::Result<()> {
+    let entry = dir.join(ENTRY_FILE);
+    ensure!(!entry.exists(), "{} already exists", entry.display());
+    create_dir(dir)
 }
 
 fn publish(entry: &impl Serialize, key: &Path, output: Output) -> Result {
