@@ -422,4 +422,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [580](580-one-bad-record-cost-a-mirror-its-later-blocks.md) One bad record cost a mirror its later blocks; a start now steps over it, and sets aside what it cuts.
 - [560](560-feeds-ask-the-ledger.md) Python and TypeScript feeds ask the ledger for its newest round, as members on a rejected log keep it back.
 - [561](561-one-source-and-bursts.md) Python knows when it has only one source, which still does not save a feed from bursts on a narrow link.
+- [585](585-probes-for-pruned-batches-wait-for-a-timeout.md) Open: while the ledger is down, a wiped member waits out a timeout for each pruned batch that it probes.
 - [586](586-three-mistakes-on-the-command-line.md) The command line refuses an enormous round, a lifetime of 0, and a second key in one directory.
