@@ -424,3 +424,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [561](561-one-source-and-bursts.md) Python knows when it has only one source, which still does not save a feed from bursts on a narrow link.
 - [585](585-probes-for-pruned-batches-wait-for-a-timeout.md) Open: while the ledger is down, a wiped member waits out a timeout for each pruned batch that it probes.
 - [586](586-three-mistakes-on-the-command-line.md) The command line refuses an enormous round, a lifetime of 0, and a second key in one directory.
+- [570](570-a-late-first-certificate.md) A member that joined with a lost log and no certificate searches for its start when the first one comes.

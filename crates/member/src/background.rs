@@ -33,6 +33,7 @@ use crate::{
     pruning::prune,
     repair::PeerRepair,
     serving::{Request, Server},
+    witnessing::Reports,
 };
 
 /// Requests for batches beyond this many from one peer are dropped.
@@ -50,7 +51,7 @@ pub struct Background {
     /// By member number.
     servers: Vec<mpsc::Sender<Request>>,
     absorbed: watch::Sender<Round>,
-    finding: watch::Receiver<Finding>,
+    witness: Reports,
     is_disk_full: Arc<AtomicBool>,
     repair: Arc<PeerRepair>,
 }
@@ -61,7 +62,7 @@ pub struct Context<'a> {
     pub me: MemberId,
     pub config: &'a Config,
     pub ledger: BaseLedger,
-    pub finding: watch::Receiver<Finding>,
+    pub witness: Reports,
     pub reader: &'a Reader,
     pub repairer: Repairer,
     pub links: &'a Links,
@@ -79,7 +80,7 @@ impl Background {
             me,
             config,
             ledger,
-            finding,
+            witness,
             reader,
             repairer,
             links,
@@ -97,8 +98,8 @@ impl Background {
             followed: watch::Sender::default(),
         };
         let followed = rounds.followed.subscribe();
-        runtime.spawn(rounds.run(finding.clone()));
-        runtime.spawn(report_outages(finding.clone(), metrics.clone()));
+        runtime.spawn(rounds.run(witness.finding.clone()));
+        runtime.spawn(report_outages(witness.finding.clone(), metrics.clone()));
         let retention_ms = config.retention_seconds.saturating_mul(1_000);
         runtime.spawn(prune(reader.clone(), ledger.clone(), followed, retention_ms));
         let queues = committee.ids().map(|peer| links.queue(peer).clone()).collect();
@@ -129,7 +130,7 @@ impl Background {
             inputs: inputs.clone(),
             servers: committee.ids().map(server).collect(),
             absorbed,
-            finding,
+            witness,
             is_disk_full,
             repair,
         }
@@ -147,13 +148,16 @@ impl Background {
     /// The mirror stands in for the ledger with the batches that were not posted (W20).
     pub fn read_ledger(&self, from: Height, count: u8) {
         let (reader, ledger) = (self.reader.clone(), self.ledger.clone());
+        let has_answered = self.witness.first_answer.get().is_some();
         let batches = stream::once(async move {
             let heights = (0..count.into()).map(move |nth| from.plus(nth));
             let read = move || Vec::from_iter(heights.map_while(|it| reader.mirrored_batch(it)));
             let mirrored = spawn_blocking(read).await.unwrap_or_default();
             let (next, rest) =
                 (from.plus(mirrored.len() as u64), usize::from(count) - mirrored.len());
-            let posted = (rest > 0).then(|| ledger.unverified_batches(next, rest as _));
+            // Batch 1 would fix where an empty log starts, so the ledger's certificate goes first (R4).
+            let may_ask = rest > 0 && (has_answered || next > Height(1));
+            let posted = may_ask.then(|| ledger.unverified_batches(next, rest as _));
             stream::iter(mirrored).map(Ok).chain(stream::iter(posted).flatten())
         });
         let (batches, inputs) = (batches.flatten().boxed(), self.inputs.clone());
@@ -171,7 +175,7 @@ impl Background {
 
     /// Mismatch (G22d): the ledger that last answered can never settle this member's log.
     pub fn is_ledger_mismatched(&self) -> bool {
-        self.finding.borrow().is_mismatched
+        self.witness.finding.borrow().is_mismatched
     }
 
     pub fn is_disk_full(&self) -> bool {

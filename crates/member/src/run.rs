@@ -219,7 +219,7 @@ impl Member<'_> {
 
         let ledger = self.ledger(&side)?;
         let memory = ledger.memory().clone();
-        let finding = witnessing::start(
+        let witness = witnessing::start(
             side.handle(),
             (committee, me),
             ledger.clone(),
@@ -253,7 +253,7 @@ impl Member<'_> {
             me,
             config,
             ledger,
-            finding,
+            witness,
             reader: &reader,
             repairer: writer.repairer(),
             links: &links,

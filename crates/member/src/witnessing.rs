@@ -1,7 +1,10 @@
 //! The member as a witness of the ledger (G22a), and the ledger as a witness of the member: what
 //! has been posted shows a member that its disk is old (R2, R5).
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use larkspur_ledger::{
     BaseLedger,
@@ -21,15 +24,22 @@ use crate::input::Input;
 /// How long a start waits for the ledger. The committee must be able to restart without it.
 const FIRST_ANSWER_TIME: Duration = Duration::from_secs(2);
 
-/// Starts the witness, which reports to the receiver that this returns. Joining (R5): it returns
-/// once the ledger's last posted header is in `inputs`, or the ledger has taken too long.
+/// What the witness reports.
+pub struct Reports {
+    pub finding: watch::Receiver<Finding>,
+    /// Set once the ledger's first answer is among the replica's inputs.
+    pub first_answer: Arc<OnceLock<()>>,
+}
+
+/// Starts the witness. Joining (R5): it returns once the ledger's last posted header is in `inputs`,
+/// or the ledger has taken too long.
 pub fn start(
     runtime: &Handle,
     (committee, me): (&Committee, MemberId),
     ledger: BaseLedger,
     log: Reader,
     inputs: mpsc::Sender<Input>,
-) -> watch::Receiver<Finding> {
+) -> Reports {
     let peers = committee.ids().filter(|&id| id != me).filter_map(|id| committee.member(id));
     let witness = Witness {
         ledger,
@@ -39,19 +49,21 @@ pub fn start(
         finding: watch::Sender::default(),
         posted: watch::Sender::default(),
     };
-    let finding = witness.finding.subscribe();
-    let mut posted = Posted { answers: witness.posted.subscribe(), inputs };
+    let reports = Reports { finding: witness.finding.subscribe(), first_answer: Arc::default() };
+    let first_answer = reports.first_answer.clone();
+    let mut posted = Posted { answers: witness.posted.subscribe(), inputs, first_answer };
     runtime.spawn(witness.run());
     if runtime.block_on(async { timeout(FIRST_ANSWER_TIME, posted.pass_on()).await }).is_err() {
         tracing::warn!("the ledger does not answer, so this member joins by its peers alone");
     }
     runtime.spawn(async move { while posted.pass_on().await.is_some() {} });
-    finding
+    reports
 }
 
 struct Posted {
     answers: watch::Receiver<Option<CertifiedHeader>>,
     inputs: mpsc::Sender<Input>,
+    first_answer: Arc<OnceLock<()>>,
 }
 
 impl Posted {
@@ -59,6 +71,8 @@ impl Posted {
     async fn pass_on(&mut self) -> Option<()> {
         self.answers.changed().await.ok()?;
         let header = self.answers.borrow_and_update().clone().map(Box::new);
-        self.inputs.send(header.map_or(Event::NothingPosted, Event::Posted).into()).await.ok()
+        self.inputs.send(header.map_or(Event::NothingPosted, Event::Posted).into()).await.ok()?;
+        _ = self.first_answer.set(());
+        Some(())
     }
 }

@@ -35,7 +35,7 @@ pub enum Event {
     /// An answer to [`Action::ReadLedger`].
     Settled(Batch),
     /// The last header that has been posted to the ledger. Joining (R5): at a start, this should
-    /// come before any link is up.
+    /// come before any link is up. It must come before the ledger's batch 1 (R4).
     Posted(Box<CertifiedHeader>),
     /// The ledger's answer in place of that, while it has no batch (R17).
     NothingPosted,
