@@ -230,6 +230,27 @@ fn a_batch_whose_unexpired_ids_are_damaged_denies_no_id_and_waits_for_the_repair
     assert_known(&mut disk.open(), &batches);
 }
 
+/// A member neither votes nor serves while its index is not complete (R9).
+#[test]
+#[should_panic(expected = "it waits for ids that it may forget")]
+fn known_issue_a_member_waits_for_a_damaged_batch_whose_ids_may_be_forgotten() {
+    let (mut log, old) = (FIXTURE.log(), transaction(1, 5_000));
+    let mut batches = vec![log.append(1000, vec![old.clone()])];
+    batches.extend(idle(&mut log, 2));
+    let disk = Disk::with(&batches);
+    disk.flip_in(&old.id().hash().0[..16]);
+    disk.flip_in(old.bytes());
+
+    let mut store = disk.open();
+    append(&mut store, &idle(&mut log, 20));
+    store.ids.may_forget_before(20_000);
+    append(&mut store, &[log.append(30_000, vec![transaction(2, 99_000)])]);
+    drop(store);
+    let mut store = disk.open();
+    store.ids.may_forget_before(20_000);
+    assert!(store.ids.is_complete(), "it waits for ids that it may forget");
+}
+
 /// The list is recomputed from the transactions, so not even a repair is needed.
 #[test]
 fn a_bad_bit_in_a_list_of_ids_alone_denies_no_id() {
