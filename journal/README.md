@@ -411,7 +411,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [485](485-a-member-takes-its-own-queue-for-distance.md) Behind a deep buffer, a member that catches up asks for too much. The least round trip cures that, but failed another test.
 - [510](510-a-test-of-pruning-killed-its-member-too-early.md) A test of pruning failed now and then, because it killed its member before the log on disk was past the expiry of the ids.
 - [540](540-the-ledger-signs-its-posted-height.md) The ledger signs its posted height, so an impostor cannot choose which copies a full mirror keeps.
-- [541](541-a-start-moves-copies-out-of-a-full-mirror.md) A start on a full mirror moves the copies that the log lacks to the log's disk.
+- [541](541-a-start-moves-copies-out-of-a-full-mirror.md) Moving copies out of a full mirror let a start succeed, but a tester lost confirmed batches by it, so it was undone.
 - [520](520-the-follower-benchmark-failed-for-being-slow.md) The follower's benchmark reopens a feed that a server rightly ends for being out of sync, and checks that claim.
 - [521](521-a-stall-made-clients-give-up-on-a-proof.md) A stalled member says `pending` of a transaction that lacks only its certificate, so that clients do not give up.
 - [522](522-checks-that-failed-by-chance.md) Six ways in which the checks of the SDKs, the deployment, the APIs and the audit failed on a busy machine.

@@ -36,12 +36,12 @@ pub enum Kind {
     Replacement,
     /// The newest bodies, in the mirror (W19).
     Bodies,
-    /// A batch that is not settled yet, in the mirror or moved out of it (W20). The number is its height.
+    /// A batch that is not settled yet, in the mirror (W20). The number is its height.
     Copy,
 }
 
 impl Kind {
-    /// Those that make up the log.
+    /// Those in the data directory.
     pub const ALL: [Self; 3] = [Self::Log, Self::Run, Self::Replacement];
 
     fn suffix(self) -> &'static str {
@@ -165,19 +165,14 @@ impl Directory {
         unless_missing(fs::remove_file(&path)).at(&path)
     }
 
-    /// On the fuller of its disk and its mirror's.
+    /// On the fuller of its disk and its mirror's. A disk that is short of inodes is short of room.
     pub fn free_bytes(&self) -> Result<u64, Error> {
-        let mirrored = self.mirror.as_deref().map_or(Ok(u64::MAX), Self::free_bytes)?;
-        Ok(self.own_free_bytes()?.min(mirrored))
-    }
-
-    /// A disk that is short of inodes is short of room.
-    pub fn own_free_bytes(&self) -> Result<u64, Error> {
         let disk = rustix::fs::fstatvfs(&self.handle).map_err(io::Error::from).at(&self.path)?;
+        let mirrored = self.mirror.as_deref().map_or(Ok(u64::MAX), Self::free_bytes)?;
         // A file system that makes inodes as it needs them reports none.
         let inodes = if disk.f_files == 0 { u64::MAX } else { disk.f_favail };
         let bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-        Ok(bytes.min(inodes.saturating_mul(BYTES_AN_INODE)))
+        Ok(bytes.min(inodes.saturating_mul(BYTES_AN_INODE)).min(mirrored))
     }
 
     /// Tells the operator of damage that has just been found, and of what is done about it.

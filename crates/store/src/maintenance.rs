@@ -98,7 +98,7 @@ impl Maintenance {
             self.list_replacements()?;
             if let Some(copies) = &self.log.copies {
                 let has_more_to_copy = copies.pass(&self.log, OLDER_COPIES_A_PASS)?;
-                if copies.delete_unneeded(&self.log)? || has_more_to_copy {
+                if copies.delete_unneeded()? || has_more_to_copy {
                     self.log.wake_maintenance();
                 }
             }

@@ -40,8 +40,6 @@ const LEAST_BYTES: u64 = 192 << 20;
 const ROOM_FOR_UNPOSTED_BYTES: u64 = RESERVED_BYTES + (32 << 20);
 /// A posted batch is copied only with this much room, so that the next pass does not give it up.
 const ROOM_FOR_POSTED_BYTES: u64 = ROOM_FOR_UNPOSTED_BYTES + (32 << 20);
-/// A start moves copies to the log's disk to leave this much. It is small, as each move is synced.
-const ROOM_FOR_A_START_BYTES: u64 = 64 << 20;
 /// A round settles thousands of batches at once, and the background has other work too.
 const DELETED_AT_A_TIME: usize = 256;
 
@@ -100,16 +98,9 @@ impl MirroredBatches {
         self.lacking.load(SeqCst)
     }
 
-    /// The encoding of the batch at `height`, if there is an intact copy, which may have been moved.
-    pub fn read(&self, log: &Log, height: Height) -> Result<Option<Bytes>, Error> {
-        match self.read_in(&self.mirror, height)? {
-            None => self.read_in(&log.directory, height),
-            batch => Ok(batch),
-        }
-    }
-
-    fn read_in(&self, directory: &Directory, height: Height) -> Result<Option<Bytes>, Error> {
-        let file = read_file(&directory.numbered(Kind::Copy, height.0));
+    /// The encoding of the batch at `height`, if there is an intact copy.
+    pub fn read(&self, height: Height) -> Result<Option<Bytes>, Error> {
+        let file = read_file(&self.mirror.numbered(Kind::Copy, height.0));
         let sealed = Bytes::from(file.unless_damaged_or_unread()?.unwrap_or_default());
         let batch = unseal(&sealed).and_then(|it| it.strip_prefix(&self.label(height)[..]));
         Ok(batch.map(|batch| sealed.slice_ref(batch)))
@@ -140,21 +131,6 @@ impl MirroredBatches {
         self.give_up(&mut progress, log, posted.into_iter(), RESERVED_BYTES + bytes)?;
         if is_short()? {
             self.give_up(&mut progress, log, unposted.into_iter().rev(), RESERVED_BYTES + bytes)?;
-        }
-        Ok(())
-    }
-
-    /// For a start, after [`Self::make_room`] has left only copies that the log lacks. Those may be
-    /// the last, so each is synced on the log's disk, where it was bound anyway, before it goes.
-    pub fn move_out(&self, log: &Log) -> Result<(), Error> {
-        let (data, mut heights) = (&log.directory, self.mirror.numbers(Kind::Copy)?);
-        while self.mirror.free_bytes()? < ROOM_FOR_A_START_BYTES
-            && data.own_free_bytes()? >= RESERVED_BYTES
-            && let Some(height) = heights.pop().map(Height)
-        {
-            let Some(batch) = self.read_in(&self.mirror, height)? else { continue };
-            data.replace(&data.numbered(Kind::Copy, height.0), &self.file_of(height, &batch))?;
-            self.mirror.remove(Kind::Copy, height.0)?;
         }
         Ok(())
     }
@@ -192,12 +168,11 @@ impl MirroredBatches {
 
     /// Deletes some copies that are no longer needed, and says whether more may be left. A deletion
     /// can be slow, so it is done outside the lock, for which the writer may be waiting.
-    pub fn delete_unneeded(&self, log: &Log) -> Result<bool, Error> {
+    pub fn delete_unneeded(&self) -> Result<bool, Error> {
         let progress = || self.progress.lock().expect(NO_PANIC);
         for _ in 0..DELETED_AT_A_TIME {
             let Some(height) = progress().unneeded.pop().map(Height) else { return Ok(false) };
             self.mirror.remove(Kind::Copy, height.0)?;
-            log.directory.remove(Kind::Copy, height.0)?;
             // An old copy of the ledger may have had a pass count on it again meanwhile.
             progress().intact.remove(height..height.next());
         }
@@ -258,7 +233,6 @@ impl MirroredBatches {
         if std::mem::replace(&mut progress.released, released) != released {
             progress.intact.remove(Height(0)..released.next());
             progress.unneeded = self.mirror.numbers(Kind::Copy)?;
-            progress.unneeded.extend(log.directory.numbers(Kind::Copy)?);
             progress.unneeded.retain(|&it| it <= released.0);
             self.write_note(SETTLED_NOTE, released)?;
         }
@@ -286,7 +260,7 @@ impl MirroredBatches {
 
     /// Writes a copy unless there is an intact one. A crash leaves only the temporary file of `slot`.
     fn copy(&self, log: &Log, height: Height, slot: usize) -> Result<bool, Error> {
-        if self.read_in(&self.mirror, height)?.is_some() {
+        if self.read(height)?.is_some() {
             return Ok(true);
         }
         let is_posted = height.0 <= self.posted.load(SeqCst);
@@ -300,16 +274,12 @@ impl MirroredBatches {
             log.directory.report(&Error::damaged(&path, "it is not intact"), "writing it again");
         }
         let next = self.mirror.named(&format!("copy-{slot}.next"));
-        let written = write_synced(&next, &self.file_of(height, &batch));
+        let written = write_synced(&next, &seal([&self.label(height)[..], &batch].concat()));
         let is_copied = unless_full(written.and_then(|()| fs::rename(&next, &path).at(&path)))?;
         if !is_copied {
             _ = fs::remove_file(&next);
         }
         Ok(is_copied)
-    }
-
-    fn file_of(&self, height: Height, batch: &[u8]) -> Vec<u8> {
-        seal([&self.label(height)[..], batch].concat())
     }
 
     fn label(&self, height: Height) -> Vec<u8> {

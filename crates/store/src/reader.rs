@@ -115,7 +115,7 @@ impl Reader {
 
     /// The mirror's copy of a batch, which the log may have lost. Its certificate is not verified.
     pub fn mirrored_batch(&self, height: Height) -> Option<Batch> {
-        Batch::from_bytes(self.0.copies.as_ref()?.read(&self.0, height).ok()??).ok()
+        Batch::from_bytes(self.0.copies.as_ref()?.read(height).ok()??).ok()
     }
 
     /// How many batches the mirror had yet to copy or check after its last pass. Does not block.
