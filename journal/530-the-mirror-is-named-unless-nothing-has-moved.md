@@ -8,8 +8,9 @@ The last guard advised a retired mirror, let an interrupted copy through, and re
 **Fix (G23a).** One record, `ledger.key.last-start`, beside the key, where no copy of a directory takes it along. Without `--mirror`, the ledger starts only for the first time, or on the same two directories as last time.
 Otherwise it asks for the flag, and suggests no path. The notes (`paths`) and the search for a third directory are gone.
 
-**Why that is enough.** The record is synced before a start signs anything. So a start without the flag either uses the directories from which the ledger last signed, or follows no signature at all.
-A record that is missing, damaged or unreadable allows nothing. What the directories hold plays no part, so either is restored from the other as before.
+**Why that is enough.** The record is synced before a start signs anything. So a start without the flag either uses the directories from which the ledger last signed with that key file, or is the first with that file.
+We first wrote that it then follows no signature at all. That is false if the ledger has run on a copy of the key ([591](591-a-stale-record-of-the-last-start-was-believed.md)).
+A record that is missing, damaged or unreadable allows nothing. After the first start, what the directories hold plays no part, so either is restored from the other as before.
 
 **What we did not choose.** None of these was built.
 

@@ -215,6 +215,51 @@ fn a_moved_ledger_is_neither_started_on_a_retired_mirror_nor_advised_to_use_it()
 }
 
 #[test]
+fn a_set_up_that_names_a_mirror_removes_the_record_of_an_earlier_key() {
+    follow_guide(
+        KEYS,
+        "again='larkspur setup ledger --dir ledger --url http://127.0.1.5:7000 --data a --mirror b'
+         rm ledger/entry.json
+         refused 1 ledger.key $again
+         test -e ledger/ledger.key.last-start
+         rm -r ledger/ledger.key ledger/data ledger/data-mirror
+         $again
+         test ! -e ledger/ledger.key.last-start",
+    );
+}
+
+/// The record beside the original key still says that the ledger was never started.
+#[test]
+fn a_ledger_that_has_run_on_a_copy_of_its_key_is_not_taken_for_a_new_one() {
+    follow_guide(
+        JOINED,
+        "export LARKSPUR_COMMITTEE=committee.json
+         ledger='larkspur ledger --listen 127.0.1.5:7000 --round-seconds 1'
+         cp -p ledger/ledger.key copied.key
+         $ledger --key copied.key --data ledger/data --mirror ledger/data-mirror & running=$!
+         until curl -s 127.0.1.5:7000; do kill -0 $running; sleep 0.2; done
+         larkspur force exit --ledger-only --wait --out exit.lkfp
+         kill $running; wait $running
+         cp -r ledger/data copy
+         refused 1 'with --mirror' timeout 20 $ledger --key ledger/ledger.key --data copy
+         test ! -e copy-mirror",
+    );
+}
+
+#[test]
+fn a_first_start_that_ended_before_it_served_does_not_count() {
+    follow_guide(
+        JOINED,
+        "export LARKSPUR_COMMITTEE=committee.json
+         ledger='larkspur ledger --key ledger/ledger.key --data ledger/data'
+         refused 1 'in use' timeout 60 $ledger --listen 127.0.1.5:7000 --admin-listen 127.0.1.5:7000
+         test -n \"$(ls ledger/data/batches)\"
+         $ledger --listen 127.0.1.5:7000 & running=$!
+         until curl -s 127.0.1.5:7000; do kill -0 $running; sleep 0.2; done",
+    );
+}
+
+#[test]
 fn a_ledger_that_stays_in_place_restores_either_directory_without_a_named_mirror() {
     follow_guide(
         JOINED,

@@ -70,9 +70,8 @@ pub fn ledger(args: LedgerArgs, output: Output) -> Result {
         .inspect_err(|_| _ = fs::remove_file(&path))
         .advise("give --data and --mirror two empty directories that you can write to")?;
     // A ledger that always names its mirror needs no record, so its key's folder can be read-only.
-    if !is_mirror_named {
-        LastStart::beside(&path).create().advise(KEEP_KEYS)?;
-    }
+    let last_start = LastStart::beside(&path);
+    if is_mirror_named { last_start.remove() } else { last_start.create() }.advise(KEEP_KEYS)?;
     publish(&LedgerEntry { key, url: args.url }, &path, output)
 }
 

@@ -4,16 +4,20 @@
 //! has been left, because a copy has the same files, only older. So the record is beside the key.
 
 use std::{
-    fs,
-    io::ErrorKind,
+    fs::{self, File},
+    io::{self, ErrorKind},
     os::unix::ffi::OsStrExt,
     path::{self, Path, PathBuf},
 };
 
-use super::{At, Directories, DiskError};
+use super::{
+    At, Directories, DiskError,
+    label::{Kind, LABEL_BYTES},
+    mirror,
+};
 use crate::replace_file;
 
-/// What set-up records. Nothing has been signed, so no copy of the directories can be old.
+/// What set-up records. It stays if the ledger runs on a copy of the key, so it is not believed alone.
 const NEVER_STARTED: &[u8] = b"never started\n";
 
 /// The file beside the ledger's key that says on which directories it was last started.
@@ -33,9 +37,18 @@ impl LastStart {
         replace_file(&self.path, NEVER_STARTED).at(&self.path)
     }
 
+    /// Removes any record that an earlier key of the same name has left.
+    pub fn remove(&self) -> Result<(), DiskError> {
+        match fs::remove_file(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| self.sync_folder()).at(&self.path),
+        }
+    }
+
     /// Whether this is the first start, or the last was on the same two directories.
     pub fn allows(&self, dirs: &Directories) -> bool {
-        fs::read(&self.path).is_ok_and(|last| last == NEVER_STARTED || last == encode(dirs))
+        let Ok(last) = fs::read(&self.path) else { return false };
+        if last == NEVER_STARTED { has_no_history(dirs) } else { last == encode(dirs) }
     }
 
     /// Records a start on `dirs`, if there is a record. Call it before anything is signed.
@@ -43,10 +56,35 @@ impl LastStart {
         let places = encode(dirs);
         match fs::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            Ok(last) if last == places => Ok(()),
+            // The start that wrote it may have been killed before its sync.
+            Ok(last) if last == places => self.sync_folder().at(&self.path),
             _ => replace_file(&self.path, &places).at(&self.path),
         }
     }
+
+    /// A folder that is closed to the ledger, or on a read-only file system, may not allow a sync.
+    /// It needs none, as no start can have written there.
+    fn sync_folder(&self) -> io::Result<()> {
+        use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        match File::open(self.path.with_file_name(".")).and_then(|folder| folder.sync_all()) {
+            Err(error)
+                if [InvalidInput, PermissionDenied, ReadOnlyFilesystem].contains(&error.kind()) =>
+            {
+                Ok(())
+            }
+            synced => synced,
+        }
+    }
+}
+
+/// Whether neither directory has a header, a forced transaction or a round. A start writes other
+/// files before it is recorded, so those do not count.
+fn has_no_history(dirs: &Directories) -> bool {
+    let mut files = Kind::ALL.into_iter().flat_map(|kind| mirror::paths(dirs, kind));
+    files.all(|path| match fs::metadata(path) {
+        Ok(file) => file.len() <= LABEL_BYTES as u64,
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    })
 }
 
 /// Each path ends with a zero, which no path contains.
@@ -81,6 +119,21 @@ mod tests {
         assert!(last.allows(&default("a")) && !last.allows(&default("b")));
         last.update(&Directories { mirror: root.path().join("m"), ..default("a") }).unwrap();
         assert!(!last.allows(&default("a")) && !last.allows(&default("b")));
+    }
+
+    #[test]
+    fn one_byte_of_history_in_either_directory_rules_out_a_first_start() {
+        let root = tempfile::tempdir().unwrap();
+        let (last, dirs) =
+            (LastStart::beside(&root.path().join("key")), Directories::under(root.path()));
+        last.create().unwrap();
+        dirs.create().unwrap();
+        for path in Kind::ALL.into_iter().flat_map(|kind| mirror::paths(&dirs, kind)) {
+            fs::write(&path, [0; LABEL_BYTES + 1]).unwrap();
+            assert!(!last.allows(&dirs));
+            fs::write(&path, [0; LABEL_BYTES]).unwrap();
+            assert!(last.allows(&dirs));
+        }
     }
 
     #[test]
