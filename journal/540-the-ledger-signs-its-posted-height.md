@@ -16,5 +16,5 @@ The height still releases no copy from a mirror that has room, because an old co
 **Cost.** One Ed25519 signature and 66 bytes in each status and each answer to a post, and one check by the poster. We have not measured that. With a ledger of an earlier build, no batch counts as posted before it is settled.
 
 **Limits.** If both of the ledger's directories go back to old copies, batches that it had before still count as posted while members post them again. The height used to follow the ledger down.
-That loses a batch only if the mirrors are also short of room, and every log is lost before it is posted again. A challenge in each request would avoid it, and we did not build that.
+That loses a batch only if the mirrors are also short of room, and every log is lost before it is posted again. An independent tester then showed that loss, so [journal 590](590-a-nonce-for-the-posted-height.md) replaced the highest height with a challenge, and the first two tests with others.
 A crash that tears the note still acts as too low a height until the ledger answers.

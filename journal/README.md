@@ -427,3 +427,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [570](570-a-late-first-certificate.md) A member that joined with a lost log and no certificate searches for its start when the first one comes.
 - [571](571-a-member-waits-for-ids-that-it-may-forget.md) Damage to batches whose ids have long expired still keeps a member out until they are fetched.
 - [591](591-a-stale-record-of-the-last-start-was-believed.md) A record that says "never started" is not believed of directories with a history, and set-up removes an earlier key's.
+- [590](590-a-nonce-for-the-posted-height.md) The ledger signs its posted height with the caller's nonce, so a mirror can follow it down to an old copy.

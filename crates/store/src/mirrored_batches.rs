@@ -49,7 +49,7 @@ pub struct MirroredBatches {
     committee: Digest,
     /// The last batch that is settled, by the latest round that the ledger has shown.
     settled: AtomicU64,
-    /// The highest posted height that the ledger has signed, as an impostor can repeat a lower one.
+    /// The posted height that the ledger last signed. It falls if the ledger goes back to an old copy.
     /// It is not final, so it only decides which copies a mirror keeps when it has no room for all.
     posted: AtomicU64,
     /// The log's newest batch when the last pass began, and how many the mirror lacked after it.
@@ -87,7 +87,7 @@ impl MirroredBatches {
     }
 
     pub fn note_posted(&self, posted: Height) {
-        self.posted.fetch_max(posted.0, SeqCst);
+        self.posted.store(posted.0, SeqCst);
     }
 
     pub fn note_settled(&self, settled: Height) {

@@ -107,8 +107,8 @@ impl Reader {
         self.0.copies.iter().for_each(|copies| copies.note_settled(settled));
     }
 
-    /// Gives a posted height that the ledger has signed. A mirror that is short of room first gives up
-    /// its copies up to the highest of these (W20). Does not block.
+    /// Gives a posted height that the ledger has just signed. A mirror that is short of room first
+    /// gives up its copies up to the last of these (W20). Does not block.
     pub fn note_posted(&self, posted: Height) {
         self.0.copies.iter().for_each(|copies| copies.note_posted(posted));
     }

@@ -9,7 +9,7 @@ mod schedule;
 
 use std::{
     convert::Infallible,
-    io,
+    io, mem,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -52,7 +52,7 @@ pub trait Source: Send + Sync + 'static {
     /// Is told how far the log is settled, whenever the ledger has shown a signed round. It must not block.
     fn note_settled(&self, _settled: Height) {}
 
-    /// Is told a height that the ledger has signed as posted, which may be an old one. That is not
+    /// Is told each posted height that the ledger has just signed, in the order of signing. That is not
     /// final, so nothing for which there is room may be deleted by it. It must not block.
     fn note_posted(&self, _posted: Height) {}
 }
@@ -210,6 +210,8 @@ impl<S: Source> Poster<S> {
         let (mut posts, mut unanswered_bytes, mut overlaps) = (JoinSet::new(), 0, 0);
         let (mut ticks, mut due) = (tokio::time::interval(interval), self.source.newest());
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        // One post at a time asks for a signed height, so that an older one never follows a newer.
+        let mut is_asking = false;
         loop {
             while next <= due && unanswered_bytes < WINDOW_BYTES && posts.len() < WINDOW_POSTS {
                 let (ledger, batches) = (self.ledger.clone(), self.read(next, POST_BYTES).await?);
@@ -219,14 +221,16 @@ impl<S: Source> Poster<S> {
                 let bytes: usize = batches.iter().map(Bytes::len).sum();
                 (next, unanswered_bytes) =
                     (next.plus(batches.len() as u64), unanswered_bytes + bytes);
-                posts.spawn(async move { (bytes, ledger.post(batches).await) });
+                let asks = !mem::replace(&mut is_asking, true);
+                posts.spawn(async move { (bytes, asks, ledger.post_asking(batches, asks).await) });
             }
             tokio::select! {
                 _ = ticks.tick() => due = self.source.newest(),
-                Some(Ok((bytes, posted))) = posts.join_next() => {
+                Some(Ok((bytes, asked, posted))) = posts.join_next() => {
                     let posted = posted?;
                     let has_settled = settled_height(&posted.status) > settled_height(&self.status);
                     unanswered_bytes -= bytes;
+                    is_asking &= !asked;
                     self.note_status(posted.status);
                     overlaps = if posted.repeats > 0 { overlaps + 1 } else { 0 };
                     // With a backlog, every member would probe for the next turn.
@@ -278,7 +282,7 @@ mod tests {
     use larkspur_proof::fixtures::Fixture;
 
     use super::*;
-    use crate::posted_height;
+    use crate::posted_height::Nonce;
 
     #[derive(Default)]
     struct Noted(Mutex<Vec<Height>>);
@@ -297,21 +301,29 @@ mod tests {
         }
     }
 
+    /// The ledger says 120, an impostor then tries to lower and to raise that, and the ledger goes back to 6.
     #[tokio::test]
-    async fn a_posted_height_that_the_ledger_has_not_signed_is_not_noted() {
+    async fn only_a_posted_height_that_the_ledger_signed_for_this_call_is_noted() {
         let (fixture, noted) = (Fixture::new(4), Noted::default());
         let ledger = BaseLedger::new("http://127.0.0.1:1", fixture.committee.clone()).unwrap();
-        let sign = |height, key| posted_height::sign(&fixture.committee, Height(height), key);
-        let answers = [
-            (120, sign(120, &fixture.ledger)),
-            (150, Bytes::new()),
-            (150, sign(120, &fixture.ledger)),
-            (150, sign(150, &fixture.sender)),
-        ];
-        for (posted_height, posted_signature) in answers {
-            let status = v1::LedgerStatus { posted_height, posted_signature, ..Default::default() };
-            note_heights(&ledger.verify_status(status).unwrap(), &noted);
+        let call = || Nonce::add_to(&mut tonic::Request::new(()));
+        let sign = |nonce: Nonce, height, key| nonce.sign(&fixture.committee, Height(height), key);
+        let [old, first, attacked, last] = [(); 4].map(|()| call());
+        let mut answers = vec![(Some(first), 120, sign(first, 120, &fixture.ledger))];
+        for height in [0, 150] {
+            answers.extend([
+                (Some(attacked), height, Bytes::new()),
+                (Some(attacked), height, sign(old, height, &fixture.ledger)),
+                (Some(attacked), height, sign(attacked, 120, &fixture.ledger)),
+                (Some(attacked), height, sign(attacked, height, &fixture.sender)),
+                (None, height, sign(old, height, &fixture.ledger)),
+            ]);
         }
-        assert_eq!(*noted.0.lock().unwrap(), [Height(120)]);
+        answers.push((Some(last), 6, sign(last, 6, &fixture.ledger)));
+        for (nonce, posted_height, posted_signature) in answers {
+            let status = v1::LedgerStatus { posted_height, posted_signature, ..Default::default() };
+            note_heights(&ledger.verify_status(status, nonce).unwrap(), &noted);
+        }
+        assert_eq!(*noted.0.lock().unwrap(), [Height(120), Height(6)]);
     }
 }

@@ -39,6 +39,7 @@ async fn the_ledger_signs_its_posted_height() {
     ledger.post(&[&batches[0], &batches[1]]).await.unwrap();
     let status = ledger.base().status().await.unwrap();
     assert_eq!((status.posted_height, status.is_posted_height_signed), (Height(2), true));
+    assert!(ledger.status().await.posted_signature.is_empty(), "it signed without a nonce");
 }
 
 /// A posted batch is not final, as an old copy of the ledger can lack it.

@@ -499,24 +499,21 @@ fn fill(mirror: &Path) -> Vec<PathBuf> {
     paths.take_while(|path| fs::write(path, []).is_ok()).collect()
 }
 
-/// As `posted_copies_give_way_before_unposted_ones`, but an impostor has repeated an old height.
+/// The ledger had all 150 batches, and has gone back to an old copy with 6.
 #[test]
-fn an_old_posted_height_does_not_make_a_full_mirror_keep_the_wrong_copies() {
-    let message = "a posted copy has outlasted an unposted one";
+fn a_full_mirror_keeps_the_oldest_batches_that_an_old_copy_of_the_ledger_lacks() {
     let Some(mirror) = small_mirror("size=4g,nr_inodes=300") else { return };
     let data = Disk::new();
     fetch(&mut open_on(&data, &mirror).unwrap(), &empty_batches(150));
-    for posted in [120, 0] {
+    for posted in [150, 6] {
         open_on(&data, &mirror).unwrap().reader.note_posted(Height(posted));
     }
     assert_eq!(copied_heights(&open_on(&data, &mirror).unwrap(), 150).len(), 150);
     fill(&mirror);
 
     let kept = copied_heights(&open_on(&data, &mirror).unwrap(), 150);
-    if !(121..=150).all(|it| kept.contains(&it)) {
-        assert!(kept.iter().any(|&it| it <= 120), "no posted copy is left either: {kept:?}");
-        panic!("{message}: {kept:?}");
-    }
+    assert!(kept.len() < 144, "no unposted copy had to give way");
+    assert!((7..=56).all(|it| kept.contains(&it)), "the oldest unposted copies are gone: {kept:?}");
 }
 
 #[test]
