@@ -343,6 +343,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [551](551-join-advised-spending-the-permit.md) `setup join` advised spending the permit after any error, and set-up accepted URLs that clients refuse.
 - [552](552-stale-statements-in-the-operators-guides.md) The operators' guides had twenty false or stale statements, and some advised alerts had no rule.
 - [504](504-timed-checks-run-alone.md) Checks with real processes run alone.
+- [505](505-a-feed-heard-of-rounds-only-from-its-source.md) A Rust feed heard of rounds only from its source.
 
 ## The old words
 

@@ -11,11 +11,14 @@ mod source;
 mod staleness;
 mod width;
 
-use std::{future::pending, sync::Arc};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Position};
-use tokio::sync::mpsc;
+use tokio::{
+    sync::{mpsc, watch},
+    time::sleep,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::reader::{Extent, Item, Reader};
@@ -25,6 +28,8 @@ use crate::{Client, Error};
 
 /// How many updates are read ahead of the caller. Beyond it, the source is made to wait.
 const READ_AHEAD: usize = 4;
+/// How often a feed of the certified log asks the ledger for its newest round.
+const ASK_LEDGER_EVERY: Duration = Duration::from_secs(10);
 
 /// Where a feed starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,18 +91,30 @@ impl Client {
         let (sender, updates) = mpsc::channel(READ_AHEAD);
         let client = self.clone();
         let reader = self.runtime.spawn(async move {
+            let (shown, round) = watch::channel(None);
             if extent == Extent::Settled {
-                return Reader::new(client, start, extent, sender).run().await;
+                return Reader::new(client, start, extent, sender, round).run().await;
             }
             let start = match start {
                 Start::Newest => client.survey_newest().await.map_or(start, Start::Height),
                 _ => start,
             };
             tokio::select! {
-                () = Reader::new(client.clone(), start, extent, sender).run() => {}
+                () = Reader::new(client.clone(), start, extent, sender, round).run() => {}
+                () = client.poll_ledger(shown) => {}
                 () = client.poll_sources().then(|()| pending()) => {}
             }
         });
         Feed { updates, failure: None, _reader: AbortOnDropHandle::new(reader) }
+    }
+
+    /// Sources on the losing side of a fork need not pass on the round that shows it.
+    async fn poll_ledger(&self, shown: watch::Sender<Option<FinalRound>>) {
+        loop {
+            sleep(ASK_LEDGER_EVERY).await;
+            if let Ok(status) = self.ledger_status().await {
+                shown.send_replace(status.final_round);
+            }
+        }
     }
 }

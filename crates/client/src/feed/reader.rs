@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, Refusal, stripes::Message, v1::follow_request::From};
 use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Round, codec::Codec};
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -72,6 +72,8 @@ pub struct Reader<T> {
     cursor: Cursor,
     updates: mpsc::Sender<Result<Update<T>, Error>>,
     settlement: Settlement,
+    /// The newest round that the ledger itself has shown.
+    ledgers_round: watch::Receiver<Option<FinalRound>>,
     /// The newest round received, and the last batch that it settles.
     settled: (Round, Height),
     settled_log_time_ms: u64,
@@ -91,6 +93,7 @@ impl<T: Item> Reader<T> {
         start: Start,
         extent: Extent,
         updates: mpsc::Sender<Result<Update<T>, Error>>,
+        ledgers_round: watch::Receiver<Option<FinalRound>>,
     ) -> Self {
         let (cursor, failed) = (Cursor::new(start), BTreeSet::new());
         Self {
@@ -99,6 +102,7 @@ impl<T: Item> Reader<T> {
             cursor,
             updates,
             settlement: Settlement::default(),
+            ledgers_round,
             settled: Default::default(),
             settled_log_time_ms: 0,
             width: Width::new(Instant::now()),
@@ -326,6 +330,7 @@ impl<T: Item> Reader<T> {
         let step = self.cursor.advance(certified)?;
         if !matches!(step, Step::Back(_)) {
             self.settlement.add_header(certified)?;
+            self.ledgers_round.borrow().iter().try_for_each(|it| self.settlement.check(it))?;
             let log_time_ms = certified.header.log_time_ms;
             self.width.note_batch(bytes, log_time_ms, self.behind(log_time_ms), Instant::now());
         }

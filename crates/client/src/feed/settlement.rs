@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use larkspur_proof::{CertifiedHeader, Digest, FinalRound};
+use larkspur_proof::{CertifiedHeader, Digest, FinalRound, Height};
 
 use crate::{Contradiction, Error};
 
@@ -46,21 +46,36 @@ impl Settlement {
         Ok(())
     }
 
+    /// Compares a verified round of any age with the batches so far, and keeps nothing of it.
+    pub fn check(&self, round: &FinalRound) -> Result<(), Error> {
+        let Some(newest) = &self.newest else { return Ok(()) };
+        let ours = self.index_of(round.header.settled_height).map(|at| self.digests[at]);
+        let differs = ours.is_some_and(|digest| digest != round.header.settled_digest);
+        if differs || round.header.rules_out(&newest.header) {
+            return Err(contradiction(newest, round));
+        }
+        Ok(())
+    }
+
     /// The next round that is proved to settle this log. One that ends before the feed began cannot
     /// be compared with it, and is dropped.
     pub fn next_proved(&mut self) -> Result<Option<FinalRound>, Error> {
         let Some(newest) = &self.newest else { return Ok(None) };
         let height = newest.header.height;
         while let Some(round) = self.waiting.pop_front_if(|it| it.header.settled_height <= height) {
-            let unsettled = height.0 - round.header.settled_height.0;
-            let Some(at) = (self.digests.len() as u64 - 1).checked_sub(unsettled) else { continue };
-            if self.digests[at as usize] != round.header.settled_digest {
+            let Some(at) = self.index_of(round.header.settled_height) else { continue };
+            if self.digests[at] != round.header.settled_digest {
                 return Err(contradiction(newest, &round));
             }
-            self.digests.drain(..at as usize);
+            self.digests.drain(..at);
             return Ok(Some(round));
         }
         Ok(None)
+    }
+
+    fn index_of(&self, height: Height) -> Option<usize> {
+        let later = self.newest.as_ref()?.header.height.0.checked_sub(height.0)?;
+        (self.digests.len() - 1).checked_sub(later.try_into().ok()?)
     }
 }
 

@@ -66,6 +66,39 @@ async fn a_runner_stops_if_what_it_executed_before_a_restart_has_lost() {
 }
 
 #[tokio::test]
+async fn a_runner_stops_if_its_log_has_lost_though_no_member_passes_the_round_on() {
+    let (stage, mut losing) = Stage::new().await;
+    stage.settle_a_rival_of(&mut losing).await;
+    let (state, keep_certifying) = (Bookmark::default(), async {
+        loop {
+            stage.serve(0..4, losing.add(0..0));
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    let stopped = tokio::select! {
+        stopped = run(&stage, Finality::Certified, &state, u64::MAX) => stopped,
+        never = keep_certifying => never,
+    };
+    assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it waits as in an outage")]
+async fn known_issue_a_restarted_runner_cannot_tell_that_it_has_lost_if_no_source_serves_its_side()
+{
+    let (stage, mut losing) = Stage::new().await;
+    let (state, mut winning) = (Bookmark::default(), losing.add(0..2).fork());
+    stage.serve(0..4, losing.add(2..4).add(4..5).add(5..6));
+    run(&stage, Finality::Certified, &state, 4).await.unwrap();
+    stage.show(0..4, &winning);
+    stage.settle(winning.add(10..12)).await;
+
+    let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
+    let stopped = timeout(Duration::from_secs(12), restarted).await;
+    assert!(stopped.expect("it waits as in an outage").is_err());
+}
+
+#[tokio::test]
 async fn a_runner_of_the_settled_log_goes_on_beside_members_that_have_lost() {
     let (stage, mut winning) = Stage::new().await;
     let mut losing = winning.add(0..2).fork();

@@ -1,0 +1,16 @@
+# 505: A Rust feed heard of rounds only from its source
+
+**How it showed.** An independent tester attacked [501](501-a-restart-forgot-a-fork.md). The members of a fork's losing side could not reach the ledger, and went on certifying.
+A runner that did reach it executed their side, and said `in_sync`. Byzantine members could keep the round back in the same way.
+
+**Cause.** A feed turned to the ledger only once every source had failed.
+
+**Fix.** As in [the other SDKs](560-feeds-ask-the-ledger.md), a feed asks the ledger for its newest round every 10 s, and compares it before it gives each batch. No batch waits for the answer, and which rounds a feed gives is unchanged.
+
+**Test.** `a_runner_stops_if_its_log_has_lost_though_no_member_passes_the_round_on`, which failed before. The tester's script now sees both runners stop.
+
+**Cost.** One request to the ledger every 10 s for each feed. The losing side can be given for that long.
+
+**What 501 leaves.** The same tester restarted a runner whose side had lost, when no source served that side any more. It executes nothing and is out of sync, but it cannot tell that from an outage, and payments still shows
+its unsettled results. The cursor has one header, and the round names an earlier one, so only the digests between them could decide. Saving those would make each commit grow with the unsettled log.
+Noting the stop would help only a copy that was running when the round closed. Neither is built. It is a known issue.
