@@ -5,15 +5,13 @@ It was ready, its gauges of settlement rose, and it logged nothing. Before membe
 
 **Cause.** Pruning went only by the rounds of the ledger's own stream. The gauges also go by the rounds that come in blocks and from peers.
 
-**Fix.** While that stream is behind the log, pruning goes by the newest round that the member keeps as a witness, if that round's last settled header is the one in its own log.
-A member also logs an outage of the ledger after 5 s, and has the gauge `larkspur_reaches_ledger`, with an alert and a section in the runbook.
+**Fixed: the silence.** A member logs an outage of the ledger after 5 s, and has the gauge `larkspur_reaches_ledger`, with an alert and a section in the runbook.
 
-**Why it is safe.** The ledger has signed the round, and headers form a chain, so every batch up to that header is settled in this very log. A Byzantine quorum cannot forge that, and a member on the losing side of a fork
-finds another header. The other limits of W5 are unchanged. So the member prunes nothing that it would keep if it reached the ledger, and an old copy of the ledger is promised no less than before.
+**Tried, and undone: the pruning.** In 79370c0c a member pruned by the newest round that it kept as a witness, if that round's last settled header was in its own log. A second independent tester made that lose
+confirmed data, 4 times in 4. One member was down while the others pruned, and both of the ledger's directories then went back to an old copy. That member had the last copy of the missing batches, and on its
+return it pruned them by its peers' round before it had posted them. Before the change, the ledger caught up. A signed round shows only that the ledger once had the batches.
+The tester also found that the change had eased `members_prune_only_what_is_final_on_the_ledger`, which is now as it was.
 
-**Tests.** `members_prune_only_what_is_final_on_the_ledger` asserted the bug: that a member which is cut off cannot know the round, although it gets it in a block. That member must now prune, no further than the settled height, and warn.
-The test's first half, in which nobody may prune what is posted but not final, is unchanged. `a_round_counts_only_if_its_settled_batch_is_in_this_log` is for a rival log.
+**Not tried.** Going by such a round only if it arrived within seconds of its closing. That makes deleting depend on two clocks, and the bug as it is loses nothing.
 
-**Cost.** While its stream is behind its log, a member reads one header five times a second. A member that restarts while the ledger is down now prunes what it could have pruned before it stopped.
-
-**What we rejected.** Going by any kept round, without comparing the header. The stream is followed only while the ledger matches the log (G22d), and a kept round has no such guard.
+**Test.** `known_issue_a_member_that_alone_cannot_reach_the_ledger_does_not_prune`, which also requires the warning.

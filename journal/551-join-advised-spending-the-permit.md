@@ -10,3 +10,5 @@ Those who obeyed spent their permits, so the network had no founding disk and co
 **Tests.** `a_machine_without_trusted_roots_is_not_told_to_spend_its_permit` and `no_step_accepts_a_url_that_clients_cannot_use`.
 
 **Cost.** `setup check` and `setup join` refuse a committee file with such a URL. The fingerprint does not cover URLs, so it can be corrected in place.
+
+**Later.** A second independent tester found that set-up accepted any text in brackets, for which the Python SDK refuses the whole committee file. It must now be an IPv6 address, and the test has two such URLs.

@@ -339,7 +339,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [501](501-a-restart-forgot-a-fork.md) A restart made a runner forget a fork.
 - [502](502-a-fork-stopped-runners-of-the-settled-log.md) A fork stopped runners of the settled log.
 - [503](503-a-follower-dropped-the-round-that-showed-a-fork.md) A follower dropped the round that showed a fork.
-- [550](550-a-member-cut-off-from-the-ledger-never-pruned.md) A member that alone could not reach the ledger never pruned, and nothing said so.
+- [550](550-a-member-cut-off-from-the-ledger-never-pruned.md) A member that alone cannot reach the ledger never prunes. It now says so, but our fix lost data and is undone.
 - [551](551-join-advised-spending-the-permit.md) `setup join` advised spending the permit after any error, and set-up accepted URLs that clients refuse.
 - [552](552-stale-statements-in-the-operators-guides.md) The operators' guides had twenty false or stale statements, and some advised alerts had no rule.
 - [504](504-timed-checks-run-alone.md) Checks with real processes run alone.

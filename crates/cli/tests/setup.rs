@@ -441,10 +441,12 @@ fn no_step_accepts_a_url_that_clients_cannot_use() {
     follow_guide(
         CHECKED,
         r#"entry() { larkspur setup member --dir $1 --name a --peer-address a:1 --url "$2"; }
-         for url in http://::1:7200 http://a:port:7200 http://a:port http://a:65536 http://a:              http://:7200 'http://[::1' https://a..b; do
+         for url in http://::1:7200 http://a:port:7200 http://a:port http://a:65536 http://a: http://:7200 'http://[::1' \
+           https://a..b 'http://[10.0.0.1]:7200' 'http://[2001:db8:1]:7200'; do
            refused 2 'a URL' entry new "$url"
            sed "s|http://127.0.1.4:7200|$url|" dogwood/entry.json > bad-entry.json
-           refused 3 'a URL' larkspur setup committee {alder,birch,cedar}/entry.json bad-entry.json                --ledger ledger/entry.json --out new.json
+           refused 3 'a URL' larkspur setup committee {alder,birch,cedar}/entry.json bad-entry.json \
+             --ledger ledger/entry.json --out new.json
            sed "s|http://127.0.1.4:7200|$url|" committee.json > bad.json
            refused 3 'a URL' larkspur setup check --dir alder --committee bad.json
          done

@@ -29,15 +29,8 @@ pub async fn prune(
 ) {
     let (mut done, mut floor, mut before) = (None, Height(0), None);
     loop {
-        let mut signed = rounds.borrow().clone();
+        let signed = rounds.borrow().clone();
         let absorbed = reader.newest_position().map(|newest| newest.round);
-        // A member that cannot reach the ledger still gets its rounds, in blocks and from peers.
-        if signed.as_ref().map(|it| it.round) < absorbed
-            && let Some(kept) = ledger.memory().round().map(|round| round.header)
-            && is_settled_by(&reader, &kept).await
-        {
-            signed = Some(kept);
-        }
         let newest = reader.heights().map(|heights| *heights.end());
         // Until the log reaches the floor, its own rounds would only lower that.
         if let Some((signed, absorbed)) = signed.zip(absorbed).filter(|_| newest >= Some(floor)) {
@@ -57,13 +50,6 @@ pub async fn prune(
         }
         sleep(DISK_WATCH_INTERVAL).await;
     }
-}
-
-/// Whether the last batch that the round `signed` has settled is in this log, and not in a rival.
-async fn is_settled_by(reader: &Reader, signed: &RoundHeader) -> bool {
-    let (reader, height) = (reader.clone(), signed.settled_height);
-    let own = spawn_blocking(move || reader.header(height)).await;
-    matches!(own, Ok(Ok(Some(own))) if own.digest() == signed.settled_digest)
 }
 
 /// Goes by the last batch that the round `signed` has settled, which the log has yet to reach. The
@@ -122,7 +108,7 @@ fn checkpoint(reader: &Reader, height: Height) -> Option<Checkpoint> {
 mod tests {
     use bytes::Bytes;
     use larkspur_chain::{ChainState, IdIndex, Record, Source, UncertifiedBatch, Write};
-    use larkspur_proof::{Batch, Entries, Round, Tc, fixtures::Fixture, merkle::History};
+    use larkspur_proof::{Batch, Entries, Tc, fixtures::Fixture, merkle::History};
     use larkspur_store::{Options, Store};
 
     use super::*;
@@ -161,22 +147,6 @@ mod tests {
             // Closing the store waits for its pruning.
             release(&open().reader, Height(settled), u64::MAX).unwrap();
             assert_eq!(*open().reader.heights().unwrap().start(), Height(oldest));
-        }
-    }
-
-    #[tokio::test]
-    async fn a_round_counts_only_if_its_settled_batch_is_in_this_log() {
-        let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
-        let mut store =
-            Store::open(dir.path(), fixture.committee.clone(), Options::default()).unwrap();
-        write_log(&mut store, &fixture);
-        let digest = |height| store.reader.header(Height(height)).unwrap().unwrap().digest();
-        let round = fixture.log().round(Round(1), 0, digest(1), Vec::new()).round.header;
-        for (height, settled_digest, counts) in
-            [(20, digest(20), true), (20, digest(19), false), (31, digest(30), false)]
-        {
-            let round = RoundHeader { settled_height: Height(height), settled_digest, ..round };
-            assert_eq!(is_settled_by(&store.reader, &round).await, counts);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::Ipv6Addr,
     path::{Path, PathBuf},
 };
 
@@ -109,8 +110,13 @@ pub(super) fn url(text: &str) -> anyhow::Result<String> {
     // That parser accepts an empty host, and takes a port that is no number for the default one.
     let (host, port) =
         rest.rsplit_once(':').filter(|_| !rest.ends_with(']')).unwrap_or((rest, "80"));
+    // It also accepts anything in brackets, and the Python SDK does not.
+    let is_host = match host.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
+        Some(address) => address.parse::<Ipv6Addr>().is_ok(),
+        None => !host.is_empty() && !host.contains(['[', ']']),
+    };
     ensure!(
-        is_plain && !host.is_empty() && port.parse::<u16>().is_ok() && is_valid_url(text),
+        is_plain && is_host && port.parse::<u16>().is_ok() && is_valid_url(text),
         "a URL is http:// or https://, a host and maybe a port, with an IPv6 address in brackets"
     );
     Ok(text.into())

@@ -149,15 +149,15 @@ async fn members_prune_only_what_is_final_on_the_ledger() {
     }
     assert!(client.ledger_status().await.unwrap().posted_height >= unsettled);
 
-    // A member that cannot reach the ledger learns that they are final from the rounds in blocks.
-    let cut_off = MemberId(0);
-    stage.cluster.cut_from_ledger(MemberSet::from_iter([cut_off])).unwrap();
+    // A member that has not seen the round cannot know that they are final.
+    let (blind, seeing) = (MemberId(0), [1, 2, 3].map(MemberId));
+    stage.cluster.cut_from_ledger(MemberSet::from_iter([blind])).unwrap();
     stage.hit_all(Action::LedgerResume).await;
-    for member in everyone.iter() {
+    for member in seeing {
         let status = stage.status_once(member, "prunes", |it| it.oldest_height > unsettled).await;
         assert!(status.oldest_height <= stage.round().await.settled_height.next());
     }
-    until("it warns", async || stage.log(cut_off).contains("cannot reach the ledger")).await;
+    assert!(stage.status(blind).await.oldest_height <= unsettled);
     stage.finish().await;
 }
 
@@ -180,4 +180,18 @@ async fn a_ledger_that_is_killed_under_load_keeps_its_rounds_and_its_receipts() 
         assert_eq!(again.unwrap().round.header, before);
     }
     stage.finish().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it keeps what the others have pruned")]
+async fn known_issue_a_member_that_alone_cannot_reach_the_ledger_does_not_prune() {
+    let stage = Stage::start(Options { cuttable: true, ..forgetful(10_000) }).await;
+    let cut_off = MemberId(0);
+    stage.cluster.cut_from_ledger(MemberSet::from_iter([cut_off])).unwrap();
+    let first = fill_files(&stage).await;
+    until("it warns", async || stage.log(cut_off).contains("cannot reach the ledger")).await;
+    stage.status_once(MemberId(1), "prunes", |it| it.oldest_height > first).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let oldest = stage.status(cut_off).await.oldest_height;
+    assert!(oldest > first, "it keeps what the others have pruned");
 }
