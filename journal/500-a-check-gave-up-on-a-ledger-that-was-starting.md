@@ -11,3 +11,6 @@
 **Test.** `a_check_waits_for_a_ledger_that_is_still_starting`, which failed before.
 
 **Cost.** A check that is given a ledger which is down for good says so after a minute, and not at once.
+
+**A regression, fixed.** An independent tester found that the outage then counted towards the minute for settlement, so that a healthy run could end with "P2 settled". It no longer counts:
+`a_check_does_not_count_an_outage_of_the_ledger_against_the_members` failed before.

@@ -10,3 +10,6 @@ One that could not reach the ledger stayed ready on the losing side, and called 
 **Test.** `a_round_that_settles_the_other_fork_is_noticed_if_only_sources_pass_it_on`, which failed before. Both of the tester's scripts now get the alarm.
 
 **Cost.** Two more reads of a header for each status of a source. The alarm names nobody: that takes a pre-confirmation or a header of each side at one height.
+
+**A regression, fixed.** Another independent tester damaged the last settled header while the ledger was down. The new comparison waited for its repair, and so stopped the polling of every source.
+It now skips that round: `a_damaged_header_does_not_stop_the_polling_of_sources_while_the_ledger_is_down` failed before.

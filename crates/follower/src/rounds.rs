@@ -32,13 +32,16 @@ impl Shared {
             {
                 compared = height;
             }
-            self.compare_round(round).await?;
+            self.until_repaired(move |shared| shared.check_settlement(&round)).await?;
         }
     }
 
-    /// For a verified round, whoever has passed it on.
+    /// For a round in a source's status. It waits for no repair, as the next status has it again.
     pub(crate) async fn compare_round(self: &Arc<Self>, round: FinalRound) -> Result<(), Error> {
-        self.until_repaired(move |shared| shared.check_settlement(&round)).await
+        match self.off_thread(move |shared| shared.check_settlement(&round)).await {
+            Err(Error::Log(larkspur_store::Error::Damaged(_))) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Checks every round in full once the chain has absorbed it, and prunes what it settles.

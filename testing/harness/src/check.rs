@@ -122,7 +122,10 @@ async fn wait_for_settlement(
 ) -> Result<Option<FinalRound>, Error> {
     let (mut posted, mut progressed) = (0, Instant::now());
     loop {
+        let asked = Instant::now();
         let v1::LedgerStatus { posted_height, final_round, round_ms, .. } = status(ledger).await?;
+        // Nobody can post while the ledger is down.
+        progressed += asked.elapsed();
         let last = (!final_round.is_empty()).then(|| FinalRound::from_bytes(final_round));
         let last = last.transpose().map_err(unreadable)?;
         if posted < posted_height.min(required.height.0) {

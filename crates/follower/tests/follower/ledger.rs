@@ -24,6 +24,15 @@ fn absorb<'a>(chain: &'a mut Chain, inbox: &Inbox) -> &'a mut Chain {
     chain
 }
 
+fn damage_certificate(stage: &Stage, batch: &Batch) {
+    let (path, mut log) = (stage.watcher_file("log/000000000001.log"), Vec::new());
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    (&file).take(1 << 20).read_to_end(&mut log).unwrap();
+    let certificate = batch.certified.to_bytes();
+    let at = log.windows(certificate.len()).position(|it| it == certificate).unwrap();
+    file.write_all_at(&[!log[at]], at as u64).unwrap();
+}
+
 #[tokio::test]
 async fn it_posts_what_no_member_does_and_finds_nothing_wrong() {
     let (mut stage, mut ours) = Stage::new().await;
@@ -64,12 +73,7 @@ async fn checks_that_meet_a_damaged_batch_wait_for_its_repair() {
     stage.start();
     stage.until_height(Height(3)).await;
     stage.stop();
-    let (path, mut log) = (stage.watcher_file("log/000000000001.log"), Vec::new());
-    let file = File::options().read(true).write(true).open(path).unwrap();
-    (&file).take(1 << 20).read_to_end(&mut log).unwrap();
-    let certificate = ours.batches[1].certified.to_bytes();
-    let at = log.windows(certificate.len()).position(|it| it == certificate).unwrap();
-    file.write_all_at(&[!log[at]], at as u64).unwrap();
+    damage_certificate(&stage, &ours.batches[1]);
 
     // The damaged batch is the one that absorbs the round, and the newest that member 3 shows.
     stage.show(3..4, &behind);
@@ -78,6 +82,26 @@ async fn checks_that_meet_a_damaged_batch_wait_for_its_repair() {
     stage.settle(&ours).await;
     stage.until_status("checked_round", json!(1)).await;
     assert_eq!(stage.alarms().await, []);
+}
+
+#[tokio::test]
+async fn a_damaged_header_does_not_stop_the_polling_of_sources_while_the_ledger_is_down() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.settle(ours.add(0..2).add(2..4)).await;
+    let shown_round = stage.ledger.status().await.unwrap().final_round;
+    stage.silence_ledger();
+    let script = Script { chain: ours.add(4..5).batches.clone(), shown_round, ..Script::default() };
+    stage.script(0..4, script.clone());
+    stage.config.begin = Begin::First;
+    stage.start();
+    stage.until_height(Height(3)).await;
+    stage.stop();
+    damage_certificate(&stage, &ours.batches[1]);
+
+    stage.start();
+    stage.until_status("members_answering", json!([0, 1, 2, 3])).await;
+    stage.script(3..4, Script { is_halted: true, ..script });
+    stage.until_status("members_answering", json!([0, 1, 2])).await;
 }
 
 #[tokio::test]
