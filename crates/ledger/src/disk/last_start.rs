@@ -122,6 +122,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it starts on the retired directories")]
+    fn known_issue_the_record_beside_an_unused_copy_of_the_key_allows_retired_directories() {
+        let root = tempfile::tempdir().unwrap();
+        let default = |data| Directories::new(root.path().join(data), None);
+        let [original, copy] = ["key", "copy"].map(|key| LastStart::beside(&root.path().join(key)));
+        original.create().unwrap();
+        original.update(&default("a")).unwrap();
+        copy.update(&default("b")).unwrap();
+        assert!(!original.allows(&default("a")), "it starts on the retired directories");
+    }
+
+    #[test]
     fn one_byte_of_history_in_either_directory_rules_out_a_first_start() {
         let root = tempfile::tempdir().unwrap();
         let (last, dirs) =
