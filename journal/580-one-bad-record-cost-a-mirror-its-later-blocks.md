@@ -5,15 +5,30 @@ was flipped in each mirror's first block, which nobody needed any more. The star
 
 **Cause.** A start cut each file of bodies at its first bad record, as "only a second copy", and kept nothing of the rest. After the loss of `data` it is the only copy. That broke W16 and D54.
 
-**Fix.** A start steps over a record that fails its checksum, by the length in its header. Whatever follows the last good record goes to `set-aside/` in the data directory before the file is cut (W19).
+**Fix, in part.** The rest of the file goes to `set-aside/` in the data directory before the file is cut (W19). `a_start_sets_aside_what_it_cuts_off_the_mirrors_bodies` fails without that.
 
-**Tests.** `a_damaged_body_in_the_mirror_costs_no_other` and `a_start_sets_aside_what_it_cuts_off_the_mirrors_bodies` fail without it. In the first case, run again, all 35 settle.
+**Cost.** The data directory needs room for what is cut off, at most one file, or the start fails and cuts nothing.
 
-**Cost.** The data directory needs room for what is cut off, at most one file, or the start fails and cuts nothing. A damaged record stays in place, so each start reports one in the older file until that file is deleted.
+**What is left.** The later blocks are kept but not restored, so the committee of the first case still stops (`known_issue_a_damaged_record_hides_the_later_bodies_of_its_file`).
 
-**What is left.** Damage to a record's fingerprint or length still hides the rest of its file, which is now kept but not restored (`known_issue_a_damaged_header_hides_the_later_bodies_of_its_file`).
-We rejected a search for the next record. A record has no secret in it, so a client can put a false one in a transaction, and a search would restore that after a crash that tore the body around it.
-`a_record_inside_a_torn_or_damaged_body_is_not_restored` guards against that. A length that is damaged so that it points exactly at such a record would still be followed. A full fix needs a new format.
+## Tried and undone: stepping over the bad record
+
+A start stepped over a record that failed its checksum, by the length in its header. In the first case all 35 then settled.
+
+Another independent tester broke that. A record has no secret in it, so a client can put false ones in a transaction, at each power of two before the end of the true record. One flipped bit in the length then led to one of them.
+The start wrote it to an intact log, and the member never started again. That takes one flip at one member, whereas the first case takes damage at every holder and the loss of all their logs. So we undid it.
+
+A start now reads a record only at the beginning of a file, or where a record ends whose checksum, which covers its length, holds. So it gets inside a body only if damage passes the CRC-32.
+`a_damaged_length_does_not_lead_to_a_record_inside_the_body` fails with the stepping. In the tester's case, run again, the member starts.
+
+We rejected these without building them:
+
+- **Search for the next record.** That finds a false one after a crash that tore the body around it. `a_record_inside_a_torn_or_damaged_body_is_not_restored` guards against that.
+- **Step only if the records then run exactly to the end of the file.** A false record can claim a length that rejoins the true ones, and a crash can end the file inside a body.
+- **Take only what parses as a block of a likely height.** A client can build one.
+- **Confirm the length by the body's own encoding.** To the store a body is only bytes, and one bad sector can change both.
+
+A full fix needs a new format, such as a checksum with a secret of the member's in it.
 
 ## Three other suspicions of the testers
 

@@ -36,9 +36,8 @@ pub struct Survey {
 }
 
 impl MirroredBodies {
-    /// Steps over each record that fails its checksum. What follows a file's last good record is cut
-    /// off, and set aside in `data` (W16). In the newest file either may be what a crash has left, so
-    /// only the older one counts as damaged.
+    /// Cuts each file off at its first bad record, and sets the rest aside in `data` (W16). In the
+    /// newest file that may be what a crash has left, so only the older one counts as damaged.
     pub fn open(
         data: &Directory,
         mirror: Arc<Directory>,
@@ -50,24 +49,19 @@ impl MirroredBodies {
         for found in numbers {
             let path = mirror.numbered(Kind::Bodies, found);
             let whole = Bytes::from(read_file(&path)?);
-            let (mut rest, mut bytes, mut first_bad) = (whole.clone(), 0, None);
-            while let Some((body, is_intact)) = decode(committee, &mut rest) {
-                if !is_intact {
-                    first_bad.get_or_insert(bytes);
-                    continue;
-                }
+            let (mut rest, mut bytes) = (whole.clone(), 0);
+            while let Some(body) = decode(committee, &mut rest) {
                 (count, bytes) = (count + usize::from(found == number), whole.len() - rest.len());
                 survey.held.insert((body.height, body.key));
                 survey.wanted.extend(Some(body).filter(&mut is_wanted));
             }
             if bytes < whole.len() {
-                first_bad.get_or_insert(bytes);
                 let name = path.with_added_extension(format!("from-{bytes}"));
                 data.write_aside(&name, &whole[bytes..])?;
                 open_to_append(&mirror, found)?.set_len(bytes as u64).at(&path)?;
+                let damage = Error::damaged(&path, format!("the record at byte {bytes} is broken"));
+                survey.damage.extend((found != number).then_some(damage));
             }
-            let damage = |at| Error::damaged(&path, format!("the record at byte {at} is broken"));
-            survey.damage.extend(first_bad.filter(|_| found != number).map(damage));
         }
         let file = open_to_append(&mirror, number)?;
         Ok((Self { mirror, committee, number, count, file }, survey))
@@ -139,15 +133,15 @@ fn encode(committee: Digest, body: &Body) -> Vec<u8> {
     seal(out)
 }
 
-/// The next record, and whether its checksum holds. Records are found only by their lengths, never by
-/// a search: clients choose most of a body's bytes, and could put a false record there.
-fn decode(committee: Digest, input: &mut Bytes) -> Option<(Body, bool)> {
+/// The next record, if it is intact. Nothing after a bad one may be read, by a search or by its length:
+/// clients choose most of a body's bytes, and could put a false record where either leads.
+fn decode(committee: Digest, input: &mut Bytes) -> Option<Body> {
     let record = input.clone();
     let is_ours = Digest::read(input).ok()? == committee;
     let (height, key) = (Height::read(input).ok()?, Digest::read(input).ok()?);
     let length = usize::try_from(u64::read(input).ok()?).ok()?;
     let is_whole = length <= input.len().checked_sub(CHECKSUM_BYTES)?;
     let sealed = (is_ours && is_whole).then(|| input.split_to(length + CHECKSUM_BYTES))?;
-    let is_intact = unseal(&record[..record.len() - input.len()]).is_some();
-    Some((Body { height, key, parts: vec![sealed.slice(..length)] }, is_intact))
+    unseal(&record[..record.len() - input.len()])?;
+    Some(Body { height, key, parts: vec![sealed.slice(..length)] })
 }

@@ -167,25 +167,27 @@ fn mirror_with_a_damaged_record(damage: impl FnOnce(&mut [u8])) -> (Disk, Vec<u8
     (mirror, fs::read(path).unwrap())
 }
 
-#[test]
-fn a_damaged_body_in_the_mirror_costs_no_other() {
-    let (mirror, _) = mirror_with_a_damaged_record(|record| record[record.len() - 6] ^= 1);
-    write_bodies(&mut try_open(&Disk::new(), &mirror).unwrap(), [4]);
-    assert_eq!(bodies_of(&Disk::new(), &mirror), [1, 3, 4]);
-}
+/// Damage to a record's body, and to all of it.
+const DAMAGES: [fn(&mut [u8]); 2] = [|it| it[it.len() - 6] ^= 1, |it| it.fill(0)];
 
 #[test]
 fn a_start_sets_aside_what_it_cuts_off_the_mirrors_bodies() {
-    let (data, (mirror, bytes)) = (Disk::new(), mirror_with_a_damaged_record(|it| it.fill(0)));
-    drop(try_open(&data, &mirror).unwrap());
-    assert!(data.has_anywhere(&bytes[bytes.len() / 3..]), "the start has destroyed a body");
+    for damage in DAMAGES {
+        let (data, (mirror, bytes)) = (Disk::new(), mirror_with_a_damaged_record(damage));
+        drop(try_open(&data, &mirror).unwrap());
+        assert!(data.has_anywhere(&bytes[bytes.len() / 3..]), "the start has destroyed a body");
+    }
 }
 
 #[test]
 #[should_panic(expected = "an intact body was not restored")]
-fn known_issue_a_damaged_header_hides_the_later_bodies_of_its_file() {
-    let (mirror, _) = mirror_with_a_damaged_record(|record| record.fill(0));
-    assert!(bodies_of(&Disk::new(), &mirror).contains(&3), "an intact body was not restored");
+fn known_issue_a_damaged_record_hides_the_later_bodies_of_its_file() {
+    let restored = DAMAGES.map(|damage| {
+        let (mirror, _) = mirror_with_a_damaged_record(damage);
+        write_bodies(&mut try_open(&Disk::new(), &mirror).unwrap(), [4]);
+        bodies_of(&Disk::new(), &mirror)
+    });
+    assert_eq!(restored, [[1, 3, 4]; 2], "an intact body was not restored");
 }
 
 /// Clients choose most of a body's bytes, so a start must not search it for records.
@@ -206,6 +208,27 @@ fn a_record_inside_a_torn_or_damaged_body_is_not_restored() {
         fs::write(path, [kept, end].concat()).unwrap();
         assert!(bodies_of(&Disk::new(), &mirror).is_empty());
     }
+}
+
+/// One flipped bit makes a record seem to end where a client has put a false one.
+#[test]
+fn a_damaged_length_does_not_lead_to_a_record_inside_the_body() {
+    let (data, mirror) = (Disk::new(), Disk::new());
+    let mut store = try_open(&data, &mirror).unwrap();
+    write_bodies(&mut store, [9]);
+    let path = &mirror.files(".bodies")[0];
+    let forged = fs::read(path).unwrap();
+    // With a length of 0 in place of 256, the first four bytes are taken for the checksum.
+    let mut payload = [&[0; 4], &forged[..]].concat();
+    payload.resize(256, 0);
+    let body = Body { height: Height(1), key: Digest::ZERO, parts: vec![payload.into()] };
+    store.writer.commit(&write(vec![Record::Body(body)])).unwrap();
+    drop(store);
+    let mut outer = fs::read(path).unwrap().split_off(forged.len());
+    assert_eq!(outer[72..80], 256_u64.to_be_bytes());
+    outer[78] ^= 1;
+    fs::write(path, outer).unwrap();
+    assert_eq!(bodies_of(&Disk::new(), &mirror), [0; 0], "a false record was restored");
 }
 
 /// Body 1 has the highest QC and no certificate, and each failed view adds a vote for another child of it.
