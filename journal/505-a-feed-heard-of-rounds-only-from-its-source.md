@@ -14,3 +14,6 @@ A runner that did reach it executed their side, and said `in_sync`. Byzantine me
 **What 501 leaves.** The same tester restarted a runner whose side had lost, when no source served that side any more. It executes nothing and is out of sync, but it cannot tell that from an outage, and payments still shows
 its unsettled results. The cursor has one header, and the round names an earlier one, so only the digests between them could decide. Saving those would make each commit grow with the unsettled log.
 Noting the stop would help only a copy that was running when the round closed. Neither is built. It is a known issue.
+
+**A regression.** The poll at first used the client's lasting connection, so each feed held one of the ledger's for good ([560](560-feeds-ask-the-ledger.md) has the tester's run).
+Each poll now opens its own and closes it, at the cost of a handshake. Test: `a_feed_closes_the_connection_on_which_it_polled_the_ledger`, which failed before.

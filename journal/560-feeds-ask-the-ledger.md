@@ -13,6 +13,20 @@ Asking only after `ledger_mismatch` would have left it to the members whether th
 
 **Tests.** `test_a_round_that_the_members_keep_back_is_raised`, and "a round that the members keep back is raised" in TypeScript, from before and after the round. Others have a frozen ledger, a forged round and a forged header.
 
-**Cost.** One status request to the ledger every 10 s for each feed, on a connection that Python keeps open. Until the feed's start has settled, also one short feed at a member.
+**Cost.** One status request to the ledger every 10 s for each feed, on a connection of its own. Until the feed's start has settled, also one short feed at a member.
 A feed can give the rejected side for 10 s more. For a round that ends before the feed, add 10 s for each member that does not show that side.
 TypeScript has the new option `ledgerUrl`.
+
+## The polls held the ledger's connections
+
+**How it showed.** An independent tester let 2,050 Python clients poll as a feed does, each from its own address. Every attempt to force was then refused as `overloaded`.
+A ledger with an untrusted certificate also made gRPC print a failed handshake every 2 s.
+
+**Cause.** At first, the polls used the client's lasting connection, and came too often for the ledger's idle timeout. Node kept its socket for 5 s of every 10.
+
+**Fix.** Each poll opens a connection and closes it after the answer or the timeout. That costs a handshake every 10 s, and a failed one is still printed once for each poll.
+
+**Browsers.** A page cannot close a connection. `Connection: close` from the ledger does not exist in HTTP/2, and letting a request end an HTTP/2 connection would let a stranger
+cut the calls of all who share a proxy. So a browser polls only if it is given `ledgerUrl`. By default it is as it was before this entry, which is a known issue.
+
+**Tests.** `test_a_feed_closes_the_connection_on_which_it_polled_the_ledger`, and "a feed keeps no connection to the ledger between polls" in TypeScript. Both failed before.

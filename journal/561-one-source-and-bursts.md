@@ -11,3 +11,7 @@ the deadline for batches that "another" had proved, and doubled its limits only 
 **What is left.** All three SDKs still hold an only source to the pace of log time. We considered two remedies and built neither. Leaving it only for silence would let it hold a Rust feed by
 dripping batches, where the ledger now fills in. Keeping a doubled limit would make each later failure of the source cost up to 40 s.
 The README's advice is corrected, and `known_issue_a_feed_of_one_source_abandons_batches_of_a_burst_on_a_narrow_link` shows the rest.
+
+**A regression.** An independent tester saw a Python feed with one silent URL give up after 61 s, where `deadline_s` was 30. It looked at the deadline only after n attempts, whose limits now doubled each time.
+With one source, it looks after each attempt, and doubling does not extend a wait beyond the deadline. An attempt still gets `silence_s`, so the feed can be late by that much.
+Several sources still get a whole pass, or f silent members could end the feed. Test: `test_a_feed_gives_up_on_its_only_source_at_the_deadline`, which failed before.

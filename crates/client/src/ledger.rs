@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, stream};
-use larkspur_api::v1::{self, follow_request, follow_response, force_response};
+use larkspur_api::{
+    Channel,
+    v1::{self, follow_request, follow_response, force_response, ledger_client::LedgerClient},
+};
 use larkspur_proof::{
     Batch, CertifiedHeader, FinalRound, ForcedReceipt, Height, Inbox, Position, Round,
     SettlementProof, Transaction, codec::Codec,
@@ -74,7 +77,19 @@ impl Client {
 
     /// Asks the ledger for its status.
     pub async fn ledger_status(&self) -> Result<LedgerStatus, Error> {
-        let mut ledger = self.network.ledger.clone();
+        self.status_of(self.network.ledger.clone()).await
+    }
+
+    /// The same on a connection of its own, which is then closed. Feeds must not hold the
+    /// connections that others need for forcing.
+    pub(crate) async fn ledger_status_once(&self) -> Option<LedgerStatus> {
+        let url = self.network.ledger_url.clone();
+        // For `https`, this reads the system's roots from disk.
+        let ledger = off_thread(move || larkspur_api::ledger_client(&url)).await.ok()?;
+        self.status_of(ledger).await.ok()
+    }
+
+    async fn status_of(&self, mut ledger: LedgerClient<Channel>) -> Result<LedgerStatus, Error> {
         let status = answer(LEDGER_TIMEOUT, ledger.status(v1::LedgerStatusRequest {})).await?;
         Ok(LedgerStatus {
             posted_height: Height(status.posted_height),

@@ -2,8 +2,9 @@
 
 import asyncio
 import time
-from contextlib import AsyncExitStack, aclosing
+from contextlib import AsyncExitStack, aclosing, closing, suppress
 from dataclasses import replace
+from urllib.parse import urlsplit
 
 import grpc
 import pytest
@@ -763,6 +764,47 @@ async def test_a_feed_does_not_wait_for_the_ledger(connect):
     client = await connect(*[feeds(LOG, every_s=0.1)] * 4, ledger=frozen, deadline_s=1000)
     async with aclosing(client.follow(1)) as feed:
         assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
+
+
+@pytest.mark.usefixtures("asks_the_ledger_often")
+async def test_a_feed_closes_the_connection_on_which_it_polled_the_ledger(connect):
+    options = (await connect(*[feeds(LOG)] * 4, ledger={})).options
+    closed = asyncio.Semaphore(0)
+
+    async def pipe(reader, writer):
+        with closing(writer), suppress(OSError):
+            while data := await reader.read(1 << 16):
+                writer.write(data)
+
+    async def relay(reader, writer):
+        far = await asyncio.open_connection("127.0.0.1", urlsplit(options.ledger_url).port)
+        await asyncio.gather(pipe(reader, far[1]), pipe(far[0], writer))
+        closed.release()
+
+    with closing(await asyncio.start_server(relay, "127.0.0.1")) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        client = Client(COMMITTEE, replace(options, ledger_url=url))
+        async with client, aclosing(client.follow(1)) as feed, asyncio.timeout(30):
+            await anext(feed)
+            for _ in range(3):
+                await closed.acquire()
+
+
+async def test_a_feed_gives_up_on_its_only_source_at_the_deadline(connect):
+    asked = []
+
+    async def follow(request, context):
+        asked.append(request)
+        await asyncio.Future()
+        yield
+
+    source = {"Follow": grpc.unary_stream_rpc_method_handler(follow)}
+    url = (await connect(source, DOWN, DOWN, DOWN)).options.member_urls[0]
+    options = Options(member_urls=dict.fromkeys(range(4), url), silence_s=0.3, deadline_s=0.2)
+    async with Client(COMMITTEE, options) as client:
+        with pytest.raises(Refusal, match="no member serves"):
+            await anext(client.follow(1))
+    assert len(asked) <= 1
 
 
 async def test_a_feed_does_not_leave_its_only_source_for_being_ahead_of_itself(

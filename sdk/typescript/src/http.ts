@@ -1,7 +1,7 @@
 // HTTP calls to servers that may be Byzantine: every body is bounded, and no field is taken on trust.
 
 import { fromBase64 } from "#primitives";
-import { request } from "#runtime";
+import { request, requestAndClose } from "#runtime";
 
 import type { Hex } from "./proof/codec.js";
 import { ensure, ProofError } from "./proof/error.js";
@@ -37,6 +37,14 @@ export async function open(
   const response = await request(url.replace(/\/$/, "") + path, signal, post);
   if (!response.ok) throw refusalIn(await readJson(response));
   return response;
+}
+
+/** GETs `path`, and keeps no connection afterwards if the platform allows that. */
+export async function getAndClose(url: string, path: string, signal: AbortSignal): Promise<Json> {
+  const response = await (requestAndClose ?? request)(url.replace(/\/$/, "") + path, signal);
+  const body = await readJson(response);
+  if (!response.ok) throw refusalIn(body);
+  return body;
 }
 
 export async function readJson(response: HttpResponse): Promise<Json> {

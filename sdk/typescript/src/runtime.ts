@@ -18,6 +18,9 @@ export const request: HttpRequest = async (url, signal, post) => {
   return { ok: response.ok, body: bodyOf(response) };
 };
 
+/** A page cannot close a connection that `fetch` has opened. */
+export const requestAndClose: HttpRequest | undefined = undefined;
+
 async function* bodyOf(response: Response): AsyncGenerator<Uint8Array, void> {
   const reader = response.body?.getReader();
   while (reader) {

@@ -1,6 +1,6 @@
 // Compares the ledger's newest round with a feed's log, as members on another log keep rounds back.
 
-import { binary, type Json, open, parseJson, readJson, readLines } from "./http.js";
+import { binary, getAndClose, type Json, open, parseJson, readLines } from "./http.js";
 import { type FinalRound, rulesOut, verifyFinalRound } from "./proof/settlement.js";
 import { SettledElsewhere, type Settlement } from "./settled.js";
 import { Scope, sleep } from "./time.js";
@@ -17,7 +17,7 @@ export class LedgerWatch {
 
   constructor(
     readonly verifier: Verifier,
-    readonly ledgerUrl: string,
+    readonly ledgerUrl: string | undefined,
     readonly settlement: Settlement,
   ) {}
 
@@ -53,7 +53,9 @@ export class LedgerWatch {
   }
 
   async #finalRound(signal: AbortSignal): Promise<FinalRound | undefined> {
-    const { settled } = await readJson(await open(this.ledgerUrl, "/v1/status", signal));
+    if (this.ledgerUrl === undefined) return undefined;
+    // Idle readers must not hold the connections that others need for forcing.
+    const { settled } = await getAndClose(this.ledgerUrl, "/v1/status", signal);
     if (!settled) return undefined;
     return verifyFinalRound(this.verifier.committee, binary(settled as Json, "final_round"));
   }

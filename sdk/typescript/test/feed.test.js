@@ -291,6 +291,18 @@ for (const [what, ledger] of Object.entries(HARMLESS_LEDGERS)) {
   });
 }
 
+test("a feed keeps no connection to the ledger between polls", async (t) => {
+  const sockets = [];
+  const ledger = (response) => {
+    sockets.push(response.socket);
+    // The feed must close it even if the ledger would not.
+    hasClosed("the first")(response.setHeader("connection", "keep-alive"));
+  };
+  await followBeside(t, ledger, [mismatches], 1n, 5);
+  assert.equal(new Set(sockets).size, sockets.length);
+  await Promise.all(sockets.map((it) => it.closed || new Promise((end) => it.on("close", end))));
+});
+
 test("a header without a certificate is not held against the ledger", async (t) => {
   const { bytes } = headerOf(log[1]);
   const forged = { type: "batch", certified_header: base64(bytes.with(32, bytes[32] + 1)) };

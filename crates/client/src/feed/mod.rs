@@ -112,7 +112,7 @@ impl Client {
     async fn poll_ledger(&self, shown: watch::Sender<Option<FinalRound>>) {
         loop {
             sleep(ASK_LEDGER_EVERY).await;
-            if let Ok(status) = self.ledger_status().await {
+            if let Some(status) = self.ledger_status_once().await {
                 shown.send_replace(status.final_round);
             }
         }

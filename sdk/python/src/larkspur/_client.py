@@ -202,14 +202,14 @@ class Client:
         `Refusal` if the start is pruned, or no member serves anything for `deadline_s`.
         """
         verify = self.verifier.batch
-        return Feed(self._members, self._newest, self.final_round, verify, False, start).items()
+        return Feed(self._members, self._newest, self._poll_round, verify, False, start).items()
 
     def follow_headers(
         self, start: int | CertifiedHeader | None = None
     ) -> AsyncGenerator[CertifiedHeader, None]:
         """Like `follow`, without the transactions."""
         verify = self.verifier.certified_header
-        return Feed(self._members, self._newest, self.final_round, verify, True, start).items()
+        return Feed(self._members, self._newest, self._poll_round, verify, True, start).items()
 
     def staleness_s(self, log_time_ms: int) -> float:
         """How far behind a reader is whose last batch has this log time.
@@ -266,8 +266,17 @@ class Client:
 
     async def final_round(self) -> FinalRound | None:
         """The ledger's newest round, which holds the settled head. None before the first."""
+        return await self._final_round(self._ledger)
+
+    async def _poll_round(self) -> FinalRound | None:
+        """For feeds, which must not hold the connections that others need for forcing."""
+        ledger = Server(self._ledger.url, "Ledger", self.options.root_certificates, shared=False)
+        async with ledger.channel:
+            return await self._final_round(ledger)
+
+    async def _final_round(self, ledger: Server) -> FinalRound | None:
         request = ledger_pb2.LedgerStatusRequest()
-        status = await self._ledger.call(
+        status = await ledger.call(
             "Status", request, ledger_pb2.LedgerStatus, self.options.deadline_s
         )
         with as_refusal():

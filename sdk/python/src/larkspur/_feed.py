@@ -55,6 +55,8 @@ class Feed(Generic[Item]):
             raise ValueError("heights start at 1")
         # How many members have run out of time since the last batch.
         self._timeouts = 0
+        # When the feed gives up, unless a batch comes first.
+        self._deadline = math.inf
         self._settlement = Settlement()
         # What `_watch_ledger` has found, to be raised to the reader.
         self._violation: SafetyViolation | None = None
@@ -103,7 +105,8 @@ class Feed(Generic[Item]):
 
     async def _from_any_member(self) -> AsyncGenerator[Item, None]:
         members = self._members
-        served_at = time.monotonic()
+        deadline_s = members.options.deadline_s
+        self._deadline = time.monotonic() + deadline_s
         while True:
             refusals: list[Refusal] = []
             for member in members.in_order():
@@ -111,16 +114,19 @@ class Feed(Generic[Item]):
                     async with aclosing(self._read(member)) as items:
                         async for item in items:
                             yield item
-                            served_at, refusals = time.monotonic(), []
+                            self._deadline, refusals = time.monotonic() + deadline_s, []
                 except Refusal as refusal:
                     refusals.append(refusal)
                 if self._violation:
                     raise self._violation
+                # Of several sources, each gets its turn: f silent ones must not end the feed.
+                if self._sources == 1 and time.monotonic() > self._deadline:
+                    break
             pruned = [refusal for refusal in refusals if refusal.code == "pruned"]
             all_refused = len(refusals) == len(members.servers)
             if all_refused and len(pruned) >= members.verifier.committee.quorum:
                 raise pruned[0]
-            if time.monotonic() - served_at > members.options.deadline_s:
+            if time.monotonic() > self._deadline:
                 raise Refusal("unreachable", f"no member serves the feed: {refusals[-1]}")
             await asyncio.sleep(_PAUSE_S)
 
@@ -160,8 +166,11 @@ class Feed(Generic[Item]):
         weak_quorum = min(self._members.verifier.committee.max_faulty + 1, self._sources)
         doublings = self._timeouts // weak_quorum
         stretch, asked_at = 1 << min(doublings, _MAX_DOUBLINGS), time.monotonic()
+        limit_s = left_s * stretch
+        if self._sources == 1:
+            limit_s = min(limit_s, max(left_s, self._deadline - asked_at))
         try:
-            async with asyncio.timeout(left_s * stretch):
+            async with asyncio.timeout(limit_s):
                 return await self._next_batch(call), (time.monotonic() - asked_at) / stretch
         except TimeoutError:
             self._timeouts += 1

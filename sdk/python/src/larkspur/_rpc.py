@@ -20,21 +20,26 @@ _CHANNEL_OPTIONS = [
     ("grpc.keepalive_time_ms", 20_000),
     ("grpc.http2.max_pings_without_data", 0),
 ]
+# Otherwise gRPC shares a connection among all channels to one address, until the last is closed.
+_UNSHARED = ("grpc.use_local_subchannel_pool", 1)
 
 
 class Server:
     """A connection to a member or the ledger. Calls carry bytes, which the caller parses."""
 
-    def __init__(self, url: str, service: str, root_certificates: bytes | None) -> None:
+    def __init__(
+        self, url: str, service: str, root_certificates: bytes | None, *, shared: bool = True
+    ) -> None:
+        options = _CHANNEL_OPTIONS if shared else [*_CHANNEL_OPTIONS, _UNSHARED]
         parts = urlsplit(url)
         self.url = url
         self._service = service
         if parts.scheme == "https":
             credentials = grpc.ssl_channel_credentials(root_certificates)
-            self.channel = grpc.aio.secure_channel(parts.netloc, credentials, _CHANNEL_OPTIONS)
+            self.channel = grpc.aio.secure_channel(parts.netloc, credentials, options)
         elif parts.scheme == "http":
             target = parts.netloc if parts.port else f"{parts.netloc}:80"
-            self.channel = grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
+            self.channel = grpc.aio.insecure_channel(target, options)
         else:
             raise ValueError(f"{url!r} is neither an http nor an https URL")
 

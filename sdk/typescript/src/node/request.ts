@@ -13,7 +13,10 @@ type Target = { host: string; port: number | string; connectSignal: AbortSignal 
 
 /** The settings of Node's global agents. */
 const POOL = { keepAlive: true, timeout: 5_000 };
-const [httpAgent, httpsAgent] = [racing(new http.Agent(POOL)), racing(new https.Agent(POOL))];
+
+export const request: HttpRequest = requestWith(POOL);
+/** On a connection of its own, which is closed after the answer. */
+export const requestAndClose: HttpRequest | undefined = requestWith({ keepAlive: false });
 
 /** Makes an agent get its TCP connections from `connect`. An HTTPS agent then adds its TLS. */
 function racing(agent: http.Agent): http.Agent {
@@ -26,22 +29,26 @@ function racing(agent: http.Agent): http.Agent {
   return Object.assign(agent, { createConnection });
 }
 
-export const request: HttpRequest = (url, signal, post) =>
-  new Promise((resolve, reject) => {
-    signal.throwIfAborted();
-    const target = new URL(url);
-    const [client, agent] = target.protocol === "https:" ? [https, httpsAgent] : [http, httpAgent];
-    const method = post ? { method: "POST", headers: post.headers } : {};
-    const options = { ...method, agent, connectSignal: signal };
-    const call = client.request(target, options);
-    // With no error, which could reach a socket that has gone back to the pool and has no listener.
-    const abort = () => call.destroy();
-    signal.addEventListener("abort", abort);
-    call.on("response", (body) => resolve({ ok: body.statusCode === 200, body }));
-    call.on("error", reject);
-    call.on("close", () => {
-      signal.removeEventListener("abort", abort);
-      reject(new Error("the connection was closed"));
+function requestWith(pool: http.AgentOptions): HttpRequest {
+  const [httpAgent, httpsAgent] = [racing(new http.Agent(pool)), racing(new https.Agent(pool))];
+  return (url, signal, post) =>
+    new Promise((resolve, reject) => {
+      signal.throwIfAborted();
+      const target = new URL(url);
+      const [client, agent] =
+        target.protocol === "https:" ? [https, httpsAgent] : [http, httpAgent];
+      const method = post ? { method: "POST", headers: post.headers } : {};
+      const options = { ...method, agent, connectSignal: signal };
+      const call = client.request(target, options);
+      // With no error, which could reach a socket that has gone back to the pool and has no listener.
+      const abort = () => call.destroy();
+      signal.addEventListener("abort", abort);
+      call.on("response", (body) => resolve({ ok: body.statusCode === 200, body }));
+      call.on("error", reject);
+      call.on("close", () => {
+        signal.removeEventListener("abort", abort);
+        reject(new Error("the connection was closed"));
+      });
+      call.end(post?.body);
     });
-    call.end(post?.body);
-  });
+}

@@ -4,7 +4,7 @@ import type { OpenStream } from "../transport.js";
 import { GrpcSubmitter } from "./stream.js";
 
 export { runnerFor } from "./pool.js";
-export { request } from "./request.js";
+export { request, requestAndClose } from "./request.js";
 
 export const DEFAULT_CHECK_EVERY_MS: number = 0;
 
