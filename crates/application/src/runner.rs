@@ -4,7 +4,7 @@ use std::{convert::Infallible, future::pending, iter};
 
 use futures::FutureExt;
 use larkspur_client::{
-    Client, Feed, Start, Update,
+    Client, Contradiction, Feed, Start, Update,
     proof::{self, Batch, Header, Height},
 };
 use tokio::{sync::watch, task::spawn_blocking};
@@ -161,9 +161,19 @@ impl Runner {
         if self.finality == Finality::Settled || settled.height == last.height {
             return Ok(());
         }
+        // A feed would ask only after a while, and each restart would run on for that long.
+        let round = self.client.ledger_status().await.ok().and_then(|it| it.final_round);
         let mut headers = self.client.follow_headers(Start::Height(settled.height.next()));
         loop {
             match headers.next().await? {
+                Update::Batch(newest)
+                    if let Some(round) = &round
+                        && round.header.rules_out(&newest.header) =>
+                {
+                    let round = Box::new(round.clone());
+                    let fork = Contradiction::SettledElsewhere { newest, round };
+                    return Err(Error::Contradiction(fork.into()));
+                }
                 Update::Batch(it) if it.header.height == last.height && it.header != last => {
                     return Err(Error::Diverged(last.height));
                 }

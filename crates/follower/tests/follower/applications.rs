@@ -69,17 +69,24 @@ async fn a_runner_stops_if_what_it_executed_before_a_restart_has_lost() {
 async fn a_runner_stops_if_its_log_has_lost_though_no_member_passes_the_round_on() {
     let (stage, mut losing) = Stage::new().await;
     stage.settle_a_rival_of(&mut losing).await;
-    let (state, keep_certifying) = (Bookmark::default(), async {
+    let state = Bookmark::default();
+    let keep_certifying = async {
         loop {
             stage.serve(0..4, losing.add(0..0));
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
-    });
+    };
+    let run_twice = async {
+        let first = run(&stage, Finality::Certified, &state, u64::MAX).await;
+        // A feed waits 10 s before it asks the ledger, and a supervisor would grant those again and again.
+        let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
+        [first, timeout(Duration::from_secs(9), restarted).await.expect("it stops at once")]
+    };
     let stopped = tokio::select! {
-        stopped = run(&stage, Finality::Certified, &state, u64::MAX) => stopped,
+        stopped = run_twice => stopped,
         never = keep_certifying => never,
     };
-    assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
+    assert!(stopped.iter().all(|it| matches!(it, Err(Error::Contradiction(_)))), "{stopped:?}");
 }
 
 #[tokio::test]
