@@ -20,3 +20,8 @@ The ledger's batch 1 must not overtake its certificate, so a member asks the led
 The simulator's ledger always shows its certificate first, so only the tester's script, with real processes, has exercised the order of the two answers.
 
 **Cost.** One more round of reports, in this case alone. A member whose mirror still has batch 1 starts there, as before.
+
+**What is left.** Another independent tester put one member's `data` back from an early copy, while the other three lost theirs, and started the ledger 6 s after them. The first certificate was then that member's old one.
+The three started at height 1, and their logs were no longer lost when the ledger answered. With one old batch damaged in both of the ledger's directories, 20 payments of 20 had not settled after 45 s. With the ledger started first, they started at 546 and all settled.
+It was the same before this fix. By the code, a Byzantine member could show such a certificate too. We have not tried a fix, such as refusing a goal far below the member's own tip until the ledger answers.
+`known_issue_an_old_first_certificate_makes_members_with_lost_logs_replay_the_history` shows the early start, but not the stop at a lost batch.
