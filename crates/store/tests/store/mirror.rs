@@ -539,6 +539,47 @@ fn a_full_mirror_keeps_the_oldest_batches_that_an_old_copy_of_the_ledger_lacks()
     assert!((7..=56).all(|it| kept.contains(&it)), "the oldest unposted copies are gone: {kept:?}");
 }
 
+/// The mirror has overflowed with posted batches. Its note of the posted height is not synced, so a
+/// power cut can empty it, and the ledger is down.
+#[test]
+fn a_lost_note_of_the_posted_height_costs_a_full_mirror_no_unposted_copies() {
+    let Some(mirror) = small_mirror("size=4g,nr_inodes=200") else { return };
+    let (data, batches) = (Disk::new(), empty_batches(256));
+    let mut store = open_on(&data, &mirror).unwrap();
+    for (posted, some) in (0..).step_by(64).zip(batches.chunks(64)) {
+        store.reader.note_posted(Height(posted));
+        fetch(&mut store, some);
+    }
+    drop(store);
+    fs::write(mirror.join("signed-posted"), []).unwrap();
+
+    drop(open_on(&data, &mirror).unwrap());
+    let kept = copied_heights(&open_on(&data, &mirror).unwrap(), 256);
+    assert!((193..=256).all(|it| kept.contains(&it)), "an unposted copy is gone: {kept:?}");
+}
+
+/// The mirror overflows with posted batches, and only then does the ledger go back to a copy with 6.
+#[test]
+#[should_panic(expected = "the oldest batches are lacking")]
+fn known_issue_a_mirror_that_has_overflowed_does_not_follow_the_ledger_back() {
+    let message = "the oldest batches are lacking";
+    let mirror = small_mirror_for_a_failure("size=4g,nr_inodes=200", message);
+    let (data, batches) = (Disk::new(), empty_batches(256));
+    let mut store = open_on(&data, &mirror).unwrap();
+    for (posted, some) in (0..).step_by(64).zip(batches.chunks(64)) {
+        store.reader.note_posted(Height(posted));
+        fetch(&mut store, some);
+    }
+    assert!(store.reader.mirrored_batch(Height(7)).is_none(), "the mirror has not overflowed");
+    store.reader.note_posted(Height(6));
+    drop(store);
+
+    // A start makes a pass.
+    drop(open_on(&data, &mirror).unwrap());
+    let kept = copied_heights(&open_on(&data, &mirror).unwrap(), 256);
+    assert!((7..=106).all(|it| kept.contains(&it)), "{message}: {kept:?}");
+}
+
 #[test]
 #[should_panic(expected = "the start has failed: Disk(Full(")]
 fn known_issue_a_start_fails_on_a_full_mirror_if_the_log_has_none_of_its_copies() {
