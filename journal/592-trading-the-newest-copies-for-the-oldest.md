@@ -15,4 +15,4 @@ Losing every log would then lose confirmed transactions that survive today, with
 `a_lost_note_of_the_posted_height_costs_a_full_mirror_no_unposted_copies` fails with the trade and passes without it.
 
 **Not tried.** Trading only once the ledger has answered in this run would avoid that case. The height would still go stale if the ledger caught up and its answers were withheld.
-We did not run the trade with real processes.
+We have no result for the trade with real processes.

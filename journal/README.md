@@ -428,23 +428,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [480](480-shrinking-posts-is-undone.md) Posts no longer shrink, as they stayed small for as long as the ledger's disk was slow.
 - [481](481-a-failed-start-used-up-the-choice-to-disown.md) A start of the ledger that fails no longer uses up `--disown-once`.
 - [485](485-a-member-takes-its-own-queue-for-distance.md) Behind a deep buffer, a member that catches up asks for too much. The least round trip cures that, but failed another test.
-- [510](510-a-test-of-pruning-killed-its-member-too-early.md) A test of pruning failed now and then, because it killed its member before the log on disk was past the expiry of the ids.
-- [540](540-the-ledger-signs-its-posted-height.md) The ledger signs its posted height, so an impostor cannot choose which copies a full mirror keeps.
-- [541](541-a-start-moves-copies-out-of-a-full-mirror.md) Moving copies out of a full mirror let a start succeed, but a tester lost confirmed batches by it, so it was undone.
-- [520](520-the-follower-benchmark-failed-for-being-slow.md) The follower's benchmark reopens a feed that a server rightly ends for being out of sync, and checks that claim.
-- [521](521-a-stall-made-clients-give-up-on-a-proof.md) A stalled member says `pending` of a transaction that lacks only its certificate, so that clients do not give up.
-- [522](522-checks-that-failed-by-chance.md) Six ways in which the checks of the SDKs, the deployment, the APIs and the audit failed on a busy machine.
-- [542](542-no-backup-holds-all-that-is-forced.md) No backup holds all that can be forced, and one on disk only moved the limit.
-- [543](543-two-of-the-reviewers-ideas-were-tried.md) Closing rounds by the believed time gave a transaction two slots, and one member's blocks can show some forks.
-- [530](530-the-mirror-is-named-unless-nothing-has-moved.md) The ledger takes its default mirror only at its first start, or on the same directories as at its last.
-- [522](522-checks-that-failed-by-chance.md) How the checks of the SDKs, the deployment, the APIs and the audit failed on a busy machine.
-- [580](580-one-bad-record-cost-a-mirror-its-later-blocks.md) One bad record cost a mirror its later blocks; a start now sets them aside, and stepping over the record proved unsafe.
-- [560](560-feeds-ask-the-ledger.md) Python and TypeScript feeds ask the ledger for its newest round, as members on a rejected log keep it back.
-- [561](561-one-source-and-bursts.md) Python knows when it has only one source, which still does not save a feed from bursts on a narrow link.
-- [585](585-probes-for-pruned-batches-wait-for-a-timeout.md) Open: while the ledger is down, a wiped member waits out a timeout for each pruned batch that it probes.
-- [586](586-three-mistakes-on-the-command-line.md) The command line refuses an enormous round, a lifetime of 0, and a second key in one directory.
-- [570](570-a-late-first-certificate.md) A member that joined with a lost log and no certificate searches for its start when the first one comes.
-- [571](571-a-member-waits-for-ids-that-it-may-forget.md) Damage to batches whose ids have long expired still keeps a member out until they are fetched.
-- [591](591-a-stale-record-of-the-last-start-was-believed.md) A record that says "never started" is not believed of directories with a history, and set-up removes an earlier key's.
-- [590](590-a-nonce-for-the-posted-height.md) The ledger signs its posted height with the caller's nonce, so a mirror can follow it down to an old copy.
 - [592](592-trading-the-newest-copies-for-the-oldest.md) A mirror that has overflowed does not follow the ledger back. Trading its newest copies for the oldest lost data in another way, and was not kept.
