@@ -74,7 +74,7 @@ servers: (install "cargo-nextest" "0.9.143")
     {{ nextest }} -E '{{ system }}'
     {{ nextest }} -E '{{ byzantine }}'
 
-# A campaign of the simulator, and then the bugs that are planted to test it and the fuzzer
+# Campaigns of the simulator
 [group("checks")]
 simulate:
     cargo build --locked --release --package larkspur-sim
@@ -87,7 +87,15 @@ simulate:
     nice target/release/larkspur-sim campaign --from 5500000000 --seeds 300 --any-paths
     nice target/release/larkspur-sim campaign --from 6000000000 --seeds 1000 --any-paths
     nice target/release/larkspur-sim search --runs 1000
+
+# Bugs that are planted to test the simulator
+[group("checks")]
+plant_in_simulator:
     nice testing/sim/plant-bugs
+
+# Bugs that are planted to test the fuzzer
+[group("checks")]
+plant_in_fuzzer:
     nice testing/fuzz/plant-bugs
 
 # The README's demo

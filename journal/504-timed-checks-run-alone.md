@@ -4,7 +4,7 @@
 Journals 500, 510 and 520 to 522 have the causes that we found, and their fixes.
 
 **Change.** `test.sh` first runs all that only computes, side by side, and then the checks with real processes one by one, as it always did on fewer than 16 cores. No test's limits, timing, load or seed changed.
-`just rust` is now `logic` and `servers`.
+`just rust` is now `logic` and `servers`. The planted bugs mostly use one core, so they now run beside the campaigns and not after them.
 
 **Cost.** CI takes longer. An independent reviewer accepted the change, and noted that the crowding was also a stress that had exposed real races. So run `./test.sh servers` beside `./test.sh simulate` before a release.
 
