@@ -14,3 +14,4 @@
 
 **A regression, fixed.** An independent tester found that the outage then counted towards the minute for settlement, so that a healthy run could end with "P2 settled". It no longer counts:
 `a_check_does_not_count_an_outage_of_the_ledger_against_the_members` failed before.
+At a reviewer's request only the time in which the ledger cannot be reached is left out, and not that of its slow answers.

@@ -30,3 +30,6 @@ A ledger with an untrusted certificate also made gRPC print a failed handshake e
 cut the calls of all who share a proxy. So a browser polls only if it is given `ledgerUrl`. By default it is as it was before this entry, which is a known issue.
 
 **Tests.** `test_a_feed_closes_the_connection_on_which_it_polled_the_ledger`, and "a feed keeps no connection to the ledger between polls" in TypeScript. Both failed before.
+
+**Python, again.** A further independent tester found that a closed channel of `grpc.aio` keeps its socket until the garbage collector runs, so feeds still held a connection for 46 to 89% of the time.
+The poll now uses a plain channel, which costs a thread while it lasts. The test now turns the collector off, and failed so before.

@@ -96,9 +96,12 @@ impl Runner {
     async fn execute(&self, application: impl Application) -> Result<Infallible, Error> {
         let saved = application.cursor().map_err(Error::Application)?;
         let (cursor, feed) = self.resume(saved).await?;
+        let is_unsettled =
+            self.finality == Finality::Certified && cursor.settled.height < cursor.last.height;
         tokio::select! {
             biased;
-            Err(fork) = self.check_until_settled(cursor.clone()) => Err(fork),
+            Err(fork) = self.check_until_settled(cursor.clone()), if is_unsettled => Err(fork),
+            Err(fork) = self.check_ledgers_round(cursor.last.height), if is_unsettled => Err(fork),
             failed = self.execute_from(cursor, feed, application) => failed,
         }
     }
@@ -158,28 +161,29 @@ impl Runner {
     /// Compares the ledger's rounds with what was executed, but not settled, before this start.
     /// The feed cannot: a round that settles another log may end before the feed began.
     async fn check_until_settled(&self, Cursor { last, settled }: Cursor) -> Result<(), Error> {
-        if self.finality == Finality::Settled || settled.height == last.height {
-            return Ok(());
-        }
-        // A feed would ask only after a while, and each restart would run on for that long.
-        let round = self.client.ledger_status().await.ok().and_then(|it| it.final_round);
         let mut headers = self.client.follow_headers(Start::Height(settled.height.next()));
         loop {
             match headers.next().await? {
-                Update::Batch(newest)
-                    if let Some(round) = &round
-                        && round.header.rules_out(&newest.header) =>
-                {
-                    let round = Box::new(round.clone());
-                    let fork = Contradiction::SettledElsewhere { newest, round };
-                    return Err(Error::Contradiction(fork.into()));
-                }
                 Update::Batch(it) if it.header.height == last.height && it.header != last => {
                     return Err(Error::Diverged(last.height));
                 }
                 Update::Settled(it) if it.header.settled_height >= last.height => return Ok(()),
                 _ => {}
             }
+        }
+    }
+
+    /// A feed asks the ledger only after a while, and each restart would run on for that long.
+    async fn check_ledgers_round(&self, executed: Height) -> Result<(), Error> {
+        let status = self.client.ledger_status().await;
+        let Some(round) = status.ok().and_then(|it| it.final_round) else { return Ok(()) };
+        let height = round.header.settled_height.min(executed);
+        match self.client.follow_headers(Start::Height(height)).next().await? {
+            Update::Batch(newest) if round.header.rules_out(&newest.header) => {
+                let fork = Contradiction::SettledElsewhere { newest, round: Box::new(round) };
+                Err(Error::Contradiction(fork.into()))
+            }
+            _ => Ok(()),
         }
     }
 

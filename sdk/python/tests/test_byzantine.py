@@ -1,6 +1,7 @@
 """The client against scripted servers, which replay the vectors and play Byzantine members."""
 
 import asyncio
+import gc
 import time
 from contextlib import AsyncExitStack, aclosing, closing, suppress
 from dataclasses import replace
@@ -767,7 +768,10 @@ async def test_a_feed_does_not_wait_for_the_ledger(connect):
 
 
 @pytest.mark.usefixtures("asks_the_ledger_often")
-async def test_a_feed_closes_the_connection_on_which_it_polled_the_ledger(connect):
+async def test_a_feed_closes_the_connection_on_which_it_polled_the_ledger(connect, request):
+    # A program that makes little garbage may not collect for minutes.
+    gc.disable()
+    request.addfinalizer(gc.enable)
     options = (await connect(*[feeds(LOG)] * 4, ledger={})).options
     closed = asyncio.Semaphore(0)
 

@@ -122,10 +122,10 @@ async fn wait_for_settlement(
 ) -> Result<Option<FinalRound>, Error> {
     let (mut posted, mut progressed) = (0, Instant::now());
     loop {
-        let asked = Instant::now();
-        let v1::LedgerStatus { posted_height, final_round, round_ms, .. } = status(ledger).await?;
+        let (v1::LedgerStatus { posted_height, final_round, round_ms, .. }, outage) =
+            status(ledger).await?;
         // Nobody can post while the ledger is down.
-        progressed += asked.elapsed();
+        progressed += outage;
         let last = (!final_round.is_empty()).then(|| FinalRound::from_bytes(final_round));
         let last = last.transpose().map_err(unreadable)?;
         if posted < posted_height.min(required.height.0) {
@@ -141,14 +141,16 @@ async fn wait_for_settlement(
 }
 
 /// Waits for a ledger that is down, as a fault may have ended just before the load did.
-async fn status(ledger: &mut LedgerClient<Channel>) -> Result<v1::LedgerStatus, Error> {
-    let began = Instant::now();
+/// Also returns for how long it was down.
+async fn status(ledger: &mut LedgerClient<Channel>) -> Result<(v1::LedgerStatus, Duration), Error> {
+    let (began, mut outage) = (Instant::now(), Duration::ZERO);
     loop {
         match ledger.status(v1::LedgerStatusRequest {}).await.map_err(Refusal::from) {
-            Err(Refusal { code: Code::Unreachable, .. }) if began.elapsed() < TIMEOUT => {
+            Err(Refusal { code: Code::Unreachable, .. }) if outage < TIMEOUT => {
                 tokio::time::sleep(POLL).await;
+                outage = began.elapsed();
             }
-            answer => return Ok(answer.map_err(unreadable)?.into_inner()),
+            answer => return Ok((answer.map_err(unreadable)?.into_inner(), outage)),
         }
     }
 }

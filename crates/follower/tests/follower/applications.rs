@@ -61,7 +61,9 @@ async fn a_runner_stops_if_what_it_executed_before_a_restart_has_lost() {
     run(&stage, Finality::Certified, &state, 5).await.unwrap();
 
     stage.script(0..4, Script { chain: losing.batches, relayed_round, ..Script::default() });
-    let stopped = run(&stage, Finality::Certified, &state, u64::MAX).await;
+    let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
+    let stopped = timeout(Duration::from_secs(9), restarted).await;
+    let stopped = stopped.expect("it does not wait for the silent ledger");
     assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
 }
 

@@ -266,19 +266,17 @@ class Client:
 
     async def final_round(self) -> FinalRound | None:
         """The ledger's newest round, which holds the settled head. None before the first."""
-        return await self._final_round(self._ledger)
+        return await self._final_round(self._ledger.call)
 
     async def _poll_round(self) -> FinalRound | None:
         """For feeds, which must not hold the connections that others need for forcing."""
-        ledger = Server(self._ledger.url, "Ledger", self.options.root_certificates, shared=False)
-        async with ledger.channel:
-            return await self._final_round(ledger)
+        return await self._final_round(self._ledger.call_once)
 
-    async def _final_round(self, ledger: Server) -> FinalRound | None:
+    async def _final_round(
+        self, call: Callable[..., Awaitable[ledger_pb2.LedgerStatus]]
+    ) -> FinalRound | None:
         request = ledger_pb2.LedgerStatusRequest()
-        status = await ledger.call(
-            "Status", request, ledger_pb2.LedgerStatus, self.options.deadline_s
-        )
+        status = await call("Status", request, ledger_pb2.LedgerStatus, self.options.deadline_s)
         with as_refusal():
             return self.verifier.final_round(status.final_round) if status.final_round else None
 

@@ -1,6 +1,8 @@
 """gRPC calls, with every failure turned into a `Refusal`."""
 
+import asyncio
 from collections.abc import Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -27,21 +29,21 @@ _UNSHARED = ("grpc.use_local_subchannel_pool", 1)
 class Server:
     """A connection to a member or the ledger. Calls carry bytes, which the caller parses."""
 
-    def __init__(
-        self, url: str, service: str, root_certificates: bytes | None, *, shared: bool = True
-    ) -> None:
-        options = _CHANNEL_OPTIONS if shared else [*_CHANNEL_OPTIONS, _UNSHARED]
-        parts = urlsplit(url)
+    def __init__(self, url: str, service: str, root_certificates: bytes | None) -> None:
         self.url = url
         self._service = service
+        self._root_certificates = root_certificates
+        self.channel: grpc.aio.Channel = self._open(grpc.aio, _CHANNEL_OPTIONS)
+
+    def _open(self, flavour: Any, options: list[tuple[str, int]]) -> Any:
+        parts = urlsplit(self.url)
         if parts.scheme == "https":
-            credentials = grpc.ssl_channel_credentials(root_certificates)
-            self.channel = grpc.aio.secure_channel(parts.netloc, credentials, options)
-        elif parts.scheme == "http":
+            credentials = grpc.ssl_channel_credentials(self._root_certificates)
+            return flavour.secure_channel(parts.netloc, credentials, options)
+        if parts.scheme == "http":
             target = parts.netloc if parts.port else f"{parts.netloc}:80"
-            self.channel = grpc.aio.insecure_channel(target, options)
-        else:
-            raise ValueError(f"{url!r} is neither an http nor an https URL")
+            return flavour.insecure_channel(target, options)
+        raise ValueError(f"{self.url!r} is neither an http nor an https URL")
 
     def path(self, method: str) -> str:
         return f"/larkspur.v1.{self._service}/{method}"
@@ -52,6 +54,27 @@ class Server:
         with as_refusal():
             unary: Any = self.channel.unary_unary(self.path(method))
             answer = await unary(request.SerializeToString(), timeout=timeout_s)
+            require(answer is not None, "malformed", "the call ended without a message")
+            return response.FromString(answer)
+
+    async def call_once(
+        self, method: str, request: Message, response: type[Response], timeout_s: float
+    ) -> Response:
+        """The same on a connection of its own, which is then closed.
+
+        A channel of `grpc.aio` would keep it until the garbage collector next runs.
+        """
+        ended: Future[Any] = Future()
+        # gRPC's thread completes it even if this task is cancelled.
+        ended.set_running_or_notify_cancel()
+        with as_refusal(), self._open(grpc, [*_CHANNEL_OPTIONS, _UNSHARED]) as channel:
+            unary = channel.unary_unary(self.path(method))
+            call = unary.future(request.SerializeToString(), timeout=timeout_s)
+            call.add_done_callback(ended.set_result)
+            await asyncio.wrap_future(ended)
+            if call.exception():
+                raise Refusal("unreachable", call.details() or "the call failed")
+            answer = call.result()
             require(answer is not None, "malformed", "the call ended without a message")
             return response.FromString(answer)
 
