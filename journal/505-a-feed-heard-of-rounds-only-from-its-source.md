@@ -12,7 +12,8 @@ A runner that did reach it executed their side, and said `in_sync`. Byzantine me
 **Cost.** One request to the ledger every 10 s for each feed. The losing side can be given for that long.
 
 **After a restart.** Another independent tester found that each restart gave a runner those 10 s again, so that a supervised one was up on the losing side most of the time. A runner that starts with unsettled batches
-now asks the ledger at once, and the test restarts it. It can still execute for the moment that this takes. A further tester found that a frozen ledger then held up the check of [501](501-a-restart-forgot-a-fork.md) for 10 s. The two now run side by side, and that test has a limit, which it missed before.
+now asks the ledger at once, and the test restarts it. It can still execute for the moment that this takes. A further tester found that a frozen ledger then held up the check of [501](501-a-restart-forgot-a-fork.md) for 10 s. The two now run side by side, and that test has a limit, which it missed before. One more tester found that the new check looked no higher than the cursor, and so missed a later fork.
+It now compares the last settled header: `a_runner_that_was_stopped_before_a_fork_asks_the_ledger_at_once_too`.
 Plain feeds, in all three SDKs, first ask after 10 s.
 
 **What 501 leaves.** The same tester restarted a runner whose side had lost, when no source served that side any more. It executes nothing and is out of sync, but it cannot tell that from an outage, and payments still shows

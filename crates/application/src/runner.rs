@@ -101,7 +101,7 @@ impl Runner {
         tokio::select! {
             biased;
             Err(fork) = self.check_until_settled(cursor.clone()), if is_unsettled => Err(fork),
-            Err(fork) = self.check_ledgers_round(cursor.last.height), if is_unsettled => Err(fork),
+            Err(fork) = self.check_ledgers_round(), if is_unsettled => Err(fork),
             failed = self.execute_from(cursor, feed, application) => failed,
         }
     }
@@ -174,10 +174,10 @@ impl Runner {
     }
 
     /// A feed asks the ledger only after a while, and each restart would run on for that long.
-    async fn check_ledgers_round(&self, executed: Height) -> Result<(), Error> {
+    async fn check_ledgers_round(&self) -> Result<(), Error> {
         let status = self.client.ledger_status().await;
         let Some(round) = status.ok().and_then(|it| it.final_round) else { return Ok(()) };
-        let height = round.header.settled_height.min(executed);
+        let height = round.header.settled_height;
         match self.client.follow_headers(Start::Height(height)).next().await? {
             Update::Batch(newest) if round.header.rules_out(&newest.header) => {
                 let fork = Contradiction::SettledElsewhere { newest, round: Box::new(round) };
