@@ -11,7 +11,7 @@ use larkspur_application::{
     Application, Batch, BoxError, Cursor, Error, Finality, Heads, Runner,
     client::{Client, Options},
 };
-use larkspur_ledger::{BaseLedger, Service};
+use larkspur_ledger::{Service, StandIn};
 use larkspur_proof::{
     Committee, Height, NetworkId, Position, Round, Transaction, TxId,
     codec::Codec,
@@ -65,7 +65,7 @@ struct Network {
     log: Log,
     start_ms: u64,
     client: Client,
-    ledger: BaseLedger,
+    ledger: StandIn,
     _dir: TempDir,
 }
 
@@ -93,7 +93,7 @@ impl Network {
         Self {
             log: fixture.log(),
             start_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
-            ledger: BaseLedger::new(&committee.file().ledger.url, committee.clone()).unwrap(),
+            ledger: StandIn::new(&committee.file().ledger.url, committee.clone()).unwrap(),
             client: Client::new(committee, Options::default()).unwrap(),
             fixture,
             _dir: dir,

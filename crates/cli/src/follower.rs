@@ -102,7 +102,7 @@ pub async fn serve(
     reserve_descriptors(config.server.limits.connections)?;
     let (role, data) = (config.role.name(), config.data.clone());
     let scheme = if config.server.tls.is_some() { "https" } else { "http" };
-    let follower = match Follower::open(config) {
+    let follower = match Follower::open(config, &larkspur_ledger::StandInBackend) {
         Err(error @ Error::Url(_)) => {
             Err(error).advise("write a source like http://127.0.0.1:7800")
         }

@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 
+use larkspur_ledger::StandInBackend;
 use larkspur_member::{Config, RunError};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -33,7 +34,9 @@ pub async fn run(args: Args) -> Result {
         stop_signal.await;
         stopper.cancel();
     });
-    let ended = tokio::task::spawn_blocking(move || larkspur_member::run(&config, &stop)).await?;
+    let ended =
+        tokio::task::spawn_blocking(move || larkspur_member::run(&config, &StandInBackend, &stop))
+            .await?;
     let advice = match &ended {
         Err(RunError::Halt(_)) => "keep the data as it is, and see docs/operate/evidence.md",
         Err(RunError::Disk(_)) => "make room or repair the disk, then start the member again",

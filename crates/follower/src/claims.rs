@@ -107,7 +107,7 @@ impl Shared {
         self: &Arc<Self>,
         claim: &Claim,
     ) -> Result<Option<Finding>, Error> {
-        let round = self.ledger.status().await.ok().and_then(|status| status.final_round);
+        let round = self.ledger.newest_round().await.ok().flatten();
         let settled_height = round.map_or(Height(0), |round| round.header.settled_height);
         let height = claim.certified.header().height.min(settled_height);
         if height == Height(0) {

@@ -23,7 +23,7 @@ use std::{convert::Infallible, sync::Arc};
 
 use futures::future::{self, FutureExt};
 use larkspur_api::server;
-use larkspur_ledger::{poster, refetch, witness::Witness};
+use larkspur_base::{Backend, Monitor, refetch};
 use larkspur_proof::Header;
 use larkspur_store::{DirectoryRole, Ids, Store, Writer};
 use tokio::{net::TcpListener, sync::watch};
@@ -45,7 +45,7 @@ pub struct Follower {
 
 impl Follower {
     /// Opens the directory, and connects to nobody yet. Call it inside a tokio runtime.
-    pub fn open(config: Config) -> Result<Self, Error> {
+    pub fn open(config: Config, backend: &dyn Backend) -> Result<Self, Error> {
         DirectoryRole::Follower.check(&config.data)?;
         let (dir, options) = (config.data.join("log"), larkspur_store::Options::default());
         let Store { writer, reader, ids, recovered } =
@@ -53,7 +53,7 @@ impl Follower {
         let validator = Validator::after(&config.committee, recovered.certified.as_ref());
         let tip = recovered.certified.map(|batch| batch.header().clone());
         let tip = tip.unwrap_or_else(|| Header::genesis(&config.committee));
-        let shared = Arc::new(Shared::new(config, reader, ids.clone(), tip)?);
+        let shared = Arc::new(Shared::new(config, backend, reader, ids.clone(), tip)?);
         shared.note_stored_log()?;
         Ok(Self { shared, writer, ids, validator })
     }
@@ -74,9 +74,9 @@ impl Follower {
         let (router, options) = (http::router(&shared), shared.config.server.clone());
         let serve = server::serve(listener, router, options, future::pending());
         let ask_sources = |from, _| chain::batches_for_repair(&shared, from);
-        let repair = refetch::run(shared.ledger.clone(), writer.repairer(), ask_sources);
-        let witness = Witness {
-            ledger: shared.ledger.clone(),
+        let (committee, batches) = (shared.config.committee.clone(), shared.batches.clone());
+        let repair = refetch::run(committee, batches, writer.repairer(), ask_sources);
+        let monitor = Monitor {
             log: shared.reader.clone(),
             peers: shared.source_urls().into_iter().map(String::from).collect(),
             pause: shared.config.poll_interval,
@@ -84,7 +84,7 @@ impl Follower {
             posted: watch::Sender::default(),
         };
         let mut tasks = vec![
-            witness.run().map(Ok).boxed(),
+            shared.ledger.run_monitor(monitor).map(Ok).boxed(),
             repair.map(Ok).boxed(),
             chain::follow(&shared, writer, ids, validator).boxed(),
             shared.poll_ledger().boxed(),
@@ -95,8 +95,8 @@ impl Follower {
         ];
         tasks.extend((0..shared.source_urls().len()).map(|it| shared.poll_source(it).boxed()));
         if shared.config.role == Role::Watcher {
-            let (ledger, reader) = (shared.ledger.clone(), shared.reader.clone());
-            tasks.push(poster::run(ledger, reader, poster::Role::NonMember).map(Ok).boxed());
+            let (log, role) = (shared.reader.clone(), larkspur_base::Role::NonMember);
+            tasks.push(shared.ledger.run_poster(log, role).map(Ok).boxed());
         }
         future::select_all(tasks).await.0
     }

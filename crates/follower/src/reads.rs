@@ -73,7 +73,7 @@ impl Host for Shared {
     }
 
     fn final_round(&self) -> Option<FinalRound> {
-        let known = [self.final_round.read().clone(), self.ledger.memory().round()];
+        let known = [self.final_round.read().clone(), self.ledger.kept_round()];
         known.into_iter().flatten().max_by_key(|round| round.header.round)
     }
 

@@ -20,8 +20,7 @@ impl Shared {
         let mut compared = Height(0);
         loop {
             sleep(self.config.poll_interval).await;
-            let status = self.ledger.status().await;
-            let Some(round) = status.ok().and_then(|status| status.final_round) else { continue };
+            let Ok(Some(round)) = self.ledger.newest_round().await else { continue };
             // Even if it is older: the newer one may be from an abandoned copy of the ledger (G22c).
             *self.final_round.write() = Some(round.clone());
             let height = round.header.settled_height;

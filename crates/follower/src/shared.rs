@@ -9,8 +9,8 @@ use std::{
 };
 
 use larkspur_api::{server::Feeds, uptime::Uptime};
+use larkspur_base::{Backend, Base, BaseLedger, Batches, Node};
 use larkspur_client::{Client, Source};
-use larkspur_ledger::BaseLedger;
 use larkspur_logserver::log::Log;
 use larkspur_proof::{Claim, FinalRound, Header};
 use larkspur_store::{Ids, Reader};
@@ -27,7 +27,8 @@ use crate::{
 pub struct Shared {
     pub config: Config,
     pub client: Client,
-    pub ledger: BaseLedger,
+    pub ledger: Arc<dyn BaseLedger>,
+    pub batches: Arc<dyn Batches>,
     /// The ledger keeps every settled header, and so stands in for what has been pruned here.
     pub archive: Source,
     /// The sources, in the order of [`Self::source_urls`].
@@ -60,16 +61,24 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: Config, reader: Reader, ids: Ids, tip: Header) -> Result<Self, Error> {
+    pub fn new(
+        config: Config,
+        backend: &dyn Backend,
+        reader: Reader,
+        ids: Ids,
+        tip: Header,
+    ) -> Result<Self, Error> {
         let (committee, data) = (&config.committee, &config.data);
         let mut options = larkspur_client::Options::default();
         if let Upstream::Servers(urls) = &config.upstream {
             options.follower_urls.clone_from(urls);
         }
+        let node = Node { committee, dir: data, url: &committee.file().ledger.url, member: None };
+        let Base { ledger, batches } = backend.connect(node)?;
         Ok(Self {
             client: Client::new(committee.clone(), options)?,
-            ledger: BaseLedger::new(&committee.file().ledger.url, committee.clone())?
-                .remembering(data),
+            ledger,
+            batches,
             archive: Source::ledger(committee)?,
             sources: source_urls(&config)
                 .into_iter()

@@ -15,7 +15,7 @@ use clap::Parser;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use larkspur_api::v1::{self, follow_request::From, follow_response::Item};
 use larkspur_ledger::{
-    BaseLedger, Config, Service,
+    Config, Service, StandIn,
     poster::{self, Role, Source},
 };
 use larkspur_proof::{
@@ -133,10 +133,10 @@ async fn main() -> Result<()> {
     let url = format!("http://{}", delayed.local_addr()?);
     tokio::spawn(delay(delayed, direct, Duration::from_millis(args.round_trip_ms) / 2));
 
-    let connect = |_| BaseLedger::new(&url, fixture.committee.clone());
+    let connect = |_| StandIn::new(&url, fixture.committee.clone());
     let handles = (0..MEMBERS).map(connect).collect::<Result<_, _>>()?;
     let posters = tokio::spawn(run_posters(handles, certified.clone(), args.dead));
-    watch(&BaseLedger::new(&format!("http://{direct}"), fixture.committee.clone())?, &certified)
+    watch(&StandIn::new(&format!("http://{direct}"), fixture.committee.clone())?, &certified)
         .await?;
     posters.abort();
     let metrics = http(admin_address, "GET /metrics").await?;
@@ -157,7 +157,7 @@ async fn main() -> Result<()> {
 }
 
 /// Each second the dead come back, and as many others die, without a word to anyone.
-async fn run_posters(handles: Vec<BaseLedger>, certified: Certified, dead: u8) {
+async fn run_posters(handles: Vec<StandIn>, certified: Certified, dead: u8) {
     let (mut running, mut tasks) = (vec![None; handles.len()], JoinSet::new());
     for first_dead in (0..MEMBERS).cycle().step_by(dead.max(1).into()) {
         for (member, task) in (0..).zip(&mut running) {
@@ -174,7 +174,7 @@ async fn run_posters(handles: Vec<BaseLedger>, certified: Certified, dead: u8) {
 }
 
 /// Waits until all is posted, and prints how far behind the ledger was.
-async fn watch(ledger: &BaseLedger, certified: &Certified) -> Result<()> {
+async fn watch(ledger: &StandIn, certified: &Certified) -> Result<()> {
     let mut lags_ms = Vec::new();
     loop {
         let posted = ledger.status().await?.posted_height.0;

@@ -6,10 +6,7 @@ use std::{
     time::Duration,
 };
 
-use larkspur_ledger::{
-    BaseLedger,
-    witness::{self, Finding, Witness},
-};
+use larkspur_base::{BaseLedger, Finding, MEMBER_PAUSE, Monitor};
 use larkspur_proof::{CertifiedHeader, Committee, MemberId};
 use larkspur_protocol::Event;
 use larkspur_store::Reader;
@@ -36,23 +33,22 @@ pub struct Reports {
 pub fn start(
     runtime: &Handle,
     (committee, me): (&Committee, MemberId),
-    ledger: BaseLedger,
+    ledger: &dyn BaseLedger,
     log: Reader,
     inputs: mpsc::Sender<Input>,
 ) -> Reports {
     let peers = committee.ids().filter(|&id| id != me).filter_map(|id| committee.member(id));
-    let witness = Witness {
-        ledger,
+    let monitor = Monitor {
         log,
         peers: peers.map(|peer| peer.url.clone()).collect(),
-        pause: witness::MEMBER_PAUSE,
+        pause: MEMBER_PAUSE,
         finding: watch::Sender::default(),
         posted: watch::Sender::default(),
     };
-    let reports = Reports { finding: witness.finding.subscribe(), first_answer: Arc::default() };
+    let reports = Reports { finding: monitor.finding.subscribe(), first_answer: Arc::default() };
     let first_answer = reports.first_answer.clone();
-    let mut posted = Posted { answers: witness.posted.subscribe(), inputs, first_answer };
-    runtime.spawn(witness.run());
+    let mut posted = Posted { answers: monitor.posted.subscribe(), inputs, first_answer };
+    runtime.spawn(ledger.run_monitor(monitor));
     if runtime.block_on(async { timeout(FIRST_ANSWER_TIME, posted.pass_on()).await }).is_err() {
         tracing::warn!("the ledger does not answer, so this member joins by its peers alone");
     }

@@ -99,9 +99,12 @@ fn main() -> anyhow::Result<()> {
     let config = Config::load(config)?;
     let (keys, never) = (Keys::load(&config.key)?, CancellationToken::new());
     loop {
-        match larkspur_member::run_with(&config, &never, |setup, now| {
-            start(&args, &keys, setup, now)
-        }) {
+        match larkspur_member::run_with(
+            &config,
+            &larkspur_ledger::StandInBackend,
+            &never,
+            |setup, now| start(&args, &keys, setup, now),
+        ) {
             // A replica believes its own lane, so the log of a member that forges diverges.
             Err(RunError::Halt(_)) => fs::remove_dir_all(&config.data)?,
             ended => return Ok(ended?),

@@ -20,7 +20,7 @@ use larkspur_client::{Client, Feed, Options, Start, Update};
 use larkspur_follower::{Follower, Upstream};
 use larkspur_harness::{check, proxy};
 use larkspur_ledger::{
-    BaseLedger, Service,
+    Service, StandIn,
     poster::{self, Role, Source},
 };
 use larkspur_proof::{
@@ -145,8 +145,8 @@ impl Bench {
         Ok((url(address), proxy))
     }
 
-    fn base(&self, url: &str) -> Result<BaseLedger> {
-        let ledger = BaseLedger::new(url, self.fixture.committee.clone())?;
+    fn base(&self, url: &str) -> Result<StandIn> {
+        let ledger = StandIn::new(url, self.fixture.committee.clone())?;
         Ok(ledger.authenticated(MemberId(0), self.fixture.identities[0].clone()))
     }
 
@@ -273,7 +273,8 @@ impl Bench {
             upstream: Upstream::Ledger,
             ..larkspur_follower::Config::new(committee, data.to_owned())
         };
-        let (follower, (listener, address)) = (Follower::open(config)?, listen().await?);
+        let (follower, (listener, address)) =
+            (Follower::open(config, &larkspur_ledger::StandInBackend)?, listen().await?);
         let running = tokio::spawn(async { drop(follower.run(listener).await) });
         let client = self.client(&url(ledger), vec![url(address)])?;
         let mut last = client.follow_headers(Start::Height(self.log.newest()));

@@ -225,7 +225,8 @@ impl Layout {
         let config =
             write_config(&path, toml::Table::try_from(defaults).map_err(failed)?, settings)?;
         keys.save(&config.key).map_err(failed)?;
-        larkspur_member::init_data(&config.data, committee).map_err(failed)
+        larkspur_member::init_data(&config.data, committee, &larkspur_ledger::StandInBackend)
+            .map_err(failed)
     }
 
     /// The directory itself.

@@ -165,7 +165,8 @@ fn found(key: &Path, config: &Config, committee: &Committee) -> Result {
             .advise("fix that, or change `mirror` in member.toml, and join again")?;
     }
     permit::spend(key)?;
-    larkspur_member::init_data(data, committee).advise(START_EMPTY)
+    larkspur_member::init_data(data, committee, &larkspur_ledger::StandInBackend)
+        .advise(START_EMPTY)
 }
 
 /// Finds the everyday mistakes before they cost the permit.

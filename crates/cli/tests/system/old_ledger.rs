@@ -9,7 +9,7 @@ use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
 };
-use larkspur_ledger::BaseLedger;
+use larkspur_ledger::StandIn;
 use larkspur_proof::{FinalRound, MemberId, Round, codec::Codec};
 use tokio::{process::Command, time::timeout};
 
@@ -94,7 +94,7 @@ async fn members_that_restart_with_an_old_ledger_bring_it_up_to_date() {
     stage.hit_all(Action::Restart).await;
     stage.till.confirm(10).await;
     start_ledger(&mut stage).await;
-    let rounds = BaseLedger::new(
+    let rounds = StandIn::new(
         &stage.cluster.committee().file().ledger.url,
         stage.cluster.committee().clone(),
     );

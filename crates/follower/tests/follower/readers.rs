@@ -100,7 +100,7 @@ async fn a_follower_follows_a_follower() {
     let (listener, upstream) = (listener.unwrap(), Upstream::Servers(vec![stage.url()]));
     let url = format!("http://{}", listener.local_addr().unwrap());
     let config = Config { upstream, ..Config::new(stage.committee.clone(), dir.path().into()) };
-    tokio::spawn(Follower::open(config).unwrap().run(listener));
+    tokio::spawn(Follower::open(config, &larkspur_ledger::StandInBackend).unwrap().run(listener));
     assert_eq!(read(&stage, url.clone(), 2).await, ours.batches);
     stage.serve(0..4, ours.add(4..5));
     assert_eq!(read(&stage, url, 3).await, ours.batches);

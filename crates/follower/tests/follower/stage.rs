@@ -16,7 +16,7 @@ use larkspur_api::{
     v1::{forensics_server::ForensicsServer, member_server::MemberServer},
 };
 use larkspur_follower::{Alarm, Config, Follower};
-use larkspur_ledger::{BaseLedger, Service};
+use larkspur_ledger::{Service, StandIn};
 use larkspur_proof::{
     Batch, Committee, Evidence, FinalRound, Height, Preconfirmation, Round,
     codec::Codec,
@@ -65,7 +65,7 @@ impl Chain {
 
 pub struct Stage {
     pub committee: Arc<Committee>,
-    pub ledger: BaseLedger,
+    pub ledger: StandIn,
     /// What the next start uses. At first it is a watcher's.
     pub config: Config,
     scripts: Vec<watch::Sender<Script>>,
@@ -130,7 +130,7 @@ impl Stage {
         let ledger_listener = api.into_std().unwrap();
         let stop_ledger =
             run_ledger(&committee, &dir.path().join("ledger"), &ledger_listener, Round(0));
-        let ledger = BaseLedger::new(&committee.file().ledger.url, committee.clone()).unwrap();
+        let ledger = StandIn::new(&committee.file().ledger.url, committee.clone()).unwrap();
         let listener = listen().await.0.into_std().unwrap();
         let config = Config::watcher(committee.clone(), dir.path().join("watcher"));
         let stage = Self {
@@ -158,7 +158,7 @@ impl Stage {
         let config = Config { poll_interval: Duration::from_millis(50), ..self.config.clone() };
         let (listener, (stop, stopped)) = (self.listener.try_clone().unwrap(), oneshot::channel());
         let run = async move {
-            let watcher = Follower::open(config).unwrap();
+            let watcher = Follower::open(config, &larkspur_ledger::StandInBackend).unwrap();
             opened();
             tokio::select! {
                 _ = stopped => {}

@@ -9,6 +9,7 @@ mod memory;
 use std::{cmp::Ordering, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use larkspur_api::{Code, Refusal, member_client, v1};
+pub use larkspur_base::{Finding, MEMBER_PAUSE};
 use larkspur_proof::{CertifiedHeader, Digest, FinalRound, Header, Height, Round};
 use larkspur_store::Reader;
 use tokio::{
@@ -22,29 +23,18 @@ pub(crate) use self::{
 };
 pub use self::{challenge::Challenge, memory::Memory};
 use crate::{
-    BaseLedger,
-    base_ledger::{Witnessed, off_thread},
+    StandIn,
     excerpt::Excerpt,
+    stand_in::{Witnessed, off_thread},
 };
 
-/// Between a member's calls. It bounds the syncs that anyone can cause by forcing transactions.
-pub const MEMBER_PAUSE: Duration = Duration::from_millis(25);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// What a witness last found of the ledger.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Finding {
-    /// Whether the last call was answered.
-    pub is_reached: bool,
-    /// The ledger that last answered can never settle this log (G22d).
-    pub is_mismatched: bool,
-}
 
 /// A member or follower, as a witness.
 pub struct Witness {
     /// The ledger, with this witness's [`Memory`].
-    pub ledger: BaseLedger,
+    pub ledger: StandIn,
     /// Its own log.
     pub log: Reader,
     /// The URLs of members or followers, which it asks for a round that the ledger does not supply.

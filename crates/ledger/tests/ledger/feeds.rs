@@ -5,7 +5,7 @@ use larkspur_api::{
     Code,
     v1::{self, follow_request::From, follow_response::Item},
 };
-use larkspur_ledger::BaseLedger;
+use larkspur_ledger::StandIn;
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 
 use crate::support::*;
@@ -90,7 +90,7 @@ async fn the_publics_feeds_are_bounded_and_a_member_catches_up_regardless() {
     };
     assert_eq!((refusal, feeds.len()), (Code::Overloaded, 128));
     let member = ledger.base().authenticated(MemberId(1), SecretKey::from_seed(&Fixture::seed(1)));
-    let catch_up = async |base: BaseLedger| {
+    let catch_up = async |base: StandIn| {
         let batches = base.unverified_batches(Height(1), 1).try_collect::<Vec<_>>().await;
         batches.map_err(|refusal| refusal.code)
     };

@@ -13,7 +13,7 @@ use std::{
 use axum::{Router, body::to_bytes, extract::Request};
 use bytes::Bytes;
 use larkspur_ledger::{
-    BaseLedger,
+    StandIn,
     poster::{self, Role, Source},
 };
 use larkspur_proof::{codec::Codec, fixtures::*, *};
@@ -270,7 +270,7 @@ async fn posts_are_large_after_the_ledgers_disk_has_hung_and_while_it_stays_slow
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let base = BaseLedger::new(&url, ledger.fixture.committee.clone()).unwrap();
+    let base = StandIn::new(&url, ledger.fixture.committee.clone()).unwrap();
     let base = base.authenticated(MemberId(0), SecretKey::from_seed(&Fixture::seed(0)));
     let posting = poster::run(base, certified.clone(), Role::Member(MemberId(0)));
     let mut tasks = JoinSet::new();

@@ -13,7 +13,7 @@ use larkspur_api::{
     Channel, Code, Refusal, ledger_client,
     v1::{self, force_response::Outcome, ledger_client::LedgerClient, lookup_request::By},
 };
-use larkspur_ledger::{BaseLedger, Config, Directories, Service, ServiceError};
+use larkspur_ledger::{Config, Directories, Service, ServiceError, StandIn};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -149,9 +149,9 @@ impl TestLedger {
         ledger_client(&format!("http://{}", self.address())).unwrap()
     }
 
-    pub fn base(&self) -> BaseLedger {
+    pub fn base(&self) -> StandIn {
         let url = format!("http://{}", self.address());
-        BaseLedger::new(&url, self.fixture.committee.clone()).unwrap()
+        StandIn::new(&url, self.fixture.committee.clone()).unwrap()
     }
 
     pub fn admin_address(&self) -> SocketAddr {

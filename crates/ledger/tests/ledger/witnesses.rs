@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, member_token, v1};
 use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
 use larkspur_ledger::{
-    BaseLedger, DiskError, ServiceError,
+    DiskError, ServiceError, StandIn,
     witness::{Challenge, Memory, Witness},
 };
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
@@ -106,7 +106,7 @@ async fn witness_once(ledger: &TestLedger, member: u8, dir: &Path) {
     witness_once_through(ledger, ledger.base(), member, dir).await;
 }
 
-async fn witness_once_through(ledger: &TestLedger, base: BaseLedger, member: u8, dir: &Path) {
+async fn witness_once_through(ledger: &TestLedger, base: StandIn, member: u8, dir: &Path) {
     let (log_dir, committee) = (tempfile::tempdir().unwrap(), ledger.fixture.committee.clone());
     let store = Store::open(log_dir.path(), committee, Default::default()).unwrap();
     let key = SecretKey::from_seed(&Fixture::seed(member));
@@ -635,7 +635,7 @@ async fn at_a_start_only_a_quorum_of_members_tells_the_ledger_that_its_clock_is_
 }
 
 /// Passes connections on to the ledger, and records what callers send on each.
-async fn eavesdrop(ledger: &TestLedger) -> (BaseLedger, Arc<Mutex<Vec<Vec<u8>>>>) {
+async fn eavesdrop(ledger: &TestLedger) -> (StandIn, Arc<Mutex<Vec<Vec<u8>>>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let (to, all) = (ledger.address(), Arc::<Mutex<Vec<Vec<u8>>>>::default());
@@ -655,7 +655,7 @@ async fn eavesdrop(ledger: &TestLedger) -> (BaseLedger, Arc<Mutex<Vec<Vec<u8>>>>
             });
         }
     });
-    (BaseLedger::new(&url, ledger.fixture.committee.clone()).unwrap(), recordings)
+    (StandIn::new(&url, ledger.fixture.committee.clone()).unwrap(), recordings)
 }
 
 /// The members are down. If the replay counted, an old copy would sign before they could be back.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use larkspur_api::v1::{self, follow_response::Item};
 use larkspur_client::Source;
-use larkspur_ledger::{BaseLedger, poster};
+use larkspur_ledger::{StandIn, poster};
 use larkspur_proof::{Height, Round};
 use tokio::sync::Semaphore;
 
@@ -68,7 +68,7 @@ async fn call(kind: u8, answer: Answer) -> bool {
         false => answer.clone(),
     })
     .await;
-    let ledger = BaseLedger::new(&url, committee().clone()).expect("the URL is good");
+    let ledger = StandIn::new(&url, committee().clone()).expect("the URL is good");
     match kind {
         STATUS => {
             let Ok(status) = ledger.status().await else { return false };
@@ -112,7 +112,7 @@ impl poster::Source for Counted {
 }
 
 /// Waits until a poster has posted batches 2 and 3, taken the answer in, and read one more.
-async fn posts_on(ledger: BaseLedger) -> bool {
+async fn posts_on(ledger: StandIn) -> bool {
     let reads = Arc::new(Semaphore::new(0));
     let role = poster::Role::Member(committee().ids().next().expect("there are members"));
     tokio::spawn(poster::run(ledger, Counted(reads.clone()), role));

@@ -51,7 +51,7 @@ fn start(data: &Path) -> Result<(SocketAddr, JoinHandle<Error>), Error> {
             poll_interval: long,
             ..Config::watcher(committee, data.into())
         };
-        let watcher = Follower::open(config)?;
+        let watcher = Follower::open(config, &larkspur_ledger::StandInBackend)?;
         let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
         let address = listener.local_addr().expect("it is bound");
         let run = async {

@@ -110,7 +110,8 @@ impl Disk {
         if self.snapshot.exists() {
             copy_tree(&self.snapshot, &self.data).doing_to("copy", &self.snapshot)?;
         } else {
-            larkspur_member::init_data(&self.data, committee).map_err(failed)?;
+            larkspur_member::init_data(&self.data, committee, &larkspur_ledger::StandInBackend)
+                .map_err(failed)?;
         }
         // A later power loss must find the old disk whole.
         sync_tree(&self.data).doing_to("sync", &self.data)

@@ -1,5 +1,4 @@
-//! The interface between members and a base ledger.
-//! `docs/spec/ledger.md` says how a contract would implement it.
+//! The client of the stand-in ledger.
 
 use std::{
     collections::VecDeque,
@@ -80,9 +79,9 @@ pub(crate) struct Witnessed {
     pub(crate) excerpt: Excerpt,
 }
 
-/// A handle on the base ledger. Every round that it returns has been verified.
+/// A handle on the stand-in ledger. Every round that it returns has been verified.
 #[derive(Clone)]
-pub struct BaseLedger {
+pub struct StandIn {
     committee: Arc<Committee>,
     /// The member that it authenticates as, with its identity key.
     member: Option<(MemberId, Arc<SecretKey>)>,
@@ -98,7 +97,7 @@ pub struct BaseLedger {
     challenge: Arc<Mutex<Challenge>>,
 }
 
-impl BaseLedger {
+impl StandIn {
     /// Connects on first use, and again after a break. Call it inside a tokio runtime.
     pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, ChannelError> {
         let bulk = (0..BULK_CONNECTIONS).map(|_| ledger_client(url)).collect::<Result<_, _>>()?;

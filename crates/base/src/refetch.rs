@@ -1,14 +1,14 @@
 //! Fetches good copies of the batches that a store has found damaged, from its mirror, peers or the
 //! ledger.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream};
-use larkspur_proof::{Batch, Height};
+use larkspur_proof::{Batch, Committee, Height};
 use larkspur_store::Repairer;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::BaseLedger;
+use crate::Batches;
 
 /// The most batches asked for at once.
 const RUN_BATCHES: u8 = 16;
@@ -20,27 +20,32 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// Repairs the store until it is dropped. `ask_peer` asks some other holder of the log for `count`
 /// batches from a height, and should choose another from time to time. It need not be trusted.
 pub async fn run<S: Stream<Item = Batch>>(
-    ledger: BaseLedger,
+    committee: Arc<Committee>,
+    ledger: Arc<dyn Batches>,
     repairer: Repairer,
     ask_peer: impl Fn(Height, u8) -> S,
 ) -> Infallible {
-    let ask_ledger = |from, count: u8| {
-        ledger.unverified_batches(from, count.into()).filter_map(async |batch| batch.ok())
-    };
+    let ask_ledger =
+        |from, count: u8| ledger.read(from, count.into()).filter_map(async |batch| batch.ok());
     loop {
         let mut below = Height(u64::MAX);
         while let Some((from, count)) = repairer.wanted(below, RUN_BATCHES) {
             let last = from.plus(u64::from(count) - 1);
-            offer(&ledger, &repairer, stream::iter(mirrored(&repairer, from, count).await), count)
-                .await;
+            offer(
+                &committee,
+                &repairer,
+                stream::iter(mirrored(&repairer, from, count).await),
+                count,
+            )
+            .await;
             // A source stops at the first batch that it lacks itself, so the last one, which the
             // rest are checked against, is then asked for alone.
             for (from, count) in [(from, count), (last, 1)] {
                 if repairer.wants(last) {
-                    offer(&ledger, &repairer, ask_peer(from, count), count).await;
+                    offer(&committee, &repairer, ask_peer(from, count), count).await;
                 }
                 if repairer.wants(last) {
-                    offer(&ledger, &repairer, ask_ledger(from, count), count).await;
+                    offer(&committee, &repairer, ask_ledger(from, count), count).await;
                 }
             }
             below = if repairer.wants(last) { from } else { last };
@@ -58,16 +63,16 @@ async fn mirrored(repairer: &Repairer, from: Height, count: u8) -> Vec<Batch> {
 
 /// Gives the store those of `batches` that it wants and that have a valid certificate.
 async fn offer(
-    ledger: &BaseLedger,
+    committee: &Arc<Committee>,
     repairer: &Repairer,
     batches: impl Stream<Item = Batch>,
     count: u8,
 ) {
     let batches: Vec<_> = batches.take(count.into()).take_until(sleep(ANSWER_TIME)).collect().await;
-    let (ledger, repairer) = (ledger.clone(), repairer.clone());
+    let (committee, repairer) = (committee.clone(), repairer.clone());
     let store = move || {
         for batch in batches.iter().rev().filter(|batch| repairer.wants(batch.header().height)) {
-            if batch.certified.verify(ledger.committee()).is_ok()
+            if batch.certified.verify(&committee).is_ok()
                 && let Err(error) = repairer.repair(batch)
             {
                 tracing::error!(%error, "cannot store a repaired batch");
