@@ -18,8 +18,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 VECTORS = json.loads((ROOT / "docs/spec/vectors.json").read_text())
-NOT_INPUTS = {"version", "committees", "signing", "small_order_points"}
-SECTIONS = sorted(set(VECTORS) - NOT_INPUTS)
+EPOCH_VECTORS = json.loads((ROOT / "docs/spec/epoch-vectors.json").read_text())
+NOT_INPUTS = {"version", "committees", "verifiers", "signing", "small_order_points"}
 
 VERIFIERS = {
     "rust": [ROOT / "target/release/examples/verdicts"],
@@ -59,10 +59,10 @@ def insert_text(data, rng):
     return data[:at] + rng.choice(AWKWARD_TEXT) + data[at:]
 
 
-def draw_input(rng):
-    section = rng.choice(SECTIONS)
-    valid = [item for item in VECTORS[section] if "expect" in item]
-    item = rng.choice(rng.choice([valid, VECTORS[section]]))
+def draw_input(vectors, rng):
+    section = rng.choice(sorted(set(vectors) - NOT_INPUTS))
+    valid = [item for item in vectors[section] if "expect" in item]
+    item = rng.choice(rng.choice([valid, vectors[section]]))
     if "text" in item:
         data = rng.choice([change_bytes, insert_text])(item["text"].encode(), rng)
     else:
@@ -95,7 +95,8 @@ def main():
     options = parser.parse_args()
 
     rng = random.Random(options.seed)
-    inputs = [draw_input(rng) for _ in range(options.inputs)]
+    inputs = [draw_input(VECTORS, rng) for _ in range(options.inputs)]
+    inputs += [draw_input(EPOCH_VECTORS, rng) for _ in range(options.inputs // 4)]
     shards = [inputs[job :: options.jobs] for job in range(options.jobs)]
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(disagreements_in, shards))

@@ -63,9 +63,11 @@ impl From<Error> for Refusal {
             Error::WrongNetwork { .. } | Error::WrongEpoch { .. } => Code::WrongNetwork,
             Error::Oversized { .. } => Code::Oversized,
             Error::BadSignature("transaction") => Code::BadSignature,
-            Error::BadSignature(_) | Error::TooFewSigners { .. } | Error::NotFinal => {
-                Code::BadCertificate
-            }
+            Error::BadSignature(_)
+            | Error::TooFewSigners { .. }
+            | Error::NotFinal
+            | Error::OutsideEpoch { .. }
+            | Error::RivalClosing { .. } => Code::BadCertificate,
             Error::Mismatch(_) | Error::OutsideLifetime { .. } | Error::FutureTime { .. } => {
                 Code::BadData
             }

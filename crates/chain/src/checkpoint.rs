@@ -26,10 +26,12 @@ pub struct Checkpoint {
 codec_of_fields!(Checkpoint { tc, state, recovery_nonces, history, earlier_expiry_ms });
 
 impl Checkpoint {
-    /// Reads a batch's checkpoint, if it agrees with the header.
+    /// Reads a batch's checkpoint, if it agrees with the header. No member can carry on from a
+    /// header that closes the epoch.
     pub fn of(committee: &Committee, header: &Header, bytes: &Bytes) -> Option<Self> {
         Self::from_bytes(bytes.clone()).ok().filter(|Self { state, history, .. }| {
-            state.cursors.len() == committee.size()
+            !header.closes_epoch()
+                && state.cursors.len() == committee.size()
                 && (state.ballot.rank(), state.log_time_ms) == (header.rank(), header.log_time_ms)
                 && (state.round, state.inbox) == (header.round(), header.inbox)
                 && state.closed_ms <= state.log_time_ms

@@ -23,7 +23,7 @@ use crate::{ChainSource, blame::voucher_of, name_culprits};
 /// The ledger says nothing of a height that it has not settled, so this is how long that takes to tell.
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// A member sends no more than two headers, a path and a checkpoint.
-const MAX_ANSWER_BYTES: usize = 2 * Batch::MAX_CHECKPOINT_BYTES;
+const MAX_ANSWER_BYTES: usize = 2 * Batch::MAX_CLOSING_CHECKPOINT_BYTES;
 
 /// Somebody who serves certified headers. Feeds hide who answers; here that is the point.
 #[derive(Clone, Debug)]

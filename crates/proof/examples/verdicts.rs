@@ -2,17 +2,18 @@
 
 use std::{collections::BTreeMap, error::Error, io};
 
-use larkspur_proof::Committee;
 use serde_json::{Value, json};
 
 #[path = "../tests/proof/vectors/outcome.rs"]
 mod outcome;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let vectors: Value = serde_json::from_str(include_str!("../../../docs/spec/vectors.json"))?;
     let mut committees = BTreeMap::new();
-    for (name, file) in vectors["committees"].as_object().ok_or("there are no committees")? {
-        committees.insert(name.as_str(), Committee::from_json(&file.to_string())?);
+    for text in [
+        include_str!("../../../docs/spec/vectors.json"),
+        include_str!("../../../docs/spec/epoch-vectors.json"),
+    ] {
+        committees.extend(outcome::verifiers(&serde_json::from_str::<Value>(text)?));
     }
     for line in io::stdin().lines() {
         let line = line?;

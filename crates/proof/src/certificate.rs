@@ -132,6 +132,9 @@ impl CertifiedHeader {
     pub fn signed_header(&self, committee: &Committee) -> Result<&Header, Error> {
         self.header.check(committee)?;
         let Some(Voucher { header: later, path }) = &self.voucher else { return Ok(&self.header) };
+        if later.epoch != self.header.epoch {
+            return Err(Error::Malformed("no voucher crosses an epoch"));
+        }
         later.check(committee)?;
         if !self.header.is_in_history(path, later.height.0 - 1, &later.history_root) {
             return Err(Error::Mismatch("the header's place in history"));

@@ -5,25 +5,34 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertifyingKey, Digest, Domain, Error, MemberId, MemberSet, MultiSignature, NetworkId,
+    Batch, CertifyingKey, Digest, Domain, Error, MemberId, MemberSet, MultiSignature, NetworkId,
     PublicKey,
     codec::{self, Codec},
     codec_of_fields,
     keys::ProvenKey,
 };
 
-const FINGERPRINT_DOMAIN: Domain = Domain::new("larkspur/committee/v2");
+/// Tags the fingerprint of a file of version 1.
+const FLAT_FINGERPRINT_DOMAIN: Domain = Domain::new("larkspur/committee/v2");
+const FINGERPRINT_DOMAIN: Domain = Domain::new("larkspur/committee/v3");
+const DETAILS_DOMAIN: Domain = Domain::new("larkspur/committee-details/v1");
+
+/// In a fingerprint, says that the ledger is identified by an Ed25519 key.
+const LEDGER_WITH_KEY: u8 = 0;
 
 /// The committee file as written, in JSON. [`Committee::new`] checks it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CommitteeFile {
-    /// The format's version: [`CommitteeFile::VERSION`].
+    /// The format's version: [`Self::VERSION`], or [`Self::VERSION_WITH_PROTOCOL`].
     pub version: u8,
     /// The network's identity.
     pub network: NetworkId,
     /// Which of the network's committees this is.
     pub epoch: u64,
+    /// The version of the members' protocol in this epoch. Only a first epoch may leave it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protocol: Option<u32>,
     /// Limits that everyone must agree on.
     pub parameters: Parameters,
     /// The base ledger.
@@ -33,8 +42,37 @@ pub struct CommitteeFile {
 }
 
 impl CommitteeFile {
-    /// The version that this build reads and writes.
+    /// The version of a file that names no protocol.
     pub const VERSION: u8 = 1;
+
+    /// The version of a file that names one.
+    pub const VERSION_WITH_PROTOCOL: u8 = 2;
+
+    /// No [successor](Committee::successor)'s file is longer, so that it fits in a closing header's
+    /// checkpoint, behind any state.
+    pub const MAX_SUCCESSOR_BYTES: usize = 96_000;
+
+    fn fingerprint(&self) -> Digest {
+        let mut bytes = self.network.to_bytes();
+        self.epoch.write(&mut bytes);
+        self.parameters.write(&mut bytes);
+        let Some(protocol) = self.protocol else {
+            self.ledger.key.write(&mut bytes);
+            for member in &self.members {
+                member.write_identity(&mut bytes);
+                member.certifying_key.write(&mut bytes);
+            }
+            return FLAT_FINGERPRINT_DOMAIN.hash(&bytes);
+        };
+        // A contract takes what it does not act on as one digest, so that may change in later files.
+        let mut details = protocol.to_bytes();
+        LEDGER_WITH_KEY.write(&mut details);
+        self.ledger.key.write(&mut details);
+        self.members.iter().for_each(|member| member.write_identity(&mut details));
+        DETAILS_DOMAIN.hash(&details).write(&mut bytes);
+        self.members.iter().for_each(|member| member.certifying_key.write(&mut bytes));
+        FINGERPRINT_DOMAIN.hash(&bytes)
+    }
 }
 
 /// Limits that members, the ledger and verifiers must agree on.
@@ -97,11 +135,20 @@ pub struct MemberEntry {
     pub url: String,
 }
 
+impl MemberEntry {
+    fn write_identity(&self, out: &mut Vec<u8>) {
+        codec::length(self.name.len()).write(out);
+        out.extend_from_slice(self.name.as_bytes());
+        self.identity_key.write(out);
+    }
+}
+
 /// A committee file that has been checked, every proof of possession included.
 #[derive(Clone, Debug)]
 pub struct Committee {
     file: CommitteeFile,
     keys: Vec<ProvenKey>,
+    fingerprint: Digest,
 }
 
 impl Committee {
@@ -119,7 +166,32 @@ impl Committee {
         if !members.chain([&tree["parameters"], &tree["ledger"]]).all(|part| part.is_object()) {
             return Err(Error::Committee("an array stands for an object".to_owned()));
         }
+        if tree.get("protocol").is_some_and(serde_json::Value::is_null) {
+            return Err(Error::Committee("protocol is null".to_owned()));
+        }
         Self::new(file)
+    }
+
+    /// Checks the committee file of the next epoch, and that it may take over from this one.
+    pub fn successor(&self, json: &[u8]) -> Result<Self, Error> {
+        let refused = |why: &str| Error::Committee(why.to_owned());
+        if json.len() > CommitteeFile::MAX_SUCCESSOR_BYTES {
+            return Err(refused("a successor's file has at most 96000 bytes"));
+        }
+        let next = Self::from_json(str::from_utf8(json).map_err(|_| refused("it is not UTF-8"))?)?;
+        let (old, new) = (&self.file, &next.file);
+        let kept = |limit: fn(&Parameters) -> u32| limit(&new.parameters) >= limit(&old.parameters);
+        let rules = [
+            (new.protocol.is_some(), "a successor must name its protocol"),
+            (new.network == old.network, "a successor must keep the network's id"),
+            (Some(new.epoch) == old.epoch.checked_add(1), "a successor must have the next epoch"),
+            (new.ledger.key == old.ledger.key, "a successor must keep the ledger's key"),
+            (kept(|it| it.max_payload_bytes), "max_payload_bytes may not fall"),
+            (kept(|it| it.max_lifetime_ms), "max_lifetime_ms may not fall"),
+            (kept(|it| it.max_segment_length), "max_segment_length may not fall"),
+            (kept(|it| it.max_forced_per_round), "max_forced_per_round may not fall"),
+        ];
+        rules.iter().find(|(holds, _)| !holds).map_or(Ok(next), |(_, why)| Err(refused(why)))
     }
 
     /// Checks a committee file.
@@ -130,9 +202,11 @@ impl Committee {
         if let Some(text) = texts.chain([&file.ledger.url]).find(is_garbled) {
             return Err(Error::Committee(format!("{text:?} holds the character U+FFFD")));
         }
-        let expected = CommitteeFile::VERSION;
+        let (format, expected) = match file.protocol {
+            None => ("a committee file without `protocol`", CommitteeFile::VERSION),
+            Some(_) => ("a committee file with `protocol`", CommitteeFile::VERSION_WITH_PROTOCOL),
+        };
         if file.version != expected {
-            let format = "the committee file";
             return Err(Error::Version { format, found: file.version, expected });
         }
         let (members, limits) = (&file.members, &file.parameters);
@@ -162,7 +236,8 @@ impl Committee {
                 Error::Committee(format!("the proof of possession of {} is wrong", member.name))
             })
         };
-        Ok(Self { keys: members.iter().map(prove).collect::<Result<_, _>>()?, file })
+        let keys = members.iter().map(prove).collect::<Result<_, _>>()?;
+        Ok(Self { keys, fingerprint: file.fingerprint(), file })
     }
 
     /// The file as written.
@@ -212,17 +287,7 @@ impl Committee {
 
     /// A hash of everything that verification and evidence depend on. It leaves out addresses.
     pub fn fingerprint(&self) -> Digest {
-        let mut bytes = self.file.network.to_bytes();
-        self.file.epoch.write(&mut bytes);
-        self.file.parameters.write(&mut bytes);
-        self.file.ledger.key.write(&mut bytes);
-        for member in &self.file.members {
-            codec::length(member.name.len()).write(&mut bytes);
-            bytes.extend_from_slice(member.name.as_bytes());
-            member.identity_key.write(&mut bytes);
-            member.certifying_key.write(&mut bytes);
-        }
-        FINGERPRINT_DOMAIN.hash(&bytes)
+        self.fingerprint
     }
 
     /// Whether `signature` is the sum of the shares of exactly `signers` over `message`.
@@ -243,3 +308,8 @@ impl Committee {
         if found == expected { Ok(()) } else { Err(Error::WrongNetwork { found, expected }) }
     }
 }
+
+const _: () = assert!(
+    Batch::MAX_CHECKPOINT_BYTES + CommitteeFile::MAX_SUCCESSOR_BYTES + size_of::<u32>()
+        <= Batch::MAX_CLOSING_CHECKPOINT_BYTES
+);

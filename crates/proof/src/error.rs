@@ -24,13 +24,29 @@ pub enum Error {
         /// The committee's network.
         expected: NetworkId,
     },
-    /// The bytes belong to another committee of this network.
-    #[error("made in epoch {found}, but the committee file is for epoch {expected}")]
+    /// The bytes belong to another committee of this network. If that is a later one, see
+    /// [`Error::needs_closing_proofs`].
+    #[error(
+        "made in epoch {found}, but {} is for epoch {expected}",
+        if found > expected { "the newest known committee" } else { "the committee file" }
+    )]
     WrongEpoch {
         /// The epoch in the bytes.
         found: u64,
         /// The committee's epoch.
         expected: u64,
+    },
+    /// A header cannot lie between the closing headers that begin and end its epoch.
+    #[error("it is not in the log of epoch {epoch}, as the closing proofs show")]
+    OutsideEpoch {
+        /// The epoch that it names.
+        epoch: u64,
+    },
+    /// One epoch has two closing proofs, so nobody can tell which committee comes next.
+    #[error("epoch {epoch} has two closing proofs, so its members' keys have signed a fork")]
+    RivalClosing {
+        /// The epoch.
+        epoch: u64,
     },
     /// A transaction's payload is over the network's limit.
     #[error("the payload has {bytes} bytes, and the limit is {limit}")]
@@ -82,4 +98,12 @@ pub enum Error {
     /// The committee file cannot be used.
     #[error("bad committee file: {0}")]
     Committee(String),
+}
+
+impl Error {
+    /// Whether the bytes name a later epoch than the verifier knows. They may verify once it has
+    /// [learnt](crate::Committees::learn) the closing proofs that lead there.
+    pub fn needs_closing_proofs(&self) -> bool {
+        matches!(self, Self::WrongEpoch { found, expected } if found > expected)
+    }
 }

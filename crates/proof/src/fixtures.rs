@@ -1,6 +1,6 @@
 //! A committee whose keys are all known, and logs certified by it. For tests only.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
@@ -34,26 +34,54 @@ impl Fixture {
 
     /// The keys depend only on the members' numbers, so two networks can share them.
     pub fn with(size: usize, network: NetworkId, parameters: Parameters) -> Self {
-        let seeds = || (0..size as u8).map(Self::seed);
+        Self::of_members(0..size as u8, |file| {
+            (file.network, file.parameters) = (network, parameters);
+        })
+    }
+
+    /// The committee of the next epoch. Each of `members` has the name, keys and addresses that the
+    /// member of that number has in a first epoch. `edit` may change the file.
+    pub fn successor(&self, members: Range<u8>, edit: impl FnOnce(&mut CommitteeFile)) -> Self {
+        Self::of_members(members, |file| {
+            *file = CommitteeFile {
+                version: CommitteeFile::VERSION_WITH_PROTOCOL,
+                epoch: self.committee.epoch() + 1,
+                protocol: Some(10),
+                members: std::mem::take(&mut file.members),
+                ..self.committee.file().clone()
+            };
+            edit(file);
+        })
+    }
+
+    /// The committee file's text.
+    pub fn json(&self) -> String {
+        serde_json::to_string(self.committee.file()).expect("a committee file is JSON")
+    }
+
+    fn of_members(members: Range<u8>, edit: impl FnOnce(&mut CommitteeFile)) -> Self {
+        let seeds = || members.clone().map(Self::seed);
         let identities: Vec<_> = seeds().map(|seed| SecretKey::from_seed(&seed)).collect();
         let certifiers: Vec<_> = seeds().map(|seed| CertifyingSecret::from_seed(&seed)).collect();
         let ledger = SecretKey::from_seed(&Self::seed(255));
-        let entry = |member: usize| MemberEntry {
+        let entry = |(seat, member): (usize, usize)| MemberEntry {
             name: format!("member-{member}"),
-            identity_key: identities[member].public(),
-            certifying_key: certifiers[member].public(),
-            possession: certifiers[member].prove_possession(),
+            identity_key: identities[seat].public(),
+            certifying_key: certifiers[seat].public(),
+            possession: certifiers[seat].prove_possession(),
             peer_address: format!("127.0.0.1:{}", 7100 + member),
             url: format!("http://127.0.0.1:{}", 7200 + member),
         };
-        let file = CommitteeFile {
+        let mut file = CommitteeFile {
             version: CommitteeFile::VERSION,
-            network,
+            network: NetworkId([0; 8]),
             epoch: 1,
-            parameters,
+            protocol: None,
+            parameters: Parameters::default(),
             ledger: LedgerEntry { key: ledger.public(), url: "http://127.0.0.1:7000".into() },
-            members: (0..size).map(entry).collect(),
+            members: members.map(usize::from).enumerate().map(entry).collect(),
         };
+        edit(&mut file);
         let committee = Arc::new(Committee::new(file).expect("the fixture is valid"));
         let sender = SecretKey::from_seed(&Self::seed(254));
         Self { committee, identities, certifiers, ledger, sender }
@@ -144,6 +172,17 @@ impl Log {
         self.append_with(log_time_ms, Entries::new(transactions, Vec::new()), |_| ())
     }
 
+    /// The batch that closes the epoch. The first quorum of `next` certifies the batches after it.
+    pub fn close(&mut self, log_time_ms: u64, next: &Fixture) -> Batch {
+        let checkpoint = ClosingProof::checkpoint(&self.checkpoint, next.json().as_bytes());
+        let usual = std::mem::replace(&mut self.checkpoint, checkpoint);
+        let empty = Entries::new(Vec::new(), Vec::new());
+        let batch =
+            self.append_with(log_time_ms, empty, |it| it.next = next.committee.fingerprint());
+        (self.checkpoint, self.signers, self.fixture) = (usual, next.log().signers, next.clone());
+        batch
+    }
+
     /// A final round that settles all of this log, and forces `forced`.
     pub fn round(
         &self,
@@ -191,7 +230,11 @@ impl Log {
         edit: impl FnOnce(&mut Header),
     ) -> Batch {
         let checkpoint = self.checkpoint.clone();
+        let (epoch, opened_by) = self.last.epoch_of_child().expect("epochs do not run out");
         let mut header = Header {
+            epoch,
+            opened_by,
+            next: Digest::ZERO,
             height: self.last.height.next(),
             log_time_ms,
             first: self.last.end(),

@@ -46,7 +46,7 @@ pub struct Header {
     /// The hash of the batch's checkpoint: the TC that opened the view, if its block contains one,
     /// and then the state from which a member can resume here.
     pub checkpoint: Digest,
-    /// The digest of what ended the epoch before; zero in a network's first epoch.
+    /// The digest of the header that closed the epoch before; zero in a network's first epoch.
     pub opened_by: Digest,
     /// In an epoch's last header, the fingerprint of the next committee; otherwise zero.
     pub next: Digest,
@@ -107,6 +107,19 @@ impl Header {
         self.first_index.saturating_add(self.count.into())
     }
 
+    /// Whether it is its epoch's last header.
+    pub fn closes_epoch(&self) -> bool {
+        self.next != Digest::ZERO
+    }
+
+    /// The `epoch` and `opened_by` of the header after this one (N4). `None` if there can be none.
+    pub fn epoch_of_child(&self) -> Option<(u64, Digest)> {
+        match self.closes_epoch() {
+            true => Some((self.epoch.checked_add(1)?, self.digest())),
+            false => Some((self.epoch, self.opened_by)),
+        }
+    }
+
     /// Checks all that can be checked without signatures or other headers.
     pub fn check(&self, committee: &Committee) -> Result<(), Error> {
         committee.check_network(self.network)?;
@@ -122,7 +135,9 @@ impl Header {
         if self.forced > self.count || (self.forced > 0 && self.first.offset > 0) {
             return Err(Error::Malformed("forced entries must open their segment"));
         }
-        if self.count > Self::MAX_SLOTS || !Self::genesis(committee).may_lead_to(self) {
+        // A committee file does not say how its epoch was opened.
+        let genesis = Self { opened_by: self.opened_by, ..Self::genesis(committee) };
+        if self.count > Self::MAX_SLOTS || !genesis.may_lead_to(self) {
             return Err(Error::Malformed("no log has a header with these numbers"));
         }
         Ok(())
@@ -136,6 +151,7 @@ impl Header {
         let next_segment = self.first == Position { round: previous.round().next(), offset: 0 };
         self.height == previous.height.next()
             && self.parent == previous.digest()
+            && Some((self.epoch, self.opened_by)) == previous.epoch_of_child()
             && self.view >= previous.view
             && self.log_time_ms > previous.log_time_ms
             && self.first_index == previous.end_index()
@@ -159,7 +175,8 @@ impl Header {
             return later.follows(self);
         }
         let most_slots = |batches: u64| batches.saturating_mul(Self::MAX_SLOTS.into());
-        if later.view < self.view
+        if !self.may_reach_epoch_of(later, steps)
+            || later.view < self.view
             || time_ms < steps
             || rounds > steps
             || slots > most_slots(steps - 1)
@@ -173,6 +190,16 @@ impl Header {
         later.inbox == self.inbox
             && later.forced == 0
             && offset.checked_sub(self.end().offset.into()) == Some(slots)
+    }
+
+    /// The child's epoch is fixed, and each later step goes on by at most one epoch (N4).
+    fn may_reach_epoch_of(&self, later: &Self, steps: u64) -> bool {
+        let Some((epoch, opened_by)) = self.epoch_of_child() else { return false };
+        match later.epoch.checked_sub(epoch) {
+            Some(0) => later.opened_by == opened_by,
+            Some(closings) => closings < steps,
+            None => false,
+        }
     }
 
     /// Checks that `path` puts transaction `id` in slot `entry` of this batch, and not as a void.

@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use crate::{
-    CertificateKind, CertifiedHeader, Committee, ConfirmedHeader, Error, Header, Position,
-    Transaction, TxId, codec::file_of_fields, merkle::Path,
+    CertificateKind, CertifiedHeader, ClosingProof, Committee, Committees, ConfirmedHeader, Error,
+    Header, Position, Transaction, TxId, codec::file_of_fields, merkle::Path,
 };
 
 /// A certificate, and a Merkle proof that a transaction sits at a position in its batch.
@@ -91,10 +91,11 @@ file_of_fields!(Preconfirmation, b"LKPC", 2, "a pre-confirmation", {
     certified, id, entry, path, transaction
 });
 
-/// Verifies many pre-confirmations, checking each recent certificate only once.
+/// Verifies many pre-confirmations, of any epoch that it knows, checking each recent certificate
+/// only once.
 #[derive(Clone, Debug)]
 pub struct Verifier {
-    committee: Arc<Committee>,
+    committees: Committees,
     /// Newest first. The oldest is forgotten, and would merely be checked again.
     known: VecDeque<ConfirmedHeader>,
 }
@@ -103,20 +104,34 @@ impl Verifier {
     const REMEMBERED: usize = 512;
 
     /// A verifier that knows no certificate yet.
-    pub fn new(committee: Arc<Committee>) -> Self {
-        Self { committee, known: VecDeque::new() }
+    pub fn new(committees: impl Into<Committees>) -> Self {
+        Self { committees: committees.into(), known: VecDeque::new() }
     }
 
-    /// Accepts exactly what [`Preconfirmation::verify`] accepts.
+    /// What it trusts.
+    pub fn committees(&self) -> &Committees {
+        &self.committees
+    }
+
+    /// As [`Committees::learn`].
+    pub fn learn(&mut self, proof: &ClosingProof) -> Result<bool, Error> {
+        let learnt = self.committees.learn(proof);
+        // What passed before may lie beyond the closing header.
+        self.known.retain(|known| self.committees.of(known.header()).is_ok());
+        learnt
+    }
+
+    /// Accepts exactly what [`Preconfirmation::verify`] accepts, with the committee
+    /// [of](Committees::of) its header.
     pub fn verify(&mut self, preconfirmation: &Preconfirmation) -> Result<Position, Error> {
         self.verify_header(&preconfirmation.certified)?;
-        preconfirmation.verify_entry(&self.committee)
+        preconfirmation.verify_entry(self.committees.nearest(preconfirmation.header().epoch))
     }
 
-    /// Accepts exactly what [`ConfirmedHeader::verify`] accepts.
+    /// Accepts exactly what [`ConfirmedHeader::verify`] accepts, with that committee.
     pub fn verify_header(&mut self, certified: &ConfirmedHeader) -> Result<(), Error> {
         if !self.known.contains(certified) {
-            certified.verify(&self.committee)?;
+            certified.verify(self.committees.of(certified.header())?)?;
             self.known.truncate(Self::REMEMBERED - 1);
             self.known.push_front(certified.clone());
         }

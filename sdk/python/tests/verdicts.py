@@ -3,7 +3,8 @@
 import json
 import sys
 
-from test_vectors import SECTIONS, VERIFIERS, of_committee
+from test_epochs import EPOCH_SECTIONS, EPOCH_VERIFIERS
+from test_vectors import VERIFIERS, of_committee
 
 from larkspur import Committee, Invalid
 
@@ -11,8 +12,8 @@ from larkspur import Committee, Invalid
 def verify(section, committee, data):
     if section == "committee_files":
         return of_committee(Committee.parse(data))
-    method, describe = SECTIONS[section]
-    return describe(method(VERIFIERS[committee], data))
+    method, describe = EPOCH_SECTIONS[section]
+    return describe(method((VERIFIERS | EPOCH_VERIFIERS)[committee], data))
 
 
 for line in sys.stdin:

@@ -3,6 +3,12 @@ export { type Batch, type Entry, verifyBatch } from "./proof/batch.js";
 export type { Hex } from "./proof/codec.js";
 export type { Member, Parameters } from "./proof/committee-file.js";
 export { Committee } from "./proof/committee.js";
+export {
+  type ClosingProof,
+  Committees,
+  type Trusted,
+  verifyCertifiedHeader,
+} from "./proof/epochs.js";
 export { ProofError, type ProofErrorCode } from "./proof/error.js";
 export {
   type Claim,
@@ -19,7 +25,7 @@ export {
   endIndex,
   follows,
   type Header,
-  verifyCertifiedHeader,
+  mayLeadTo,
 } from "./proof/header.js";
 export type { Opening } from "./proof/opening.js";
 export { Position } from "./proof/position.js";

@@ -9,7 +9,7 @@ import type { HttpRequest, OpenStream } from "./transport.js";
 export const DEFAULT_CHECK_EVERY_MS: number = 100;
 
 export function runnerFor(committee: Committee): Runner {
-  return async (task, bytes) => TASKS[task](committee, bytes);
+  return async (task, bytes, later) => TASKS[task](later ?? committee, bytes);
 }
 
 export const request: HttpRequest = async (url, signal, post) => {

@@ -62,5 +62,12 @@ export const TASKS = {
 
 export type Task = keyof typeof TASKS;
 
-/** Runs a task for one committee. The bytes must not change until the promise settles. */
-export type Runner = (task: Task, bytes: Uint8Array) => Promise<Uint8Array | void>;
+/**
+ * Runs a task for its own committee, or for a `later` one. The bytes must not change until the
+ * promise settles.
+ */
+export type Runner = (
+  task: Task,
+  bytes: Uint8Array,
+  later?: Committee,
+) => Promise<Uint8Array | void>;

@@ -7,6 +7,7 @@ import { type Runner, type Group, readGroup } from "./tasks.js";
 import { type Batch, type Entry, readBatchFront } from "./proof/batch.js";
 import { decode, type Hex, Reader } from "./proof/codec.js";
 import type { Committee } from "./proof/committee.js";
+import { Committees, type Trusted } from "./proof/epochs.js";
 import {
   type CertifiedHeader,
   type ConfirmedHeader,
@@ -30,8 +31,17 @@ export class Verifier {
   /** Checks that have passed or are under way, by all the bytes of the certified header. */
   readonly #certificates = new Map<Hex, Promise<unknown>>();
 
-  constructor(readonly committee: Committee) {
-    this.#run = runnerFor(committee);
+  /** What it trusts. Have that `learn` closing proofs, and this verifies the later epochs too. */
+  readonly committees: Committees;
+
+  constructor(trusted: Trusted) {
+    this.committees = Committees.from(trusted);
+    this.#run = runnerFor(this.committees.pinned);
+  }
+
+  /** The newest committee that it knows. */
+  get committee(): Committee {
+    return this.committees.newest;
   }
 
   // Decoding copies the caller's bytes. It is the copy that is checked, and then returned.
@@ -39,14 +49,14 @@ export class Verifier {
   /** Compare the result's `id`, or its transaction's payload, with what you expect. */
   async preconfirmation(bytes: Uint8Array): Promise<Preconfirmation> {
     const preconfirmation = decodePreconfirmation(bytes);
-    await this.#checkCertified(preconfirmation.certified);
-    await this.#run("preconfirmation", preconfirmation.bytes);
+    const committee = await this.#checkCertified(preconfirmation.certified);
+    await this.#run("preconfirmation", preconfirmation.bytes, committee);
     return preconfirmation;
   }
 
   async transaction(bytes: Uint8Array): Promise<Transaction> {
     const transaction = decode(bytes, readTransaction);
-    await this.#run("transaction", transaction.bytes);
+    await this.#run("transaction", transaction.bytes, this.committee);
     return transaction;
   }
 
@@ -64,8 +74,9 @@ export class Verifier {
 
   /** @internal The caller must not change `bytes`. */
   async group(bytes: Uint8Array): Promise<Group> {
-    await this.#run("group", bytes);
-    await this.#checkCertified(readConfirmedHeader(new Reader(bytes)));
+    const certified = readConfirmedHeader(new Reader(bytes));
+    await this.#run("group", bytes, this.committees.of(certified.header));
+    await this.#checkCertified(certified);
     return decode(bytes, readGroup);
   }
 
@@ -84,15 +95,18 @@ export class Verifier {
     return { certified, checkpoint, entries };
   }
 
-  #checkCertified({ bytes }: ConfirmedHeader): Promise<unknown> {
+  /** Resolves to the committee that certified it. */
+  async #checkCertified({ header, bytes }: ConfirmedHeader): Promise<Committee> {
+    const committee = this.committees.of(header);
     const key = toHex(bytes);
     let check = this.#certificates.get(key);
     if (!check) {
-      this.#certificates.set(key, (check = this.#run("certifiedHeader", bytes)));
+      this.#certificates.set(key, (check = this.#run("certifiedHeader", bytes, committee)));
       check.catch(() => this.#certificates.delete(key));
       const [oldest] = this.#certificates.keys();
       if (this.#certificates.size > REMEMBERED_CERTIFICATES) this.#certificates.delete(oldest!);
     }
-    return check;
+    await check;
+    return committee;
   }
 }

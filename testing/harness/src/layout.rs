@@ -188,6 +188,7 @@ impl Layout {
             version: CommitteeFile::VERSION,
             network: NetworkId(rand::random()),
             epoch: 1,
+            protocol: None,
             parameters: plan.parameters,
             ledger: LedgerEntry { key, url: plan.ledger_url.clone() },
             members: keys.iter().zip(&plan.members).enumerate().map(entry).collect(),

@@ -48,6 +48,7 @@ pub fn assemble(args: AssembleArgs, output: Output) -> Result {
         version: CommitteeFile::VERSION,
         network: NetworkId(rand::random()),
         epoch: 1,
+        protocol: None,
         parameters: args.parameters.into(),
         ledger: read_json(&args.ledger, "the ledger's entry")?,
         members: members.collect::<anyhow::Result<_>>()?,

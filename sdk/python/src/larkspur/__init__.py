@@ -11,6 +11,7 @@ from ._chain import (
 from ._client import Client
 from ._committee import Committee, Member, Parameters
 from ._encoding import Position
+from ._epochs import ClosingProof, Committees
 from ._errors import Invalid, LarkspurError, Refusal, Retry, SafetyViolation
 from ._evidence import Claim, Conflict, Evidence, Opening, Verdict
 from ._ledger import (
@@ -39,7 +40,9 @@ __all__ = [
     "CertifiedHeader",
     "Claim",
     "Client",
+    "ClosingProof",
     "Committee",
+    "Committees",
     "Confirmed",
     "ConfirmedHeader",
     "Conflict",

@@ -1,7 +1,7 @@
 """Headers, pre-confirmations and batches: docs/spec/formats.md, sections 6 to 8."""
 
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import StrEnum
 from functools import lru_cache
 from itertools import pairwise
@@ -26,7 +26,7 @@ from ._errors import Invalid, require
 from ._transaction import Transaction
 
 MAX_BATCH_BYTES = 16 << 20
-_MAX_CHECKPOINT_BYTES = 32 << 10
+_MAX_CHECKPOINT_BYTES, _MAX_CLOSING_CHECKPOINT_BYTES = 32 << 10, 128 << 10
 _HEADER_BYTES = 325
 # A certified header without a voucher.
 _PLAIN_CERTIFIED_BYTES = 390
@@ -108,16 +108,33 @@ class Header:
     def end_index(self) -> int:
         return min(self.first_index + self.count, U64_MAX)
 
+    @property
+    def closes_epoch(self) -> bool:
+        """Whether it is its epoch's last header."""
+        return self.next != ZERO
+
+    def _epoch_of_child(self) -> tuple[int, bytes]:
+        """The `epoch` and `opened_by` of the header after this one."""
+        return (self.epoch + 1, self.digest) if self.closes_epoch else (self.epoch, self.opened_by)
+
+    def check_checkpoint_size(self, checkpoint: bytes) -> None:
+        limit = _MAX_CLOSING_CHECKPOINT_BYTES if self.closes_epoch else _MAX_CHECKPOINT_BYTES
+        require(len(checkpoint) <= limit, "malformed", "the checkpoint is too long")
+
     def check(self, committee: Committee) -> None:
         committee.require_network(self.network)
-        require(self.epoch == committee.epoch, "wrong_epoch", "it is another committee's")
+        if self.epoch != committee.epoch:
+            why = f"the committee file is for epoch {committee.epoch}"
+            if self.epoch > committee.epoch:
+                why = f"the closing proofs from epoch {committee.epoch} on are needed"
+            raise Invalid("wrong_epoch", f"it was made in epoch {self.epoch}, and {why}")
         require(
             self.height != 0
             and self.end.offset <= committee.parameters.max_segment_length
             and self.forced <= self.count
             and (self.forced == 0 or self.first.offset == 0)
             and self.count <= _MAX_SLOTS
-            and _GENESIS.may_lead_to(self),
+            and _genesis(self.epoch, self.opened_by).may_lead_to(self),
             "malformed",
             "the header's numbers do not fit together",
         )
@@ -133,6 +150,7 @@ class Header:
         return (
             self.height == last.height + 1
             and self.parent == last.digest
+            and (self.epoch, self.opened_by) == last._epoch_of_child()
             and self.view >= last.view
             and self.log_time_ms > last.log_time_ms
             and self.first_index == last.end_index
@@ -144,6 +162,11 @@ class Header:
         steps = later.height - self.height
         if steps <= 1:
             return later.follows(self)
+        epoch, opened_by = self._epoch_of_child()
+        if not 0 <= later.epoch - epoch < steps:
+            return False
+        if later.epoch == epoch and later.opened_by != opened_by:
+            return False
         rounds = later.first.round - self.first.round
         slots = later.first_index - self.end_index
         if later.log_time_ms - self.log_time_ms < steps or not 0 <= rounds <= steps:
@@ -162,8 +185,11 @@ class Header:
             raise Invalid("outside_lifetime", "it cannot be sequenced at that log time")
 
 
-# What stands before height 1.
-_GENESIS = Header(bytes(8), 0, 0, 0, 0, Position(0, 0), 0, 0, 0, *[ZERO] * 10)
+@lru_cache(16)
+def _genesis(epoch: int, opened_by: bytes) -> Header:
+    """What stands before height 1. A committee file does not say how its epoch was opened."""
+    zero = Header(bytes(8), epoch, 0, 0, 0, Position(0, 0), 0, 0, 0, *[ZERO] * 10)
+    return replace(zero, opened_by=opened_by)
 
 
 class Voucher(NamedTuple):
@@ -200,6 +226,7 @@ class ConfirmedHeader:
         signed = self.header
         if self.voucher:
             signed = self.voucher.later
+            require(signed.epoch == self.header.epoch, "malformed", "no voucher crosses an epoch")
             signed.check(committee)
             self.header.check_among(self.voucher.path, signed.height - 1, signed.history_root)
             require(self.header.may_lead_to(signed), "malformed", "the voucher cannot come later")
@@ -296,7 +323,7 @@ class Batch:
         require(reader.left() <= MAX_BATCH_BYTES, "malformed", "the batch is over 16 MiB")
         certified = CertifiedHeader.read(reader)
         header, checkpoint = certified.header, reader.take(reader.u32())
-        require(len(checkpoint) <= _MAX_CHECKPOINT_BYTES, "malformed", "the checkpoint is too long")
+        header.check_checkpoint_size(checkpoint)
         voids = [reader.u32() for _ in range(reader.u32())]
         in_order = all(a < b for a, b in pairwise([*voids, header.forced]))
         require(in_order, "malformed", "void slots must rise, and be forced ones")

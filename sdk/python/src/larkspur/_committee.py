@@ -9,8 +9,11 @@ from typing import Any, Self
 from py_arkworks_bls12381 import G2Point
 
 from ._crypto import POP, bls, bls_point, tagged_hash
-from ._encoding import VERSION
 from ._errors import Invalid, require
+
+_MAX_SUCCESSOR_BYTES = 96_000
+# In a fingerprint, says that the ledger is identified by an Ed25519 key.
+_LEDGER_WITH_KEY = b"\0"
 
 
 @dataclass(frozen=True)
@@ -43,6 +46,8 @@ class Committee:
     ledger_key: bytes
     ledger_url: str
     members: tuple[Member, ...]
+    protocol: int | None = None
+    """The version of the members' protocol. Only a first epoch's file may leave it out."""
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -53,8 +58,11 @@ class Committee:
     @classmethod
     def parse(cls, text: str | bytes) -> Self:
         """Checks a committee file, with every proof of possession. Raises `Invalid`."""
+        file, protocol = _json(text), None
+        if isinstance(file, dict) and "protocol" in file:
+            protocol = _integer(file.pop("protocol"), 32)
         version, network, epoch, parameters, ledger, members = _fields(
-            _json(text), "version network epoch parameters ledger members"
+            file, "version network epoch parameters ledger members"
         )
         ledger_key, ledger_url = _fields(ledger, "key url")
         _require(isinstance(members, list), "a list of members")
@@ -62,9 +70,12 @@ class Committee:
         ledger_fields = (_hex(ledger_key, 32), _string(ledger_url))
         entries = [_entry(member) for member in members]
 
-        require(_integer(version, 8) == VERSION, "version", "this package reads only version 1")
+        known = "this package reads only version 1 without a protocol, and version 2 with one"
+        require(_integer(version, 8) == (1 if protocol is None else 2), "version", known)
         _require(4 <= len(members) <= 100, "4 to 100 members")
-        committee = cls(*fields, *ledger_fields, tuple(_member(*entry) for entry in entries))
+        committee = cls(
+            *fields, *ledger_fields, tuple(_member(*entry) for entry in entries), protocol
+        )
         _check_bounds(committee.parameters)
         identity_keys = {member.identity_key for member in committee.members}
         certifying_keys = {member.certifying_key for member in committee.members}
@@ -85,15 +96,33 @@ class Committee:
         """What people compare, in hex, to know that they hold the same committee."""
         parts = [self.network, self.epoch.to_bytes(8)]
         parts += [parameter.to_bytes(4) for parameter in astuple(self.parameters)]
-        parts += [self.ledger_key]
-        for member in self.members:
-            name = member.name.encode()
-            parts += [len(name).to_bytes(4), name, member.identity_key]
-            parts += [member.certifying_key.to_compressed_bytes()]
-        return tagged_hash(b"committee", b"".join(parts))
+        identities = [_identity(member) for member in self.members]
+        keys = [member.certifying_key.to_compressed_bytes() for member in self.members]
+        if self.protocol is None:
+            entries = [identity + key for identity, key in zip(identities, keys, strict=True)]
+            return tagged_hash(b"committee", b"".join([*parts, self.ledger_key, *entries]))
+        details = [self.protocol.to_bytes(4), _LEDGER_WITH_KEY, self.ledger_key, *identities]
+        parts += [tagged_hash(b"committee-details", b"".join(details)), *keys]
+        return tagged_hash(b"committee/v3", b"".join(parts))
+
+    def successor(self, file: bytes) -> Self:
+        """Checks the next epoch's file, and that it may take over from this committee."""
+        _require(len(file) <= _MAX_SUCCESSOR_BYTES, "a successor's file of at most 96,000 bytes")
+        new = self.parse(file)
+        _require(new.protocol is not None, "a successor that names its protocol")
+        same = (new.network, new.ledger_key) == (self.network, self.ledger_key)
+        _require(same and new.epoch == self.epoch + 1, "the next epoch of this network and ledger")
+        limits = zip(astuple(self.parameters), astuple(new.parameters), strict=True)
+        _require(all(before <= after for before, after in limits), "no parameter to fall")
+        return new
 
     def require_network(self, network: bytes) -> None:
         require(network == self.network, "wrong_network", "it was made for another network")
+
+
+def _identity(member: Member) -> bytes:
+    name = member.name.encode()
+    return len(name).to_bytes(4) + name + member.identity_key
 
 
 def _parameters(value: Any) -> Parameters:

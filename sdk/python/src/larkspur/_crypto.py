@@ -21,7 +21,7 @@ _TAG_VERSIONS = {b"committee": 2, b"header": 2, b"round": 2, b"signatures": 2}
 
 @cache
 def _tag(kind: bytes) -> bytes:
-    name = b"larkspur/%b/v%d" % (kind, _TAG_VERSIONS.get(kind, 1))
+    name = b"larkspur/" + (kind if b"/" in kind else b"%b/v%d" % (kind, _TAG_VERSIONS.get(kind, 1)))
     return bytes([len(name)]) + name
 
 

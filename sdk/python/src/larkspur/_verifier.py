@@ -7,14 +7,13 @@ from typing import TypeVar
 from ._chain import Batch, CertifiedHeader, ConfirmedHeader, Preconfirmation
 from ._committee import Committee
 from ._encoding import Reader, decode
+from ._epochs import Committees
 from ._errors import require
 from ._evidence import Evidence, Verdict
 from ._ledger import AbsenceProof, FinalRound, ForcedProof, ForcedReceipt, Inbox, SettlementProof
 from ._transaction import Transaction
 
-Signed = TypeVar(
-    "Signed", Transaction, FinalRound, ForcedReceipt, ForcedProof, SettlementProof, AbsenceProof
-)
+Signed = TypeVar("Signed", Transaction, FinalRound, ForcedReceipt, ForcedProof, AbsenceProof)
 
 
 class Verifier:
@@ -24,15 +23,22 @@ class Verifier:
     share one signature check. Threads may share it.
     """
 
-    def __init__(self, committee: Committee, cached_certificates: int = 4096) -> None:
+    def __init__(self, committee: Committee | Committees, cached_certificates: int = 4096) -> None:
         def verify(data: bytes) -> ConfirmedHeader:
             certified = decode(data, ConfirmedHeader.read)
-            certified.verify(committee)
+            certified.verify(committees.nearest(certified.header.epoch))
             return certified
 
-        self.committee = committee
+        committees = committee if isinstance(committee, Committees) else Committees(committee)
+        self.committees = committees
+        """What it trusts. Have that `learn` closing proofs, and this verifies later epochs too."""
         # By all the bytes, so nothing can ride on a good header. Failures are not remembered.
         self._certified = lru_cache(cached_certificates)(verify)
+
+    @property
+    def committee(self) -> Committee:
+        """The newest committee that it knows."""
+        return self.committees.newest
 
     def preconfirmation(
         self, data: bytes, *, id: bytes | None = None, now_ms: int | None = None
@@ -44,12 +50,13 @@ class Verifier:
         five minutes after `now_ms`, by default this machine's clock, is refused.
         """
         proof = decode(data, Preconfirmation.read)
-        header = self._certified(proof.certified.encoded).header
+        header = proof.certified.header
+        committee = self._check(proof.certified)
         if proof.transaction:
             require(proof.transaction.id == proof.id, "mismatch", "it holds another transaction")
-            proof.transaction.verify(self.committee)
+            proof.transaction.verify(committee)
         proof.slot.check(header.count, header.entries_root)
-        header.check_lifetime(self.committee, proof.id, proof.slot.entry)
+        header.check_lifetime(committee, proof.id, proof.slot.entry)
         if proof.transaction:
             proof.transaction.check_slot(forced=proof.slot.entry < header.forced)
         proof.certified.check_clock(now_ms)
@@ -58,15 +65,17 @@ class Verifier:
 
     def certified_header(self, data: bytes) -> CertifiedHeader:
         """Verifies a header with a final certificate."""
-        return self._certified(decode(data, CertifiedHeader.read).encoded).as_final()
+        return self.confirmed_header(decode(data, CertifiedHeader.read).encoded).as_final()
 
     def confirmed_header(self, data: bytes) -> ConfirmedHeader:
         """Verifies a header with a certificate of either kind."""
-        return self._certified(bytes(data))
+        certified = decode(data, ConfirmedHeader.read)
+        self._check(certified)
+        return certified
 
     def batch(self, data: bytes) -> Batch:
         batch = decode(data, Batch.read)
-        self._certified(batch.certified.encoded)
+        self._check(batch.certified)
         return batch
 
     def transaction(self, data: bytes) -> Transaction:
@@ -90,7 +99,9 @@ class Verifier:
 
     def settlement_proof(self, data: bytes) -> SettlementProof:
         """Verifies a `.lksp` file. Compare its `id` with yours."""
-        return self._signed(data, SettlementProof.read)
+        proof = decode(data, SettlementProof.read)
+        proof.verify(self.committees.nearest(proof.header.epoch))
+        return proof
 
     def absence_proof(self, data: bytes) -> AbsenceProof:
         """Verifies a `.lkap` file, which proves a transaction dead. Compare its `id` with yours."""
@@ -99,11 +110,19 @@ class Verifier:
     def evidence(self, data: bytes) -> Verdict:
         """Verifies a `.lkev` file, and names the members that it proves faulty."""
         evidence = decode(data, Evidence.read)
+        committee = self.committees.nearest(evidence.first.certified.header.epoch)
         for claim in evidence.claims():
+            claim.certified.header.check(committee)
             header = self._certified(claim.certified.encoded).header
             if claim.slot:
                 claim.slot.check(header.count, header.entries_root)
-        return evidence.judge(self.committee)
+        return evidence.judge(committee)
+
+    def _check(self, certified: ConfirmedHeader) -> Committee:
+        """Returns the committee that certified it."""
+        committee = self.committees.of(certified.header)
+        self._certified(certified.encoded)
+        return committee
 
     def _signed(self, data: bytes, read: Callable[[Reader], Signed]) -> Signed:
         value = decode(data, read)

@@ -4,10 +4,9 @@ import { availableParallelism } from "node:os";
 import { Worker } from "node:worker_threads";
 
 import type { Task, Runner } from "../tasks.js";
-import type { CommitteeFile } from "../proof/committee-file.js";
 import type { Committee } from "../proof/committee.js";
 import { ProofError } from "../proof/error.js";
-import type { Reply, Request } from "./worker.js";
+import type { File, Reply, Request } from "./worker.js";
 
 const MAX_THREADS = Math.min(Math.max(availableParallelism() - 1, 1), 6);
 /** Tasks travel together up to these bounds, which spreads the cost of a message. */
@@ -17,6 +16,7 @@ const MAX_REQUEST_BYTES = 64 << 10;
 const MAX_REQUESTS_PER_THREAD = 2;
 
 interface Job {
+  readonly committee: Committee;
   readonly task: Task;
   readonly bytes: Uint8Array;
   resolve(result: Uint8Array | void): void;
@@ -26,6 +26,8 @@ interface Job {
 interface Thread {
   readonly worker: Worker;
   ready: boolean;
+  /** The fingerprints of the committees that it has been sent. */
+  readonly known: Set<string>;
   /** The jobs of each unanswered request, oldest first. */
   readonly requests: Job[][];
 }
@@ -40,12 +42,12 @@ export function runnerFor(committee: Committee): Runner {
     pools.set(committee, pool);
     collected.register(committee, pool);
   }
-  return (task, bytes) => pools.get(committee)!.run(task, bytes);
+  return (task, bytes, later) => pools.get(committee)!.run(later ?? committee, task, bytes);
 }
 
 /** Starts one thread at once, and more when tasks have to wait. Idle threads let Node exit. */
 class Pool {
-  readonly #file: CommitteeFile;
+  readonly #file: File;
   readonly #threads = new Set<Thread>();
   /** It holds only tasks that a caller is waiting for. */
   readonly #queue: Job[][] = [];
@@ -53,23 +55,24 @@ class Pool {
   #scheduled = false;
   #closing = false;
 
-  constructor(file: CommitteeFile) {
+  constructor(file: File) {
     this.#file = file;
     this.#startThread();
   }
 
-  run(task: Task, bytes: Uint8Array): Promise<Uint8Array | void> {
+  run(committee: Committee, task: Task, bytes: Uint8Array): Promise<Uint8Array | void> {
     return new Promise((resolve, reject) => {
       let jobs = this.#queue.at(-1);
       if (
         !jobs ||
+        jobs[0]!.committee !== committee ||
         jobs.length >= MAX_REQUEST_TASKS ||
         this.#lastRequestBytes >= MAX_REQUEST_BYTES
       ) {
         this.#queue.push((jobs = []));
         this.#lastRequestBytes = 0;
       }
-      jobs.push({ task, bytes, resolve, reject });
+      jobs.push({ committee, task, bytes, resolve, reject });
       this.#lastRequestBytes += bytes.length;
       if (!this.#scheduled) setImmediate(() => this.#dispatch());
       this.#scheduled = true;
@@ -105,7 +108,12 @@ class Pool {
     // Some of the parent's flags, such as --input-type, would stop a worker from starting.
     const options = { workerData: this.#file, execArgv: [] };
     const worker = new Worker(new URL("./worker.js", import.meta.url), options);
-    const thread: Thread = { worker, ready: false, requests: [] };
+    const thread: Thread = {
+      worker,
+      ready: false,
+      known: new Set([this.#file.fingerprint]),
+      requests: [],
+    };
     this.#threads.add(thread);
     worker.on("message", (reply: Reply) => {
       thread.ready = true;
@@ -127,7 +135,7 @@ class Pool {
   }
 }
 
-function send({ worker, requests }: Thread, jobs: Job[]): void {
+function send({ worker, known, requests }: Thread, jobs: Job[]): void {
   const lengths = jobs.map((job) => job.bytes.length);
   const bytes = new Uint8Array(lengths.reduce((sum, length) => sum + length));
   let at = 0;
@@ -135,7 +143,17 @@ function send({ worker, requests }: Thread, jobs: Job[]): void {
     bytes.set(job.bytes, at);
     at += job.bytes.length;
   }
-  const request: Request = { tasks: jobs.map((job) => job.task), bytes, lengths };
+  const { committee } = jobs[0]!;
+  const { fingerprint } = committee;
+  const file = known.has(fingerprint) ? undefined : { ...committee };
+  known.add(fingerprint);
+  const request: Request = {
+    fingerprint,
+    file,
+    tasks: jobs.map((job) => job.task),
+    bytes,
+    lengths,
+  };
   worker.postMessage(request, [bytes.buffer]);
   requests.push(jobs);
 }

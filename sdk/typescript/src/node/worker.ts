@@ -3,11 +3,18 @@
 import { parentPort, workerData } from "node:worker_threads";
 
 import { type Task, TASKS } from "../tasks.js";
+import type { CommitteeFile } from "../proof/committee-file.js";
 import { Committee } from "../proof/committee.js";
 import { ProofError, type ProofErrorCode } from "../proof/error.js";
 import { loadFastPairing } from "./primitives.js";
 
+export type File = CommitteeFile & { readonly fingerprint: string };
+
 export interface Request {
+  /** Of the committee that the tasks are for. */
+  readonly fingerprint: string;
+  /** That committee, unless this thread has it already. */
+  readonly file: File | undefined;
   readonly tasks: readonly Task[];
   /** The inputs, joined. */
   readonly bytes: Uint8Array;
@@ -18,10 +25,12 @@ export interface Request {
 export type Reply = (Uint8Array | void | { code: ProofErrorCode; message: string })[];
 
 await loadFastPairing();
-const committee = Committee.ofChecked(workerData);
+const committees = new Map([[workerData.fingerprint, Committee.ofChecked(workerData)]]);
 const port = parentPort!;
 
-port.on("message", ({ tasks, bytes, lengths }: Request) => {
+port.on("message", ({ fingerprint, file, tasks, bytes, lengths }: Request) => {
+  if (file) committees.set(fingerprint, Committee.ofChecked(file));
+  const committee = committees.get(fingerprint)!;
   let at = 0;
   const reply: Reply = tasks.map((task, index) => {
     try {

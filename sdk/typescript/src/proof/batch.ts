@@ -1,16 +1,20 @@
 // Section 8: batches.
 
 import { decode, type Reader } from "./codec.js";
-import type { Committee } from "./committee.js";
 import { hash } from "./crypto.js";
+import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
-import { type CertifiedHeader, checkCertifiedHeader, readCertifiedHeader } from "./header.js";
+import {
+  type CertifiedHeader,
+  checkCertifiedHeader,
+  checkCheckpointSize,
+  readCertifiedHeader,
+} from "./header.js";
 import { entryLeaf, root, voidLeaf } from "./merkle.js";
 import type { Position } from "./position.js";
 import { readTransaction, signaturesHash, type Transaction } from "./transaction.js";
 
 const MAX_BATCH_BYTES = 16 << 20;
-const MAX_CHECKPOINT_BYTES = 32 << 10;
 
 export interface Entry {
   readonly position: Position;
@@ -19,7 +23,7 @@ export interface Entry {
 
 export interface Batch {
   readonly certified: CertifiedHeader;
-  /** Only members and evidence read it. */
+  /** Only members, evidence and closing proofs read it. */
   readonly checkpoint: Uint8Array;
   /** In order, and without the void slots. */
   readonly entries: readonly Entry[];
@@ -30,7 +34,7 @@ export function readBatchFront(reader: Reader) {
   ensure(reader.left <= MAX_BATCH_BYTES, "malformed", "the batch is too long");
   const certified = readCertifiedHeader(reader);
   const checkpoint = reader.bytes();
-  ensure(checkpoint.length <= MAX_CHECKPOINT_BYTES, "malformed", "the checkpoint is too long");
+  checkCheckpointSize(certified.header, checkpoint);
   return { certified, checkpoint, voids: readVoids(reader, certified.header.forced) };
 }
 
@@ -61,8 +65,8 @@ function readVoids(reader: Reader, forced: number): Set<number> {
   return new Set(voids);
 }
 
-export function verifyBatch(committee: Committee, bytes: Uint8Array): Batch {
+export function verifyBatch(trusted: Trusted, bytes: Uint8Array): Batch {
   const batch = decode(bytes, readBatch);
-  checkCertifiedHeader(committee, batch.certified);
+  checkCertifiedHeader(Committees.from(trusted).of(batch.certified.header), batch.certified);
   return batch;
 }

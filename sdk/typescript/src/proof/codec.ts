@@ -122,11 +122,15 @@ export function decode<T>(bytes: Uint8Array, read: (reader: Reader) => T): T {
 
 export function decodeFile<T>(letters: string, bytes: Uint8Array, read: (reader: Reader) => T): T {
   return decode(bytes, (reader) => {
-    const found = String.fromCharCode(...reader.take(4));
-    ensure(found === letters, "malformed", `the file does not begin with ${letters}`);
-    reader.version(FILE_VERSIONS[letters]);
+    readFileFront(letters, reader);
     return read(reader);
   });
+}
+
+export function readFileFront(letters: string, reader: Reader): void {
+  const found = String.fromCharCode(...reader.take(4));
+  ensure(found === letters, "malformed", `the file does not begin with ${letters}`);
+  reader.version(FILE_VERSIONS[letters]);
 }
 
 export function encodeFile(letters: string, ...fields: Uint8Array[]): Uint8Array {

@@ -1,6 +1,6 @@
 // Section 3, checks 1 and 2: the shape of the committee file.
 
-import { type Hex, VERSION } from "./codec.js";
+import type { Hex } from "./codec.js";
 import { ensure, ProofError } from "./error.js";
 import { MAX_U32, MAX_U64 } from "./position.js";
 
@@ -23,6 +23,8 @@ export interface Parameters {
 export interface CommitteeFile {
   readonly network: Hex;
   readonly epoch: bigint;
+  /** The version of the members' protocol. Only a first epoch's file may leave it out. */
+  readonly protocol: number | undefined;
   readonly parameters: Parameters;
   readonly ledger: { readonly key: Hex; readonly url: string };
   readonly members: readonly Member[];
@@ -46,6 +48,7 @@ export function parseCommitteeFile(source: string): CommitteeFile {
     version: integer(field("version"), 255n),
     network: hex(field("network"), 8),
     epoch: integer(field("epoch"), MAX_U64),
+    protocol: Object.hasOwn(root as object, "protocol") ? u32(field("protocol")) : undefined,
     parameters: object(field("parameters"), (field) => ({
       maxPayloadBytes: u32(field("max_payload_bytes")),
       maxLifetimeMs: u32(field("max_lifetime_ms")),
@@ -68,7 +71,8 @@ export function parseCommitteeFile(source: string): CommitteeFile {
     ),
   }));
   ensure(keysRead === keysWritten, "bad_committee", "a key is unknown, or given twice");
-  ensure(version === BigInt(VERSION), "version", `version ${version} is not known`);
+  const known = "only version 1 without a protocol, and version 2 with one, are known";
+  ensure(version === (file.protocol === undefined ? 1n : 2n), "version", known);
   return file;
 }
 

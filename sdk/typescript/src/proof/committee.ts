@@ -14,11 +14,15 @@ import { ensure } from "./error.js";
 
 /** Half a minute of batches at the default pace. Beyond it the oldest is forgotten. */
 const REMEMBERED_CERTIFICATES = 1024;
+const MAX_SUCCESSOR_BYTES = 96_000;
+/** In a fingerprint, says that the ledger is identified by an Ed25519 key. */
+const LEDGER_WITH_KEY = Uint8Array.of(0);
 
 /** A checked committee file. Keep it: it is slow to make, and remembers good certificates. */
 export class Committee implements CommitteeFile {
   readonly network: Hex;
   readonly epoch: bigint;
+  readonly protocol: number | undefined;
   readonly parameters: Parameters;
   readonly ledger: CommitteeFile["ledger"];
   readonly members: readonly Member[];
@@ -54,12 +58,29 @@ export class Committee implements CommitteeFile {
     this.#keys = keys;
     this.network = file.network;
     this.epoch = file.epoch;
+    this.protocol = file.protocol;
     this.parameters = file.parameters;
     this.ledger = file.ledger;
     this.members = file.members;
     this.maxFaulty = Math.floor((file.members.length - 1) / 3);
     this.quorum = Math.floor((file.members.length + this.maxFaulty) / 2) + 1;
     this.fingerprint = fingerprint(file);
+  }
+
+  /** @internal Checks the next epoch's file, and that it may take over from this committee. */
+  successor(file: Uint8Array): Committee {
+    ensure(file.length <= MAX_SUCCESSOR_BYTES, "bad_committee", "the successor's file is too long");
+    const next = Committee.parse(file);
+    ensure(next.protocol !== undefined, "bad_committee", "a successor must name its protocol");
+    const continues =
+      next.network === this.network &&
+      next.ledger.key === this.ledger.key &&
+      next.epoch === this.epoch + 1n;
+    ensure(continues, "bad_committee", "it is not the next epoch of this network and ledger");
+    for (const name of Object.keys(this.parameters) as (keyof Parameters)[]) {
+      ensure(next.parameters[name] >= this.parameters[name], "bad_committee", `${name} has fallen`);
+    }
+    return next;
   }
 
   /** @internal */
@@ -126,19 +147,27 @@ function possessedKey({ certifyingKey, possession }: Member, number: number): Bl
   return key;
 }
 
-function fingerprint({ network, epoch, parameters, ledger, members }: CommitteeFile): Hex {
-  const fields = concatBytes(
+function fingerprint(file: CommitteeFile): Hex {
+  const { network, epoch, protocol, parameters, ledger, members } = file;
+  const front = concatBytes(
     hexToBytes(network),
     u64(epoch),
     u32(parameters.maxPayloadBytes),
     u32(parameters.maxLifetimeMs),
     u32(parameters.maxSegmentLength),
     u32(parameters.maxForcedPerRound),
-    hexToBytes(ledger.key),
-    ...members.flatMap((member) => {
-      const name = utf8ToBytes(member.name);
-      return [u32(name.length), name, hexToBytes(member.identityKey + member.certifyingKey)];
-    }),
   );
-  return hash("committee", fields);
+  const ledgerKey = hexToBytes(ledger.key);
+  const identities = members.map((member) => {
+    const name = utf8ToBytes(member.name);
+    return concatBytes(u32(name.length), name, hexToBytes(member.identityKey));
+  });
+  const keys = members.map((member) => hexToBytes(member.certifyingKey));
+  if (protocol === undefined) {
+    const entries = identities.flatMap((identity, member) => [identity, keys[member]!]);
+    return hash("committee", concatBytes(front, ledgerKey, ...entries));
+  }
+  const details = concatBytes(u32(protocol), LEDGER_WITH_KEY, ledgerKey, ...identities);
+  const digest = hexToBytes(hash("committee-details", details));
+  return hash("committee/v3", concatBytes(front, digest, ...keys));
 }

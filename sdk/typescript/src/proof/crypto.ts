@@ -20,7 +20,9 @@ type Kind =
   | "round"
   | "receipt"
   | "absence"
-  | "committee";
+  | "committee"
+  | "committee/v3"
+  | "committee-details";
 
 const TAG_VERSIONS: Partial<Record<Kind, number>> = {
   committee: 2,
@@ -33,7 +35,8 @@ const tags = new Map<Kind, Uint8Array>();
 function tagOf(kind: Kind): Uint8Array {
   let tag = tags.get(kind);
   if (!tag) {
-    const name = utf8ToBytes(`larkspur/${kind}/v${TAG_VERSIONS[kind] ?? 1}`);
+    const version = kind.includes("/") ? "" : `/v${TAG_VERSIONS[kind] ?? 1}`;
+    const name = utf8ToBytes(`larkspur/${kind}${version}`);
     tags.set(kind, (tag = Uint8Array.of(name.length, ...name)));
   }
   return tag;

@@ -4,6 +4,8 @@ export type ProofErrorCode =
   | "version"
   | "wrong_network"
   | "wrong_epoch"
+  | "outside_epoch"
+  | "rival_closing"
   | "oversized"
   | "too_few_signers"
   | "not_final"

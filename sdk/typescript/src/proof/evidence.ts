@@ -1,7 +1,7 @@
 // Section 10: evidence.
 
 import { decodeFile, encodeFile, type Hex, type Reader } from "./codec.js";
-import type { Committee } from "./committee.js";
+import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 import {
   checkCertifiedHeader,
@@ -70,7 +70,7 @@ export function findEvidence(
   );
 }
 
-export function verifyEvidence(committee: Committee, bytes: Uint8Array): Verdict {
+export function verifyEvidence(trusted: Trusted, bytes: Uint8Array): Verdict {
   const [first, other, opening] = decodeFile(
     "LKEV",
     bytes,
@@ -81,6 +81,7 @@ export function verifyEvidence(committee: Committee, bytes: Uint8Array): Verdict
         reader.flag() ? readOpening(reader) : undefined,
       ] as const,
   );
+  const committee = Committees.from(trusted).nearest(first.certified.header.epoch);
   for (const { certified, inclusion } of "claim" in other ? [first, other.claim] : [first]) {
     checkCertifiedHeader(committee, certified);
     if (inclusion) provedPosition(certified.header, inclusion);

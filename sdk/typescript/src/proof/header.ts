@@ -2,15 +2,16 @@
 
 import { fromHex } from "#primitives";
 
-import { decode, type Hex, type Reader, ZERO } from "./codec.js";
+import { type Hex, type Reader, ZERO } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { hash } from "./crypto.js";
-import { ensure } from "./error.js";
+import { ensure, ProofError } from "./error.js";
 import { headerLeaf, type Path, proves } from "./merkle.js";
 import { MAX_U64, Position } from "./position.js";
 
 /** No batch has more slots: that many empty transactions fill the 16 MiB of its encoding. */
 const MAX_SLOTS = 133_152n;
+const [MAX_CHECKPOINT_BYTES, MAX_CLOSING_CHECKPOINT_BYTES] = [32 << 10, 128 << 10];
 
 /** What the members sign for one batch. */
 export interface Header {
@@ -136,14 +137,42 @@ function saturate(value: bigint): bigint {
   return value > MAX_U64 ? MAX_U64 : value;
 }
 
+/** Whether it is its epoch's last header. */
+export function closesEpoch(header: Ancestor): boolean {
+  return header.next !== ZERO;
+}
+
+/** The epoch and `openedBy` of the header after this one. */
+function epochOfChild(header: Ancestor): Pick<Header, "epoch" | "openedBy"> {
+  return closesEpoch(header) ? { epoch: header.epoch + 1n, openedBy: header.digest } : header;
+}
+
+export function checkCheckpointSize(header: Header, checkpoint: Uint8Array): void {
+  const limit = closesEpoch(header) ? MAX_CLOSING_CHECKPOINT_BYTES : MAX_CHECKPOINT_BYTES;
+  ensure(checkpoint.length <= limit, "malformed", "the checkpoint is too long");
+}
+
 /** What later headers depend on. */
 type Ancestor = Pick<
   Header,
-  "view" | "height" | "logTimeMs" | "first" | "count" | "firstIndex" | "inbox" | "digest"
+  | "epoch"
+  | "openedBy"
+  | "next"
+  | "view"
+  | "height"
+  | "logTimeMs"
+  | "first"
+  | "count"
+  | "firstIndex"
+  | "inbox"
+  | "digest"
 >;
 
-/** What stands before height 1. */
-const GENESIS: Ancestor = {
+/** What stands before height 1. A committee file does not say how its epoch was opened. */
+const genesisFor = ({ epoch, openedBy }: Header): Ancestor => ({
+  epoch,
+  openedBy,
+  next: ZERO,
   view: 0n,
   height: 0n,
   logTimeMs: 0n,
@@ -152,18 +181,24 @@ const GENESIS: Ancestor = {
   firstIndex: 0n,
   inbox: ZERO,
   digest: ZERO,
-};
+});
 
 export function checkHeader(committee: Committee, header: Header): void {
   committee.checkNetwork(header.network);
-  ensure(header.epoch === committee.epoch, "wrong_epoch", "it was made for another epoch");
+  if (header.epoch !== committee.epoch) {
+    const why =
+      header.epoch > committee.epoch
+        ? `the closing proofs from epoch ${committee.epoch} on are needed`
+        : `the committee file is for epoch ${committee.epoch}`;
+    throw new ProofError("wrong_epoch", `it was made in epoch ${header.epoch}, and ${why}`);
+  }
   const possible =
     header.height > 0n &&
     end(header).offset <= committee.parameters.maxSegmentLength &&
     header.forced <= header.count &&
     (header.forced === 0 || header.first.offset === 0) &&
     header.count <= MAX_SLOTS &&
-    mayLeadTo(GENESIS, header);
+    mayLeadTo(genesisFor(header), header);
   ensure(possible, "malformed", "no batch can have this header");
 }
 
@@ -177,6 +212,7 @@ export function checkCertifiedHeader(committee: Committee, certified: ConfirmedH
   const { header, kind, voucher, signers, signature } = certified;
   checkHeader(committee, header);
   if (voucher) {
+    ensure(voucher.later.epoch === header.epoch, "malformed", "no voucher crosses an epoch");
     checkHeader(committee, voucher.later);
     checkInHistory(header, voucher.path, voucher.later.height - 1n, voucher.later.historyRoot);
     ensure(mayLeadTo(header, voucher.later), "malformed", "the voucher cannot come later");
@@ -189,17 +225,14 @@ export function checkCertifiedHeader(committee: Committee, certified: ConfirmedH
   );
 }
 
-export function verifyCertifiedHeader(committee: Committee, bytes: Uint8Array): CertifiedHeader {
-  const certified = decode(bytes, readCertifiedHeader);
-  checkCertifiedHeader(committee, certified);
-  return certified;
-}
-
 /** Whether `b` is the header after `a`. */
 export function follows(b: Header, a: Ancestor): boolean {
   const goesOn = b.first.equals(end(a)) && b.inbox === a.inbox && b.forced === 0;
   const opensNext = b.first.equals(new Position(saturate(a.first.round + 1n), 0));
+  const child = epochOfChild(a);
   return (
+    b.epoch === child.epoch &&
+    b.openedBy === child.openedBy &&
     b.height === a.height + 1n &&
     b.parent === a.digest &&
     b.view >= a.view &&
@@ -213,6 +246,10 @@ export function follows(b: Header, a: Ancestor): boolean {
 export function mayLeadTo(a: Ancestor, b: Header): boolean {
   const steps = b.height - a.height;
   if (steps <= 1n) return follows(b, a);
+  const child = epochOfChild(a);
+  const closings = b.epoch - child.epoch;
+  if (closings < 0n || closings >= steps) return false;
+  if (closings === 0n && b.openedBy !== child.openedBy) return false;
   const rounds = b.first.round - a.first.round;
   const slots = b.firstIndex - endIndex(a);
   if (b.logTimeMs - a.logTimeMs < steps || rounds < 0n || rounds > steps) return false;

@@ -2,6 +2,7 @@
 
 import { decodeFile, encodeFile, type Hex, type Reader } from "./codec.js";
 import type { Committee } from "./committee.js";
+import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 import {
   type CertifiedHeader,
@@ -109,11 +110,12 @@ export function decodePreconfirmation(file: Uint8Array): Preconfirmation {
  * pre-confirmation of some other transaction proves nothing of yours.
  */
 export function verifyPreconfirmation(
-  committee: Committee,
+  trusted: Trusted,
   bytes: Uint8Array,
   nowMs = Date.now(),
 ): Preconfirmation {
   const preconfirmation = decodePreconfirmation(bytes);
+  const committee = Committees.from(trusted).of(preconfirmation.certified.header);
   checkCertifiedHeader(committee, preconfirmation.certified);
   checkAfterCertificate(committee, preconfirmation, nowMs);
   return preconfirmation;

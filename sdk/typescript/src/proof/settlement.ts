@@ -5,6 +5,7 @@ import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { decode, decodeFile, type Hex, type Reader, u32, u64 } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { ed25519Holds, hash, tagged } from "./crypto.js";
+import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 import { checkHeader, checkInHistory, end, type Header, readHeader } from "./header.js";
 import { entryLeaf, root } from "./merkle.js";
@@ -84,7 +85,8 @@ function checkFinalRound(committee: Committee, round: FinalRound): void {
   checkLedgerSigned(committee, tagged("round", hexToBytes(round.digest)), round.signature);
 }
 
-export function verifyFinalRound(committee: Committee, bytes: Uint8Array): FinalRound {
+export function verifyFinalRound(trusted: Trusted, bytes: Uint8Array): FinalRound {
+  const committee = Committees.from(trusted).newest;
   const round = decode(bytes, readFinalRound);
   checkFinalRound(committee, round);
   return round;
@@ -104,7 +106,8 @@ export function rulesOut(round: FinalRound, header: Header): boolean {
   );
 }
 
-export function verifyInbox(committee: Committee, bytes: Uint8Array): Inbox {
+export function verifyInbox(trusted: Trusted, bytes: Uint8Array): Inbox {
+  const committee = Committees.from(trusted).newest;
   const inbox = decode(bytes, (reader) => {
     const round = readFinalRound(reader);
     ensure(reader.left <= MAX_INBOX_BYTES, "malformed", "the inbox is too long");
@@ -121,7 +124,8 @@ export function verifyInbox(committee: Committee, bytes: Uint8Array): Inbox {
 }
 
 /** The transaction will settle at `position` or earlier. */
-export function verifyForcedReceipt(committee: Committee, bytes: Uint8Array): LedgerProof {
+export function verifyForcedReceipt(trusted: Trusted, bytes: Uint8Array): LedgerProof {
+  const committee = Committees.from(trusted).newest;
   const { id, position, signature } = decodeFile("LKFR", bytes, (reader) => ({
     id: reader.id(),
     position: reader.position(),
@@ -137,7 +141,8 @@ export function verifyForcedReceipt(committee: Committee, bytes: Uint8Array): Le
 }
 
 /** The transaction is settled at `position` or earlier. */
-export function verifyForcedProof(committee: Committee, bytes: Uint8Array): LedgerProof {
+export function verifyForcedProof(trusted: Trusted, bytes: Uint8Array): LedgerProof {
+  const committee = Committees.from(trusted).newest;
   const { round, inclusion } = decodeFile("LKFP", bytes, (reader) => ({
     round: readFinalRound(reader),
     inclusion: readInclusion(reader),
@@ -148,13 +153,14 @@ export function verifyForcedProof(committee: Committee, bytes: Uint8Array): Ledg
 }
 
 /** The transaction is settled at exactly `position`. */
-export function verifySettlementProof(committee: Committee, bytes: Uint8Array): LedgerProof {
+export function verifySettlementProof(trusted: Trusted, bytes: Uint8Array): LedgerProof {
   const { round, header, headerPath, inclusion } = decodeFile("LKSP", bytes, (reader) => ({
     round: readFinalRound(reader),
     header: readHeader(reader),
     headerPath: reader.path(),
     inclusion: readInclusion(reader),
   }));
+  const committee = Committees.from(trusted).nearest(header.epoch);
   checkFinalRound(committee, round);
   checkHeader(committee, header);
   checkInHistory(header, headerPath, round.settledHeight, round.settledRoot);
@@ -171,7 +177,8 @@ export interface AbsenceProof {
 }
 
 /** The transaction is dead. If the proof is genuine and it may still settle, that is `premature`. */
-export function verifyAbsenceProof(committee: Committee, bytes: Uint8Array): AbsenceProof {
+export function verifyAbsenceProof(trusted: Trusted, bytes: Uint8Array): AbsenceProof {
+  const committee = Committees.from(trusted).newest;
   const { round, signature, transaction } = decodeFile("LKAP", bytes, (reader) => ({
     round: readFinalRound(reader),
     signature: reader.take(64),

@@ -7,6 +7,7 @@ import { fromHex } from "#primitives";
 import { decode, type Hex, type Reader, ZERO } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { ed25519Holds, hash, tagged } from "./crypto.js";
+import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 
 export const BYTES_BEFORE_PAYLOAD = 62;
@@ -80,7 +81,8 @@ export function checkSlot({ ledgerOnly, committeeOnly }: Transaction, forced: bo
 }
 
 /** Checks a transaction's network, size and signature, but not its expiry. */
-export function verifyTransaction(committee: Committee, bytes: Uint8Array): Transaction {
+export function verifyTransaction(trusted: Trusted, bytes: Uint8Array): Transaction {
+  const committee = Committees.from(trusted).newest;
   const transaction = decode(bytes, readTransaction);
   checkTransaction(committee, transaction);
   return transaction;

@@ -4,18 +4,18 @@
 
 mod certified;
 mod committees;
+mod epochs;
 mod ledger;
 mod outcome;
 mod transactions;
 
-use std::{env, fs};
+use std::{collections::BTreeMap, env, fs};
 
-use larkspur_proof::{Committee, codec::Codec};
+use larkspur_proof::{Committees, codec::Codec};
 use serde_json::{Value, json};
 
 use crate::{early, support::Story};
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/spec/vectors.json");
 /// In place of an error, for a case that must verify.
 const GOOD: &str = "";
 
@@ -42,16 +42,12 @@ impl Case {
         Self { members, ..self }
     }
 
-    fn to_json(&self, kind: &str, committees: &Value) -> Value {
-        let committee = format!("of_{}", self.members);
-        let found = outcome::of_bytes(kind, &parse(&committees[&committee]), self.bytes.clone());
+    /// `committee` is the name of `trusted` in the file.
+    fn to_json(&self, kind: &str, committee: &str, trusted: &Committees) -> Value {
+        let found = outcome::of_bytes(kind, trusted, self.bytes.clone());
         let vector = json!({ "committee": committee, "hex": hex::encode(&self.bytes) });
         finish(vector, &self.name, found, self.error)
     }
-}
-
-fn parse(committee: &Value) -> Committee {
-    Committee::from_json(&committee.to_string()).unwrap()
 }
 
 fn finish(mut vector: Value, name: &str, found: outcome::Outcome, error: &str) -> Value {
@@ -101,8 +97,13 @@ fn generate() -> Value {
         ("settlement_proofs", ledger::settlement_proofs(&four)),
         ("absence_proofs", ledger::absence_proofs(&four)),
     ];
+    let verifiers: BTreeMap<String, Committees> = outcome::verifiers(&all).collect();
     for (kind, cases) in sections {
-        all[kind] = cases.iter().map(|case| case.to_json(kind, &committees)).collect();
+        let vector = |case: &Case| {
+            let committee = format!("of_{}", case.members);
+            case.to_json(kind, &committee, &verifiers[&committee])
+        };
+        all[kind] = cases.iter().map(vector).collect();
     }
     all
 }
@@ -110,11 +111,16 @@ fn generate() -> Value {
 /// Generating a vector runs the verifier on its bytes, so this also checks every published one.
 #[test]
 fn the_published_vectors_are_what_this_build_writes_and_verifies() {
-    let generated = format!("{:#}\n", generate());
+    check_published("vectors.json", &generate());
+}
+
+fn check_published(file: &str, generated: &Value) {
+    let path = format!("{}/../../docs/spec/{file}", env!("CARGO_MANIFEST_DIR"));
+    let generated = format!("{generated:#}\n");
     if env::var_os("LARKSPUR_WRITE_VECTORS").is_some() {
-        fs::write(PATH, &generated).unwrap();
+        fs::write(&path, &generated).unwrap();
     }
-    let published: Value = serde_json::from_str(&fs::read_to_string(PATH).unwrap()).unwrap();
+    let published: Value = serde_json::from_str(&fs::read_to_string(path).unwrap()).unwrap();
     let generated: Value = serde_json::from_str(&generated).unwrap();
     for (section, vectors) in generated.as_object().unwrap() {
         assert!(published[section] == *vectors, "{section} have drifted: bytes are API");

@@ -9,6 +9,19 @@ const NOW_MS: u64 = 1_800_000_000_000;
 /// What a good input says, or the name of the error.
 pub type Outcome = Result<Value, &'static str>;
 
+/// What each name that a file of vectors has under `committee` stands for.
+pub fn verifiers(vectors: &Value) -> impl Iterator<Item = (String, Committees)> {
+    let pin = |file: &Value| Committees::from(Committee::from_json(&file.to_string()).unwrap());
+    let entries = |section| vectors[section].as_object().into_iter().flatten();
+    let plain = entries("committees").map(move |(name, file)| (name.clone(), pin(file)));
+    plain.chain(entries("verifiers").map(move |(name, it)| {
+        let mut trusted = pin(&it["committee"]);
+        let proofs = hex::decode(it["closing_proofs"].as_str().unwrap()).unwrap();
+        assert_eq!(trusted.learn_file(proofs).is_err(), name == "stopped");
+        (name.clone(), trusted)
+    }))
+}
+
 pub fn of_committee(text: &str) -> Outcome {
     let it = Committee::from_json(text).map_err(name)?;
     let (members, max_faulty, quorum) = (it.size(), it.max_faulty(), it.quorum());
@@ -18,7 +31,8 @@ pub fn of_committee(text: &str) -> Outcome {
     }))
 }
 
-pub fn of_bytes(kind: &str, committee: &Committee, bytes: Vec<u8>) -> Outcome {
+pub fn of_bytes(kind: &str, trusted: &Committees, bytes: Vec<u8>) -> Outcome {
+    let committee = trusted.newest();
     let placed = |id: TxId, position: Position| json!({ "id": id, "position": position });
     let outcome = match kind {
         "transactions" => decode(bytes, |it: Transaction| {
@@ -29,18 +43,19 @@ pub fn of_bytes(kind: &str, committee: &Committee, bytes: Vec<u8>) -> Outcome {
                 "expiry_ms": it.id().expiry_ms().to_string(), "payload": hex::encode(it.payload()),
             }))
         }),
-        "certified_headers" => decode(bytes, |it| header(&it, committee)),
+        "certified_headers" => decode(bytes, |it| header(&it, trusted)),
         "preconfirmations" => decode(bytes, |it: Preconfirmation| {
-            let mut says = placed(it.id, it.verify_at(committee, NOW_MS)?);
+            let mut says = placed(it.id, it.verify_at(trusted.of(it.header())?, NOW_MS)?);
             says["certificate"] = json!(it.kind());
             Ok(says)
         }),
         "batches" => decode(bytes, |it: Batch| {
-            let mut says = header(&it.certified, committee)?;
+            let mut says = header(&it.certified, trusted)?;
             says["entries"] = it.positions().map(|(at, tx)| placed(*tx.id(), at)).collect();
             Ok(says)
         }),
         "evidence" => decode(bytes, |it: Evidence| {
+            let committee = trusted.nearest(it.first.certified.header().epoch);
             let Verdict { conflict, culprits } = it.verify(committee)?;
             Ok(json!({ "conflict": conflict.kind(), "culprits": members(culprits) }))
         }),
@@ -56,17 +71,36 @@ pub fn of_bytes(kind: &str, committee: &Committee, bytes: Vec<u8>) -> Outcome {
         "forced_proofs" => {
             decode(bytes, |it: ForcedProof| Ok(placed(it.id, it.verify(committee)?)))
         }
-        "settlement_proofs" => {
-            decode(bytes, |it: SettlementProof| Ok(placed(it.id, it.verify(committee)?)))
-        }
+        "settlement_proofs" => decode(bytes, |it: SettlementProof| {
+            Ok(placed(it.id, it.verify(trusted.nearest(it.header.epoch))?))
+        }),
         "absence_proofs" => decode(bytes, |it: AbsenceProof| {
             it.verify(committee)?;
             Ok(json!({ "id": it.transaction.id(), "round": it.round.header.round.to_string() }))
+        }),
+        "closing_proofs" => {
+            let mut trusted = trusted.clone();
+            trusted.learn_file(bytes).map(|()| {
+                let newest = trusted.newest();
+                json!({ "epoch": newest.epoch().to_string(), "fingerprint": newest.fingerprint() })
+            })
+        }
+        "header_pairs" => decode(bytes, |Pair { earlier, later }| {
+            Ok(
+                json!({ "follows": later.follows(&earlier), "may_lead_to": earlier.may_lead_to(&later) }),
+            )
         }),
         _ => panic!("no vectors are called {kind}"),
     };
     outcome.map_err(name)
 }
+
+struct Pair {
+    earlier: Header,
+    later: Header,
+}
+
+codec_of_fields!(Pair { earlier, later });
 
 fn decode<T: Codec>(
     bytes: Vec<u8>,
@@ -79,8 +113,8 @@ fn members(set: MemberSet) -> Vec<MemberId> {
     set.iter().collect()
 }
 
-fn header(it: &CertifiedHeader, committee: &Committee) -> Result<Value, Error> {
-    it.verify(committee)?;
+fn header(it: &CertifiedHeader, trusted: &Committees) -> Result<Value, Error> {
+    it.verify(trusted.of(&it.header)?)?;
     Ok(json!({
         "digest": it.header.digest(), "height": it.header.height.to_string(),
         "first": it.header.first, "count": it.header.count,
@@ -104,6 +138,8 @@ fn name(error: Error) -> &'static str {
         Error::Version { .. } => "version",
         Error::WrongNetwork { .. } => "wrong_network",
         Error::WrongEpoch { .. } => "wrong_epoch",
+        Error::OutsideEpoch { .. } => "outside_epoch",
+        Error::RivalClosing { .. } => "rival_closing",
         Error::Oversized { .. } => "oversized",
         Error::TooFewSigners { .. } => "too_few_signers",
         Error::NotFinal => "not_final",
