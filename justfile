@@ -86,6 +86,7 @@ simulate:
     nice target/release/larkspur-sim campaign --from 5000000000 --seeds 300 --any-paths
     nice target/release/larkspur-sim campaign --from 5500000000 --seeds 300 --any-paths
     nice target/release/larkspur-sim campaign --from 6000000000 --seeds 1000 --any-paths
+    nice target/release/larkspur-sim campaign --from 36000000000 --seeds 500 --any-paths
     nice target/release/larkspur-sim search --runs 1000
 
 # Bugs that are planted to test the simulator

@@ -65,6 +65,9 @@ def draw_input(vectors, rng):
     item = rng.choice(rng.choice([valid, vectors[section]]))
     if "text" in item:
         data = rng.choice([change_bytes, insert_text])(item["text"].encode(), rng)
+    elif section == "transactions" and rng.random() < 0.25:
+        # Chance rarely hits the flags, which decide how the rest is read.
+        data = bytes.fromhex(item["hex"][:2] + f"{rng.randrange(16):02x}" + item["hex"][4:])
     else:
         data = change_bytes(bytes.fromhex(item["hex"]), rng)
     return f"{section} {item.get('committee', '-')} {data.hex()}\n"

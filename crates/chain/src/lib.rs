@@ -10,7 +10,7 @@
 //! | `state.rs`, `contents.rs` | which blocks are valid | B1 to B7, L2 |
 //! | `leaders.rs` | who leads a view, and the order of lanes in a block | E1, B2 |
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
-//! | `derive.rs` | what a block becomes | S1 to S4 |
+//! | `derive.rs` | what a block becomes | S1 to S6 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |
 //! | `durable.rs` | what a disk must keep | |

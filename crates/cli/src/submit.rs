@@ -32,6 +32,10 @@ pub struct Args {
     // censors it. Turn it on for quotes and whatever else is harmful when late (journal 149).
     #[arg(long, conflicts_with = "again")]
     committee_only: bool,
+    /// Sign it to get a position only after this transaction has one, and before that expires.
+    /// It is then committee-only
+    #[arg(long, value_name = "ID|FILE", conflicts_with = "again")]
+    after: Option<String>,
     /// The kind of certificate to wait for. With `early`, it takes whichever comes first
     // `final` gains evidence that names the culprits of any fork, even a whole quorum. Off because
     // it added 13 to 49 ms. Turn it on where blame matters more than that (journals 177 and 209).
@@ -69,7 +73,11 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         member => member.map_or(Route::Nearest, Route::First),
     };
-    let via = if args.committee_only { Via::Committee } else { Via::Either };
+    let via = match &args.after {
+        Some(predecessor) => Via::After(user::predecessor(predecessor, client.committee())?),
+        None if args.committee_only => Via::Committee,
+        None => Via::Either,
+    };
     if args.sign_only {
         return save_unsent(&args.transaction.transaction(&client, via)?, &args.out, output);
     }

@@ -30,7 +30,7 @@ def of_transaction(tx):
         "committee_only": tx.committee_only,
         "payload": tx.payload.hex(),
         "sender": tx.sender.hex(),
-    }
+    } | ({"after": tx.after.hex()} if tx.after else {})
 
 
 def of_header(certified):
@@ -149,6 +149,7 @@ def test_signing(section, item):
         bytes.fromhex(item["payload"]),
         ledger_only=item["ledger_only"],
         committee_only=item["committee_only"],
+        after=bytes.fromhex(item["after"]) if "after" in item else None,
         expiry_ms=int(item["expiry_ms"]),
         salt=int(item["salt"]),
     )

@@ -27,6 +27,7 @@ const RETRY = {
   disk_full: "elsewhere",
   ledger_mismatch: "elsewhere",
   segment_full: "later",
+  out_of_order: "later",
   shutting_down: "elsewhere",
   unreachable: "elsewhere",
   pending: "later",

@@ -11,8 +11,10 @@ import {
   BYTES_BEFORE_PAYLOAD,
   checkSize,
   COMMITTEE_ONLY,
+  ID_BYTES,
   idOf,
   LEDGER_ONLY,
+  ORDERED,
   signedMessage,
   type Transaction,
 } from "./proof/transaction.js";
@@ -35,6 +37,11 @@ export interface SignOptions {
   // it. Turn it on for quotes and whatever else is harmful when late (journal 149).
   /** The ledger never forces it, so its expiry is a deadline in log time. */
   committeeOnly?: boolean;
+  /**
+   * The id of a transaction that must get its position first. This one is then committee-only, and
+   * the other's expiry, rounded down to a whole second, is a deadline for it too.
+   */
+  after?: Hex | undefined;
 }
 
 const signedHere = new WeakSet<Transaction>();
@@ -98,36 +105,46 @@ export class Sender {
   /** Its signature is still zero. */
   #unsigned(committee: Committee, payload: Uint8Array | string, options: SignOptions): Transaction {
     const data = typeof payload === "string" ? utf8ToBytes(payload) : payload;
-    checkSize(committee, data);
+    const { after } = options;
+    if (after !== undefined && !/^[0-9a-f]{80}$/.test(after)) {
+      throw new RangeError("after must be a transaction's id: 80 hex digits in lower case");
+    }
+    checkSize(committee, data, after);
     const lifetimeMs = Math.min(DEFAULT_LIFETIME_MS, committee.parameters.maxLifetimeMs >>> 1);
     const { expiryMs = BigInt(Date.now() + lifetimeMs), salt = randomSalt() } = options;
-    const { ledgerOnly = false, committeeOnly = false } = options;
+    const { ledgerOnly = false } = options;
+    const committeeOnly = after !== undefined || (options.committeeOnly ?? false);
     if (ledgerOnly && committeeOnly) {
-      throw new RangeError("a transaction cannot be both ledger-only and committee-only");
+      throw new RangeError(
+        "a transaction cannot be both ledger-only and committee-only or ordered",
+      );
     }
 
     // The offsets are those of the specification's table.
-    const bodyLength = BYTES_BEFORE_PAYLOAD + data.length;
+    const payloadAt = BYTES_BEFORE_PAYLOAD + (after ? ID_BYTES : 0);
+    const bodyLength = payloadAt + data.length;
     const bytes = new Uint8Array(bodyLength + 64);
     bytes[0] = VERSION;
-    bytes[1] = ledgerOnly ? LEDGER_ONLY : committeeOnly ? COMMITTEE_ONLY : 0;
+    bytes[1] = after ? ORDERED : ledgerOnly ? LEDGER_ONLY : committeeOnly ? COMMITTEE_ONLY : 0;
     bytes.set(fromHex(committee.network), 2);
     bytes.set(u64(expiryMs), 10);
     bytes.set(this.#signer.publicKey, 18);
     bytes.set(u64(salt), 50);
-    bytes.set(u32(data.length), 58);
-    bytes.set(data, BYTES_BEFORE_PAYLOAD);
+    bytes.set(u32(bodyLength - BYTES_BEFORE_PAYLOAD), 58);
+    if (after) bytes.set(fromHex(after), BYTES_BEFORE_PAYLOAD);
+    bytes.set(data, payloadAt);
     const id = idOf(expiryMs, bytes.subarray(0, bodyLength));
 
     return {
       id,
       ledgerOnly,
       committeeOnly,
+      after,
       network: committee.network,
       expiryMs,
       sender: this.publicKey,
       salt,
-      payload: bytes.subarray(BYTES_BEFORE_PAYLOAD, bodyLength),
+      payload: bytes.subarray(payloadAt, bodyLength),
       signature: bytes.subarray(bodyLength),
       bytes,
     };

@@ -25,7 +25,8 @@ const round = ({ digest, round, settledDigest, settledHead, settledHeight, settl
 export const SECTIONS = {
   transactions: [
     sdk.verifyTransaction,
-    ({ committeeOnly, expiryMs, id, ledgerOnly, payload, sender }) => ({
+    ({ after, committeeOnly, expiryMs, id, ledgerOnly, payload, sender }) => ({
+      ...(after && { after }),
       committee_only: committeeOnly,
       expiry_ms: `${expiryMs}`,
       id,

@@ -75,6 +75,7 @@ describe("signing", () => {
         salt: BigInt(item.salt),
         ledgerOnly: item.ledger_only,
         committeeOnly: item.committee_only,
+        after: item.after,
       };
       const { id, bytes } = new sdk.Sender(fromHex(item.seed)).sign(
         committees.of_4,

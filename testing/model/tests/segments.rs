@@ -21,13 +21,23 @@ const AGAINST_BYZANTINE: [Rule; 8] = [
     CheckDuplicate,
 ];
 
+const OF_SIGNED_ORDER: [Rule; 2] = [FollowPredecessor, PredecessorUnexpired];
+
 fn explore(ticks: u8, byzantine: bool, without: &[Rule]) -> Findings {
-    Segments { rounds: 2, ticks, byzantine, without: without.to_vec() }.explore(4)
+    let ordered = without.iter().any(|rule| OF_SIGNED_ORDER.contains(rule));
+    Segments { rounds: 2, ticks, byzantine, ordered, without: without.to_vec() }.explore(4)
 }
 
 #[test]
 fn forcing_never_contradicts_a_certificate() {
     let findings = explore(5, false, &[]);
+    assert!(findings.broken.is_empty() && findings.unreached.is_empty(), "{findings:#?}");
+}
+
+#[test]
+fn a_signed_order_is_kept_by_members_that_forget_ids() {
+    let model = Segments { rounds: 2, ticks: 5, byzantine: false, ordered: true, without: vec![] };
+    let findings = model.explore(4);
     assert!(findings.broken.is_empty() && findings.unreached.is_empty(), "{findings:#?}");
 }
 

@@ -17,7 +17,7 @@ pub use self::{
     files::{OutArgs, kind_of, read, transaction_in},
     promise::Promise,
     proofs::{Summary, invalid, read_proof},
-    signing::{TransactionArgs, require_network},
+    signing::{TransactionArgs, predecessor, require_network},
 };
 use crate::common::{Advise, CommitteeArg, Exit, Failure, Result};
 

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Code, Refusal};
-use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, Via};
+use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, TxId, Via};
 
 use super::{NOBODY_ANSWERS, OutArgs, Promise, explain, kind_of, read, transaction_in};
 use crate::common::{Advise, Exit, Failure, Output, Result};
@@ -145,6 +145,10 @@ impl Saved {
             Code::InboxFull => "force it in the next round with `larkspur force --again FILE`",
             Code::Expired => "it may have a position already, or still get one",
             Code::LifetimeTooLong => "check this machine's clock: these bytes become valid later",
+            Code::OutOfOrder => {
+                "send the transaction that it follows, and then `larkspur submit --again FILE`. \
+                 Once that one has expired, this one gets no position"
+            }
             Code::Unreachable => NOBODY_ANSWERS,
             code if code.retry().is_final() => code.advice().trim_end_matches('.'),
             _ if self.transaction.is_committee_only() => {
@@ -176,6 +180,20 @@ impl Saved {
 }
 
 const WAIT_FOR_FATE: &str = "Sign a replacement only once `larkspur fate FILE --wait` says dead";
+
+/// The id that `--after` gives, as hex digits or in a file that holds the signed transaction.
+pub fn predecessor(text: &str, committee: &Committee) -> Result<TxId> {
+    if let Ok(id) = text.parse() {
+        return Ok(id);
+    }
+    let advice = "give --after an id of 80 hex digits, or the transaction's .lktx or .lkpc file";
+    let bytes = read(text.as_ref()).map_err(|failure| failure.advise(advice))?;
+    let transaction = transaction_in(&bytes)
+        .with_context(|| format!("{text} holds no signed transaction: it is {}", kind_of(&bytes)))
+        .advise(advice)?;
+    require_network(&transaction, committee)?;
+    Ok(*transaction.id())
+}
 
 /// Fails for a transaction of another network, of which this one's ledger can say nothing.
 pub fn require_network(transaction: &Transaction, committee: &Committee) -> Result {

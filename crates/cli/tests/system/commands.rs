@@ -79,6 +79,29 @@ async fn status_follows_a_payment_from_certified_to_settled() {
 }
 
 #[tokio::test]
+async fn a_cancellation_that_is_signed_after_its_order_cannot_pass_it() {
+    let stage = Stage::start(committee_of(4)).await;
+    let sign = "submit --sign-only --lifetime 250";
+    let order = run(&stage, 0, &format!("{sign} buy --out buy.lktx")).await;
+    run(&stage, 0, &format!("{sign} cancel --after buy.lktx --out cancel.lktx")).await;
+    let cancel = fs::read(stage.cluster.layout().dir().join("cancel.lktx")).unwrap();
+    let (status, body) = post(&stage, &cancel).await;
+    assert_eq!((status, &body["code"]), (409, &json!("out_of_order")));
+    let forced = run(&stage, 4, "force --again cancel.lktx").await;
+    assert!(forced["error"].as_str().unwrap().starts_with("committee_only"), "{forced}");
+    run(&stage, 1, "submit x --after 1234").await;
+
+    let height = |shown: &Value| shown["height"].as_u64().unwrap();
+    let bought = run(&stage, 0, "submit --again buy.lktx --timeout 100").await;
+    let cancelled = run(&stage, 0, "submit --again cancel.lktx --timeout 100").await;
+    assert!(height(&bought) < height(&cancelled));
+    assert_eq!(cancelled["payload_base64"], BASE64_STANDARD.encode("cancel"));
+    let id = order["id"].as_str().unwrap();
+    run(&stage, 0, &format!("submit amend --after {id} --timeout 100")).await;
+    stage.finish().await;
+}
+
+#[tokio::test]
 async fn force_works_with_every_member_dead_and_the_committee_then_agrees() {
     let mut stage = Stage::start(committee_of(4)).await;
     stage.hit_all(Action::Kill).await;

@@ -160,3 +160,17 @@ fn no_result_counts_as_dropped_until_the_log_has_absorbed_a_round_an_hour_past_i
 }
 
 mod damage;
+
+#[test]
+fn an_ordered_transaction_is_executed_without_the_id_that_it_names() {
+    let mut rig = Rig::new();
+    let sign = |via, (sender, text): (u8, String)| {
+        let (network, payload) = (rig.log.last.network, text.as_bytes());
+        TransactionDraft { network, via, expiry_ms: 1_000, salt: 0, payload }.sign(&key(sender))
+    };
+    let first = sign(Via::Committee, deposit(10, ADA));
+    let second = sign(Via::After(*first.id()), pay(ADA, 6, BO));
+    rig.payments.execute(&rig.log.append(1, vec![first, second]).into()).unwrap();
+    rig.commit();
+    assert_eq!([rig.balance(ADA), rig.balance(BO)], [4, 6]);
+}

@@ -16,7 +16,8 @@ from ._errors import require
 
 # version, flags, network, expiry_ms, sender, salt, and the payload's length
 _FRONT = struct.Struct(">BB8sQ32sQI")
-_LEDGER_ONLY, _COMMITTEE_ONLY = 1, 2
+_LEDGER_ONLY, _COMMITTEE_ONLY, _ORDERED = 1, 2, 6
+_ID_BYTES = 40
 _DEFAULT_LIFETIME_MS = 60_000
 
 
@@ -46,11 +47,13 @@ class Transaction:
         front = _FRONT.unpack(reader.take(_FRONT.size))
         version, flags, network, expiry_ms, sender, salt, length = front
         require(version == VERSION, "version", "this package reads only version 1")
-        require(flags <= _COMMITTEE_ONLY, "malformed", "it has both flags, or an unknown one")
+        require(flags <= _COMMITTEE_ONLY or flags == _ORDERED, "malformed", "its flags are unknown")
+        named = _ID_BYTES if flags == _ORDERED else 0
+        require(length >= named, "malformed", "it is too short for the id that it is to follow")
         reader.at = start
         encoded = reader.take(_FRONT.size + length + 64)
         id = expiry_ms.to_bytes(8) + tagged_hash(b"id", encoded[:-64])
-        payload = encoded[_FRONT.size : -64]
+        payload = encoded[_FRONT.size + named : -64]
         return cls(id, flags, network, expiry_ms, sender, salt, payload, encoded)
 
     def __reduce__(self) -> tuple[object, ...]:
@@ -67,12 +70,18 @@ class Transaction:
     @property
     def committee_only(self) -> bool:
         """The ledger never forces it, so its expiry is a deadline in log time."""
-        return self.flags == _COMMITTEE_ONLY
+        return bool(self.flags & _COMMITTEE_ONLY)
+
+    @property
+    def after(self) -> bytes | None:
+        """If it is ordered, the id of the transaction that must have an earlier position."""
+        is_ordered = self.flags == _ORDERED
+        return self.encoded[_FRONT.size : _FRONT.size + _ID_BYTES] if is_ordered else None
 
     def check_slot(self, *, forced: bool) -> None:
         """Requires that its flags allow it in a slot that is forced, or in one that is not."""
         barred = _COMMITTEE_ONLY if forced else _LEDGER_ONLY
-        require(self.flags != barred, "malformed", "its flags do not allow it in that slot")
+        require(not self.flags & barred, "malformed", "its flags do not allow it in that slot")
 
     @property
     def signature(self) -> bytes:
@@ -80,7 +89,7 @@ class Transaction:
 
     def verify(self, committee: Committee) -> None:
         committee.require_network(self.network)
-        _require_fit(committee, self.payload)
+        _require_fit(committee, len(self.encoded) - _FRONT.size - 64)
         require_ed25519(self.sender, tagged(b"tx", self.id[8:]), self.signature, "sender")
         object.__setattr__(self, "well_signed", True)
 
@@ -114,24 +123,35 @@ class SenderKey:
         # that censors it. Turn it on for quotes and whatever else is harmful when late (journal
         # 149).
         committee_only: bool = False,
+        after: bytes | None = None,
         expiry_ms: int | None = None,
         salt: int | None = None,
     ) -> Transaction:
         """Makes a new transaction, by default with a random salt and a minute to live.
 
         Signing a payload twice makes two transactions. To retry, send the first one again.
+
+        `after` is the id of a transaction that must get its position first. This one is then
+        committee-only, and the other's expiry, rounded down to a second, is a deadline for it too.
         """
-        if ledger_only and committee_only:
-            raise ValueError("a transaction cannot be both ledger-only and committee-only")
+        if ledger_only and (committee_only or after is not None):
+            raise ValueError(
+                "a transaction cannot be both ledger-only and committee-only or ordered"
+            )
         flags = _LEDGER_ONLY if ledger_only else _COMMITTEE_ONLY if committee_only else 0
-        _require_fit(committee, payload)
+        data = payload
+        if after is not None:
+            if len(after) != _ID_BYTES:
+                raise ValueError("after must be a transaction's id, which has 40 bytes")
+            flags, data = _ORDERED, after + payload
+        _require_fit(committee, len(data))
         if expiry_ms is None:
             # Half the limit leaves room for a clock that is ahead of the members'.
             lifetime_ms = min(_DEFAULT_LIFETIME_MS, committee.parameters.max_lifetime_ms // 2)
             expiry_ms = time.time_ns() // 1_000_000 + lifetime_ms
         salt = int.from_bytes(os.urandom(8)) if salt is None else salt
         fields = (flags, committee.network, expiry_ms, self.public, salt)
-        body = _FRONT.pack(VERSION, *fields, len(payload)) + payload
+        body = _FRONT.pack(VERSION, *fields, len(data)) + data
         hash_ = tagged_hash(b"id", body)
         signature = crypto_sign(tagged(b"tx", hash_), self._secret)[:64]
         return _well_signed(expiry_ms.to_bytes(8) + hash_, *fields, payload, body + signature)
@@ -143,6 +163,6 @@ def _well_signed(*fields: Any) -> Transaction:
     return transaction
 
 
-def _require_fit(committee: Committee, payload: bytes) -> None:
-    fits = len(payload) <= committee.parameters.max_payload_bytes
+def _require_fit(committee: Committee, payload_bytes: int) -> None:
+    fits = payload_bytes <= committee.parameters.max_payload_bytes
     require(fits, "oversized", "the payload is over the network's max_payload_bytes")

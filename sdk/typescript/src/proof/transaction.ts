@@ -2,7 +2,7 @@
 
 import { concatBytes } from "@noble/hashes/utils.js";
 
-import { fromHex } from "#primitives";
+import { fromHex, toHex } from "#primitives";
 
 import { decode, type Hex, type Reader, ZERO } from "./codec.js";
 import type { Committee } from "./committee.js";
@@ -13,12 +13,16 @@ import { ensure } from "./error.js";
 export const BYTES_BEFORE_PAYLOAD = 62;
 export const LEDGER_ONLY = 1;
 export const COMMITTEE_ONLY = 2;
+export const ORDERED = 6;
+export const ID_BYTES = 40;
 
 export interface Transaction {
   /** 80 hex digits: the expiry, and then a hash of everything but the signature. */
   readonly id: Hex;
   readonly ledgerOnly: boolean;
   readonly committeeOnly: boolean;
+  /** If it is ordered, the id of the transaction that must have an earlier position. */
+  readonly after: Hex | undefined;
   readonly network: Hex;
   readonly expiryMs: bigint;
   readonly sender: Hex;
@@ -42,13 +46,18 @@ export function readTransaction(reader: Reader): Transaction {
   const start = reader.at;
   reader.version();
   const flags = reader.u8();
-  ensure(flags <= COMMITTEE_ONLY, "malformed", "it has both flags, or an unknown one");
-  const [ledgerOnly, committeeOnly] = [flags === LEDGER_ONLY, flags === COMMITTEE_ONLY];
+  ensure(flags <= COMMITTEE_ONLY || flags === ORDERED, "malformed", "its flags are unknown");
+  const [ledgerOnly, committeeOnly] = [flags === LEDGER_ONLY, (flags & COMMITTEE_ONLY) !== 0];
   const network = reader.hex(8);
   const expiryMs = reader.u64();
   const sender = reader.hex(32);
   const salt = reader.u64();
-  const payload = reader.bytes();
+  let payload = reader.bytes();
+  let after: Hex | undefined;
+  if (flags === ORDERED) {
+    ensure(payload.length >= ID_BYTES, "malformed", "too short for the id that it is to follow");
+    [after, payload] = [toHex(payload.subarray(0, ID_BYTES)), payload.subarray(ID_BYTES)];
+  }
   const id = idOf(expiryMs, reader.since(start));
   const signature = reader.take(64);
   const bytes = reader.since(start);
@@ -56,6 +65,7 @@ export function readTransaction(reader: Reader): Transaction {
     id,
     ledgerOnly,
     committeeOnly,
+    after,
     network,
     expiryMs,
     sender,
@@ -67,9 +77,9 @@ export function readTransaction(reader: Reader): Transaction {
 }
 
 export function checkTransaction(committee: Committee, transaction: Transaction): void {
-  const { id, network, sender, payload, signature } = transaction;
+  const { id, after, network, sender, payload, signature } = transaction;
   committee.checkNetwork(network);
-  checkSize(committee, payload);
+  checkSize(committee, payload, after);
   const holds = ed25519Holds(sender, signedMessage(id), signature);
   ensure(holds, "bad_signature", "the sender's signature does not verify");
 }
@@ -101,7 +111,8 @@ export function signaturesHash(transactions: readonly Transaction[], forced: num
   return hash("signatures", message);
 }
 
-export function checkSize(committee: Committee, payload: Uint8Array): void {
-  const limit = committee.parameters.maxPayloadBytes;
+/** The id that an ordered transaction names counts toward the limit. */
+export function checkSize(committee: Committee, payload: Uint8Array, after: Hex | undefined): void {
+  const limit = committee.parameters.maxPayloadBytes - (after === undefined ? 0 : ID_BYTES);
   ensure(payload.length <= limit, "oversized", `the payload has more than ${limit} bytes`);
 }

@@ -7,6 +7,8 @@ use super::{Certified, Committee, Digest, Id, Input, Position, ed25519, hash, me
 pub struct Transaction<'a> {
     pub ledger_only: bool,
     pub committee_only: bool,
+    /// The predecessor of an ordered one.
+    pub after: Option<Id>,
     network: [u8; 8],
     pub expiry_ms: u64,
     pub sender: [u8; 32],
@@ -21,14 +23,16 @@ impl<'a> Transaction<'a> {
         let before = input.0;
         input.expect(&[1])?;
         let ([flags], network, expiry_ms) = (input.array()?, input.array()?, input.u64()?);
-        ensure!(flags <= 2, "both flags, or an unknown one");
-        let (ledger_only, committee_only) = (flags == 1, flags == 2);
+        ensure!(matches!(flags, 0 | 1 | 2 | 6), "unknown flags");
+        let (ledger_only, committee_only) = (flags == 1, flags & 2 != 0);
         let (sender, salt, payload) = (input.array()?, input.u64()?, input.bytes()?);
+        let after = (flags == 6).then(|| Input(payload).array()).transpose()?;
         let id = Self::id(expiry_ms, input.since(before));
         let signature = input.array()?;
         Ok(Self {
             ledger_only,
             committee_only,
+            after,
             network,
             expiry_ms,
             sender,

@@ -18,7 +18,7 @@ impl Segments {
         })
     }
 
-    /// Sequencing (S1 to S5): what a committed block becomes.
+    /// Sequencing (S1 to S6): what a committed block becomes.
     pub(super) fn derive(
         &self,
         state: &mut State,
@@ -43,6 +43,7 @@ impl Segments {
             && self.obeys(Rule::DropExpired, tx.expiry() >= log_time)
             && self.obeys(Rule::DropLongLived, tx.expiry() <= log_time + LIFETIME)
             && self.obeys(Rule::StopAtSegmentLength, batch.end().offset < SEGMENT_LENGTH)
+            && self.is_in_order(tx, log_time, |before| state.ids.contains(&before))
             && self.obeys(Rule::FirstPositionOnly, state.ids.insert(tx))
         {
             batch.entries.push(Entry { tx, is_forced: false, is_void: false });
@@ -51,6 +52,14 @@ impl Segments {
         let before = if self.keeps(Rule::ForgetByClose) { state.closed } else { log_time };
         state.ids.retain(|tx| tx.expiry() >= before);
         state.log.push(batch);
+    }
+
+    /// Signed order (S6), as decided by a member whose index `knows` these ids.
+    pub(super) fn is_in_order(&self, tx: Tx, log_time: Time, knows: impl Fn(Tx) -> bool) -> bool {
+        self.predecessor(tx).is_none_or(|before| {
+            self.obeys(Rule::FollowPredecessor, knows(before))
+                && self.obeys(Rule::PredecessorUnexpired, before.expiry() >= log_time)
+        })
     }
 
     /// Where an empty log starts (R4): a member with an empty disk learns ids only from the batches

@@ -31,6 +31,11 @@ pub struct Segments {
     // rules. The gain is coverage, and was not measured (journal 031).
     #[arg(long)]
     pub byzantine: bool,
+    /// Whether the transaction that expires last is signed to follow the first.
+    // Off because that transaction then cannot be forced. Use it after changing S5 or S6. The gain
+    // is coverage, and was not measured (journal 610).
+    #[arg(long, conflicts_with = "byzantine")]
+    pub ordered: bool,
     /// The rules left out.
     #[arg(long, value_delimiter = ',')]
     pub without: Vec<Rule>,
@@ -66,6 +71,10 @@ impl Segments {
         crate::explore(self.checker(), threads)
     }
 
+    fn predecessor(&self, tx: Tx) -> Option<Tx> {
+        (self.ordered && tx == Tx::Late).then_some(Tx::Early)
+    }
+
     fn keeps(&self, rule: Rule) -> bool {
         !self.without.contains(&rule)
     }
@@ -98,7 +107,10 @@ impl Model for Segments {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         if state.ledger.rounds.len() < self.rounds {
             let clocks = 1..=self.ticks;
-            let is_admitted = |&tx: &Tx| clocks.clone().any(|clock| self.admits(state, tx, clock));
+            let is_admitted = |&tx: &Tx| {
+                self.predecessor(tx).is_none()
+                    && clocks.clone().any(|clock| self.admits(state, tx, clock))
+            };
             steps.extend(Tx::ALL.into_iter().filter(is_admitted).map(Step::Force));
             steps.extend(clocks.map(Step::Close));
         }
@@ -132,6 +144,9 @@ impl Model for Segments {
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = promises::always();
         properties.extend(promises::sometimes());
+        if self.ordered {
+            properties.extend(promises::of_signed_order());
+        }
         if !self.byzantine {
             properties.extend(promises::sometimes_if_honest());
         }

@@ -97,3 +97,29 @@ pub(super) fn sometimes_if_honest() -> Vec<Property<Segments>> {
         }),
     ]
 }
+
+pub(super) fn of_signed_order() -> Vec<Property<Segments>> {
+    fn position(state: &State, tx: Tx) -> Option<state::Position> {
+        state.entries().find(|(_, entry)| entry.tx == tx).map(|(at, _)| at)
+    }
+    vec![
+        Property::always(
+            "D7: an ordered transaction follows its predecessor",
+            |_, state: &State| {
+                let first = position(state, Tx::Early);
+                position(state, Tx::Late).is_none_or(|at| first.is_some_and(|first| first < at))
+            },
+        ),
+        Property::always(
+            "P1: a member that has forgotten ids decides as one that has not",
+            |model: &Segments, state: &State| {
+                let next = state::log_time(&state.log) + 1;
+                model.is_in_order(Tx::Late, next, |tx| state.ids.contains(&tx))
+                    == model.is_in_order(Tx::Late, next, |tx| position(state, tx).is_some())
+            },
+        ),
+        Property::sometimes("an ordered transaction gets a position", |_, state: &State| {
+            position(state, Tx::Late).is_some()
+        }),
+    ]
+}

@@ -23,6 +23,10 @@ pub enum Rule {
     StopAtSegmentLength,
     /// The duplicate check (S4): a transaction keeps its first position.
     FirstPositionOnly,
+    /// Signed order (S6): an ordered transaction gets a position only after its predecessor.
+    FollowPredecessor,
+    /// Signed order (S6): the predecessor is unexpired, and so no member has forgotten it.
+    PredecessorUnexpired,
     /// Forgetting ids (S5): ids are forgotten by the close of the last absorbed round, and not by
     /// log time.
     ForgetByClose,

@@ -37,11 +37,15 @@ pub fn of_bytes(kind: &str, trusted: &Committees, bytes: Vec<u8>) -> Outcome {
     let outcome = match kind {
         "transactions" => decode(bytes, |it: Transaction| {
             it.verify(committee)?;
-            Ok(json!({
+            let mut says = json!({
                 "id": it.id(), "sender": it.sender(), "ledger_only": it.is_ledger_only(),
                 "committee_only": it.is_committee_only(),
                 "expiry_ms": it.id().expiry_ms().to_string(), "payload": hex::encode(it.payload()),
-            }))
+            });
+            if let Some(id) = it.after() {
+                says["after"] = json!(id);
+            }
+            Ok(says)
         }),
         "certified_headers" => decode(bytes, |it| header(&it, trusted)),
         "preconfirmations" => decode(bytes, |it: Preconfirmation| {

@@ -21,6 +21,12 @@ fn draft(fixture: &Fixture) -> TransactionDraft<'static> {
     TransactionDraft { network, via: Via::Either, expiry_ms: EXPIRY_MS, salt: 7, payload: b"pay" }
 }
 
+/// It follows the plain one.
+fn ordered(fixture: &Fixture) -> TransactionDraft<'static> {
+    let plain = draft(fixture);
+    TransactionDraft { via: Via::After(*plain.sign(&fixture.sender).id()), ..plain }
+}
+
 pub fn signing(fixture: &Fixture) -> Vec<Value> {
     let (plain, seed) = (draft(fixture), std::array::from_fn(|at| at as u8));
     let uncertified = [
@@ -29,10 +35,12 @@ pub fn signing(fixture: &Fixture) -> Vec<Value> {
         ("committee-only", TransactionDraft { via: Via::Committee, ..plain }),
         ("an empty payload", TransactionDraft { payload: b"", ..plain }),
         ("the largest numbers", TransactionDraft { expiry_ms: u64::MAX, salt: u64::MAX, ..plain }),
+        ("ordered", ordered(fixture)),
+        ("ordered, with an empty payload", TransactionDraft { payload: b"", ..ordered(fixture) }),
     ];
     let vector = |(name, draft): (&str, TransactionDraft)| {
         let transaction = draft.sign(&SecretKey::from_seed(&seed));
-        json!({
+        let mut vector = json!({
             "name": name, "seed": hex::encode(seed), "network": draft.network,
             "ledger_only": draft.via == Via::Ledger, "committee_only": draft.via == Via::Committee,
             "expiry_ms": draft.expiry_ms.to_string(),
@@ -41,7 +49,11 @@ pub fn signing(fixture: &Fixture) -> Vec<Value> {
                 "id": transaction.id(), "hex": hex::encode(transaction.bytes()),
                 "signed_message": hex::encode(Transaction::DOMAIN.tag(&transaction.id().hash().0)),
             },
-        })
+        });
+        if let Via::After(id) = draft.via {
+            vector["after"] = json!(id);
+        }
+        vector
     };
     uncertified.into_iter().map(vector).collect()
 }
@@ -140,7 +152,26 @@ pub fn cases(fixture: &Fixture) -> Vec<Case> {
         case("a trailing byte", &good, "malformed").edit(|it| it.push(0)),
     ];
     cases.extend(edges(draft));
+    cases.extend(ordered_cases(fixture));
     cases
+}
+
+fn ordered_cases(fixture: &Fixture) -> Vec<Case> {
+    let with =
+        |payload: &[u8]| TransactionDraft { payload, ..ordered(fixture) }.sign(&fixture.sender);
+    let good = with(b"pay");
+    let short = TransactionDraft { payload: &[0; 39], ..draft(fixture) }.sign(&fixture.sender);
+    vec![
+        case("ordered", &good, GOOD),
+        case("ordered, with an empty payload", &with(b""), GOOD),
+        case("ordered, and too large with its id", &with(&[0; (64 << 10) - 39]), "oversized"),
+        case("ordered, and too short for an id", &short, "malformed").edit(|it| it[1] = 6),
+        case("a changed predecessor", &good, "bad_signature").edit(|it| it[101] ^= 1),
+        case("a cleared ordered flag", &good, "bad_signature").edit(|it| it[1] = 2),
+        case("ordered, and not committee-only", &good, "malformed").edit(|it| it[1] = 4),
+        case("ordered and ledger-only", &good, "malformed").edit(|it| it[1] = 5),
+        case("ordered, with every flag", &good, "malformed").edit(|it| it[1] = 7),
+    ]
 }
 
 #[test]
