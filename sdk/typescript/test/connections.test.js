@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import dns from "node:dns";
 import { once } from "node:events";
 import { createServer as createHttpServer } from "node:http";
 import { connect, createServer, Socket } from "node:net";
@@ -16,6 +15,7 @@ import { Client, Sender } from "@larkspur/sdk";
 import { GrpcConnection } from "../dist/node/grpc.js";
 import { request } from "../dist/node/request.js";
 import { refuses, serve } from "./fakes-grpc.js";
+import { serveNames } from "./name-server.js";
 import { committees, vectors } from "./vectors.js";
 
 const committee = committees.of_4;
@@ -27,15 +27,7 @@ async function listen(t, server, port = 0, host = "127.0.0.1") {
   return server.address().port;
 }
 
-function resolveTo(t, ...hosts) {
-  const { lookup } = dns;
-  const addresses = hosts.map((address) => ({ address, family: 4 }));
-  t.mock.method(dns, "lookup", (name, options, found) =>
-    name === "member.test"
-      ? process.nextTick(found, null, addresses)
-      : lookup(name, options, found),
-  );
-}
+const resolveTo = (t, ...hosts) => serveNames(t, { "member.test": hosts });
 
 /** An HTTP/1.1 server whose queue of connections is full, so no handshake ends until `accept`. */
 async function slowServer(t) {
@@ -71,7 +63,7 @@ const REACH = {
 for (const [name, reach] of Object.entries(REACH)) {
   test(`${name} waits for a slow address, though the next one fails`, async (t) => {
     const { port, accept } = await slowServer(t);
-    resolveTo(t, "127.0.0.1", "127.0.0.2");
+    await resolveTo(t, "127.0.0.1", "127.0.0.2");
     await Promise.all([reach(`http://member.test:${port}`), setTimeout(700).then(accept)]);
   });
 
@@ -80,42 +72,42 @@ for (const [name, reach] of Object.entries(REACH)) {
     const second = createHttpServer((_, response) => response.end());
     // No other test calls from this address, so the same port is free there.
     await listen(t, second, port, "127.254.0.2");
-    resolveTo(t, "127.0.0.1", "127.254.0.2");
+    await resolveTo(t, "127.0.0.1", "127.254.0.2");
     await reach(`http://member.test:${port}`);
   });
 
   test(`${name} says why each address failed`, async (t) => {
-    resolveTo(t, "127.0.0.2", "127.0.0.3");
+    await resolveTo(t, "127.0.0.2", "127.0.0.3");
     await assert.rejects(reach("http://member.test:1"), /127\.0\.0\.2:1.*127\.0\.0\.3:1/);
   });
 }
 
 /** The outcome of a program that submits to `member.test`, once it has exited by itself. */
-async function outcomeOfProgram(hosts, port, options = {}, timeoutMs = 30_000) {
+async function outcomeOfProgram(t, hosts, port, options = {}, timeoutMs = 30_000) {
   const program = `
     import dns from "node:dns";
     import { Client, Committee, Sender } from "@larkspur/sdk";
-    const [file, hosts, options, timeoutMs] = JSON.parse(process.argv[1]);
-    const addresses = hosts.map((address) => ({ address, family: 4 }));
-    dns.lookup = (name, options, found) => process.nextTick(found, null, addresses);
+    const [file, nameServer, options, timeoutMs] = JSON.parse(process.argv[1]);
+    dns.setServers([nameServer]);
     const committee = Committee.parse(JSON.stringify(file));
     const client = new Client(committee, options);
     console.log((await client.submit(new Sender().sign(committee, ""), { timeoutMs })).status);`;
   const memberUrls = [`http://member.test:${port}`];
-  const input = [vectors.committees.of_4, hosts, { memberUrls, ...options }, timeoutMs];
+  const { address } = await resolveTo(t, ...hosts);
+  const input = [vectors.committees.of_4, address, { memberUrls, ...options }, timeoutMs];
   const flags = ["--input-type=module", "-e", program, JSON.stringify(input)];
   return (await promisify(execFile)(process.execPath, flags, { timeout: 60_000 })).stdout.trim();
 }
 
 test("a program exits that has reached a member at its second address", async (t) => {
   const { port } = new URL((await serve(t, refuses("oversized"))).urls[0]);
-  assert.equal(await outcomeOfProgram(["127.0.0.2", "127.0.0.1"], port), "refused");
+  assert.equal(await outcomeOfProgram(t, ["127.0.0.2", "127.0.0.1"], port), "refused");
 });
 
 test("a program exits that has given up while it was connecting", async (t) => {
   const { port } = await slowServer(t);
   for (const httpOnly of [false, true]) {
-    assert.equal(await outcomeOfProgram(["127.0.0.1"], port, { httpOnly }, 300), "unknown");
+    assert.equal(await outcomeOfProgram(t, ["127.0.0.1"], port, { httpOnly }, 300), "unknown");
   }
 });
 

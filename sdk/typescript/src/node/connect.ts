@@ -3,8 +3,9 @@
 // Node 20 abandons an attempt when it starts the next, so it never reaches a server that is more
 // than 250 ms away if the last address is unusable. Here the attempts race.
 
-import dns, { type LookupAddress } from "node:dns";
-import { type Socket, connect as connectTcp } from "node:net";
+import { type Socket, connect as connectTcp, isIP } from "node:net";
+
+import { addressesOf } from "./names.js";
 
 /** The next address is tried after this long, or as soon as an attempt fails. */
 const ATTEMPT_DELAY_MS = 250;
@@ -50,18 +51,22 @@ export function connect(host: string, port: number, signal: AbortSignal): Promis
     };
 
     signal.addEventListener("abort", abort);
-    dns.lookup(host, { all: true }, (error, addresses) => {
-      if (error) fail(error);
-      else if (!signal.aborted) tryNext(alternating(addresses).slice(0, MAX_ADDRESSES));
-    });
+    addressesOf(host)
+      .then((addresses) => {
+        if (!signal.aborted) tryNext(alternating(addresses).slice(0, MAX_ADDRESSES));
+      })
+      .catch(fail);
   });
 }
 
 /** The resolver's order, but with IPv4 and IPv6 in turn. */
-function alternating(addresses: readonly LookupAddress[]): string[] {
+function alternating(addresses: readonly string[]): string[] {
   const counts: Record<number, number> = {};
   return addresses
-    .map(({ address, family }) => ({ address, turn: (counts[family] = (counts[family] ?? 0) + 1) }))
+    .map((address) => ({
+      address,
+      turn: (counts[isIP(address)] = (counts[isIP(address)] ?? 0) + 1),
+    }))
     .sort((a, b) => a.turn - b.turn)
     .map(({ address }) => address);
 }
