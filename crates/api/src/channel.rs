@@ -1,20 +1,20 @@
 //! The client's end of the transport.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use http_body_util::BodyExt;
-use hyper::Response;
-use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use hyper::{Response, Uri};
+use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tonic::{
     Status,
     body::Body,
     transport::{self, ClientTlsConfig, Endpoint},
 };
-use tower::{ServiceExt, util::MapResponse};
+use tower::{ServiceExt, service_fn, util::MapResponse};
 
 use crate::{
-    MAX_MESSAGE_BYTES,
+    MAX_MESSAGE_BYTES, dial,
     v1::{ledger_client::LedgerClient, member_client::MemberClient},
 };
 
@@ -45,13 +45,8 @@ pub enum ChannelError {
 /// It must be called inside a tokio runtime.
 pub fn channel(url: &str) -> Result<Channel, ChannelError> {
     let endpoint = endpoint(url, ClientTlsConfig::new().with_native_roots())?;
-    let mut connector = HttpConnector::new();
-    connector.enforce_http(false);
-    // Tuning fails only for a socket that is already broken, which its first use will show.
-    let connector = connector.map_response(|socket: TokioIo<TcpStream>| {
-        _ = crate::socket::tune(socket.inner());
-        socket
-    });
+    let mut turns = 0..;
+    let connector = service_fn(move |uri| connect(uri, turns.next().unwrap_or_default()));
     let channel = endpoint
         .connect_timeout(Duration::from_secs(3))
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -62,6 +57,15 @@ pub fn channel(url: &str) -> Result<Channel, ChannelError> {
         .keep_alive_while_idle(true)
         .connect_with_connector_lazy(connector);
     Ok(channel.map_response(without_details))
+}
+
+async fn connect(uri: Uri, turn: usize) -> io::Result<TokioIo<TcpStream>> {
+    let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
+    let address = format!("{}:{port}", uri.host().unwrap_or_default());
+    let socket = dial::first_to_connect(&address, turn, TcpStream::connect).await?;
+    // Tuning fails only for a socket that is already broken, which its first use will show.
+    _ = crate::socket::tune(&socket);
+    Ok(TokioIo::new(socket))
 }
 
 /// Whether [`channel`] accepts `url`, given a system with trusted roots.

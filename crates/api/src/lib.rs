@@ -3,6 +3,7 @@
 
 mod channel;
 mod code;
+pub mod dial;
 pub mod fair_share;
 pub mod json;
 pub mod member_token;

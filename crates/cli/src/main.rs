@@ -28,11 +28,11 @@ mod user;
 mod verify;
 mod watch;
 
-use std::process::ExitCode;
+use std::{net::SocketAddr, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 
-use crate::common::{Exit, LogFormat, Output};
+use crate::common::{Exit, LogFormat, Output, Result, Stderr};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -50,6 +50,10 @@ struct Cli {
     #[arg(long, global = true, help_heading = "Output", value_name = "FORMAT")]
     #[arg(env = "LARKSPUR_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
+    /// Look up host names at these servers, as in 10.0.0.2:53 [default: the system's]
+    #[arg(long, global = true, help_heading = "Network", value_name = "ADDR")]
+    #[arg(env = "LARKSPUR_NAME_SERVERS", value_delimiter = ',')]
+    name_servers: Vec<SocketAddr>,
     #[command(subcommand)]
     command: Command,
 }
@@ -86,9 +90,22 @@ enum Command {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    cli.log_format.install();
+    if !cli.name_servers.is_empty() {
+        larkspur_api::dial::set_name_servers(cli.name_servers);
+    }
+    let stderr = match cli.command {
+        Command::Member(_) | Command::Ledger(_) | Command::Follower(_) | Command::Watch(_) => {
+            Stderr::queued()
+        }
+        _ => Stderr::Direct,
+    };
     let output = Output { json: cli.json };
-    let result = match cli.command {
+    let result = stderr.install_logs(cli.log_format).and_then(|()| run(cli.command, output));
+    result.map_or_else(|failure| failure.report(output, &stderr), |()| ExitCode::SUCCESS)
+}
+
+fn run(command: Command, output: Output) -> Result {
+    match command {
         // For merchants and market makers.
         Command::Submit(args) => submit::run(args, output),
         Command::Verify(args) => verify::run(args, output),
@@ -115,6 +132,5 @@ fn main() -> ExitCode {
         Command::Host(args) => host::run(args, output),
         Command::Load(args) => load::run(args, output),
         Command::Check(args) => check::run(args, output),
-    };
-    result.map_or_else(|failure| failure.report(output), |()| ExitCode::SUCCESS)
+    }
 }

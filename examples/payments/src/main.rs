@@ -81,11 +81,11 @@ struct Run {
 }
 
 fn main() -> Result<()> {
-    let logs = tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false);
-    // A line that cannot be written is lost. Reporting that on stderr would abort the process.
-    let logs = logs.log_internal_errors(false);
+    // A thread of its own writes the logs, and lines are dropped if stderr is not read.
+    let (stderr, _flush) = tracing_appender::non_blocking(std::io::stderr());
+    let logs = tracing_subscriber::fmt().with_writer(stderr).with_ansi(false);
     // Any client can make the HTTP/2 library warn, as often as it likes.
-    logs.with_env_filter("warn,h2=off").init();
+    logs.with_env_filter("warn,h2=off,hickory=off").init();
     match Cli::parse() {
         Cli::Run(args) => run(args),
         Cli::Audit { data } => audit(&data),

@@ -1,8 +1,8 @@
-use std::{io, process::ExitCode};
+use std::process::ExitCode;
 
 use serde_json::json;
 
-use super::Output;
+use super::{Output, Stderr};
 
 /// What a command returns.
 pub type Result<T = ()> = std::result::Result<T, Failure>;
@@ -60,7 +60,7 @@ impl Failure {
     }
 
     /// Writes the failure to stderr.
-    pub fn report(self, output: Output) -> ExitCode {
+    pub fn report(self, output: Output, stderr: &Stderr) -> ExitCode {
         // A reader such as `head` has seen all that it wants.
         if self.is_reader_gone() {
             return ExitCode::SUCCESS;
@@ -74,7 +74,7 @@ impl Failure {
             None => format!("error: {error}"),
         };
         // If stderr is closed too, the exit code is all that is left to say it with.
-        let _ = io::Write::write_fmt(&mut io::stderr(), format_args!("{text}\n"));
+        stderr.write_line(&text);
         ExitCode::from(code)
     }
 }

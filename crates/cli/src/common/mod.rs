@@ -2,12 +2,14 @@
 
 mod committee;
 mod failure;
+mod logs;
 mod output;
 mod parameters;
 mod serving;
 
 pub use committee::CommitteeArg;
 pub use failure::{Advise, Exit, Failure, Result};
-pub use output::{LogFormat, Output};
+pub use logs::{LogFormat, Stderr};
+pub use output::Output;
 pub use parameters::ParameterArgs;
 pub use serving::{affordable_connections, bind, reserve_descriptors, stop_signal};

@@ -1,10 +1,9 @@
 use std::{
     fmt::Display,
-    io::{self, IsTerminal, Write},
+    io::{self, Write},
 };
 
 use serde::Serialize;
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 use super::Result;
 
@@ -42,31 +41,6 @@ impl Output {
     pub fn progress(self, text: impl Display) {
         if !self.json {
             let _ = writeln!(io::stderr(), "{text}");
-        }
-    }
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum LogFormat {
-    Text,
-    Json,
-}
-
-impl LogFormat {
-    /// Sends the process's logs to stderr.
-    pub fn install(self) {
-        let chosen = EnvFilter::builder()
-            .with_env_var("LARKSPUR_LOG")
-            .with_default_directive(LevelFilter::INFO.into())
-            .from_env_lossy();
-        // These libraries warn of what a client sends, so anyone could fill the disk with their logs.
-        let filter = EnvFilter::new(format!("h2=off,rustls=off,{chosen}"));
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-        // A line that cannot be written is lost. Reporting that on stderr would abort the process.
-        let logs = logs.log_internal_errors(false);
-        match self {
-            Self::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
-            Self::Json => logs.json().flatten_event(true).init(),
         }
     }
 }

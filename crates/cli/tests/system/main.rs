@@ -15,4 +15,5 @@ mod schedules;
 mod settlement;
 mod stage;
 mod strangers;
+mod surroundings;
 mod till;

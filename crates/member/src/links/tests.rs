@@ -152,7 +152,7 @@ async fn a_connection_left_from_an_earlier_attempt_is_not_paired() {
     let address = listener.local_addr().unwrap().to_string();
     let answer = async || answerer.accept(listener.accept().await.unwrap().0).await.unwrap();
     let attempt = async || {
-        let (_, one, other) = tokio::join!(caller.dial(ANSWERER, &address), answer(), answer());
+        let (_, one, other) = tokio::join!(caller.dial(ANSWERER, &address, 0), answer(), answer());
         if one.channel == Channel::Control { [one, other] } else { [other, one] }
     };
     let ([_, old_bulk], [control, bulk]) = (attempt().await, attempt().await);
@@ -174,7 +174,7 @@ async fn a_handshake_takes_no_time_from_the_thread_of_the_links() {
         let keys = Keys::from_seeds(Fixture::seed(CALLER.0), Fixture::seed(CALLER.0));
         let caller = Handshaker::new(Fixture::new(4).committee, &keys);
         let runtime = tokio::runtime::Runtime::new().unwrap();
-        runtime.block_on(caller.dial(ANSWERER, &address.to_string())).map(drop)
+        runtime.block_on(caller.dial(ANSWERER, &address.to_string(), 0)).map(drop)
     };
     // This blocks the only thread of this test's runtime.
     std::thread::spawn(dial).join().unwrap().unwrap();
@@ -196,7 +196,7 @@ impl Hostile {
     async fn link(&mut self) -> Streams {
         let keys = Keys::from_seeds(Fixture::seed(CALLER.0), Fixture::seed(CALLER.0));
         let caller = Handshaker::new(Fixture::new(4).committee, &keys);
-        let streams = caller.dial(ANSWERER, &self.address.to_string()).await.unwrap();
+        let streams = caller.dial(ANSWERER, &self.address.to_string(), 0).await.unwrap();
         assert!(matches!(self.answerer.next().await.event, Event::LinkUp(CALLER)));
         streams
     }
