@@ -116,6 +116,8 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [102](102-the-application-keeps-its-own-cursor.md) An application saves its position in the log together with its state.
 - [103](103-payments-on-a-log-structured-tree.md) The payments example uses a log-structured merge tree and a homomorphic state hash.
 - [130](130-try-applications-as-a-newcomer.md) What tripped a newcomer who built an application and ran followers from the documents alone.
+- [630](630-every-reader-compares-its-own-digests.md) Runners and the settled feed compare their own digests with the ledger's round, and need no member to see a fork.
+- [631](631-idle-connections-give-way-at-the-ledger.md) Web pages poll the ledger by default, and their idle connections give way to callers.
 
 ## Performance
 

@@ -84,6 +84,12 @@ pub struct Options {
     pub window_bytes: u32,
     /// A connection on which no byte moves for this long is closed.
     pub idle_timeout: Duration,
+    /// When connections run out, an anonymous one that has had a call and has none in progress is
+    /// closed before a newcomer is refused.
+    // Gains room for callers past any number of web pages, which cannot close their connections. Off
+    // because a request that crosses the closing gets no answer, where a member promises a refusal.
+    // The ledger turns it on, as pages poll it (journal 631).
+    pub idle_gives_way: bool,
     /// Serve TLS, and nothing else.
     pub tls: Option<Tls>,
 }
@@ -106,6 +112,7 @@ impl Default for Options {
             max_streams: 256,
             window_bytes: 2 << 20,
             idle_timeout: Duration::from_secs(60),
+            idle_gives_way: false,
             tls: None,
         }
     }
@@ -135,8 +142,8 @@ impl Server {
     /// A server that has no connections yet.
     pub fn new(options: Options) -> Self {
         Self(Arc::new(Shared {
-            public: Pools::new(options.limits),
-            members: options.members.as_ref().map(|reserved| Pools::new(reserved.limits)),
+            public: Pools::new(options.limits, options.idle_gives_way),
+            members: options.members.as_ref().map(|reserved| Pools::new(reserved.limits, false)),
             overflow: Pool::transient(OVERFLOW_CONNECTIONS),
             stopping: CancellationToken::new(),
             options,

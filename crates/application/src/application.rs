@@ -1,7 +1,7 @@
 //! What an application implements, and what it is given.
 
 use larkspur_chain::Checkpoint;
-use larkspur_client::proof::{self, Height, Position, Transaction, codec::Codec};
+use larkspur_client::proof::{self, Digest, Height, Position, Transaction, codec::Codec};
 
 use crate::cursor::Cursor;
 
@@ -10,11 +10,19 @@ pub type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 /// A deterministic state machine whose state is on disk.
 ///
-/// The runner calls [`Self::cursor`] once. Then, for ever, it calls [`Self::execute`] for zero or
-/// more batches and [`Self::commit`] for all of them together. The last two may block.
+/// The runner begins with [`Self::cursor`] and [`Self::digest_at`]. Then, for ever, it calls
+/// [`Self::execute`] for zero or more batches and [`Self::commit`] for all of them together. The
+/// last two may block.
 pub trait Application: Send + 'static {
     /// The cursor of the last commit, or `None` if there has never been one.
     fn cursor(&self) -> Result<Option<Cursor>, BoxError>;
+
+    /// The [`Batch::digest`] of the committed batch at `height`, or `None` if it was not saved.
+    ///
+    /// Save each one with its batch's effects, and delete those below
+    /// [`Cursor::oldest_digest_needed`]. After a restart, only these can show that the ledger has
+    /// settled another log than the one that was executed.
+    fn digest_at(&self, height: Height) -> Result<Option<Digest>, BoxError>;
 
     /// Applies the next batch, which may be empty. Its effects must not outlive a crash until
     /// [`Self::commit`], and may depend only on the state and the batch.
@@ -49,6 +57,11 @@ impl Batch {
     /// Heights count batches, from 1.
     pub fn height(&self) -> Height {
         self.0.header().height
+    }
+
+    /// Identifies this batch and all before it. Save it for [`Application::digest_at`].
+    pub fn digest(&self) -> Digest {
+        self.0.header().digest()
     }
 
     /// Unix milliseconds, rising with height. It is the only clock that an application may read.

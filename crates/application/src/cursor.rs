@@ -1,6 +1,9 @@
 //! How far an application has executed.
 
-use larkspur_client::proof::{self, Header, Height, Position, codec::Codec};
+use larkspur_client::{
+    History,
+    proof::{self, Header, Height, Position, codec::Codec},
+};
 
 /// The end of a prefix of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,6 +35,14 @@ impl Cursor {
         Head::of(&self.last)
     }
 
+    /// The runner will not ask for [a digest](crate::Application::digest_at) below this height, which
+    /// never falls. It is the first that is not settled, or about a million below the last if that is
+    /// higher.
+    pub fn oldest_digest_needed(&self) -> Height {
+        let kept = Height(self.last.height.0.saturating_sub(History::MAX_DIGESTS as u64));
+        self.settled.height.max(kept).next()
+    }
+
     /// The log time of the last batch that it has executed.
     pub fn log_time_ms(&self) -> u64 {
         self.last.log_time_ms
@@ -47,12 +58,17 @@ impl Cursor {
 
     /// Reads what [`Self::to_bytes`] wrote.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, proof::Error> {
+        match Self::split_from(bytes)? {
+            (cursor, []) => Ok(cursor),
+            _ => Err(proof::Error::Malformed("the cursor has bytes left over")),
+        }
+    }
+
+    /// Reads what [`Self::to_bytes`] wrote at the start of `bytes`, and returns the rest too.
+    pub fn split_from(bytes: &[u8]) -> Result<(Self, &[u8]), proof::Error> {
         let input = &mut bytes.to_vec().into();
         let last = Header::read(input)?;
         let settled = Head { height: Height::read(input)?, position: Position::read(input)? };
-        if !input.is_empty() {
-            return Err(proof::Error::Malformed("the cursor has bytes left over"));
-        }
-        Ok(Self { last, settled })
+        Ok((Self { last, settled }, &bytes[bytes.len() - input.len()..]))
     }
 }

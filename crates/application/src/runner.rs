@@ -4,7 +4,7 @@ use std::{convert::Infallible, future::pending, iter};
 
 use futures::FutureExt;
 use larkspur_client::{
-    Client, Contradiction, Feed, Start, Update,
+    Client, Contradiction, Feed, History, Start, Update,
     proof::{self, Batch, Header, Height},
 };
 use tokio::{sync::watch, task::spawn_blocking};
@@ -22,7 +22,7 @@ const MAX_BATCHES_PER_COMMIT: usize = 32;
 pub enum Finality {
     /// A quorum has certified it. It will settle unless more than f members are Byzantine.
     Certified,
-    /// The base ledger has settled it, which takes up to two rounds longer.
+    /// A signed round of the base ledger proves that it is settled, which takes up to two rounds longer.
     Settled,
 }
 
@@ -93,31 +93,17 @@ impl Runner {
         }
     }
 
-    async fn execute(&self, application: impl Application) -> Result<Infallible, Error> {
+    async fn execute(&self, mut application: impl Application) -> Result<Infallible, Error> {
         let saved = application.cursor().map_err(Error::Application)?;
-        let (cursor, feed) = self.resume(saved).await?;
-        let is_unsettled =
-            self.finality == Finality::Certified && cursor.settled.height < cursor.last.height;
-        tokio::select! {
-            biased;
-            Err(fork) = self.check_until_settled(cursor.clone()), if is_unsettled => Err(fork),
-            Err(fork) = self.check_ledgers_round(), if is_unsettled => Err(fork),
-            failed = self.execute_from(cursor, feed, application) => failed,
-        }
-    }
-
-    async fn execute_from(
-        &self,
-        mut cursor: Cursor,
-        mut feed: Feed<Batch>,
-        mut application: impl Application,
-    ) -> Result<Infallible, Error> {
+        let (mut cursor, mut feed) = self.resume(saved, &application)?;
+        let resumed_at = cursor.last.height;
         loop {
             let first = feed.next().await;
             let ready = iter::once(first).chain(iter::from_fn(|| feed.next().now_or_never()));
             let mut batches = Vec::new();
             for update in ready.take(MAX_BATCHES_PER_COMMIT) {
-                batches.extend(advance(&mut cursor, update?));
+                let update = update.map_err(|error| explain(error, resumed_at))?;
+                batches.extend(advance(&mut cursor, update));
             }
             let saved = cursor.clone();
             let work = spawn_blocking(move || {
@@ -130,61 +116,25 @@ impl Runner {
         }
     }
 
-    /// Returns a feed whose next batch follows the cursor. It reads the cursor's own batch again,
-    /// because the feed checks each batch and round only against batches that it has given.
-    async fn resume(&self, saved: Option<Cursor>) -> Result<(Cursor, Feed<Batch>), Error> {
+    /// Returns a feed that follows the cursor, and compares the ledger's rounds with what was executed.
+    fn resume(
+        &self,
+        saved: Option<Cursor>,
+        application: &impl Application,
+    ) -> Result<(Cursor, Feed<Batch>), Error> {
         let committee = self.client.committee();
         let genesis = || Cursor { last: Header::genesis(committee), settled: Head::default() };
         let cursor = saved.unwrap_or_else(genesis);
-        let (height, start) = (cursor.last.height, Start::Height(cursor.last.height));
-        let mut feed = match self.finality {
-            Finality::Certified => self.client.follow(start),
-            Finality::Settled => self.client.follow_settled(start),
+        if cursor.last.height > Height(0) {
+            cursor.last.check(committee).map_err(Error::OtherNetwork)?;
+            self.publish(&cursor);
+        }
+        let history = history(&cursor, application).map_err(Error::Application)?;
+        let feed = match self.finality {
+            Finality::Certified => self.client.resume(history),
+            Finality::Settled => self.client.resume_settled(history),
         };
-        if height == Height(0) {
-            return Ok((cursor, feed));
-        }
-        cursor.last.check(committee).map_err(Error::OtherNetwork)?;
-        self.publish(&cursor);
-        loop {
-            match feed.next().await? {
-                Update::Batch(batch) if *batch.header() == cursor.last => {
-                    return Ok((cursor, feed));
-                }
-                Update::Batch(_) => return Err(Error::Diverged(height)),
-                // A feed gives no round before its first batch.
-                Update::Settled(_) => {}
-            }
-        }
-    }
-
-    /// Compares the ledger's rounds with what was executed, but not settled, before this start.
-    /// The feed cannot: a round that settles another log may end before the feed began.
-    async fn check_until_settled(&self, Cursor { last, settled }: Cursor) -> Result<(), Error> {
-        let mut headers = self.client.follow_headers(Start::Height(settled.height.next()));
-        loop {
-            match headers.next().await? {
-                Update::Batch(it) if it.header.height == last.height && it.header != last => {
-                    return Err(Error::Diverged(last.height));
-                }
-                Update::Settled(it) if it.header.settled_height >= last.height => return Ok(()),
-                _ => {}
-            }
-        }
-    }
-
-    /// A feed asks the ledger only after a while, and each restart would run on for that long.
-    async fn check_ledgers_round(&self) -> Result<(), Error> {
-        let status = self.client.ledger_status().await;
-        let Some(round) = status.ok().and_then(|it| it.final_round) else { return Ok(()) };
-        let height = round.header.settled_height;
-        match self.client.follow_headers(Start::Height(height)).next().await? {
-            Update::Batch(newest) if round.header.rules_out(&newest.header) => {
-                let fork = Contradiction::SettledElsewhere { newest, round: Box::new(round) };
-                Err(Error::Contradiction(fork.into()))
-            }
-            _ => Ok(()),
-        }
+        Ok((cursor, feed))
     }
 
     fn publish(&self, cursor: &Cursor) {
@@ -205,6 +155,30 @@ impl Runner {
             }
         }
     }
+}
+
+/// What the application has executed, as far back as it is unsettled and its digests were saved.
+fn history(cursor: &Cursor, application: &impl Application) -> Result<History, BoxError> {
+    let (last, mut earlier) = (cursor.last.clone(), Vec::new());
+    for height in (cursor.oldest_digest_needed().0..last.height.0).rev() {
+        let Some(digest) = application.digest_at(Height(height))? else { break };
+        earlier.push(digest);
+    }
+    // Otherwise a mistake in saving them would be reported as a fork.
+    if earlier.first().is_some_and(|digest| *digest != last.parent) {
+        return Err("`digest_at` does not give what `Batch::digest` gave at that height".into());
+    }
+    earlier.reverse();
+    Ok(History { last, earlier })
+}
+
+fn explain(error: larkspur_client::Error, resumed_at: Height) -> Error {
+    if let larkspur_client::Error::Contradiction(contradiction) = &error
+        && matches!(**contradiction, Contradiction::Diverged { height, .. } if height == resumed_at)
+    {
+        return Error::Diverged(resumed_at);
+    }
+    error.into()
 }
 
 /// Moves the cursor past an update, and returns the batch to execute if it is one.

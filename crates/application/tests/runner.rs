@@ -13,7 +13,7 @@ use larkspur_application::{
 };
 use larkspur_ledger::{Service, StandIn};
 use larkspur_proof::{
-    Committee, Height, NetworkId, Position, Round, Transaction, TxId,
+    Committee, Digest, Height, NetworkId, Position, Round, Transaction, TxId,
     codec::Codec,
     fixtures::{Fixture, Log},
 };
@@ -44,6 +44,11 @@ struct Recorder {
 impl Application for Recorder {
     fn cursor(&self) -> Result<Option<Cursor>, BoxError> {
         Ok(self.disk.0.lock().unwrap().1.as_deref().map(Cursor::from_bytes).transpose()?)
+    }
+
+    /// It saves none, as an application did before runners asked for them.
+    fn digest_at(&self, _: Height) -> Result<Option<Digest>, BoxError> {
+        Ok(None)
     }
 
     fn execute(&mut self, batch: &Batch) -> Result<(), BoxError> {

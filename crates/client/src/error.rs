@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use larkspur_api::{Code, Refusal};
-use larkspur_proof::{CertifiedHeader, Conflict, Evidence, FinalRound, Preconfirmation};
+use larkspur_proof::{CertifiedHeader, Conflict, Evidence, FinalRound, Height, Preconfirmation};
 
 use crate::Inclusion;
 
@@ -53,6 +53,14 @@ pub enum Contradiction {
         newest: Arc<CertifiedHeader>,
         /// The round.
         round: Box<FinalRound>,
+    },
+    /// The log does not hold a batch of the [`History`](crate::History) that a feed has resumed from.
+    #[error("the log does not hold the batch {height} that was read before")]
+    Diverged {
+        /// The first height that is known to differ.
+        height: Height,
+        /// The round that shows it, unless a rival batch does.
+        round: Option<Box<FinalRound>>,
     },
     /// A certified batch does not follow the certified batch of the height before.
     #[error("the log forks: batch {} does not follow batch {}", later.header.height, earlier.header.height)]

@@ -19,7 +19,7 @@ pub use certificates::Certificates;
 pub use client::Client;
 pub use error::{Contradiction, Error};
 pub use fate::Fate;
-pub use feed::{Feed, IN_SYNC_WITHIN, Start, Update};
+pub use feed::{Feed, History, IN_SYNC_WITHIN, Start, Update};
 pub use inclusion::{Inclusion, Key};
 pub use larkspur_api::{ChannelError, Code, Refusal, Retry};
 /// The formats, and their offline verification.

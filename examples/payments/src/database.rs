@@ -46,6 +46,9 @@ const MARKER_PREFIX: &[u8] = b"\xffcommit";
 /// No other key has this length.
 const MARKER_BYTES: usize = MARKER_PREFIX.len() + size_of::<u64>();
 
+/// The key of a batch's digest is this and its height.
+const DIGEST_PREFIX: &[u8] = b"digest";
+
 /// What became of one transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt {
@@ -60,6 +63,7 @@ pub struct Changes {
     pub balances: BTreeMap<PublicKey, u64>,
     pub receipts: Vec<(TxId, Receipt)>,
     pub state_hashes: Vec<(Height, Digest)>,
+    pub digests: Vec<(Height, Digest)>,
     /// No transaction that expires before this is still to be executed.
     pub complete_before_ms: u64,
 }
@@ -71,7 +75,7 @@ pub struct Database {
     balances: Keyspace,
     receipts: Keyspace,
     state_hashes: Keyspace,
-    /// The cursor, the summary and `complete_before_ms`.
+    /// The cursor, the summary, `complete_before_ms`, and the digests of unsettled batches.
     meta: Keyspace,
     /// The number of the last commit.
     commits: Arc<AtomicU64>,
@@ -210,6 +214,7 @@ impl Database {
         for (height, hash) in changes.state_hashes {
             batch.insert(&self.state_hashes, height.0.to_be_bytes(), hash.0);
         }
+        self.replace_digests(&mut batch, changes.digests, cursor)?;
         batch.insert(&self.meta, "summary", summary.to_bytes());
         batch.insert(&self.meta, "cursor", cursor.to_bytes());
         let complete_before_ms =
@@ -217,6 +222,26 @@ impl Database {
         batch.insert(&self.meta, "complete_before_ms", complete_before_ms.to_be_bytes());
         self.write(batch)?;
         self.complete_before_ms.store(complete_before_ms, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Adds the new digests that `cursor` needs, and removes those that only the stored cursor did.
+    fn replace_digests(
+        &self,
+        batch: &mut fjall::OwnedWriteBatch,
+        digests: Vec<(Height, Digest)>,
+        cursor: &Cursor,
+    ) -> Result<(), BoxError> {
+        let oldest = cursor.oldest_digest_needed();
+        if let Some(stored) = self.snapshot().cursor()? {
+            let end = oldest.min(stored.executed().height.next());
+            for height in stored.oldest_digest_needed().0..end.0 {
+                batch.remove(&self.meta, digest_key(Height(height)));
+            }
+        }
+        for (height, digest) in digests.into_iter().filter(|(height, _)| *height >= oldest) {
+            batch.insert(&self.meta, digest_key(height), digest.0);
+        }
         Ok(())
     }
 
@@ -286,11 +311,21 @@ impl Snapshot<'_> {
         Ok(Some(Receipt { outcome, position: Position::read(input)? }))
     }
 
+    /// The digest of the batch at `height`, while that is not settled.
+    pub fn digest(&self, height: Height) -> Result<Option<Digest>, BoxError> {
+        let bytes = self.get(&self.database.meta, digest_key(height))?;
+        bytes.map(|bytes| Ok(Digest(bytes[..].try_into()?))).transpose()
+    }
+
     /// The state hash after the batch at `height`.
     pub fn state_hash(&self, height: Height) -> Result<Option<Digest>, BoxError> {
         let bytes = self.get(&self.database.state_hashes, height.0.to_be_bytes())?;
         bytes.map(|bytes| Ok(Digest(bytes[..].try_into()?))).transpose()
     }
+}
+
+fn digest_key(height: Height) -> Vec<u8> {
+    [DIGEST_PREFIX, &height.0.to_be_bytes()].concat()
 }
 
 /// Whether an error of the database is the fault of what is on the disk. If it is the machine's, as

@@ -5,7 +5,10 @@
 
 use std::collections::HashMap;
 
-use larkspur_application::{Application, Batch, BoxError, Cursor, client::proof::PublicKey};
+use larkspur_application::{
+    Application, Batch, BoxError, Cursor,
+    client::proof::{Digest, Height, PublicKey},
+};
 use rayon::prelude::*;
 
 use crate::{
@@ -115,6 +118,10 @@ impl Application for Payments {
         self.database.snapshot().cursor()
     }
 
+    fn digest_at(&self, height: Height) -> Result<Option<Digest>, BoxError> {
+        self.database.snapshot().digest(height)
+    }
+
     fn execute(&mut self, batch: &Batch) -> Result<(), BoxError> {
         let entries: Vec<_> =
             batch.entries().map(|it| (it, Command::parse(it.transaction.payload()))).collect();
@@ -136,6 +143,7 @@ impl Application for Payments {
         self.record(before, &balances);
         self.summary.add_outcomes(&outcomes);
         self.changes.state_hashes.push((batch.height(), self.summary.state_hash()));
+        self.changes.digests.push((batch.height(), batch.digest()));
         self.changes.complete_before_ms = batch.complete_before_ms();
         Ok(())
     }

@@ -1,4 +1,4 @@
-import { openStream, requestAndClose } from "#runtime";
+import { openStream } from "#runtime";
 
 import { Feed, type FeedEvent, type FollowOptions } from "./feed.js";
 import { about, binary, type Key, open, pathOf, readJson } from "./http.js";
@@ -19,10 +19,7 @@ import { SafetyViolation } from "./violation.js";
 export interface ClientOptions {
   /** The members to ask, nearest first. By default all those of the committee file, shuffled. */
   memberUrls?: readonly string[];
-  /**
-   * Where feeds ask for the ledger's newest round. In Node, by default as in the committee file. A
-   * browser asks only if this is given, because it then holds one of the ledger's few connections.
-   */
+  /** Where feeds ask for the ledger's newest round. By default as in the committee file. */
   ledgerUrl?: string;
   /**
    * How long to wait for one member before also asking the next. By default 500 ms. Over gRPC, it is
@@ -72,7 +69,7 @@ export class Client {
   readonly #members: Members;
   readonly #verifier: Verifier;
   readonly #newest: Newest;
-  readonly #ledgerUrl: string | undefined;
+  readonly #ledgerUrl: string;
   readonly #token: Token | undefined;
   readonly #certificate: CertificateKind;
   readonly #submitters = new Map<string, Submitter>();
@@ -86,7 +83,7 @@ export class Client {
     this.#members = new Members(urls, committee.maxFaulty, options.hedgeAfterMs ?? 500);
     this.#verifier = new Verifier(committee);
     this.#newest = new Newest(this.#verifier, this.#members);
-    this.#ledgerUrl = options.ledgerUrl ?? (requestAndClose && committee.ledger.url);
+    this.#ledgerUrl = options.ledgerUrl ?? committee.ledger.url;
     this.#token = options.token;
     this.#certificate = options.certificate ?? "early";
     this.#slots = new Slots(options.maxInFlight ?? 10_000);

@@ -86,7 +86,7 @@ export class Feed {
     readonly verifier: Verifier,
     readonly members: Members,
     readonly newest: Newest,
-    ledgerUrl: string | undefined,
+    ledgerUrl: string,
     readonly options: FollowOptions,
   ) {
     this.#watch = new LedgerWatch(verifier, ledgerUrl, this.#settlement);

@@ -41,7 +41,7 @@ export async function open(
 
 /** GETs `path`, and keeps no connection afterwards if the platform allows that. */
 export async function getAndClose(url: string, path: string, signal: AbortSignal): Promise<Json> {
-  const response = await (requestAndClose ?? request)(url.replace(/\/$/, "") + path, signal);
+  const response = await requestAndClose(url.replace(/\/$/, "") + path, signal);
   const body = await readJson(response);
   if (!response.ok) throw refusalIn(body);
   return body;

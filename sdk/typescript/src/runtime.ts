@@ -18,8 +18,8 @@ export const request: HttpRequest = async (url, signal, post) => {
   return { ok: response.ok, body: bodyOf(response) };
 };
 
-/** A page cannot close a connection that `fetch` has opened. */
-export const requestAndClose: HttpRequest | undefined = undefined;
+/** A page cannot close a connection that `fetch` has opened. The ledger does, when it runs short. */
+export const requestAndClose: HttpRequest = request;
 
 async function* bodyOf(response: Response): AsyncGenerator<Uint8Array, void> {
   const reader = response.body?.getReader();

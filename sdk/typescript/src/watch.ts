@@ -17,7 +17,7 @@ export class LedgerWatch {
 
   constructor(
     readonly verifier: Verifier,
-    readonly ledgerUrl: string | undefined,
+    readonly ledgerUrl: string,
     readonly settlement: Settlement,
   ) {}
 
@@ -53,7 +53,6 @@ export class LedgerWatch {
   }
 
   async #finalRound(signal: AbortSignal): Promise<FinalRound | undefined> {
-    if (this.ledgerUrl === undefined) return undefined;
     // Idle readers must not hold the connections that others need for forcing.
     const { settled } = await getAndClose(this.ledgerUrl, "/v1/status", signal);
     if (!settled) return undefined;

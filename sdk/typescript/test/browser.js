@@ -38,5 +38,4 @@ async function asksTheLedger(t, options) {
 test("a browser's feed asks the ledger if it is given its URL", (t) =>
   asksTheLedger(t, { ledgerUrl: committee.ledger.url }));
 
-test("known_issue_a_feed_in_a_browser_does_not_ask_the_ledger_by_default", (t) =>
-  assert.rejects(asksTheLedger(t, {}), { message: "the ledger was not asked" }));
+test("a browser's feed asks the ledger by default", (t) => asksTheLedger(t, {}));

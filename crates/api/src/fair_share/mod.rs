@@ -19,7 +19,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use larkspur_proof::MemberId;
 
 pub use self::{
-    pool::{Lease, Pool},
+    pool::{Lease, Marker, Pool},
     quota::Quota,
 };
 

@@ -1,7 +1,7 @@
 //! Fair shares of a resource that can be taken back.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -14,6 +14,9 @@ use super::Party;
 /// Whenever more is leased than there is, the largest lease of the party that holds the most is
 /// revoked. Among equals the newest gives way. So a party that asks for more than its share is
 /// refused, and does not disturb work that is under way.
+///
+/// A lease that is [marked as idle](Marker) gives way first, the longest idle before the others: one
+/// of that party's, or anyone's if no party holds more than a few units.
 #[derive(Clone)]
 pub struct Pool(Arc<Mutex<State>>);
 
@@ -22,6 +25,16 @@ pub struct Lease {
     pool: Pool,
     rank: Rank,
 }
+
+/// Tells a [`Pool`] when a lease is not being used. It does not keep the lease alive.
+pub struct Marker {
+    pool: Pool,
+    rank: Rank,
+}
+
+/// As many connections as one feed may use. A party that holds more cannot push out others' idle
+/// leases, or it could close every connection between two of its calls.
+const FEW_UNITS: usize = 16;
 
 /// Identifies a lease. Among equals, the greatest rank gives way.
 type Rank = i64;
@@ -39,18 +52,25 @@ struct State {
     parties: HashMap<Party, Holdings>,
     /// [`Holdings::key`] of each party. The last one gives way.
     by_size: BTreeSet<(usize, Rank)>,
+    /// Counts the times that a lease has become idle.
+    idlings: u64,
+    /// The idle leases, by [`Entry::idle_since`].
+    idle: BTreeMap<u64, Rank>,
 }
 
 struct Entry {
     party: Party,
     amount: usize,
     revoke: Revoke,
+    /// [`State::idlings`] when it became idle.
+    idle_since: Option<u64>,
 }
 
 #[derive(Default)]
 struct Holdings {
     total: usize,
     leases: BTreeSet<(usize, Rank)>,
+    idle: BTreeMap<u64, Rank>,
 }
 
 impl Holdings {
@@ -89,7 +109,7 @@ impl Pool {
         let mut state = self.0.lock();
         state.last_rank += state.rank_step;
         let rank = state.last_rank;
-        state.insert(rank, Entry { party, amount, revoke: Box::new(revoke) });
+        state.insert(rank, Entry { party, amount, revoke: Box::new(revoke), idle_since: None });
         let evicted = state.evict();
         let is_granted = state.leases.contains_key(&rank);
         drop(state);
@@ -98,7 +118,23 @@ impl Pool {
     }
 }
 
+impl Marker {
+    /// Marks the lease as idle from now on, or as in use. It does nothing once the lease has ended.
+    pub fn set_idle(&self, is_idle: bool) {
+        let mut state = self.pool.0.lock();
+        let Some(entry) = state.remove(self.rank) else { return };
+        state.idlings += 1;
+        let idle_since = is_idle.then_some(state.idlings);
+        state.insert(self.rank, Entry { idle_since, ..entry });
+    }
+}
+
 impl Lease {
+    /// A lease counts as in use until this says otherwise.
+    pub fn marker(&self) -> Marker {
+        Marker { pool: self.pool.clone(), rank: self.rank }
+    }
+
     /// Changes the amount. Growing may revoke any lease, this one included. A lease that has been
     /// revoked stays revoked.
     pub fn resize(&self, amount: usize) {
@@ -124,7 +160,9 @@ impl State {
         self.update(entry.party, |holdings| {
             holdings.total += entry.amount;
             holdings.leases.insert((entry.amount, rank));
+            holdings.idle.extend(entry.idle_since.map(|since| (since, rank)));
         });
+        self.idle.extend(entry.idle_since.map(|since| (since, rank)));
         self.leases.insert(rank, entry);
     }
 
@@ -134,7 +172,9 @@ impl State {
         self.update(entry.party, |holdings| {
             holdings.total -= entry.amount;
             holdings.leases.remove(&(entry.amount, rank));
+            entry.idle_since.and_then(|since| holdings.idle.remove(&since));
         });
+        entry.idle_since.and_then(|since| self.idle.remove(&since));
         Some(entry)
     }
 
@@ -150,11 +190,18 @@ impl State {
         }
     }
 
+    fn next_to_give_way(&self) -> Option<Rank> {
+        let &(total, rank) = self.by_size.last()?;
+        let party = &self.parties[&self.leases[&rank].party];
+        let idle = if total <= FEW_UNITS { &self.idle } else { &party.idle };
+        Some(idle.values().next().copied().unwrap_or(rank))
+    }
+
     /// Removes leases until the rest fit. The caller runs their callbacks outside the lock.
     fn evict(&mut self) -> Vec<(Rank, Revoke)> {
         let mut evicted = Vec::new();
         while self.used > self.capacity
-            && let Some(&(_, rank)) = self.by_size.last()
+            && let Some(rank) = self.next_to_give_way()
             && let Some(entry) = self.remove(rank)
         {
             evicted.push((rank, entry.revoke));
@@ -216,6 +263,31 @@ mod tests {
         assert_eq!(pool.used(), 66);
         other.0.resize(76);
         assert!(other.1.is_cancelled() && !small.1.is_cancelled());
+    }
+
+    #[test]
+    fn the_longest_idle_lease_gives_way_before_a_newcomer() {
+        let pool = Pool::new(3);
+        let leases: Vec<_> = (0..3).map(|party| lease(&pool, party, 1).unwrap()).collect();
+        for (index, is_idle) in [(0, true), (2, true), (1, true), (0, false)] {
+            leases[index].0.marker().set_idle(is_idle);
+        }
+        let first = lease(&pool, 7, 1).unwrap();
+        assert!(leases[2].1.is_cancelled() && live(&leases) == 2);
+        let second = lease(&pool, 7, 1).unwrap();
+        assert!(lease(&pool, 8, 1).is_some() && second.1.is_cancelled());
+        assert!(!leases[0].1.is_cancelled() && !first.1.is_cancelled());
+    }
+
+    #[test]
+    fn a_party_that_holds_many_pushes_out_only_its_own_idle_leases() {
+        let pool = Pool::new(FEW_UNITS + 2);
+        let light = lease(&pool, 1, 1).unwrap();
+        light.0.marker().set_idle(true);
+        let heavy = take_all(&pool, 2);
+        heavy[3].0.marker().set_idle(true);
+        assert_eq!(take_all(&pool, 2).len(), 1);
+        assert!(heavy[3].1.is_cancelled() && !light.1.is_cancelled());
     }
 
     #[test]

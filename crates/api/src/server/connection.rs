@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::in_own_task;
 use crate::{
     Code, Refusal,
-    fair_share::{Lease, Party, Pool, time::Account},
+    fair_share::{Lease, Marker, Party, Pool, time::Account},
 };
 
 /// About what the libraries allocate for one call. A connection's first call is not charged for this,
@@ -52,6 +52,7 @@ pub(super) struct Pools {
     pub(super) buffers: Pool,
     threads: Arc<Semaphore>,
     party_threads: usize,
+    idle_gives_way: bool,
     shares: Mutex<HashMap<Party, Weak<Share>>>,
 }
 
@@ -73,8 +74,12 @@ pub(super) struct Endings {
 }
 
 impl Pools {
-    pub(super) fn new(Limits { connections, buffered_bytes, threads }: Limits) -> Self {
+    pub(super) fn new(
+        Limits { connections, buffered_bytes, threads }: Limits,
+        idle_gives_way: bool,
+    ) -> Self {
         Self {
+            idle_gives_way,
             connections: Pool::new(connections),
             buffers: Pool::new(buffered_bytes),
             threads: Arc::new(Semaphore::new(threads)),
@@ -109,6 +114,7 @@ impl Pools {
         let slot = self.connections.lease(party, 1, cancel(&endings.closed))?;
         let charges = Arc::new(Charges {
             lease: self.buffers.lease(party, 0, cancel(&endings.closed))?,
+            slot: self.idle_gives_way.then(|| slot.marker()),
             bytes: Mutex::default(),
             share: self.share(party),
             own_threads: Arc::new(Semaphore::new(self.party_threads)),
@@ -138,6 +144,8 @@ pub struct Connection {
 
 struct Charges {
     lease: Lease,
+    /// Told when the last call ends and the next begins, if idle connections give way.
+    slot: Option<Marker>,
     bytes: Mutex<ChargedBytes>,
     share: Arc<Share>,
     own_threads: Arc<Semaphore>,
@@ -261,13 +269,18 @@ impl Buffered {
     /// Changes how much is charged.
     pub fn resize(&mut self, bytes: usize) {
         let mut charged = self.charges.bytes.lock();
-        let before = charged.leased();
+        let (before, was_idle) = (charged.leased(), charged.for_calls == 0);
         let total = if self.is_call { &mut charged.for_calls } else { &mut charged.other };
         *total = *total - self.bytes + bytes;
         self.bytes = bytes;
         let after = charged.leased();
         if after != before {
             self.charges.lease.resize(after);
+        }
+        if let Some(slot) = &self.charges.slot
+            && was_idle != (charged.for_calls == 0)
+        {
+            slot.set_idle(!was_idle);
         }
     }
 }

@@ -63,6 +63,7 @@ fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
         Contradiction::SettledElsewhere { newest, round } => {
             vec![("header", newest.to_bytes()), ("round", round.to_bytes())]
         }
+        Contradiction::Diverged { .. } => return Ok("only the reader's own state shows it".into()),
         Contradiction::Fork { earlier, later } => {
             vec![("header", earlier.to_bytes()), ("header", later.to_bytes())]
         }

@@ -1,10 +1,12 @@
 //! Following the log. `reader` finds a source and leaves it when it fails; `lag` decides how
 //! long to wait for it; `staleness` learns how far the other sources have got; `cursor` decides what
-//! may come next; `settlement` compares the ledger's rounds with what was given; `width`
-//! decides over how many connections to read; `source` opens them, and verifies what arrives.
+//! may come next; `settlement` compares the ledger's rounds with what was given; `proved` shows
+//! that a batch is settled; `width` decides over how many connections to read; `source` opens them,
+//! and verifies what arrives.
 
 mod cursor;
 mod lag;
+mod proved;
 mod reader;
 mod settlement;
 mod source;
@@ -22,8 +24,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use self::reader::{Extent, Item, Reader};
-pub use self::staleness::IN_SYNC_WITHIN;
 pub(crate) use self::staleness::NewestSeen;
+pub use self::{settlement::History, staleness::IN_SYNC_WITHIN};
 use crate::{Client, Error};
 
 /// How many updates are read ahead of the caller. Beyond it, the source is made to wait.
@@ -73,35 +75,49 @@ impl<T> Feed<T> {
 impl Client {
     /// The certified log, from a near member. What members have pruned comes from the ledger.
     pub fn follow(&self, start: Start) -> Feed<Batch> {
-        self.feed(start, Extent::Certified)
+        self.feed(start, None, Extent::Certified)
     }
 
     /// [`Self::follow`], without the transactions.
     pub fn follow_headers(&self, start: Start) -> Feed<Arc<CertifiedHeader>> {
-        self.feed(start, Extent::Certified)
+        self.feed(start, None, Extent::Certified)
     }
 
-    /// The settled log, from the ledger alone. The proof that a batch is settled is the next
-    /// [`Update::Settled`]: until then it is only proved to be certified.
+    /// The settled log, from the ledger alone. It gives a batch only once a signed round has proved it
+    /// to be settled, for which it reads the headers up to that round first.
     pub fn follow_settled(&self, start: Start) -> Feed<Batch> {
-        self.feed(start, Extent::Settled)
+        self.feed(start, None, Extent::Settled)
     }
 
-    fn feed<T: Item>(&self, start: Start, extent: Extent) -> Feed<T> {
+    /// [`Self::follow`], from the batch after `history`. The feed also fails if the log has turned
+    /// away from that history, which the ledger's rounds show even if no source serves it any more.
+    pub fn resume(&self, history: History) -> Feed<Batch> {
+        self.feed(Start::Height(history.last.height), Some(history), Extent::Certified)
+    }
+
+    /// [`Self::resume`], for the settled log.
+    pub fn resume_settled(&self, history: History) -> Feed<Batch> {
+        self.feed(Start::Height(history.last.height), Some(history), Extent::Settled)
+    }
+
+    fn feed<T: Item>(&self, start: Start, history: Option<History>, extent: Extent) -> Feed<T> {
+        let history = history.filter(|it| it.last.height > Height(0));
+        // A reader that stops at a fork is often restarted, and must not run on for a while each time.
+        let first_poll_after = if history.is_some() { Duration::ZERO } else { ASK_LEDGER_EVERY };
         let (sender, updates) = mpsc::channel(READ_AHEAD);
         let client = self.clone();
         let reader = self.runtime.spawn(async move {
             let (shown, round) = watch::channel(None);
             if extent == Extent::Settled {
-                return Reader::new(client, start, extent, sender, round).run().await;
+                return Reader::new(client, start, history, extent, sender, round).run().await;
             }
             let start = match start {
                 Start::Newest => client.survey_newest().await.map_or(start, Start::Height),
                 _ => start,
             };
             tokio::select! {
-                () = Reader::new(client.clone(), start, extent, sender, round).run() => {}
-                () = client.poll_ledger(shown) => {}
+                () = Reader::new(client.clone(), start, history, extent, sender, round).run() => {}
+                () = client.poll_ledger(first_poll_after, shown) => {}
                 () = client.poll_sources().then(|()| pending()) => {}
             }
         });
@@ -109,9 +125,9 @@ impl Client {
     }
 
     /// Sources on the losing side of a fork need not pass on the round that shows it.
-    async fn poll_ledger(&self, shown: watch::Sender<Option<FinalRound>>) {
+    async fn poll_ledger(&self, mut pause: Duration, shown: watch::Sender<Option<FinalRound>>) {
         loop {
-            sleep(ASK_LEDGER_EVERY).await;
+            sleep(std::mem::replace(&mut pause, ASK_LEDGER_EVERY)).await;
             if let Some(status) = self.ledger_status_once().await {
                 shown.send_replace(status.final_round);
             }

@@ -1,6 +1,6 @@
 //! A ledger with a log of its own, all of it settled, so that a test can make it disagree.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use futures::{
     StreamExt,
@@ -15,6 +15,12 @@ use crate::stage::Chain;
 #[derive(Clone)]
 pub struct Ledger {
     pub chain: Arc<Chain>,
+    /// What its feeds give in place of its own batches, and in place of its headers if that is true.
+    pub rival: Arc<OnceLock<(Arc<Chain>, bool)>>,
+    /// Round r settles this many batches times r. Without it, every round settles all.
+    pub batches_per_round: Arc<OnceLock<u64>>,
+    /// The height from which each feed of whole batches was asked for.
+    pub batch_feeds: Arc<Mutex<Vec<u64>>>,
     fixture: Arc<Fixture>,
 }
 
@@ -25,17 +31,22 @@ impl Ledger {
     pub const SWAPS_AT_EXPIRY: u64 = 667;
 
     pub fn new(fixture: &Fixture) -> Self {
-        Self { chain: Chain::new(fixture), fixture: Arc::new(fixture.clone()) }
+        let (rival, batches_per_round, batch_feeds) = Default::default();
+        let (chain, fixture) = (Chain::new(fixture), Arc::new(fixture.clone()));
+        Self { chain, rival, batches_per_round, batch_feeds, fixture }
     }
 
-    /// Round 1, which settles the whole log.
+    /// The first round that settles the whole log.
     pub fn round(&self) -> FinalRound {
-        self.settle(1).0
+        let length = self.chain.batches.borrow().len() as u64;
+        self.settle(self.batches_per_round.get().map_or(1, |each| length.div_ceil(*each))).0
     }
 
-    /// A round that settles the whole log, and the tree of its headers.
+    /// A round, and the tree of the headers that it settles.
     fn settle(&self, round: u64) -> (FinalRound, Tree) {
-        let batches = self.chain.batches.borrow();
+        let all = self.chain.batches.borrow();
+        let most = self.batches_per_round.get().map_or(usize::MAX, |each| (each * round) as usize);
+        let batches = &all[..most.min(all.len())];
         let leaves = batches.iter().map(|batch| merkle::header_leaf(&batch.header().digest()));
         let (tree, nothing) = (Tree::new(leaves.collect()), Entries::new(Vec::new(), Vec::new()));
         let header = RoundHeader {
@@ -101,8 +112,14 @@ impl v1::ledger_server::Ledger for Ledger {
         let (request, round) = (request.into_inner(), self.round());
         let mut items =
             vec![v1::FollowResponse { item: Some(Item::FinalRound(round.to_bytes().into())) }];
-        for height in self.chain.start(&request)..=round.header.settled_height.0 {
-            items.push(self.chain.item(height, request.headers_only).await);
+        let rival = self.rival.get().filter(|(_, in_headers)| *in_headers || !request.headers_only);
+        let chain = rival.map_or(&self.chain, |(rival, _)| rival);
+        self.batch_feeds
+            .lock()
+            .unwrap()
+            .extend((!request.headers_only).then(|| chain.start(&request)));
+        for height in chain.start(&request)..=round.header.settled_height.0 {
+            items.push(chain.item(height, request.headers_only).await);
         }
         Ok(Response::new(stream::iter(items).map(Ok).chain(stream::pending()).boxed()))
     }

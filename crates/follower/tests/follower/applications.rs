@@ -1,31 +1,38 @@
 //! An application's runner, between members on the losing side of a fork and the ledger.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use larkspur_application::{Application, Batch, BoxError, Cursor, Error, Finality, Runner};
 use larkspur_client::{Client, Options};
-use larkspur_proof::Height;
+use larkspur_proof::{Digest, Height};
 use tokio::time::timeout;
 
 use crate::{member::Script, stage::Stage};
 
-/// An application whose only state is its cursor.
+/// An application whose only state is its cursor and its digests.
 #[derive(Clone, Default)]
-struct Bookmark(Arc<Mutex<Option<Cursor>>>);
+struct Bookmark(Arc<Mutex<Option<Cursor>>>, Arc<Mutex<BTreeMap<Height, Digest>>>);
 
 impl Application for Bookmark {
     fn cursor(&self) -> Result<Option<Cursor>, BoxError> {
         Ok(self.0.lock().unwrap().clone())
     }
 
-    fn execute(&mut self, _: &Batch) -> Result<(), BoxError> {
+    fn digest_at(&self, height: Height) -> Result<Option<Digest>, BoxError> {
+        Ok(self.1.lock().unwrap().get(&height).copied())
+    }
+
+    fn execute(&mut self, batch: &Batch) -> Result<(), BoxError> {
+        self.1.lock().unwrap().insert(batch.height(), batch.digest());
         Ok(())
     }
 
     fn commit(&mut self, cursor: &Cursor) -> Result<(), BoxError> {
+        self.1.lock().unwrap().retain(|height, _| *height >= cursor.oldest_digest_needed());
         *self.0.lock().unwrap() = Some(cursor.clone());
         Ok(())
     }
@@ -115,9 +122,7 @@ async fn a_runner_that_was_stopped_before_a_fork_asks_the_ledger_at_once_too() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it waits as in an outage")]
-async fn known_issue_a_restarted_runner_cannot_tell_that_it_has_lost_if_no_source_serves_its_side()
-{
+async fn a_restarted_runner_can_tell_that_it_has_lost_though_no_source_serves_its_side() {
     let (stage, mut losing) = Stage::new().await;
     let (state, mut winning) = (Bookmark::default(), losing.add(0..2).fork());
     stage.serve(0..4, losing.add(2..4).add(4..5).add(5..6));
@@ -128,6 +133,57 @@ async fn known_issue_a_restarted_runner_cannot_tell_that_it_has_lost_if_no_sourc
     let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
     let stopped = timeout(Duration::from_secs(12), restarted).await;
     assert!(stopped.expect("it waits as in an outage").is_err());
+}
+
+/// Executes four batches. The ledger then settles `shared` of them and `rivals` others, and no member
+/// serves any. Returns the stage and the runner's state.
+async fn after_a_fork(shared: u64, rivals: u64) -> (Stage, Bookmark) {
+    let (stage, mut executed) = Stage::new().await;
+    (0..shared).for_each(|salt| _ = executed.add(salt..salt + 1));
+    let (state, mut winning) = (Bookmark::default(), executed.fork());
+    (shared..4).for_each(|salt| _ = executed.add(salt..salt + 1));
+    stage.serve(0..4, &executed);
+    run(&stage, Finality::Certified, &state, 4).await.unwrap();
+    stage.script(0..4, Script { withholds: true, ..Script::default() });
+    (10..10 + rivals).for_each(|salt| _ = winning.add(salt..salt + 1));
+    stage.settle(&winning).await;
+    (stage, state)
+}
+
+#[tokio::test]
+async fn a_restarted_runner_stops_wherever_the_fork_and_the_round_are() {
+    let cases =
+        [(0, 1), (0, 3), (2, 1), (3, 1), (0, 6), (3, 3)].map(|(shared, rivals)| async move {
+            let (stage, state) = after_a_fork(shared, rivals).await;
+            for finality in [Finality::Certified, Finality::Settled] {
+                let stopped = run(&stage, finality, &state, 5).await;
+                let is_fork = matches!(stopped, Err(Error::Diverged(_) | Error::Contradiction(_)));
+                assert!(is_fork, "{shared} shared, {rivals} rivals, {finality:?}: {stopped:?}");
+            }
+        });
+    futures::future::join_all(cases).await;
+}
+
+#[tokio::test]
+async fn a_restarted_runner_learns_what_has_settled_from_its_own_digests() {
+    let (stage, state) = after_a_fork(2, 0).await;
+    let client = Client::new(stage.committee.clone(), Options::default()).unwrap();
+    let runner = Runner::new(client, Finality::Certified);
+    let mut heads = runner.heads();
+    let settled = timeout(Duration::from_secs(90), heads.wait_for(|it| it.settled.height.0 == 2));
+    tokio::select! {
+        Err(error) = runner.run(state.clone()) => panic!("{error}"),
+        settled = settled => drop(settled.expect("the round is proved")),
+    }
+    assert!(state.1.lock().unwrap().keys().eq(&[Height(3), Height(4)]));
+}
+
+#[tokio::test]
+async fn digests_that_were_saved_wrongly_are_not_reported_as_a_fork() {
+    let (stage, state) = after_a_fork(2, 0).await;
+    state.1.lock().unwrap().values_mut().for_each(|digest| *digest = Digest::ZERO);
+    let stopped = run(&stage, Finality::Certified, &state, 5).await;
+    assert!(matches!(stopped, Err(Error::Application(_))), "{stopped:?}");
 }
 
 #[tokio::test]

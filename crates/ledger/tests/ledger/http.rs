@@ -1,14 +1,15 @@
 //! The HTTP/JSON API, as a browser sees it.
 
-use std::{env, fs};
+use std::{env, fs, net::Ipv4Addr};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_api::json::base64;
 use larkspur_proof::{codec::Codec, *};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
-    net::TcpStream,
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{TcpSocket, TcpStream},
 };
 
 use crate::support::*;
@@ -68,6 +69,27 @@ async fn a_page_forces_a_transaction_and_follows_it_to_the_head() {
     }
     assert_eq!([&items[0]["type"], &items[0]["settled_head"]], ["round", "1:1"]);
     assert_eq!(decode::<Batch>(&items[1]["batch"]), batch);
+}
+
+/// A page that has polled the ledger keeps its connection open, and the ledger has 2,000.
+#[tokio::test]
+async fn pages_that_keep_their_connections_do_not_keep_anyone_from_forcing() {
+    let (ledger, mut pages) = (TestLedger::new(), Vec::new());
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    for number in 0..2_050 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((Ipv4Addr::from_bits(0x7f01_0001 + number), 0).into()).unwrap();
+        let mut page = BufReader::new(socket.connect(ledger.address()).await.unwrap());
+        page.write_all(b"GET /v1/status HTTP/1.1\r\nhost: ledger\r\n\r\n").await.unwrap();
+        let mut status = String::new();
+        page.read_line(&mut status).await.unwrap();
+        pages.push((page, status));
+    }
+    let [forced] = ledger.transactions();
+    assert_eq!(post(&ledger, "forced", &forced).await, (200, Value::Null));
+    assert!(pages.iter().all(|(_, status)| status.contains("200")));
+    pages[0].0.read_to_end(&mut Vec::new()).await.expect("the longest idle one has been closed");
 }
 
 #[tokio::test]

@@ -160,6 +160,7 @@ fn no_result_counts_as_dropped_until_the_log_has_absorbed_a_round_an_hour_past_i
 }
 
 mod damage;
+mod digests;
 
 #[test]
 fn an_ordered_transaction_is_executed_without_the_id_that_it_names() {

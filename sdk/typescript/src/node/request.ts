@@ -16,7 +16,7 @@ const POOL = { keepAlive: true, timeout: 5_000 };
 
 export const request: HttpRequest = requestWith(POOL);
 /** On a connection of its own, which is closed after the answer. */
-export const requestAndClose: HttpRequest | undefined = requestWith({ keepAlive: false });
+export const requestAndClose: HttpRequest = requestWith({ keepAlive: false });
 
 /** Makes an agent get its TCP connections from `connect`. An HTTPS agent then adds its TLS. */
 function racing(agent: http.Agent): http.Agent {

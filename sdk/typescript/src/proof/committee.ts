@@ -40,6 +40,7 @@ export class Committee implements CommitteeFile {
     // By default the decoder would hide a byte order mark, which the specification forbids.
     const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
     const text = typeof source === "string" ? source : decoder.decode(source);
+    ensure(!text.startsWith("\ufeff"), "bad_committee", "the file begins with a byte order mark");
     const file = parseCommitteeFile(text);
     checkMembers(file.members);
     checkParameters(file.parameters);
