@@ -118,6 +118,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [130](130-try-applications-as-a-newcomer.md) What tripped a newcomer who built an application and ran followers from the documents alone.
 - [630](630-every-reader-compares-its-own-digests.md) Runners and the settled feed compare their own digests with the ledger's round, and need no member to see a fork.
 - [631](631-idle-connections-give-way-at-the-ledger.md) Web pages poll the ledger by default, and their idle connections give way to callers.
+- [632](632-success-for-what-did-not-happen.md) `submit` refuses input that cannot be the intended payload, and payments gives amounts as strings.
 
 ## Performance
 

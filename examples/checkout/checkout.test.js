@@ -129,7 +129,7 @@ test("a wallet pays once, whatever goes wrong before it is tried again", async (
       await tell({ wallet: walletOf(client), faulty, payload: `deposit 5 ${account}` });
       await walletOf(client).resume();
       await payments.result((await walletOf(client).pay("the last in the log")).id);
-      assert.equal(await payments.balance(account), 5);
+      assert.equal(await payments.balance(account), 5n);
     });
 
   await story("a refusal, and then a new order", async ({ wallet, faulty, payload }) => {

@@ -82,7 +82,8 @@ async function withdrawPastTheCommittee() {
 
 async function showResult({ id }, waitMs) {
   const result = await payments.result(id, waitMs);
-  const balance = ((await payments.balance(ada.account)) / 100).toFixed(2);
+  const cents = await payments.balance(ada.account);
+  const balance = `${cents / 100n}.${String(cents % 100n).padStart(2, "0")}`;
   const text = result ? `executed at ${result.position}: ${result.outcome}` : "not executed yet";
   console.log(`  ${text}; Ada has ${balance}`);
 }

@@ -16,7 +16,7 @@ export class Payments {
   }
 
   async balance(account) {
-    return (await this.#get(`/v1/accounts/${account}`)).cents;
+    return BigInt((await this.#get(`/v1/accounts/${account}`)).cents);
   }
 
   async #get(path) {

@@ -44,7 +44,8 @@ pub async fn run(args: Args, output: Output) -> Result {
     let show = |inclusion: &Inclusion| {
         saved.promise.check(inclusion)?;
         let forced = format!("{} is forced at {}", inclusion.id(), inclusion.position());
-        let summary = Summary::of(inclusion).exact_if(transaction.is_ledger_only());
+        let summary = Summary::of(inclusion).abridged(transaction);
+        let summary = summary.exact_if(transaction.is_ledger_only());
         let summary = summary.saved(inclusion, &args.out).map_err(|it| it.context(forced))?;
         output.print(&summary, &summary)
     };

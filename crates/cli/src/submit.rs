@@ -87,7 +87,8 @@ pub async fn run(args: Args, output: Output) -> Result {
             let inclusion = Inclusion::Certified(preconfirmation);
             saved.promise.check(&inclusion)?;
             let (id, position) = (inclusion.id(), inclusion.position());
-            let summary = (Summary::of(&inclusion).saved(&inclusion, &args.out))
+            let summary = Summary::of(&inclusion).abridged(&saved.transaction);
+            let summary = (summary.saved(&inclusion, &args.out))
                 .map_err(|failure| failure.context(format!("{id} is certified at {position}")))
                 .advise(format!("fetch it again with `larkspur status {position} --out FILE`"))?;
             output.print(&summary, &summary)?;

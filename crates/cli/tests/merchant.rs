@@ -91,6 +91,78 @@ fn an_oversized_payload_is_refused_with_advice() {
 }
 
 #[test]
+fn what_cannot_be_the_intended_payload_is_refused_unless_it_is_raw() {
+    let shop = Shop::new();
+    let signed = shop.fixture.transaction(0, 9);
+    let mut proof = shop.fixture.log().append(1, vec![signed.clone()]).preconfirmation(0).unwrap();
+    shop.write("bare", proof.to_bytes());
+    proof.transaction = Some(signed.clone());
+    shop.write("proof", proof.to_bytes());
+    shop.write("signed", signed.bytes().to_vec());
+    shop.write("empty", Vec::new());
+    shop.write("blank", b"\r\n".to_vec());
+    for (input, error, advice) in [
+        (" --file signed", "signed is a signed transaction", "--again"),
+        (" --file proof", "proof is a pre-confirmation", "--again"),
+        (" --file bare", "bare is a pre-confirmation", "larkspur verify"),
+        (" signed", "signed is a signed transaction", "--again signed"),
+        (" --file empty", "empty is empty", "--raw"),
+        (" --file blank", "blank is empty", "--raw"),
+        (" ", "the payload is empty", "--raw"),
+        ("", "stdin is empty", "--raw"),
+    ] {
+        for command in ["submit --sign-only", "force"] {
+            let (code, json) = shop.run(&format!("{command}{input}"));
+            let says = |field: &str, text| json[field].as_str().is_some_and(|it| it.contains(text));
+            assert!(code == 1 && says("error", error) && says("advice", advice), "{input}: {json}");
+        }
+        assert_eq!(shop.run(&format!("submit --sign-only --raw{input}")).0, 0);
+    }
+}
+
+#[test]
+fn one_line_of_text_is_signed_without_its_ending_and_all_else_as_it_is() {
+    let shop = Shop::new();
+    let signed = |bytes: &[u8], flags: &str| {
+        shop.write("payload", bytes.to_vec());
+        let (_, json) = shop.run(&format!("submit --sign-only --file payload{flags}"));
+        let file = fs::read(shop.dir.path().join(json["file"].as_str().unwrap())).unwrap();
+        Transaction::from_bytes(file).unwrap().payload().to_vec()
+    };
+    for line in ["withdraw 5\n", "withdraw 5\r\n", "\u{feff}withdraw 5\r\n", "withdraw 5"] {
+        assert_eq!(signed(line.as_bytes(), ""), b"withdraw 5");
+        assert_eq!(signed(line.as_bytes(), " --raw"), line.as_bytes());
+    }
+    for other in [&b"two\nlines\n"[..], &10_u64.to_be_bytes(), b"\xff\n", b"LKPC is a word"] {
+        assert_eq!(signed(other, ""), other);
+    }
+}
+
+#[test]
+fn verify_shows_the_whole_payload_and_the_time() {
+    let shop = Shop::new();
+    let payload = format!("pay 450 {} order-1", "a".repeat(64));
+    let (network, payload) = (shop.fixture.committee.network(), payload.as_bytes());
+    let draft = TransactionDraft { network, via: Via::Either, expiry_ms: 9_999, salt: 0, payload };
+    let signed = draft.sign(&shop.fixture.sender);
+    let proof = shop.fixture.log().append(4_321, vec![signed.clone()]).preconfirmation(0).unwrap();
+    shop.write("proof", Preconfirmation { transaction: Some(signed), ..proof }.to_bytes());
+    let mut verify = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+    let output = verify.env_clear().current_dir(&shop.dir).args(["verify", "proof"]).output();
+    let text = String::from_utf8(output.unwrap().stdout).unwrap();
+    assert!(text.contains("aaa order-1\"") && text.contains("time    4321"), "{text}");
+}
+
+#[test]
+fn a_byte_order_mark_in_the_committee_file_is_named() {
+    let shop = Shop::new();
+    let file = serde_json::to_string(shop.fixture.committee.file()).unwrap();
+    shop.write("marked", format!("\u{feff}{file}").into_bytes());
+    let (_, json) = shop.run("verify proof --committee marked");
+    assert!(json["error"].as_str().unwrap().contains("byte order mark"), "{json}");
+}
+
+#[test]
 fn commands_stop_reading_a_file_that_is_too_long() {
     let shop = Shop::new();
     // It stands for /dev/zero, with which a failure would use up the machine's memory.

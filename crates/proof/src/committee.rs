@@ -154,6 +154,10 @@ pub struct Committee {
 impl Committee {
     /// Parses and checks a committee file.
     pub fn from_json(json: &str) -> Result<Self, Error> {
+        if json.starts_with('\u{feff}') {
+            let why = "it begins with a byte order mark: save it as UTF-8 without one";
+            return Err(Error::Committee(why.to_owned()));
+        }
         // The parser would quote the first digits of a key file that was given by mistake.
         if !json.trim_ascii_start().starts_with('{') {
             return Err(Error::Committee("it is not a JSON object".to_owned()));

@@ -1,4 +1,6 @@
 //! The answers that a merchant needs. They are this copy's word: nothing in them is signed.
+//!
+//! Amounts are decimal strings, because JavaScript rounds JSON numbers above 2^53.
 
 use std::{sync::Arc, time::Duration};
 
@@ -112,7 +114,7 @@ async fn account(
         let height = state.cursor()?.map_or(Height(0), |cursor| cursor.executed().height);
         Ok(json!({
             "account": account,
-            "cents": state.balance(&account)?,
+            "cents": state.balance(&account)?.to_string(),
             "height": height,
             "staleness_ms": staleness_ms,
         }))
@@ -145,7 +147,7 @@ async fn status(State(api): State<Arc<Api>>) -> Answer {
             "certified": head(certified),
             "state_hash": summary.as_ref().map(|it| it.state_hash()),
             "accounts": summary.as_ref().map_or(0, |it| it.accounts),
-            "supply_cents": summary.as_ref().map_or(0, |it| it.supply),
+            "supply_cents": summary.as_ref().map_or(0, |it| it.supply).to_string(),
         }))
     });
     read.await.map(Json)
@@ -186,6 +188,23 @@ mod tests {
     async fn a_result_is_not_pruned_while_the_log_has_not_come_that_far() {
         assert_eq!(refusal_of_old_id(7_300_000).await, Code::NotFound);
         assert_eq!(refusal_of_old_id(0).await, Code::Pruned);
+    }
+
+    #[tokio::test]
+    async fn amounts_are_exact_for_a_reader_that_parses_numbers_as_doubles() {
+        let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let (database, owner) = (Database::open(dir.path()).unwrap(), fixture.sender.public());
+        let supply = (1 << 53) + 1;
+        let changes = Changes { balances: [(owner, supply)].into(), ..Changes::default() };
+        let cursor = Cursor::from_bytes(&[fixture.log().last.to_bytes(), vec![0; 20]].concat());
+        let summary = Summary { supply, ..Summary::genesis(owner) };
+        database.commit(changes, &summary, &cursor.unwrap()).unwrap();
+        let client = Client::new(fixture.committee, Options::default()).unwrap();
+        let heads = watch::channel(Heads::default()).1;
+        let api = State(Arc::new(Api { database, client, heads }));
+        let Json(balance) = account(api.clone(), Ok(Path(owner))).await.unwrap();
+        let Json(status) = status(api).await.unwrap();
+        assert_eq!([&balance["cents"], &status["supply_cents"]], ["9007199254740993"; 2]);
     }
 
     #[tokio::test]

@@ -132,7 +132,8 @@ fn audit(data: &Path) -> Result<()> {
     let directory = Directory::lock(data)?;
     let audited = Database::open(&directory.database_path()).and_then(|it| payments::audit(&it));
     let summary = audited.map_err(|it| anyhow!(it))?.context("this directory holds no state")?;
-    let (hash, accounts, supply) = (summary.state_hash(), summary.accounts, summary.supply);
+    let (hash, accounts) = (summary.state_hash(), summary.accounts);
+    let supply = summary.supply.to_string();
     println!("{}", json!({ "state_hash": hash, "accounts": accounts, "supply_cents": supply }));
     Ok(())
 }

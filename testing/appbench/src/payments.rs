@@ -219,7 +219,10 @@ async fn check_balances(api: &Api, accounts: &[PublicKey], balances: &[u64]) -> 
     let every = accounts.len().div_ceil(BALANCES_COMPARED);
     for (account, cents) in accounts.iter().zip(balances).step_by(every) {
         let answer = api.get(&format!("/v1/accounts/{account}")).await?;
-        ensure!(answer["cents"] == *cents, "expected {cents} cents, and got {answer}");
+        ensure!(
+            answer["cents"] == json!(cents.to_string()),
+            "expected {cents} cents, and got {answer}"
+        );
     }
     Ok(())
 }
@@ -236,7 +239,7 @@ async fn stop_and_audit(
     let output = command.args(["audit", "--data"]).arg(data(network, name)).output().await?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let audit: Value = serde_json::from_slice(&output.stdout)?;
-    let agrees = audit["supply_cents"] == balances.iter().sum::<u64>()
+    let agrees = audit["supply_cents"] == json!(balances.iter().sum::<u64>().to_string())
         && audit["accounts"] == balances.iter().filter(|&&cents| cents > 0).count();
     ensure!(agrees, "the {name} copy disagrees with the model: {audit}");
     Ok(audit)

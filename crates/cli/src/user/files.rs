@@ -149,15 +149,23 @@ pub fn transaction_in(bytes: &[u8]) -> Option<Transaction> {
     inside.or_else(|| Transaction::from_bytes(bytes.to_vec()).ok())
 }
 
+/// The kind of proof that `bytes` begin as.
+pub(super) fn proof_kind(bytes: &[u8]) -> Option<&'static str> {
+    Some(match bytes.first_chunk()? {
+        b"LKPC" => "a pre-confirmation",
+        b"LKFR" => "a forced receipt",
+        b"LKFP" => "a forced proof",
+        b"LKSP" => "a settlement proof",
+        b"LKAP" => "an absence proof",
+        b"LKEV" => "evidence",
+        _ => return None,
+    })
+}
+
 /// What a file appears to be, for telling a user that it is the wrong one.
 pub fn kind_of(bytes: &[u8]) -> &'static str {
-    match bytes.first_chunk() {
-        Some(b"LKPC") => "a pre-confirmation",
-        Some(b"LKFR") => "a forced receipt",
-        Some(b"LKFP") => "a forced proof",
-        Some(b"LKSP") => "a settlement proof",
-        Some(b"LKAP") => "an absence proof",
-        Some(b"LKEV") => "evidence",
+    match proof_kind(bytes) {
+        Some(kind) => kind,
         _ if transaction_in(bytes).is_some() => "a signed transaction",
         // The base64 of "LK" and the top bits of a capital letter.
         _ if bytes.starts_with(b"TEt") => "a proof in base64, which must be decoded first",

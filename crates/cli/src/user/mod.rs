@@ -3,6 +3,7 @@
 mod accusation;
 mod fate;
 mod files;
+mod payload;
 mod promise;
 mod proofs;
 mod signing;

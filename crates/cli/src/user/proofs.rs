@@ -9,7 +9,7 @@ use anyhow::anyhow;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_client::Inclusion;
 use larkspur_proof::{
-    CertificateKind, Committee, Error, Height, Position, PublicKey, TxId, codec::Codec,
+    CertificateKind, Committee, Error, Height, Position, PublicKey, Transaction, TxId, codec::Codec,
 };
 use serde::Serialize;
 
@@ -70,6 +70,8 @@ pub struct Summary {
     /// False for a forced slot: the transaction may have an earlier position.
     exact: bool,
     height: Option<Height>,
+    /// That of its batch.
+    log_time_ms: Option<u64>,
     /// The kind of a pre-confirmation's certificate.
     certificate: Option<CertificateKind>,
     sender: Option<PublicKey>,
@@ -79,7 +81,7 @@ pub struct Summary {
     #[serde(skip)]
     meaning: String,
     #[serde(skip)]
-    payload_preview: Option<String>,
+    payload_text: Option<String>,
 }
 
 impl Summary {
@@ -110,6 +112,7 @@ impl Summary {
             position: inclusion.position(),
             exact: inclusion.header().is_some(),
             height: inclusion.header().map(|header| header.height),
+            log_time_ms: inclusion.header().map(|header| header.log_time_ms),
             certificate: match inclusion {
                 Inclusion::Certified(proof) | Inclusion::Posted(proof) => Some(proof.kind()),
                 _ => None,
@@ -118,8 +121,13 @@ impl Summary {
             payload_base64: transaction.map(|it| BASE64_STANDARD.encode(it.payload())),
             file: None,
             meaning,
-            payload_preview: transaction.map(|transaction| preview(transaction.payload())),
+            payload_text: transaction.map(|transaction| in_full(transaction.payload())),
         }
+    }
+
+    /// Cuts the payload to a line, for whoever has just supplied it.
+    pub fn abridged(self, transaction: &Transaction) -> Self {
+        Self { payload_text: Some(preview(transaction.payload())), ..self }
     }
 
     /// For a ledger-only transaction, whose forced slot is its position.
@@ -139,6 +147,16 @@ impl Summary {
     }
 }
 
+const NO_PAYLOAD: &str = "not in this proof: it is that of the transaction with this id";
+
+/// Quoted and escaped if it is text. Its end may be what matters, such as the number of an order.
+fn in_full(payload: &[u8]) -> String {
+    match str::from_utf8(payload) {
+        Ok(text) => format!("{text:?}"),
+        Err(_) => format!("not text, in base64: {}", BASE64_STANDARD.encode(payload)),
+    }
+}
+
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (stage, bound) =
@@ -147,9 +165,10 @@ impl fmt::Display for Summary {
         let rows = [
             ("id", Some(self.id.to_string())),
             ("batch", self.height.map(|height| height.to_string())),
+            ("time", self.log_time_ms.map(|time_ms| format!("{time_ms} (Unix ms)"))),
             ("kind", self.certificate.map(|kind| format!("{kind} certificate"))),
             ("sender", self.sender.map(|sender| sender.to_string())),
-            ("payload", self.payload_preview.clone()),
+            ("payload", Some(self.payload_text.as_deref().unwrap_or(NO_PAYLOAD).to_owned())),
             ("file", self.file.as_ref().map(|file| file.display().to_string())),
         ];
         rows.iter().try_for_each(|(name, value)| match value {

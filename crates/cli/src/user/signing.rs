@@ -1,8 +1,7 @@
 //! Makes the transaction that `submit` or `force` sends.
 
 use std::{
-    fs::{self, File},
-    io::{self, IsTerminal, Read},
+    fs,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -11,16 +10,15 @@ use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Code, Refusal};
 use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, TxId, Via};
 
-use super::{NOBODY_ANSWERS, OutArgs, Promise, explain, kind_of, read, transaction_in};
+use super::{
+    NOBODY_ANSWERS, OutArgs, Promise, explain, kind_of, payload::PayloadArgs, read, transaction_in,
+};
 use crate::common::{Advise, Exit, Failure, Output, Result};
 
 #[derive(clap::Args)]
 pub struct TransactionArgs {
-    /// The payload, as text. Without it or --file, it is read from stdin
-    payload: Option<String>,
-    /// Read the payload from this file
-    #[arg(long, short, conflicts_with = "payload")]
-    file: Option<PathBuf>,
+    #[command(flatten)]
+    input: PayloadArgs,
     /// Sign with this key, from `larkspur sender-key` [default: a throwaway key]
     #[arg(long, short, value_name = "FILE", env = "LARKSPUR_KEY")]
     key: Option<PathBuf>,
@@ -29,7 +27,7 @@ pub struct TransactionArgs {
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     lifetime: u32,
     /// Send a signed transaction again, from its own file or its pre-confirmation. Always safe
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "file", "lifetime"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "file", "raw", "lifetime"])]
     again: Option<PathBuf>,
 }
 
@@ -49,7 +47,7 @@ impl TransactionArgs {
                 .advise("make a key with `larkspur sender-key FILE`")?,
             None => SecretKey::from_seed(&rand::random()),
         };
-        let payload = self.payload(client.committee())?;
+        let payload = self.input.read(client.committee())?;
         let draft = client.draft(&payload, Duration::from_secs(self.lifetime.into()));
         Ok(TransactionDraft { via, ..draft }.sign(&key))
     }
@@ -79,36 +77,6 @@ impl TransactionArgs {
         }
         Err(anyhow!("a lifetime of {seconds} s is over this network's limit of {limit} s"))
             .advise("nothing was sent: pass a shorter --lifetime")
-    }
-
-    /// It reads no more than shows that the payload is too long, as its source may never end.
-    fn payload(&self, committee: &Committee) -> Result<Vec<u8>> {
-        let limit = u64::from(committee.parameters().max_payload_bytes);
-        let mut payload = Vec::new();
-        let mut read_from =
-            |source: &mut dyn Read| source.take(limit + 1).read_to_end(&mut payload);
-        let length = match (&self.payload, &self.file) {
-            (Some(text), _) if text.ends_with(".lktx") && Path::new(text).is_file() => {
-                let error = anyhow!(
-                    "{text} is a signed transaction, and its name would become a new payload"
-                );
-                return Err(error).advise(format!("send it with `--again {text}`"));
-            }
-            (Some(text), _) => read_from(&mut text.as_bytes())?,
-            (None, Some(path)) => (File::open(path).and_then(|mut file| read_from(&mut file)))
-                .with_context(|| format!("cannot read {}", path.display()))
-                .advise("check that the path names a file that you can read")?,
-            (None, None) if io::stdin().is_terminal() => {
-                return Err(anyhow!("there is no payload"))
-                    .advise("give it as an argument, with --file, or through a pipe");
-            }
-            (None, None) => read_from(&mut io::stdin()).context("cannot read stdin")?,
-        };
-        if length as u64 > limit {
-            let why = format!("the payload has more than this network's limit of {limit} bytes");
-            return Err(explain(Refusal::new(Code::Oversized, why).into()));
-        }
-        Ok(payload)
     }
 }
 

@@ -1,0 +1,107 @@
+//! Reads the payload to sign, and refuses what is almost surely not the one that was meant.
+
+use std::{
+    fs::File,
+    io::{self, IsTerminal, Read},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow};
+use larkspur_client::{Code, Refusal};
+use larkspur_proof::Committee;
+
+use super::{explain, files::proof_kind, kind_of, read, transaction_in};
+use crate::common::{Advise, Result};
+
+#[derive(clap::Args)]
+pub struct PayloadArgs {
+    /// The payload, as text. Without it or --file, it is read from stdin
+    payload: Option<String>,
+    /// Read the payload from this file. One line of text is taken without its line ending
+    #[arg(long, short, conflicts_with = "payload")]
+    file: Option<PathBuf>,
+    /// Sign the payload's exact bytes, even if they are empty, end a line, or are a signed transaction
+    // Gains payloads that the checks would refuse or trim; there is no gain to measure. Off because
+    // those are nearly always mistakes, which would be reported as success. Turn it on in programs
+    // that pass arbitrary bytes (journal 632).
+    #[arg(long)]
+    raw: bool,
+}
+
+const RAW: &str = "To sign these very bytes as a new payload, pass --raw";
+
+impl PayloadArgs {
+    pub fn read(&self, committee: &Committee) -> Result<Vec<u8>> {
+        let limit = committee.parameters().max_payload_bytes as usize;
+        // No more is read than shows that it is too long, as its source may never end.
+        let (name, bytes) = self.read_at_most(limit + "\u{feff}\r\n".len() + 1)?;
+        let payload = match &self.payload {
+            _ if self.raw => &bytes,
+            Some(text) => refuse_file_name(text).map(|()| &bytes[..])?,
+            None => only_line(&bytes).map_or(&bytes[..], str::as_bytes),
+        };
+        if !self.raw {
+            refuse_mistake(&name, payload)?;
+        }
+        if payload.len() > limit {
+            let why = format!("the payload has more than this network's limit of {limit} bytes");
+            return Err(explain(Refusal::new(Code::Oversized, why).into()));
+        }
+        Ok(payload.to_vec())
+    }
+
+    /// The name of the payload's source, and its first bytes.
+    fn read_at_most(&self, limit: usize) -> Result<(String, Vec<u8>)> {
+        let mut bytes = Vec::new();
+        let mut read_from = |from: &mut dyn Read| from.take(limit as u64).read_to_end(&mut bytes);
+        let name = match (&self.payload, &self.file) {
+            (Some(text), _) => read_from(&mut text.as_bytes()).map(|_| "the payload".into())?,
+            (None, Some(path)) => (File::open(path).and_then(|mut file| read_from(&mut file)))
+                .with_context(|| format!("cannot read {}", path.display()))
+                .advise("check that the path names a file that you can read")
+                .map(|_| path.display().to_string())?,
+            (None, None) if io::stdin().is_terminal() => {
+                return Err(anyhow!("there is no payload"))
+                    .advise("give it as an argument, with --file, or through a pipe");
+            }
+            (None, None) => {
+                read_from(&mut io::stdin()).context("cannot read stdin").map(|_| "stdin".into())?
+            }
+        };
+        Ok((name, bytes))
+    }
+}
+
+/// If `bytes` are one line of text, that line without what `echo` or an editor puts round it.
+fn only_line(bytes: &[u8]) -> Option<&str> {
+    let text = str::from_utf8(bytes).ok()?;
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+    let line = text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(text);
+    (!line.contains(|it: char| it.is_control() && it != '\t')).then_some(line)
+}
+
+fn refuse_file_name(text: &str) -> Result {
+    let path = Path::new(text);
+    let held = path.is_file().then(|| read(path).ok()).flatten();
+    match held.filter(|bytes| transaction_in(bytes).is_some()) {
+        Some(bytes) => {
+            Err(anyhow!("{text} is {}, and its name would become a new payload", kind_of(&bytes)))
+                .advise(format!("send it with `--again {text}`"))
+        }
+        None => Ok(()),
+    }
+}
+
+fn refuse_mistake(name: &str, payload: &[u8]) -> Result {
+    let advice = if payload.is_empty() {
+        "check the command or the file that it comes from"
+    } else if transaction_in(payload).is_some() {
+        "send that transaction with `--again FILE`"
+    } else if proof_kind(payload).is_some() && str::from_utf8(payload).is_err() {
+        "check it with `larkspur verify FILE`"
+    } else {
+        return Ok(());
+    };
+    Err(anyhow!("{name} is {}, so nothing was signed or sent", kind_of(payload)))
+        .advise(format!("{advice}. {RAW}"))
+}
