@@ -119,6 +119,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [630](630-every-reader-compares-its-own-digests.md) Runners and the settled feed compare their own digests with the ledger's round, and need no member to see a fork.
 - [631](631-idle-connections-give-way-at-the-ledger.md) Web pages poll the ledger by default, and their idle connections give way to callers.
 - [632](632-success-for-what-did-not-happen.md) `submit` refuses input that cannot be the intended payload, and payments gives amounts as strings.
+- [633](633-defaults-that-lose-nothing.md) A follower keeps everything, a retention of 0 is refused, and a new network's segment has 2^31 positions.
 
 ## Performance
 

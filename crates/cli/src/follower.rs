@@ -1,6 +1,6 @@
 use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use larkspur_api::server::{self, Tls};
 use larkspur_follower::{Begin, Config, Error, Follower, OpenError, Upstream};
 use serde_json::json;
@@ -41,9 +41,12 @@ pub struct Args {
     // network whose readers need only what comes next (journal 206).
     #[arg(long)]
     skip_history: bool,
-    /// How long to keep batches. Those that are not settled are kept regardless
-    #[arg(long, value_name = "SECONDS", default_value_t = 3_600)]
-    retention_seconds: u64,
+    /// Delete settled batches that are older than this [default: keep everything]
+    // Bounds the disk, which grows by 55 GB an hour at 40,000 transactions a second. Off because a
+    // follower may be somebody's only copy of the log. Turn it on where it only serves recent
+    // batches (journal 633).
+    #[arg(long, value_name = "SECONDS", value_parser = parse_retention)]
+    retention_seconds: Option<u64>,
     /// The most feeds to serve at once
     #[arg(long, value_name = "N", default_value_t = Config::MAX_FEEDS)]
     max_feeds: usize,
@@ -67,6 +70,13 @@ pub struct Args {
     tls_key: Option<PathBuf>,
 }
 
+/// Refuses 0, which many programs take for "no limit".
+pub fn parse_retention(text: &str) -> anyhow::Result<u64> {
+    let seconds = text.parse()?;
+    ensure!(seconds > 0, "0 does not mean for ever: to keep as little as possible, pass 1");
+    Ok(seconds)
+}
+
 #[tokio::main]
 pub async fn run(args: Args, output: Output) -> Result {
     let upstream = match (args.settled_only, args.source.is_empty()) {
@@ -83,7 +93,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let config = Config {
         upstream,
         begin: if args.skip_history { Begin::Settled } else { Begin::First },
-        retention: Duration::from_secs(args.retention_seconds),
+        retention: args.retention_seconds.map(Duration::from_secs),
         max_feeds: args.max_feeds,
         server,
         ..Config::new(args.committee.load()?, args.data)

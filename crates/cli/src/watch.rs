@@ -25,7 +25,8 @@ pub struct Args {
     #[arg(long, value_name = "ADDR")]
     admin_listen: Option<SocketAddr>,
     /// How long to keep batches. Those that are not settled are kept regardless
-    #[arg(long, value_name = "SECONDS", default_value_t = 3_600)]
+    #[arg(long, value_name = "SECONDS", default_value_t = Config::WATCHER_RETENTION.as_secs())]
+    #[arg(value_parser = follower::parse_retention)]
     retention_seconds: u64,
     /// Exit with code 6 at the first alarm, instead of watching on
     // Lets a supervisor or script act on the exit code; there is no gain to measure. Off because a
@@ -38,7 +39,7 @@ pub struct Args {
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args, output: Output) -> Result {
     let config = Config {
-        retention: Duration::from_secs(args.retention_seconds),
+        retention: Some(Duration::from_secs(args.retention_seconds)),
         ..Config::watcher(args.committee.load()?, args.data)
     };
     follower::serve(config, args.listen, args.admin_listen, args.exit_on_alarm, output).await

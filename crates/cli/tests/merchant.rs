@@ -163,6 +163,23 @@ fn a_byte_order_mark_in_the_committee_file_is_named() {
 }
 
 #[test]
+fn a_retention_of_zero_is_refused() {
+    let shop = Shop::new();
+    for role in ["follower", "watch"] {
+        // Were it taken, the missing file would end the command with another code.
+        let mut command = shop.command(&format!("{role} --retention-seconds 0 --committee absent"));
+        let output = command.output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("0 does not mean for ever"));
+    }
+    let addresses = ["peer", "api", "admin"].map(|it| format!("{it}_listen = '127.0.0.1:0'\n"));
+    let paths = "committee = 'c'\nkey = 'k'\ndata = 'd'\n";
+    shop.write("member.toml", format!("{}{paths}retention_seconds = 0", addresses.concat()).into());
+    let (_, json) = shop.run("member --config member.toml");
+    assert!(json["error"].as_str().unwrap().contains("retention_seconds must be from 1"), "{json}");
+}
+
+#[test]
 fn commands_stop_reading_a_file_that_is_too_long() {
     let shop = Shop::new();
     // It stands for /dev/zero, with which a failure would use up the machine's memory.

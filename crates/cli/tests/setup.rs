@@ -74,6 +74,8 @@ fn follow_guide(steps: usize, more: &str) -> TempDir {
 fn four_organisations_follow_the_guide_and_each_keeps_its_secret() {
     let dir = follow_guide(usize::MAX, "larkspur verify --committee committee.json first.lkpc");
     let published = fs::read_to_string(dir.path().join("committee.json")).unwrap();
+    assert!(published.contains(&format!(r#""max_segment_length": {}"#, 1_u32 << 31)));
+    assert!(dir.path().join("watcher").is_dir(), "the guide starts a watcher");
     for key in ["alder/member.key", "dogwood/member.key", "ledger/ledger.key"] {
         let path = dir.path().join(key);
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);

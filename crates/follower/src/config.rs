@@ -18,8 +18,8 @@ pub struct Config {
     pub upstream: Upstream,
     /// Where an empty directory begins.
     pub begin: Begin,
-    /// How long to keep batches. Those that are not settled are kept regardless.
-    pub retention: Duration,
+    /// How long to keep batches, or `None` to keep all. Those that are not settled are kept regardless.
+    pub retention: Option<Duration>,
     /// How often it asks each source, and the ledger, for its newest header.
     pub poll_interval: Duration,
     /// The most feeds that it serves at once.
@@ -32,7 +32,10 @@ impl Config {
     /// The default for [`Self::max_feeds`].
     pub const MAX_FEEDS: usize = 4_096;
 
-    /// A follower of the members, from the first batch, that keeps an hour of the log.
+    /// A watcher's default for [`Self::retention`].
+    pub const WATCHER_RETENTION: Duration = Duration::from_secs(3_600);
+
+    /// A follower of the members, from the first batch, that keeps the whole log.
     pub fn new(committee: Arc<Committee>, data: PathBuf) -> Self {
         Self {
             committee,
@@ -40,16 +43,18 @@ impl Config {
             role: Role::Follower,
             upstream: Upstream::Members,
             begin: Begin::First,
-            retention: Duration::from_secs(3_600),
+            retention: None,
             poll_interval: Duration::from_secs(1),
             max_feeds: Self::MAX_FEEDS,
             server: server::Options::default(),
         }
     }
 
-    /// A watcher needs only what may still have to be posted, so it begins at the settled head.
+    /// A watcher needs only what may still have to be posted, so it begins at the settled head,
+    /// and prunes.
     pub fn watcher(committee: Arc<Committee>, data: PathBuf) -> Self {
-        Self { role: Role::Watcher, begin: Begin::Settled, ..Self::new(committee, data) }
+        let retention = Some(Self::WATCHER_RETENTION);
+        Self { role: Role::Watcher, begin: Begin::Settled, retention, ..Self::new(committee, data) }
     }
 }
 

@@ -118,8 +118,8 @@ impl Shared {
 
     /// The log time from which batches and their ids are kept, with `newest` at the tip.
     pub fn retained_from_ms(&self, newest: &Header) -> u64 {
-        let retention_ms = self.config.retention.as_millis().try_into().unwrap_or(u64::MAX);
-        newest.log_time_ms.saturating_sub(retention_ms)
+        let retention_ms = self.config.retention.and_then(|it| it.as_millis().try_into().ok());
+        newest.log_time_ms.saturating_sub(retention_ms.unwrap_or(u64::MAX))
     }
 
     /// Runs work that reads or writes the disk where it holds up no other task.

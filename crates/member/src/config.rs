@@ -163,6 +163,8 @@ pub enum ConfigError {
 
 /// Nothing moves while a client waits for its answer, and the SDKs wait for 30 s.
 const IDLE_TIMEOUT_SECONDS: RangeInclusive<u64> = 30..=u32::MAX as u64;
+/// Not 0, which many programs take for "no limit". Up to the greatest number in TOML.
+const RETENTION_SECONDS: RangeInclusive<u64> = 1..=i64::MAX as u64;
 /// Up to a year. The replica multiplies these times.
 const TUNING_MS: RangeInclusive<u64> = 0..=365 * 86_400_000;
 
@@ -216,9 +218,10 @@ impl Config {
     }
 
     /// Each time that is bounded, with its key and its bounds.
-    fn times(&self) -> [(&'static str, u64, RangeInclusive<u64>); 10] {
+    fn times(&self) -> [(&'static str, u64, RangeInclusive<u64>); 11] {
         let (idle_timeout, tuning) = (self.limits.idle_timeout_seconds.get().into(), &self.tuning);
         [
+            ("retention_seconds", self.retention_seconds, RETENTION_SECONDS),
             ("limits.idle_timeout_seconds", idle_timeout, IDLE_TIMEOUT_SECONDS),
             ("tuning.bundle_ms", tuning.bundle_ms, TUNING_MS),
             ("tuning.block_ms", tuning.block_ms, TUNING_MS),

@@ -101,7 +101,7 @@ impl Default for Parameters {
         Self {
             max_payload_bytes: 64 << 10,
             max_lifetime_ms: 300_000,
-            max_segment_length: 1 << 28,
+            max_segment_length: 1 << 31,
             max_forced_per_round: 1 << 14,
         }
     }

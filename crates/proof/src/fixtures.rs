@@ -22,9 +22,10 @@ pub struct Fixture {
 }
 
 impl Fixture {
-    /// A committee of `size` with the default parameters.
+    /// A committee of `size` with the parameters of the published vectors.
     pub fn new(size: usize) -> Self {
-        Self::with(size, NetworkId(*b"fixture1"), Parameters::default())
+        let parameters = Parameters { max_segment_length: 1 << 28, ..Parameters::default() };
+        Self::with(size, NetworkId(*b"fixture1"), parameters)
     }
 
     /// The seed of one of member `member`'s keys, or of the ledger's for member 255.

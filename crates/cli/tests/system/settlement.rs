@@ -114,7 +114,7 @@ async fn a_full_segment_is_refused_until_the_next_round_opens_another() {
 /// Ids soon expire, and members keep nothing longer than they must.
 pub fn forgetful(max_lifetime_ms: u32) -> Options {
     let parameters = Parameters { max_lifetime_ms, ..Default::default() };
-    Options { parameters, settings: vec![Setting::new("retention_seconds", 0)], ..committee_of(4) }
+    Options { parameters, settings: vec![Setting::new("retention_seconds", 1)], ..committee_of(4) }
 }
 
 /// Logs are pruned by whole files. This fills more than two, and gives the first height it used.

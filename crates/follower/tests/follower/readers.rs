@@ -293,6 +293,13 @@ async fn a_feed_with_a_stride_has_only_its_own_batches() {
     assert_eq!(heights, [2, 4]);
 }
 
+#[test]
+fn only_a_watcher_prunes_by_default() {
+    let committee = larkspur_proof::fixtures::Fixture::new(4).committee;
+    assert_eq!(Config::new(committee.clone(), "data".into()).retention, None);
+    assert!(Config::watcher(committee, "data".into()).retention.is_some());
+}
+
 /// As after pruning, its log begins with a recent batch that is not the first.
 #[tokio::test]
 async fn a_fresh_id_is_not_called_pruned_if_every_earlier_id_has_expired() {

@@ -47,7 +47,7 @@ fn start(data: &Path) -> Result<(SocketAddr, JoinHandle<Error>), Error> {
     RUNTIME.block_on(async {
         let (committee, long) = (UNREACHABLE.clone(), Duration::from_secs(3_600));
         let config = Config {
-            retention: long,
+            retention: Some(long),
             poll_interval: long,
             ..Config::watcher(committee, data.into())
         };
