@@ -12,10 +12,7 @@ class Quote:
 
 
 class Book:
-    """Goes by each sender's own numbers, and not by the order of the log.
-
-    A failover, or one faulty member, can sequence a quote after the one that replaced it.
-    """
+    """Goes by each sender's own numbers, so it also suits senders that use no stream."""
 
     def __init__(self) -> None:
         self.standing: dict[bytes, Quote] = {}

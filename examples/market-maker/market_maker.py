@@ -31,8 +31,8 @@ from larkspur import (
     Transaction,
 )
 
-# A stale quote is worse than none. This is a deadline only because quotes are committee-only:
-# whoever held any other could force it, and have it executed up to a round later.
+# A stale quote is worse than none. This is a deadline only because a stream's transactions are
+# committee-only: whoever held any other could force it, and have it executed up to a round later.
 QUOTE_LIFETIME_MS = 10_000
 TICK_S = 0.01
 MAX_QUOTES_AT_ONCE = 200
@@ -43,11 +43,13 @@ class MarketMaker:
         self.client = client
         self.outbox = outbox
         self.key = SenderKey.generate()
+        self.stream = client.stream(self.key, lifetime_ms=QUOTE_LIFETIME_MS)
         self.price = 10_000
         self.book = Book()
         self.outcomes: Counter[str] = Counter()
         self.latencies_ms: list[float] = []
         self.confirmed: dict[bytes, Position] = {}
+        self.signed: list[bytes] = []
         self.seen: dict[bytes, Position] = {}
         self.in_doubt: list[Transaction] = []
         self.last: Preconfirmation | None = None
@@ -60,30 +62,28 @@ class MarketMaker:
         self.outbox.clear()
 
     async def quote(self, rate: int, count: int) -> None:
-        """Sends quotes on schedule, without waiting for answers in between."""
+        """Sends quotes on schedule, without waiting for answers, until the stream breaks."""
         start, sent, futures = time.monotonic(), 0, []
-        while sent < count:
+        while sent < count and not self.stream.is_broken:
             due = min(int((time.monotonic() - start) * rate), count, sent + MAX_QUOTES_AT_ONCE)
             if due == sent:
                 await asyncio.sleep(TICK_S)
                 continue
             quotes = [self.sign_quote(number) for number in range(sent, due)]
+            self.signed.extend(quote.id for quote in quotes)
             await asyncio.to_thread(self.outbox.add, quotes)
-            futures.append(await self.client.send_all(quotes))
+            futures.append(asyncio.gather(*[await self.stream.send(quote) for quote in quotes]))
             futures[-1].add_done_callback(partial(self.answered, start + sent / rate))
             sent = due
         await asyncio.gather(*futures)
 
     def sign_quote(self, number: int) -> Transaction:
         self.price += random.choice((-1, 1))
-        # The log may have quotes in any order, so each carries a number for the book to go by.
         order = {"number": number, "bid": self.price - 2, "ask": self.price + 2}
-        expiry_ms = int(time.time() * 1000) + QUOTE_LIFETIME_MS
-        committee, payload = self.client.committee, json.dumps(order).encode()
-        return self.key.sign(committee, payload, expiry_ms=expiry_ms, committee_only=True)
+        return self.stream.sign(json.dumps(order).encode())
 
     def answered(self, due_at: float, future: asyncio.Future[list[Outcome]]) -> None:
-        if future.cancelled():
+        if future.cancelled() or future.exception():
             return
         self.latencies_ms.append((time.monotonic() - due_at) * 1000)
         for outcome in future.result():
@@ -134,10 +134,12 @@ class MarketMaker:
         print(f"median latency {statistics.median(self.latencies_ms):.0f} ms")
         kept = len(self.confirmed.items() & self.seen.items())
         print(f"{kept} of them seen in the feed at the confirmed position")
+        is_in_order = list(self.seen) == self.signed[: len(self.seen)]
+        print(f"the feed has them {'in' if is_in_order else 'OUT OF'} order")
         print(f"the book has {self.book.standing.get(self.key.public)}")
         proof = await self.client.wait_settled(self.last)
         print(f"the last settled at {proof.position}, in round {proof.round.round}")
-        return kept == len(self.confirmed)
+        return kept == len(self.confirmed) and is_in_order and not self.stream.is_broken
 
 
 async def main() -> bool:

@@ -28,5 +28,5 @@ pub use ledger::{Forced, LedgerStatus};
 pub use members::MemberStatus;
 pub use network::Options;
 pub use source::Source;
-pub use submit::{Answer, Answers, Outcome, Route, Submission, Submitter};
+pub use submit::{Answer, Answers, Outcome, Route, Stream, Submission, Submitter};
 pub use token::Token;

@@ -23,6 +23,7 @@ from larkspur import (
     Refused,
     Retry,
     SafetyViolation,
+    SenderKey,
     Transaction,
     Unknown,
     Verifier,
@@ -856,3 +857,21 @@ async def test_a_transaction_is_dead_only_by_a_proof_that_verifies_and_is_about_
         with pytest.raises(Refusal) as caught:
             await fate("of a damaged transaction", asked)
         assert caught.value.code == code
+
+
+@pytest.mark.parametrize("code", ["bad_signature", "out_of_order", "overloaded", "pending", None])
+async def test_one_member_cannot_break_a_stream(connect, code):
+    client = await connect(refuses(code) if code else silent(), confirms(), DOWN, DOWN)
+    stream = client.stream(SenderKey.generate())
+    assert isinstance(await (await stream.send(TRANSACTION)), Confirmed)
+
+
+async def test_a_stream_outlasts_refusals_until_its_deadline(connect):
+    members = [refuses("overloaded") for _ in range(4)]
+    client = await connect(*members, refuse_after_s=0, deadline_s=1, hedge_after_s=30)
+    start = asyncio.get_running_loop().time()
+    outcome = await (await client.stream(SenderKey.generate()).send(TRANSACTION))
+    assert asyncio.get_running_loop().time() - start >= 1
+    assert (
+        outcome.refusal if isinstance(outcome, Refused) else outcome.last_refusal
+    ).code == "overloaded"

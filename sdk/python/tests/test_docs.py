@@ -56,6 +56,7 @@ def test_the_market_maker(dev):
     output = python(dev, script, "--rate", "300", "--seconds", "2")
     assert "600 confirmed, 0 refused, 0 unknown" in output
     assert "600 of them seen in the feed at the confirmed position" in output
+    assert "the feed has them in order" in output
     assert "the book has Quote(number=599," in output
 
 

@@ -4,6 +4,7 @@ import { Feed, type FeedEvent, type FollowOptions } from "./feed.js";
 import { about, binary, type Key, open, pathOf, readJson } from "./http.js";
 import { type Answer, Members } from "./members.js";
 import { Newest } from "./newest.js";
+import { type Carrier, OrderedStream, type StreamOptions } from "./ordered.js";
 import type { Committee } from "./proof/committee.js";
 import { ensure } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
@@ -11,6 +12,7 @@ import { asFinal, type CertificateKind } from "./proof/header.js";
 import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
 import type { Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, type Refusal } from "./refusal.js";
+import type { Sender } from "./sender.js";
 import { Slots } from "./slots.js";
 import { abortable, type Call, currentToken, type Submitter, type Token } from "./transport.js";
 import { Verifier } from "./verifier.js";
@@ -73,6 +75,7 @@ export class Client {
   readonly #token: Token | undefined;
   readonly #certificate: CertificateKind;
   readonly #submitters = new Map<string, Submitter>();
+  readonly #maxInFlight: number;
   readonly #slots: Slots;
 
   constructor(
@@ -86,7 +89,8 @@ export class Client {
     this.#ledgerUrl = options.ledgerUrl ?? committee.ledger.url;
     this.#token = options.token;
     this.#certificate = options.certificate ?? "early";
-    this.#slots = new Slots(options.maxInFlight ?? 10_000);
+    this.#maxInFlight = options.maxInFlight ?? 10_000;
+    this.#slots = new Slots(this.#maxInFlight);
     const silenceMs = this.#members.hedgeAfterMs / 5;
     for (const url of urls) {
       // gRPC has no way to put a prefix before its paths.
@@ -101,21 +105,32 @@ export class Client {
   /**
    * Submits a transaction. To submit the same one again is always safe.
    *
-   * Transactions are sequenced in the order submitted while one gRPC stream takes them all. A
-   * refusal, a failover, a hedge or one faulty member may reorder them.
+   * The log may have transactions in another order than they were submitted in: see `stream`.
    */
   async submit(transaction: Transaction, options: CallOptions = {}): Promise<Outcome> {
     if (!this.#slots.tryAcquire()) await this.#slots.acquire(options.signal);
     try {
-      const call = (url: string, onSilence: () => void) =>
-        this.#submitters.get(url)?.submit(transaction, onSilence) ??
-        this.#request(url, "/v1/transactions", transaction.id, transaction);
+      const call = (url: string, onSilence: () => void) => this.#send(url, transaction, onSilence);
       const answer = await this.#ask(call, [], options);
       if (answer.status !== "answered") return answer;
       return { status: "confirmed", preconfirmation: answer.value };
     } finally {
       this.#slots.release();
     }
+  }
+
+  /** A new stream, whose transactions keep their order through any failover. */
+  stream(sender: Sender, options: StreamOptions = {}): OrderedStream {
+    const carrier: Carrier = {
+      committee: this.committee,
+      members: this.#members,
+      slots: this.#slots,
+      call: (url, transaction, onSilence) => this.#send(url, transaction, onSilence),
+      // HTTP requests overtake each other, and the later transaction would be refused.
+      maxInFlight: (url) => (this.#submitters.has(url) ? this.#maxInFlight : 1),
+    };
+    const { timeoutMs = DEFAULT_TIMEOUT_MS, lifetimeMs } = options;
+    return new OrderedStream(carrier, sender, timeoutMs, lifetimeMs);
   }
 
   /**
@@ -175,6 +190,13 @@ export class Client {
   /** Closes the gRPC connections now. Idle ones do not keep Node running, so this is optional. */
   close(): void {
     for (const submitter of this.#submitters.values()) submitter.close();
+  }
+
+  #send(url: string, transaction: Transaction, onSilence: () => void): Call<Preconfirmation> {
+    return (
+      this.#submitters.get(url)?.submit(transaction, onSilence) ??
+      this.#request(url, "/v1/transactions", transaction.id, transaction)
+    );
   }
 
   #request(url: string, path: string, key: Key, transaction?: Transaction): Call<Preconfirmation> {

@@ -51,6 +51,7 @@ export { type CallOptions, Client, type ClientOptions, type Outcome } from "./cl
 export { type FeedEvent, type FollowOptions, ForkError } from "./feed.js";
 export type { Key } from "./http.js";
 export { type Fate, Ledger, type Stage, type InclusionStatus } from "./ledger.js";
+export type { OrderedStream, StreamOptions } from "./ordered.js";
 export { SettledElsewhere } from "./settled.js";
 export { type Code, Refusal, type Retry } from "./refusal.js";
 export type { Token } from "./transport.js";

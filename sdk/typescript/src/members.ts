@@ -9,16 +9,26 @@ const MIN_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 5_000;
 
 /** After any of these, the member may have taken the request all the same. */
-const IN_DOUBT: readonly Code[] = ["unreachable", "pending", "shutting_down", "internal"];
+export const IN_DOUBT: readonly Code[] = ["unreachable", "pending", "shutting_down", "internal"];
 
 /** Faults of the bytes themselves. No honest member can ever have taken such a request. */
-const NEVER_TAKEN: readonly Code[] = [
+export const NEVER_TAKEN: readonly Code[] = [
   "malformed",
   "oversized",
   "bad_signature",
   "wrong_network",
   "ledger_only",
 ];
+
+/** How long to leave a member alone after this refusal. */
+export function backoffMs({ retryAfterMs }: Refusal): number {
+  return Math.min(Math.max(retryAfterMs, MIN_BACKOFF_MS), MAX_BACKOFF_MS);
+}
+
+/** Not `pending`, which would claim that a member has taken the transaction. */
+export function noAnswer(): Refusal {
+  return new Refusal("unreachable", "No answer could be believed in time.");
+}
 
 export type Answer<T> =
   | { readonly status: "answered"; readonly value: T }
@@ -162,8 +172,7 @@ class HedgedRequest<T> {
       if (IN_DOUBT.includes(refusal.code)) this.#doubt = refusal;
       else this.#lastRefusal = refusal;
       this.members.demote(url);
-      const backoffMs = Math.min(Math.max(refusal.retryAfterMs, MIN_BACKOFF_MS), MAX_BACKOFF_MS);
-      this.#backingOff.push({ url, untilMs: performance.now() + backoffMs });
+      this.#backingOff.push({ url, untilMs: performance.now() + backoffMs(refusal) });
     }
     this.step();
   }
@@ -173,8 +182,7 @@ class HedgedRequest<T> {
     if (this.#lastRefusal && !this.#mayBeTaken) {
       return { status: "refused", refusal: this.#lastRefusal };
     }
-    const refusal = this.#doubt ?? new Refusal("pending", "No answer could be believed in time.");
-    return { status: "unknown", refusal };
+    return { status: "unknown", refusal: this.#doubt ?? noAnswer() };
   }
 
   #end(answer: Answer<T>): void {

@@ -44,6 +44,10 @@ export interface SignOptions {
   after?: Hex | undefined;
 }
 
+export function defaultLifetimeMs(committee: Committee): number {
+  return Math.min(DEFAULT_LIFETIME_MS, committee.parameters.maxLifetimeMs >>> 1);
+}
+
 const signedHere = new WeakSet<Transaction>();
 
 /** Whether a `Sender` returned this very object, so that its signature needs no check. */
@@ -72,7 +76,7 @@ export class Sender {
   }
 
   /**
-   * Signs each payload as `sign` would, and keeps their order. In Node the signatures are made in
+   * Signs each payload as `sign` would, and lists them likewise. In Node the signatures are made in
    * worker threads, so the event loop spends about a third of the time that `sign` takes.
    */
   async signAll(
@@ -110,7 +114,7 @@ export class Sender {
       throw new RangeError("after must be a transaction's id: 80 hex digits in lower case");
     }
     checkSize(committee, data, after);
-    const lifetimeMs = Math.min(DEFAULT_LIFETIME_MS, committee.parameters.maxLifetimeMs >>> 1);
+    const lifetimeMs = defaultLifetimeMs(committee);
     const { expiryMs = BigInt(Date.now() + lifetimeMs), salt = randomSalt() } = options;
     const { ledgerOnly = false } = options;
     const committeeOnly = after !== undefined || (options.committeeOnly ?? false);

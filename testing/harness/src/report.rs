@@ -39,6 +39,8 @@ pub struct Report {
     pub counts: Counts,
     /// Confirmed transactions found on the ledger at their certified position.
     pub settled: u64,
+    /// `ordered` rows that settled before the row that they follow, or without it.
+    pub out_of_order: u64,
     /// Forced transactions that the ledger accepted.
     pub forced: u64,
     /// Those settled.
@@ -164,6 +166,7 @@ impl Report {
         Self {
             counts,
             settled: tally.settled,
+            out_of_order: tally.out_of_order,
             forced: forced.accepted,
             forced_settled: forced.settled,
             forced_max_rounds: forced.max_rounds,

@@ -15,5 +15,6 @@ mod schedules;
 mod settlement;
 mod stage;
 mod strangers;
+mod streams;
 mod surroundings;
 mod till;

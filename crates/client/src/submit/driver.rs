@@ -14,7 +14,7 @@ use super::{
     link::{Link, State},
     router::Router,
     session::{MAX_TRANSACTION_BYTES, Report, Session, plain_flaw},
-    submission::{Answer, Outcome, Submission},
+    submission::{Answer, Submission},
 };
 use crate::network::Network;
 
@@ -124,9 +124,7 @@ impl Task {
             let unchecked =
                 options.send_invalid && transaction.bytes().len() <= MAX_TRANSACTION_BYTES;
             match plain_flaw(&transaction, committee).filter(|_| !unchecked) {
-                Some(flaw) => {
-                    self.router.ended.push((tag, *transaction.id(), Outcome::Refused(flaw)))
-                }
+                Some(flaw) => self.router.reject(*transaction.id(), route, tag, flaw),
                 None => self.router.submit(transaction, route, tag, now),
             }
         }

@@ -10,11 +10,13 @@ mod link;
 mod pending;
 mod router;
 mod session;
+mod stream;
 mod submission;
 mod submitter;
 
 pub(crate) use self::driver::Driver;
 pub use self::{
+    stream::Stream,
     submission::{Answer, Outcome, Route, Submission},
     submitter::{Answers, Submitter},
 };

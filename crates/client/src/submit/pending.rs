@@ -24,6 +24,12 @@ pub struct Pending<T> {
     pub submitted_at: Instant,
     /// Since when it has been looking for a member that takes it.
     pub unplaced_since: Option<Instant>,
+    /// Since when nothing of its stream has been unconfirmed before it.
+    pub in_turn_since: Option<Instant>,
+    /// Whether it is signed to follow the one before it in its stream.
+    pub names_previous: bool,
+    /// The link and the number of the attempt that its stream relies on.
+    pub primary: Option<(usize, u64)>,
     /// The members that have it and have not answered.
     pub holders: MemberSet,
     /// The members that refused it in this pass over the committee.
@@ -43,6 +49,9 @@ impl<T> Pending<T> {
             route,
             submitted_at: now,
             unplaced_since: None,
+            in_turn_since: Some(now),
+            names_previous: false,
+            primary: None,
             holders: MemberSet::default(),
             refusers: MemberSet::default(),
             in_doubt: false,
@@ -53,6 +62,19 @@ impl<T> Pending<T> {
 
     pub fn is_pinned(&self) -> bool {
         matches!(self.route, Route::Pinned(_))
+    }
+
+    /// The number of its stream.
+    pub fn stream(&self) -> Option<u64> {
+        if let Route::Stream(number) = self.route { Some(number) } else { None }
+    }
+
+    /// Whether to stop sending, once an honest member has said this of a copy sent at that time.
+    /// `out_of_order` is final only if no earlier transaction of its stream can have been the cause.
+    pub fn is_final(&self, code: Code, sent_at: Instant) -> bool {
+        let was_in_turn = self.in_turn_since.is_some_and(|since| since <= sent_at);
+        let is_orphan = code == Code::OutOfOrder && self.transaction.after().is_some();
+        code.retry().is_final() || (is_orphan && was_in_turn)
     }
 
     /// The members that there is no point in sending it to.
@@ -84,6 +106,8 @@ impl<T> Pending<T> {
             // Honest members differ in what they have kept, in their clocks, and in whom they serve.
             Code::AlreadySequenced | Code::LifetimeTooLong => false,
             Code::TokenMissing | Code::TokenExpired | Code::TokenInvalid => false,
+            // Its predecessor may have come in between.
+            Code::OutOfOrder => false,
             // An expired transaction may have been forgotten by one member, or forced after its answer.
             Code::Expired => self.transaction.id().expiry_ms() > now_ms() + CLOCK_MARGIN_MS,
             _ => true,

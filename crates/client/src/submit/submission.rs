@@ -30,10 +30,12 @@ pub enum Route {
     Nearest,
     /// This member first, unless it is known to be failing, and then as [`Route::Nearest`].
     First(MemberId),
-    /// This member only, and only once, so that what is confirmed is in the order in which it was
-    /// submitted, unless some member is Byzantine: any can copy a transaction into its own lane.
-    /// The price: nothing is tried again, and any refusal is that one member's word.
+    /// This member only, and only once: nothing is tried again, and any refusal is that one
+    /// member's word. Like the routes above, it promises no order.
     Pinned(MemberId),
+    /// As part of the [`Stream`](crate::Stream) with this number, which the caller chooses. It lets
+    /// one [`Submitter`](crate::Submitter) feed many streams.
+    Stream(u64),
 }
 
 /// A transaction for a [`Submitter`](crate::Submitter).

@@ -68,7 +68,7 @@ pub struct Submitter {
 }
 
 impl Submitter {
-    /// Hands transactions over, in order. It waits only while
+    /// Hands transactions over. It waits only while
     /// [`max_in_flight`](crate::Options::max_in_flight) are unanswered or unread. Once the
     /// [`Answers`] are dropped, it sends nothing.
     pub async fn submit(&self, mut submissions: Vec<Submission>) {

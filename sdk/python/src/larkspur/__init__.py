@@ -28,6 +28,7 @@ from ._ledger import (
     SettlementProof,
 )
 from ._members import Options
+from ._ordered import OrderedStream
 from ._stream import Token
 from ._submit import Confirmed, Outcome, Refused, Unknown
 from ._transaction import SenderKey, Transaction
@@ -61,6 +62,7 @@ __all__ = [
     "NotYetKnown",
     "Opening",
     "Options",
+    "OrderedStream",
     "Outcome",
     "Parameters",
     "Position",

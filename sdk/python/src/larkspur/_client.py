@@ -28,9 +28,10 @@ from ._ledger import (
 )
 from ._members import Members, Options
 from ._newest import Newest
+from ._ordered import OrderedStream
 from ._rpc import Server, as_refusal
 from ._submit import Outcome, Submission
-from ._transaction import Transaction
+from ._transaction import SenderKey, Transaction, default_lifetime_ms
 from ._verifier import Verifier
 from .v1 import common_pb2, ledger_pb2, member_pb2
 
@@ -61,6 +62,7 @@ class Client:
         self._has_room = asyncio.Event()
         self._turn_to_wait = asyncio.Lock()
         self._in_flight: dict[Submission | BulkSubmission, int] = {}
+        self._streams: Counter[OrderedStream] = Counter()
         self._room = options.max_in_flight
         self._waiting = 0
         self._yield_at = 0.0
@@ -73,6 +75,8 @@ class Client:
         """Cancels what is still in flight. Those transactions may yet be sequenced."""
         for submission in self._in_flight:
             submission.outcome.cancel()
+        for stream in list(self._streams):
+            stream.close()
         self._newest.close()
         await self._members.close()
         await self._ledger.channel.close()
@@ -84,19 +88,16 @@ class Client:
     async def send(self, transaction: Transaction) -> asyncio.Future[Outcome]:
         """Like `submit`, but returns a future as soon as there is room in flight.
 
-        Transactions are sequenced in the order sent while one member takes them all. A refusal,
-        a failover, a hedge or one faulty member may reorder them.
+        The log may have transactions in another order than they were sent in: see `stream`.
         """
-        self._check_signatures((transaction,))
-        if self._room < 1 or self._waiting or time.monotonic() >= self._yield_at:
-            await self._wait_for_room(1)
+        await self._admit(transaction)
         submission = Submission(self._members, transaction, self._on_end)
         self._in_flight[submission] = 1
         self._room -= 1
         return submission.outcome
 
     async def send_all(self, transactions: Sequence[Transaction]) -> asyncio.Future[list[Outcome]]:
-        """Like `send` for each transaction, but cheaper: one future gives all outcomes, in order.
+        """Like `send` for each transaction, but cheaper: one future lists all their outcomes.
 
         They take up room in flight until the last of them has its outcome.
         """
@@ -108,6 +109,34 @@ class Client:
         self._in_flight[submission] = len(transactions)
         self._room -= len(transactions)
         return submission.outcome
+
+    def stream(self, key: SenderKey, *, lifetime_ms: int | None = None) -> OrderedStream:
+        """A new stream, whose transactions keep their order through any failover.
+
+        It signs with `key`, by default with a minute to live.
+        """
+        if lifetime_ms is None:
+            lifetime_ms = default_lifetime_ms(self.committee)
+        if not 0 < lifetime_ms <= self.committee.parameters.max_lifetime_ms:
+            raise ValueError("lifetime_ms must be from 1 to the network's max_lifetime_ms")
+        return OrderedStream(self._members, key, lifetime_ms, self._admit_to, self._on_end_in)
+
+    async def _admit(self, transaction: Transaction) -> None:
+        self._check_signatures((transaction,))
+        if self._room < 1 or self._waiting or time.monotonic() >= self._yield_at:
+            await self._wait_for_room(1)
+
+    async def _admit_to(self, stream: OrderedStream, transaction: Transaction) -> None:
+        await self._admit(transaction)
+        self._streams[stream] += 1
+        self._room -= 1
+
+    def _on_end_in(self, stream: OrderedStream) -> None:
+        self._streams[stream] -= 1
+        if not self._streams[stream]:
+            del self._streams[stream]
+        self._room += 1
+        self._has_room.set()
 
     def _check_signatures(self, transactions: Sequence[Transaction]) -> None:
         """Done before sending, so that its cost slows the sender and does not delay the answers.

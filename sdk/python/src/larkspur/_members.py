@@ -131,7 +131,7 @@ class Members:
         except Refusal:
             self.back_off(member, 3 * _HEALTH_CHECK_S)
             return False
-        # Measured once: a change of member would reorder what is in flight.
+        # Measured once, so that the choice of member does not flap.
         if self._round_trip_s[member] == math.inf:
             self._round_trip_s[member] = time.monotonic() - start
             limit_s = max(self.options.hedge_after_s / 5, 2 * HEARTBEAT_S)

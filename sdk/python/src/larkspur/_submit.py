@@ -12,9 +12,9 @@ from ._stream import Attempt
 from ._transaction import Transaction
 
 # Faults of the bytes themselves: no member can have taken them, whatever its clock says.
-_PERMANENT = {"malformed", "oversized", "bad_signature", "wrong_network", "ledger_only"}
+PERMANENT = {"malformed", "oversized", "bad_signature", "wrong_network", "ledger_only"}
 # Answers after which the member may still have the transaction.
-_IN_DOUBT = {"unreachable", "pending", "shutting_down", "internal"}
+IN_DOUBT = {"unreachable", "pending", "shutting_down", "internal"}
 # Bounds on the pause before a member that refused is asked again.
 _MIN_PAUSE_S = 0.1
 _MAX_PAUSE_S = 5.0
@@ -52,6 +52,10 @@ class Unknown:
 
 
 Outcome = Confirmed | Refused | Unknown
+
+
+def pause_after_s(refusal: Refusal) -> float:
+    return min(max(refusal.retry_after_ms / 1000, _MIN_PAUSE_S), _MAX_PAUSE_S)
 
 
 class Submission:
@@ -97,11 +101,11 @@ class Submission:
             self._end(Confirmed(self._transaction, answer))
             return
         self._last_refusal = answer
-        pause_s = min(max(answer.retry_after_ms / 1000, _MIN_PAUSE_S), _MAX_PAUSE_S)
+        pause_s = pause_after_s(answer)
         self._ask_again_at[member] = self._loop.time() + pause_s
         if answer.code == "already_sequenced":
             self._sequenced[member], self._in_doubt = answer, True
-        elif answer.code in _IN_DOUBT:
+        elif answer.code in IN_DOUBT:
             self._in_doubt |= attempt.number is not None
             self._members.failed(member)
         else:
@@ -159,7 +163,7 @@ class Submission:
             return None
         codes = Counter(refusal.code for refusal in self._refusals.values())
         agreed = [r for r in self._refusals.values() if codes[r.code] > committee.max_faulty]
-        if permanent := [refusal for refusal in agreed if refusal.code in _PERMANENT]:
+        if permanent := [refusal for refusal in agreed if refusal.code in PERMANENT]:
             return permanent[0]
         if self._in_doubt or any(attempt.number is not None for attempt in self._open.values()):
             return None

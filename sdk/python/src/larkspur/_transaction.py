@@ -17,7 +17,7 @@ from ._errors import require
 # version, flags, network, expiry_ms, sender, salt, and the payload's length
 _FRONT = struct.Struct(">BB8sQ32sQI")
 _LEDGER_ONLY, _COMMITTEE_ONLY, _ORDERED = 1, 2, 6
-_ID_BYTES = 40
+ID_BYTES = 40
 _DEFAULT_LIFETIME_MS = 60_000
 
 
@@ -48,7 +48,7 @@ class Transaction:
         version, flags, network, expiry_ms, sender, salt, length = front
         require(version == VERSION, "version", "this package reads only version 1")
         require(flags <= _COMMITTEE_ONLY or flags == _ORDERED, "malformed", "its flags are unknown")
-        named = _ID_BYTES if flags == _ORDERED else 0
+        named = ID_BYTES if flags == _ORDERED else 0
         require(length >= named, "malformed", "it is too short for the id that it is to follow")
         reader.at = start
         encoded = reader.take(_FRONT.size + length + 64)
@@ -76,7 +76,7 @@ class Transaction:
     def after(self) -> bytes | None:
         """If it is ordered, the id of the transaction that must have an earlier position."""
         is_ordered = self.flags == _ORDERED
-        return self.encoded[_FRONT.size : _FRONT.size + _ID_BYTES] if is_ordered else None
+        return self.encoded[_FRONT.size : _FRONT.size + ID_BYTES] if is_ordered else None
 
     def check_slot(self, *, forced: bool) -> None:
         """Requires that its flags allow it in a slot that is forced, or in one that is not."""
@@ -141,20 +141,23 @@ class SenderKey:
         flags = _LEDGER_ONLY if ledger_only else _COMMITTEE_ONLY if committee_only else 0
         data = payload
         if after is not None:
-            if len(after) != _ID_BYTES:
+            if len(after) != ID_BYTES:
                 raise ValueError("after must be a transaction's id, which has 40 bytes")
             flags, data = _ORDERED, after + payload
         _require_fit(committee, len(data))
         if expiry_ms is None:
-            # Half the limit leaves room for a clock that is ahead of the members'.
-            lifetime_ms = min(_DEFAULT_LIFETIME_MS, committee.parameters.max_lifetime_ms // 2)
-            expiry_ms = time.time_ns() // 1_000_000 + lifetime_ms
+            expiry_ms = time.time_ns() // 1_000_000 + default_lifetime_ms(committee)
         salt = int.from_bytes(os.urandom(8)) if salt is None else salt
         fields = (flags, committee.network, expiry_ms, self.public, salt)
         body = _FRONT.pack(VERSION, *fields, len(data)) + data
         hash_ = tagged_hash(b"id", body)
         signature = crypto_sign(tagged(b"tx", hash_), self._secret)[:64]
         return _well_signed(expiry_ms.to_bytes(8) + hash_, *fields, payload, body + signature)
+
+
+def default_lifetime_ms(committee: Committee) -> int:
+    """Half the limit leaves room for a clock that is ahead of the members'."""
+    return min(_DEFAULT_LIFETIME_MS, committee.parameters.max_lifetime_ms // 2)
 
 
 def _well_signed(*fields: Any) -> Transaction:

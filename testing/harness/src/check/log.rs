@@ -11,7 +11,7 @@ use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use hashbrown::{HashMap, HashSet};
 use larkspur_proof::{
     Batch, CertifiedHeader, Committee, Header, Height, Inbox, Position, Round, RoundHeader,
-    Transaction, codec::Codec, merkle::History,
+    Transaction, TxId, codec::Codec, merkle::History,
 };
 use rayon::prelude::*;
 
@@ -36,6 +36,8 @@ pub struct Log {
     /// The other transactions, by the second in which they expire. Once log time has passed it,
     /// a copy would be caught as expired, so the second is forgotten.
     live: BTreeMap<u64, HashSet<ShortId>>,
+    /// How many came before the transaction that they are signed to follow, or without it.
+    pub(super) out_of_order: u64,
     pub(super) violations: Violations,
 }
 
@@ -56,6 +58,7 @@ impl Log {
             history: History::default(),
             forced: HashMap::new(),
             live: BTreeMap::new(),
+            out_of_order: 0,
             violations: Violations::default(),
         }
     }
@@ -154,6 +157,12 @@ impl Log {
         for (entry, transaction) in (0..).zip(batch.entries.transactions()) {
             let (id, position) = (ShortId::from(transaction.id()), header.first.plus(entry));
             let (expiry_ms, void) = (transaction.id().expiry_ms(), batch.entries.is_void(entry));
+            if transaction.after().is_some_and(|after| !self.has_unexpired(&after)) {
+                self.out_of_order += 1;
+                let case =
+                    format_args!("the transaction at {position} does not follow its predecessor");
+                self.violations.add(Promise::Authentic, case);
+            }
             let is_first = match self.forced.get_mut(&id) {
                 Some(first) => *first.get_or_insert(position) == position,
                 None => self.live.entry(expiry_ms / 1000).or_default().insert(id),
@@ -173,6 +182,12 @@ impl Log {
             id_prefixes.push((!void).then(|| id_prefix(id)));
         }
         id_prefixes
+    }
+
+    fn has_unexpired(&self, id: &TxId) -> bool {
+        let short = ShortId::from(id);
+        self.forced.get(&short).is_some_and(Option::is_some)
+            || self.live.get(&(id.expiry_ms() / 1000)).is_some_and(|ids| ids.contains(&short))
     }
 
     pub(super) fn committee(&self) -> &Committee {

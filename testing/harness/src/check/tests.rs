@@ -257,6 +257,29 @@ fn p5_a_position_for_a_forged_oversized_or_expired_transaction() {
 }
 
 #[test]
+fn an_ordered_transaction_before_its_predecessor_or_without_it_is_counted() {
+    for (order, count) in [(&[0, 1][..], 0), (&[1, 0], 1), (&[1], 1)] {
+        let mut world = World::honest();
+        let first = world.tx(20);
+        let (network, expiry_ms) = (first.network(), first.id().expiry_ms());
+        let via = Via::After(*first.id());
+        let second = TransactionDraft { network, via, expiry_ms, salt: 0, payload: b"" };
+        let both = [first, second.sign(&world.fixture.sender)];
+        world.sequence(order.iter().map(|&at| both[at].clone()).collect());
+        world.close_round(Vec::new());
+        let report = Report::new(world.tally(0, 0..6), &[]);
+        assert_eq!((report.out_of_order, report.passed()), (count, count == 0));
+    }
+}
+
+#[test]
+fn p4_a_plain_transaction_that_is_refused_as_pending_or_out_of_order() {
+    for code in ["pending", "out_of_order"] {
+        breaks(&[Fast, Answered], |world| world.rows[0].outcome = Outcome::Refused(code.into()));
+    }
+}
+
+#[test]
 fn p6_a_certified_batch_that_the_committee_forgot() {
     breaks(&[Unique, Settled, Durable], |world| {
         let before = world.log.clone();

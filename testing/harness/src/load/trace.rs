@@ -35,12 +35,16 @@ pub enum Kind {
     BadSignature,
     /// A correctly signed transaction whose payload is over the limit.
     Oversized,
+    /// A `Submit` that is signed to follow its account's last such row. Only an origin has this
+    /// kind: the row itself counts as a `Submit`.
+    Ordered,
 }
 
 impl Kind {
     fn named(name: &str) -> Option<Self> {
         Some(match name {
             "submit" => Self::Submit,
+            "ordered" => Self::Ordered,
             "resubmit" => Self::Resubmit,
             "forced" => Self::Forced,
             "forced_resubmit" => Self::ForcedResubmit,
@@ -50,7 +54,7 @@ impl Kind {
         })
     }
 
-    fn repeats(self) -> bool {
+    pub(crate) fn repeats(self) -> bool {
         matches!(self, Self::Resubmit | Self::ForcedResubmit)
     }
 
@@ -89,6 +93,7 @@ pub(crate) struct Row {
 impl From<Origin> for Row {
     fn from(origin: Origin) -> Self {
         let Origin { number, at_us, kind, .. } = origin;
+        let kind = if kind == Kind::Ordered { Kind::Submit } else { kind };
         Self { number, at_us, kind, origin, client: 0, repeated: false }
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     load::{Kind, MAX_CLIENTS, Share},
 };
 
-const MAGIC: &[u8; 5] = b"LKTA\x03";
+const MAGIC: &[u8; 5] = b"LKTA\x04";
 const MAX_UNPACKED_BYTES: u64 = 1 << 30;
 
 /// Counts come from files, so they may be anything.
@@ -102,6 +102,7 @@ pub struct Tally {
     pub(crate) confirmed_early: u64,
     pub(crate) max_preconfirmation_bytes: u64,
     pub(crate) log_entries: u64,
+    pub(crate) out_of_order: u64,
     pub(crate) violations: Violations,
 }
 
@@ -123,6 +124,7 @@ impl Tally {
             confirmed_early: 0,
             max_preconfirmation_bytes: 0,
             log_entries: 0,
+            out_of_order: 0,
             violations: Violations::default(),
         }
     }
@@ -192,6 +194,8 @@ impl Tally {
         self.max_preconfirmation_bytes =
             self.max_preconfirmation_bytes.max(other.max_preconfirmation_bytes);
         self.log_entries = self.log_entries.max(other.log_entries);
+        // Every share is checked against the whole log.
+        self.out_of_order = self.out_of_order.max(other.out_of_order);
         self.violations.merge(other.violations);
         Ok(())
     }

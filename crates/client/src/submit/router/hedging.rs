@@ -200,7 +200,7 @@ impl<T> Router<T> {
     /// The transaction that these were sent last, and so the least likely to be sequenced already.
     fn newest<'a>(&'a self, links: impl Iterator<Item = &'a Link>) -> Option<Ticket> {
         let last = links.filter_map(|link| self.primaries(link).next_back());
-        last.max_by_key(|attempt| attempt.sent_at).map(|attempt| attempt.ticket)
+        last.max_by_key(|attempt| attempt.sent_at).and_then(|it| self.head_for(it.ticket))
     }
 
     /// The attempts that submissions rely on, oldest first.

@@ -48,6 +48,7 @@ struct Taken {
     session: u64,
     number: u64,
     id: TxId,
+    after: Option<TxId>,
 }
 
 pub struct Model {
@@ -69,6 +70,15 @@ pub struct Model {
     /// When each submission was made, how long it took, and its code unless it was confirmed.
     pub ended: Vec<(u64, u64, Option<Code>)>,
     pub submitted: usize,
+    /// The route of new submissions.
+    pub route: Route,
+    /// Whether each new transaction is signed to follow the one before.
+    pub names_previous: bool,
+    /// The last transaction that was signed.
+    pub previous: Option<TxId>,
+    /// Every transaction that was signed, and those that have a position, in order.
+    pub signed: Vec<TxId>,
+    pub log: Vec<TxId>,
     pub now_ms: u64,
     router: Router<u64>,
     started_at: Instant,
@@ -100,6 +110,11 @@ impl Model {
             sent: [0; MEMBERS],
             ended: Vec::new(),
             submitted: 0,
+            route: Route::Nearest,
+            names_previous: false,
+            previous: None,
+            signed: Vec::new(),
+            log: Vec::new(),
             now_ms: 0,
             router: Router::new(&fixture.committee, &Options::default(), 0, started_at),
             started_at,
@@ -172,10 +187,12 @@ impl Model {
         for _ in 0..new {
             self.submitted += 1;
             let salt = self.submitted as u64;
-            let draft =
-                TransactionDraft { network, via: Via::Either, expiry_ms: 0, salt, payload: &[] };
+            let via = self.previous.filter(|_| self.names_previous).map_or(Via::Either, Via::After);
+            let draft = TransactionDraft { network, via, expiry_ms: 0, salt, payload: &[] };
             let transaction = draft.sign_with(sender, |_| Signature([0; 64]));
-            self.router.submit(transaction, Route::Nearest, self.now_ms, now);
+            self.previous = Some(*transaction.id());
+            self.signed.push(*transaction.id());
+            self.router.submit(transaction, self.route, self.now_ms, now);
         }
         if self.now_ms.is_multiple_of(10) {
             self.router.tick(now);
@@ -209,8 +226,8 @@ impl Model {
         }
         let (at_ms, mut refused) = (self.now_ms, Vec::new());
         for transaction in std::mem::take(&mut link.outbox) {
-            let taken =
-                Taken { at_ms, session, number: self.sessions[member].1, id: *transaction.id() };
+            let (id, after) = (*transaction.id(), transaction.after());
+            let taken = Taken { at_ms, session, number: self.sessions[member].1, id, after };
             self.sessions[member].1 += 1;
             self.sent[member] += 1;
             match conduct {
@@ -254,8 +271,14 @@ impl Model {
             let Some(taken) = self.lanes[member].pop_front_if(|it| it.at_ms <= ripe_ms) else {
                 continue;
             };
-            self.positions.entry(taken.id).or_insert_with(|| certified.clone());
-            self.confirm(member, &taken);
+            if taken.after.is_some_and(|id| !self.positions.contains_key(&id)) {
+                let (numbers, refusal) = (vec![taken.number], Code::OutOfOrder.into());
+                self.tell(member, taken.session, Event::Refused { numbers, refusal });
+            } else {
+                self.log.extend((!self.positions.contains_key(&taken.id)).then_some(taken.id));
+                self.positions.entry(taken.id).or_insert_with(|| certified.clone());
+                self.confirm(member, &taken);
+            }
             room -= 1;
             if self.lanes_take_turns {
                 members.push_front(member);

@@ -337,3 +337,15 @@ fn stalled_members_are_believed_a_second_after_their_last_confirmation() {
     assert_eq!(refused.len(), 3_000);
     assert!(refused.iter().all(|it| matches!(it, (_, 1_000..1_500, Some(Code::Stalled)))));
 }
+
+/// `pending` says that a member has taken the transaction.
+#[test]
+fn what_members_say_of_other_transactions_is_no_reason_to_refuse_a_new_one() {
+    let mut model = Model::new();
+    model.conduct.fill(Conduct::Refusing(Code::Pending));
+    // More than the shrunken windows take, so that some are never sent.
+    model.run(3_000, 5 * PER_MS);
+    let count = |code| model.ended.iter().filter(|(.., it)| *it == Some(code)).count();
+    assert_eq!(count(Code::Pending), 0);
+    assert!(count(Code::Overloaded) > 0);
+}

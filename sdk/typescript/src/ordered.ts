@@ -1,0 +1,300 @@
+// A stream of transactions that get their positions in order, or not at all.
+//
+// All that is unconfirmed goes to one member, in order. When the oldest, the *head*, is refused or
+// late there, all of it goes to another (go-back-N).
+//
+// The order rests on two rules, and on no member. A transaction that is signed to follow the one
+// before it may be sent at once, as the committee enforces that order. Any other is held back until
+// it is the head. And a stream never skips a transaction, since whoever has seen that one could
+// submit it behind the later ones: if one ends unconfirmed, the stream is *broken*.
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+
+import type { Outcome } from "./client.js";
+import { backoffMs, IN_DOUBT, type Members, NEVER_TAKEN, noAnswer } from "./members.js";
+import type { Committee } from "./proof/committee.js";
+import type { Preconfirmation } from "./proof/preconfirmation.js";
+import { ID_BYTES, type Transaction } from "./proof/transaction.js";
+import { asRefusal, isFinal, Refusal } from "./refusal.js";
+import { defaultLifetimeMs, type Sender } from "./sender.js";
+import type { Slots } from "./slots.js";
+import type { Call } from "./transport.js";
+
+const TICK_MS = 20;
+/** What a member is still offered after refusals have halved the window. It doubles in one wait. */
+const MIN_WINDOW = 64;
+/**
+ * Each member that is late doubles the wait for the next, up to this many times `hedgeAfterMs`, so a
+ * committee that is slow as a whole is not sent everything over and over.
+ */
+const MAX_PATIENCE = 4;
+const PATIENCE_LASTS_MS = 10_000;
+
+export interface StreamOptions {
+  /** How long what it signs stays valid. By default a minute, or half the network's limit. */
+  lifetimeMs?: number;
+  /** When to give a transaction up, from its `submit`. That breaks the stream. By default 30 s. */
+  timeoutMs?: number;
+}
+
+/** What a stream needs of its client. */
+export interface Carrier {
+  readonly committee: Committee;
+  readonly members: Members;
+  readonly slots: Slots;
+  call(url: string, transaction: Transaction, onSilence: () => void): Call<Preconfirmation>;
+  /** The most to send this member at once. */
+  maxInFlight(url: string): number;
+}
+
+/** One transaction of a stream, until it has its outcome. */
+interface Item {
+  readonly transaction: Transaction;
+  readonly namesPrevious: boolean;
+  readonly deadlineMs: number;
+  /** By member. A member that was left keeps its copy, and its confirmation still counts. */
+  readonly open: Map<string, Call<Preconfirmation>>;
+  readonly resolve: (outcome: Outcome) => void;
+  next?: Item;
+  sentMs: number;
+  hasEnded: boolean;
+  doubt?: Refusal;
+  refusals?: Map<string, Refusal>;
+}
+
+/**
+ * Made by `Client.stream`. The log has its transactions in the order submitted, with no gaps.
+ *
+ * Each is tried until it is confirmed, or until the timeout. If one ends unconfirmed, the stream is
+ * broken: all later ones end at once, and nothing more is sent.
+ */
+export class OrderedStream {
+  readonly #carrier: Carrier;
+  readonly #sender: Sender;
+  readonly #lifetimeMs: number;
+  readonly #timeoutMs: number;
+  #isBroken = false;
+  #lastSigned: Transaction | undefined;
+  // A linked list. Those before `#unsent`, `#sentCount` of them, have gone to `#url`.
+  #head: Item | undefined;
+  #unsent: Item | undefined;
+  #tail: Item | undefined;
+  #sentCount = 0;
+  #url: string | undefined;
+  /** Whether `#url` has refused one, so that it would refuse all later ones too. */
+  #hasGap = false;
+  #window = Infinity;
+  readonly #askAgainMs = new Map<string, number>();
+  #patience = 1;
+  #lateMs = -Infinity;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(carrier: Carrier, sender: Sender, timeoutMs: number, lifetimeMs?: number) {
+    this.#carrier = carrier;
+    this.#sender = sender;
+    this.#timeoutMs = timeoutMs;
+    this.#lifetimeMs = lifetimeMs ?? defaultLifetimeMs(carrier.committee);
+    const limitMs = carrier.committee.parameters.maxLifetimeMs;
+    if (!(this.#lifetimeMs >= 1 && this.#lifetimeMs <= limitMs)) {
+      throw new RangeError(`lifetimeMs must be from 1 to ${limitMs}`);
+    }
+  }
+
+  /** Whether a transaction has ended unconfirmed, so that nothing more will be sent. */
+  get isBroken(): boolean {
+    return this.#isBroken;
+  }
+
+  /**
+   * Signs the next transaction, as committee-only. Submit all that you sign, in that order. It names
+   * the one before, unless that would cost it more than half of its lifetime, or the payload has no
+   * room for the id.
+   */
+  sign(payload: Uint8Array | string): Transaction {
+    const data = typeof payload === "string" ? utf8ToBytes(payload) : payload;
+    const [{ committee }, previous] = [this.#carrier, this.#lastSigned];
+    const expiryMs = BigInt(Math.floor(Date.now() + this.#lifetimeMs));
+    const hasRoom = data.length + ID_BYTES <= committee.parameters.maxPayloadBytes;
+    const lasts =
+      previous && expiryMs - (previous.expiryMs / 1000n) * 1000n <= this.#lifetimeMs / 2;
+    const after = hasRoom && lasts ? previous.id : undefined;
+    this.#lastSigned = this.#sender.sign(committee, data, { committeeOnly: true, after, expiryMs });
+    return this.#lastSigned;
+  }
+
+  /**
+   * A transaction that names the one before it goes out at once. Any other waits until all before it
+   * are confirmed. `Client.ready` is the backpressure.
+   */
+  async submit(transaction: Transaction): Promise<Outcome> {
+    // It takes its place in the stream now, whenever its slot comes.
+    const { slots } = this.#carrier;
+    const slot = slots.tryAcquire() ? undefined : slots.acquire();
+    const outcome = await new Promise<Outcome>((resolve) => this.#enqueue(transaction, resolve));
+    if (slot) void slot.then(() => slots.release());
+    else slots.release();
+    return outcome;
+  }
+
+  #enqueue(transaction: Transaction, resolve: (outcome: Outcome) => void): void {
+    const item: Item = {
+      transaction,
+      namesPrevious: !!this.#tail && transaction.after === this.#tail.transaction.id,
+      deadlineMs: performance.now() + this.#timeoutMs,
+      open: new Map(),
+      resolve,
+      sentMs: Infinity,
+      hasEnded: false,
+    };
+    if (this.#isBroken) return this.#endBehindABreak(item);
+    if (this.#tail) this.#tail.next = item;
+    this.#tail = item;
+    this.#head ??= item;
+    this.#unsent ??= item;
+    this.#advance();
+  }
+
+  /** Ends the head or moves it if it must, and sends all that can follow it. */
+  #advance(): void {
+    for (; this.#head?.hasEnded; this.#head = this.#head.next) {
+      if (this.#head === this.#unsent) this.#unsent = this.#head.next;
+      else this.#sentCount -= 1;
+    }
+    const head = this.#head;
+    if (!head) {
+      clearTimeout(this.#timer);
+      this.#tail = this.#url = this.#timer = undefined;
+      return;
+    }
+    const verdict = this.#verdict(head, false);
+    if (verdict) return this.#break(head, verdict);
+    this.#timer ??= setTimeout(() => this.#onTick(), TICK_MS);
+    if (this.#url && this.#sentCount > 0 && !head.open.has(this.#url)) this.#leave(this.#url, 0);
+    const url = this.#url ?? this.#choose();
+    if (!url) return;
+    const window = Math.min(this.#window, this.#carrier.maxInFlight(url));
+    for (let item; (item = this.#unsent) && this.#sentCount < window; this.#sentCount += 1) {
+      if (item !== head && (this.#hasGap || !(item.namesPrevious || item.hasEnded))) break;
+      this.#unsent = item.next;
+      if (!item.hasEnded) this.#ask(url, item, item === head);
+    }
+  }
+
+  #leave(url: string, restMs: number): void {
+    this.#rest(url, restMs);
+    this.#carrier.members.demote(url);
+    [this.#url, this.#unsent, this.#sentCount] = [undefined, this.#head, 0];
+  }
+
+  #rest(url: string, ms: number): void {
+    this.#askAgainMs.set(url, Math.max(performance.now() + ms, this.#askAgainMs.get(url) ?? 0));
+  }
+
+  /** A member that was left goes last, so a quick faulty one shuts out no other. */
+  #choose(): string | undefined {
+    const nowMs = performance.now();
+    this.#hasGap = false;
+    this.#url = this.#carrier.members.urls.find((url) => (this.#askAgainMs.get(url) ?? 0) <= nowMs);
+    return this.#url;
+  }
+
+  #ask(url: string, item: Item, isHead: boolean): void {
+    const earlier = item.open.get(url);
+    if (earlier) (earlier.cancel(), (item.doubt ??= noAnswer()));
+    const call = this.#carrier.call(url, item.transaction, () => this.#onSilence(url));
+    item.open.set(url, call);
+    item.sentMs = performance.now();
+    const isAwaited = () => item.open.get(url) === call && item.open.delete(url);
+    call.result.then(
+      (preconfirmation) => {
+        if (!isAwaited()) return;
+        this.#window += 1;
+        this.#end(item, { status: "confirmed", preconfirmation });
+        this.#advance();
+      },
+      (error) => {
+        if (!isAwaited()) return;
+        call.cancel();
+        this.#onRefusal(url, item, asRefusal(error), isHead);
+        this.#advance();
+      },
+    );
+  }
+
+  #onRefusal(url: string, item: Item, refusal: Refusal, wasHead: boolean): void {
+    const isInDoubt = IN_DOUBT.includes(refusal.code);
+    if (isInDoubt || refusal.code === "already_sequenced") item.doubt = refusal;
+    if (!isInDoubt && (wasHead || refusal.code !== "out_of_order")) {
+      (item.refusals ??= new Map()).set(url, refusal);
+    }
+    if (url !== this.#url || this.#hasGap) return;
+    this.#hasGap = true;
+    this.#rest(url, backoffMs(refusal));
+    if (isInDoubt) return;
+    this.#window = Math.max(Math.min(this.#window, this.#sentCount) >> 1, MIN_WINDOW);
+  }
+
+  #onSilence(url: string): void {
+    if (url !== this.#url) return;
+    this.#leave(url, this.#carrier.members.hedgeAfterMs);
+    this.#advance();
+  }
+
+  #onTick(): void {
+    const [head, nowMs, { hedgeAfterMs }] = [this.#head!, performance.now(), this.#carrier.members];
+    this.#timer = undefined;
+    if (nowMs >= head.deadlineMs) {
+      return this.#break(head, this.#verdict(head, true) ?? unknown(head));
+    }
+    if (nowMs - this.#lateMs > PATIENCE_LASTS_MS) this.#patience = 1;
+    if (this.#url && nowMs - head.sentMs >= this.#patience * hedgeAfterMs) {
+      [this.#patience, this.#lateMs] = [Math.min(2 * this.#patience, MAX_PATIENCE), nowMs];
+      this.#leave(this.#url, hedgeAfterMs);
+    }
+    this.#advance();
+  }
+
+  /** A code counts only from more than f members. Until the timeout, it must be final. */
+  #verdict(head: Item, isOver: boolean): Outcome | undefined {
+    if (!head.refusals) return undefined;
+    const all = [...head.refusals.values()];
+    const refusal = all.find(
+      (each) =>
+        // Nothing of this stream was before it, so its predecessor is missing or has expired.
+        (isOver || isFinal(each) || each.code === "out_of_order") &&
+        all.filter(({ code }) => code === each.code).length >= this.#carrier.members.weakQuorum,
+    );
+    const isCertain = refusal && (NEVER_TAKEN.includes(refusal.code) || !mayBeTaken(head));
+    return refusal && { status: isCertain ? "refused" : "unknown", refusal };
+  }
+
+  #break(head: Item, outcome: Outcome): void {
+    this.#isBroken = true;
+    this.#end(head, outcome);
+    for (let item = head.next; item; item = item.next) {
+      if (!item.hasEnded) this.#endBehindABreak(item);
+    }
+    this.#advance();
+  }
+
+  #endBehindABreak(item: Item): void {
+    if (mayBeTaken(item)) return this.#end(item, unknown(item));
+    const why = "An earlier transaction of its stream was not confirmed.";
+    this.#end(item, { status: "refused", refusal: new Refusal("out_of_order", why) });
+  }
+
+  #end(item: Item, outcome: Outcome): void {
+    for (const call of item.open.values()) call.cancel();
+    item.open.clear();
+    item.hasEnded = true;
+    item.resolve(outcome);
+  }
+}
+
+function mayBeTaken({ doubt, open }: Item): boolean {
+  return doubt !== undefined || open.size > 0;
+}
+
+function unknown({ doubt }: Item): Outcome {
+  return { status: "unknown", refusal: doubt ?? noAnswer() };
+}

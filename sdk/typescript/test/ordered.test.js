@@ -1,0 +1,116 @@
+// Streams, against a real committee and against scripted members.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Client, Committee, Sender, verifyPreconfirmation } from "@larkspur/sdk";
+
+import { confirms, freezes, refuses, serve } from "./fakes-grpc.js";
+import { startNetwork } from "./network.js";
+import { committees, vector } from "./vectors.js";
+
+const sender = new Sender();
+const said = ({ status, refusal }) => (refusal ? `${status} ${refusal.code}` : status);
+
+async function connect(t, options = {}) {
+  const network = await startNetwork();
+  t.after(network.stop);
+  const committee = Committee.parse(network.committeeText);
+  const client = new Client(committee, { memberUrls: network.members, ...options });
+  t.after(() => client.close());
+  return { network, committee, client };
+}
+
+async function assertIsTheLog(client, sent) {
+  const ids = [];
+  for await (const { entries = [] } of client.follow({ fromHeight: 1n })) {
+    ids.push(...entries.map(({ transaction }) => transaction.id));
+    if (ids.length >= sent.length) break;
+  }
+  assert.ok(
+    sent.every(({ id }, index) => id === ids[index]),
+    "the log is not the stream",
+  );
+}
+
+for (const fault of ["kill", "freeze"]) {
+  test(`thousands in flight keep their order through a ${fault} of their member`, async (t) => {
+    const { network, client } = await connect(t, { hedgeAfterMs: 5000 });
+    const stream = client.stream(sender);
+    const sent = Array.from({ length: 12_000 }, () => stream.sign("order"));
+    const pending = [];
+    for (const transaction of sent) {
+      await client.ready();
+      if (pending.push(stream.submit(transaction)) === sent.length / 2) {
+        await pending[0];
+        network[fault](0);
+      }
+    }
+    assert.deepEqual(new Set((await Promise.all(pending)).map(said)), new Set(["confirmed"]));
+    await assertIsTheLog(client, sent);
+  });
+}
+
+test("over HTTP, and with more than maxInFlight, a stream keeps its order", async (t) => {
+  const { committee, client } = await connect(t, { httpOnly: true, maxInFlight: 2 });
+  const stream = client.stream(sender);
+  const largest = new Uint8Array(committee.parameters.maxPayloadBytes);
+  const sent = ["a", "b", largest, "d", "e"].map((payload) => stream.sign(payload));
+  const named = [undefined, sent[0].id, undefined, sent[2].id, sent[3].id];
+  assert.deepEqual(
+    sent.map(({ after }) => after),
+    named,
+  );
+  await Promise.all(sent.map((transaction) => stream.submit(transaction)));
+  await assertIsTheLog(client, sent);
+  await client.ready();
+});
+
+test("a stream breaks at a predecessor that was never sent, and sends nothing more", async (t) => {
+  const { committee, client } = await connect(t, { hedgeAfterMs: 30_000 });
+  let stream = client.stream(sender);
+  const [buy, cancel, plain] = [
+    stream.sign("buy"),
+    stream.sign("cancel"),
+    sender.sign(committee, ""),
+  ];
+  const outcomes = await Promise.all([stream.submit(cancel), stream.submit(plain)]);
+  outcomes.push(await stream.submit(plain));
+  assert.deepEqual(outcomes.map(said), Array(3).fill("refused out_of_order"));
+  assert.ok(stream.isBroken);
+  stream = client.stream(sender);
+  await Promise.all([stream.submit(buy), stream.submit(cancel)]);
+  await assertIsTheLog(client, [buy, cancel]);
+});
+
+const proof = verifyPreconfirmation(
+  committees.of_4,
+  vector("preconfirmations", "with its transaction"),
+);
+
+async function scripted(t, ...behaviours) {
+  const { urls, calls } = await serve(t, ...behaviours);
+  const client = new Client(committees.of_4, { memberUrls: urls });
+  t.after(() => client.close());
+  return { client, calls };
+}
+
+for (const code of ["bad_signature", "out_of_order", "overloaded", "pending", undefined]) {
+  test(`one member that says ${code ?? "nothing"} cannot break a stream`, async (t) => {
+    const { client } = await scripted(t, code ? refuses(code) : freezes, confirms(proof));
+    assert.equal(said(await client.stream(sender).submit(proof.transaction)), "confirmed");
+  });
+}
+
+test("silence ends at the timeout, and nobody is said to have taken anything", async (t) => {
+  const { client } = await scripted(t, freezes, freezes);
+  const stream = client.stream(sender, { timeoutMs: 300 });
+  const outcomes = await Promise.all([
+    stream.submit(stream.sign("a")),
+    stream.submit(stream.sign("b")),
+    stream.submit(proof.transaction),
+    client.submit(proof.transaction, { timeoutMs: 300 }),
+  ]);
+  const unknown = "unknown unreachable";
+  assert.deepEqual(outcomes.map(said), [unknown, unknown, "refused out_of_order", unknown]);
+});
