@@ -47,9 +47,9 @@ def check_the_units_commands_parse():
 
 
 def free_shift():
-    """What to add to PORTS to make them all free, and below those of outgoing connections."""
+    """What to add to PORTS to make them all free, and in the range that docs/testing.md gives this check."""
     while True:
-        shift = random.randrange(3_000, 24_000)
+        shift = random.randrange(8_000, 12_000)
         try:
             for port in PORTS:
                 socket.create_server(("127.0.0.1", port + shift)).close()

@@ -11,16 +11,9 @@ if [[ -z ${LARKSPUR_BIN:-} ]]; then
 fi
 export LARKSPUR_BIN
 
-# Unpacked, not installed: that needs no root, and starts no service.
 if ! command -v promtool prometheus > /dev/null && [[ ! -d .tools/usr ]]; then
     mkdir -p .tools
-    as_root=$([[ $(id -u) == 0 ]] || echo sudo)
-    # A new machine has no list of packages, or one that is out of date.
-    (
-        cd .tools
-        apt-get download prometheus || { $as_root apt-get update -qq && apt-get download prometheus; }
-        dpkg -x prometheus_*.deb .
-    )
+    (cd .tools && ../../tools/unpack-debian prometheus)
 fi
 [[ -d .venv ]] || python3 -m venv .venv
 export PATH=$PWD/.venv/bin:$PATH:$PWD/.tools/usr/bin

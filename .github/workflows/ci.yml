@@ -22,7 +22,7 @@ jobs:
       image: rust:1.95-bookworm
       # The tests mount file systems in order to lose unsynced writes.
       options: --privileged
-    # With fewer than 16 cores, the checks run one after another.
+    # On a small machine, the timed checks run one after another.
     timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
@@ -32,7 +32,14 @@ jobs:
       - run: apt-get update && apt-get install --yes python3-venv systemd
       - run: rustup component add clippy rustfmt
       - uses: Swatinem/rust-cache@v2
+      # The checks ask Git for the list of files, and the checkout belongs to another user.
+      - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
       - run: ./test.sh
+      - uses: actions/upload-artifact@v4
+        if: always()
+        with:
+          name: checks
+          path: target/checks
 
   # Only here, because ./test.sh must pass where the RustSec database cannot be downloaded.
   advisories:

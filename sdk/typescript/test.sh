@@ -12,14 +12,7 @@ fi
 LARKSPUR_BIN=$(realpath "$(command -v "$LARKSPUR_BIN")")
 export LARKSPUR_BIN
 
-# Debian's browser, unless CHROMIUM_BIN names another.
-if ! command -v "${CHROMIUM_BIN:-chromium}" >/dev/null; then
-    as_root=$([ "$(id -u)" = 0 ] || echo sudo)
-    $as_root apt-get update -qq
-    $as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends chromium
-fi
-
+"$root/sdk/typescript/build.sh"
 for package in sdk/typescript examples/checkout explorer; do
-    (cd "$root/$package" && npm ci --ignore-scripts --no-audit --no-fund && npm test)
+    npm --prefix "$root/$package" test --ignore-scripts
 done
-"$root/sdk/typescript/test/install.sh"

@@ -45,12 +45,12 @@ fn run(dir: &Path, arguments: &str) -> (i32, String) {
 }
 
 /// Lays out four members below the ports that the kernel hands out, so that none is taken while its
-/// process is down.
+/// process is down, and in the range that docs/testing.md gives these tests.
 fn init(dir: &Path) {
     let offsets = || [0, 1].into_iter().chain((1..=3).flat_map(|kind| kind * 100..kind * 100 + 4));
     let is_free =
         |&base: &u16| offsets().all(|it| TcpListener::bind(("127.0.0.1", base + it)).is_ok());
-    let base = std::iter::repeat_with(|| rand::random_range(10_000..30_000)).find(is_free).unwrap();
+    let base = std::iter::repeat_with(|| rand::random_range(20_000..27_000)).find(is_free).unwrap();
     assert_eq!(
         run(dir, &format!("init --dir net --base-port {base} --set warm_memory_mib=0")).0,
         0
