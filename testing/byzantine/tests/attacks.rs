@@ -72,9 +72,9 @@ async fn withstand(attack: &str, members: u8, seconds: u64, faults: &str) -> Rep
     report
 }
 
-/// As many at once as there are cores for.
+/// As many at once as there are cores for. A committee under this load keeps about 1.2 busy.
 async fn withstand_each(attacks: impl IntoIterator<Item = String>, seconds: u64) {
-    let at_once = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(6);
+    let at_once = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(3);
     let one = async |attack: String| drop(withstand(&attack, 4, seconds, "").await);
     stream::iter(attacks).for_each_concurrent(at_once, one).await;
 }
