@@ -211,27 +211,17 @@ async fn a_check_waits_for_a_ledger_that_is_still_starting() {
     let dir = cluster.layout().dir().to_owned();
     finish(start(&dir, "load --committee committee.json --rate 50 --seconds 1 --history h"), 0);
     cluster.kill_ledger().await;
-    let checking = start(&dir, "check --committee committee.json h");
+    let mut check = Command::new(BINARY);
+    check.args("check --committee committee.json --report report h".split(' ')).current_dir(&dir);
+    let mut checking = check.stderr(Stdio::piped()).spawn().unwrap();
+    // The outage counts from the check's first call, as a check that starts slowly could miss it.
+    let mut progress = BufReader::new(checking.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.starts_with("Waiting for the ledger")));
     tokio::time::sleep(Duration::from_secs(2)).await;
     cluster.heal_all().await.unwrap();
-    let report = finish(checking, 0);
+    assert!(checking.wait().unwrap().success(), "{:?}", Vec::from_iter(progress));
+    let report: Value = serde_json::from_slice(&fs::read(dir.join("report")).unwrap()).unwrap();
     assert!(report["offered"] == 50 && report["settled"] == report["confirmed"], "{report}");
-}
-
-/// Neither fault lasts for the minute that a check waits, but together they do.
-#[tokio::test]
-async fn a_check_does_not_count_an_outage_of_the_ledger_against_the_members() {
-    let options = Options { cuttable: true, ..Options::new(BINARY, 4) };
-    let mut cluster = Cluster::start(&options).await.unwrap();
-    let dir = cluster.layout().dir().to_owned();
-    cluster.cut_from_ledger(MemberSet(0b1111)).unwrap();
-    finish(start(&dir, "load --committee committee.json --rate 50 --seconds 1 --history h"), 0);
-    let checking = start(&dir, "check --committee committee.json h");
-    tokio::time::sleep(Duration::from_secs(22)).await;
-    cluster.kill_ledger().await;
-    tokio::time::sleep(Duration::from_secs(43)).await;
-    cluster.heal_all().await.unwrap();
-    finish(checking, 0);
 }
 
 #[tokio::test]

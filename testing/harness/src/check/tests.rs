@@ -367,3 +367,37 @@ async fn the_log_is_read_in_order_from_a_ledger_with_few_feeds_to_spare() {
         assert_eq!(read.certified(height).map(|it| it.header.height), Some(height));
     }
 }
+
+/// Waits in simulated time for a ledger that is down during the seconds `down`, and that has been
+/// sent nothing until the second `settles`. Gives the height that the check takes to be settled.
+async fn wait_for_ledger(down: Range<u64>, settles: u64) -> Result<Height, Error> {
+    let (fixture, began) = (Fixture::new(4), Instant::now());
+    let mut log = fixture.log();
+    let behind = log.round(Round(1), START_MS, Digest::ZERO, Vec::new()).round;
+    let height = log.append(START_MS, Vec::new()).header().height;
+    let settled = log.round(Round(2), START_MS, behind.header.digest(), Vec::new()).round;
+    let ask = || async {
+        let second = began.elapsed().as_secs();
+        if down.contains(&second) {
+            return Err(Code::Unreachable.into());
+        }
+        let round = if second < settles { &behind } else { &settled };
+        let (posted_height, final_round) = (round.header.settled_height.0, round.to_bytes().into());
+        Ok(v1::LedgerStatus { posted_height, final_round, round_ms: 1_000, ..Default::default() })
+    };
+    let last = wait_for_settlement(ask, Required { height, forced_slot: None }).await?;
+    Ok(last.unwrap().header.settled_height)
+}
+
+/// Neither fault lasts for the minute that a check waits, but together they do.
+#[tokio::test(start_paused = true)]
+async fn a_check_does_not_count_an_outage_of_the_ledger_against_the_members() {
+    assert_eq!(wait_for_ledger(22..65, 66).await.unwrap(), Height(1));
+    assert_eq!(wait_for_ledger(22..65, 105).await.unwrap(), Height(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_gives_up_on_either_fault_after_its_minute() {
+    assert_eq!(wait_for_ledger(22..65, 108).await.unwrap(), Height(0));
+    assert!(wait_for_ledger(22..84, 84).await.is_err());
+}
