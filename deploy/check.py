@@ -24,7 +24,7 @@ BINARY = os.environ["LARKSPUR_BIN"]
 ALERTS = (DEPLOY / "prometheus/alerts.yml").read_text()
 DASHBOARD = (DEPLOY / "grafana/dashboard.json").read_text()
 RULES = [rule for group in yaml.safe_load(ALERTS)["groups"] for rule in group["rules"]]
-PORTS = [7000, 7001, 7900, 7990] + [base + m for base in (7100, 7200, 7300) for m in range(4)]
+PORTS = [7000, 7001, 7800, 7900, 7990] + [base + m for base in (7100, 7200, 7300) for m in range(4)]
 PROMETHEUS_PORT = 7990
 
 
@@ -89,7 +89,7 @@ class Network:
         text = re.sub(r"\b7\d\d\d\b", lambda port: str(int(port[0]) + self.shift), text)
         hosts = (
             r"0\.0\.0\.0|10\.213\.0\.6|member-\{m\}|(?<=--ledger-host )ledger"
-            r"|(member-\d|ledger|watcher)(?=:\d)"
+            r"|(member-\d|ledger|watcher|follower)(?=:\d)"
         )
         return re.sub(hosts, "127.0.0.1", text)
 
@@ -166,6 +166,7 @@ def check_no_page_is_due_in_a_healthy_network(network):
     # Left out: those that judge the machine, and those that need a longer history.
     names = ("Down", "NotReady", "NoCertificates", "NoMemberToSpare", "WrongClock", "PeerViolation")
     names += ("LedgerStalled", "PromiseBroken", "WatcherBlind", "CertificateNotServed")
+    names += ("ArchiveBehind", "ArchiveFailing", "ArchiveLostObjects")
     queries = {rule["alert"]: rule["expr"] for rule in RULES}
     for name in names:
         query = queries[f"Larkspur{name}"]
@@ -177,7 +178,7 @@ def main():
     check_the_units_commands_parse()
     with ExitStack() as stack:
         network = Network(stack)
-        until("all six are scraped", lambda: network.values("sum(up)") == ["6"])
+        until("all seven are scraped", lambda: network.values("sum(up)") == ["7"])
         until("all four are ready", lambda: network.values("sum(larkspur_ready)") == ["4"])
         check_every_named_metric_is_exported(network)
         check_no_series_is_exported_twice(network)

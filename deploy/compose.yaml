@@ -52,6 +52,9 @@ services:
   watcher:
     <<: *server
     command: watch --data watcher --listen 0.0.0.0:7900
+  follower:
+    <<: *server
+    command: follower --data follower --listen 0.0.0.0:7800 --archive archive
   client:
     <<: *larkspur
     profiles: [client]

@@ -305,3 +305,39 @@ tests:
             exp_annotations:
               summary: The watcher has seen no round absorbed for half an hour.
               runbook: runbook.md#a-stalled-ledger
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_follower_archive_lag_seconds{instance="bad"}', values: 0+60x30 }
+      - { series: 'larkspur_follower_archive_lag_seconds{instance="good"}', values: 32x30 }
+    alert_rule_test:
+      - alertname: LarkspurArchiveBehind
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The archive is more than five minutes behind its follower.
+              runbook: runbook.md#an-archive
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_follower_archive_failures_total{instance="bad"}', values: 0+2x30 }
+      - { series: 'larkspur_follower_archive_failures_total{instance="good"}', values: 0x17 3x13 }
+    alert_rule_test:
+      - alertname: LarkspurArchiveFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The follower keeps failing to write its archive, or to read it back.
+              runbook: runbook.md#an-archive
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_follower_archive_repairs_total{instance="bad"}', values: 0x10 1x20 }
+      - { series: 'larkspur_follower_archive_repairs_total{instance="good"}', values: 0x30 }
+    alert_rule_test:
+      - alertname: LarkspurArchiveLostObjects
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The archive lost or damaged an object, which the follower has written again.
+              runbook: runbook.md#an-archive

@@ -170,3 +170,25 @@ groups:
         annotations:
           summary: A client holds a certificate that no member serves.
           runbook: runbook.md#evidence-appears
+  - name: larkspur-archive
+    rules:
+      - alert: LarkspurArchiveBehind
+        expr: larkspur_follower_archive_lag_seconds > 300
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The archive is more than five minutes behind its follower.
+          runbook: runbook.md#an-archive
+      - alert: LarkspurArchiveFailing
+        expr: increase(larkspur_follower_archive_failures_total[5m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The follower keeps failing to write its archive, or to read it back.
+          runbook: runbook.md#an-archive
+      - alert: LarkspurArchiveLostObjects
+        expr: increase(larkspur_follower_archive_repairs_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The archive lost or damaged an object, which the follower has written again.
+          runbook: runbook.md#an-archive

@@ -13,3 +13,6 @@ scrape_configs:
   - job_name: larkspur-watcher
     static_configs:
       - targets: ["watcher:7900"]
+  - job_name: larkspur-follower
+    static_configs:
+      - targets: ["follower:7800"]

@@ -32,6 +32,7 @@ pub mod rules;
 mod start;
 mod state;
 mod statement;
+mod validator;
 
 pub use ballot::{Ballot, BlockId};
 pub use block::{Block, RecoveryNonce};
@@ -53,3 +54,4 @@ pub use openings::{ChainLink, Openings};
 pub use start::StartSearch;
 pub use state::ChainState;
 pub use statement::Statement;
+pub use validator::Validator;

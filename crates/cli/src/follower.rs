@@ -2,11 +2,15 @@ use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
 
 use anyhow::{anyhow, ensure};
 use larkspur_api::server::{self, Tls};
+use larkspur_archive::Access;
 use larkspur_follower::{Begin, Config, Error, Follower, OpenError, Upstream};
 use serde_json::json;
 
-use crate::common::{
-    Advise, CommitteeArg, Exit, Failure, Output, Result, bind, reserve_descriptors, stop_signal,
+use crate::{
+    archive,
+    common::{
+        Advise, CommitteeArg, Exit, Failure, Output, Result, bind, reserve_descriptors, stop_signal,
+    },
 };
 
 /// Run a follower: verify and store the log, and serve it to readers as a member does
@@ -47,6 +51,12 @@ pub struct Args {
     // batches (journal 633).
     #[arg(long, value_name = "SECONDS", value_parser = parse_retention)]
     retention_seconds: Option<u64>,
+    /// Also write the whole log here: a directory, or s3://BUCKET/PREFIX with keys in
+    /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. It then prunes only what the archive has
+    // Gains a copy of history that outlives the ledger's disks. Off because it grows for ever, by as
+    // much as the log does. Turn it on for one follower for each archive (journal 650).
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
     /// The most feeds to serve at once
     #[arg(long, value_name = "N", default_value_t = Config::MAX_FEEDS)]
     max_feeds: usize,
@@ -90,13 +100,20 @@ pub async fn run(args: Args, output: Output) -> Result {
         tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,
         ..server::Options::default()
     };
+    let committee = args.committee.load()?;
+    let archive = args.archive.map(|url| archive::open(&url, Access::Write, committee.clone()));
+    let archive = archive.transpose()?;
+    if let Some(archive) = &archive {
+        archive::check_is_ours(archive).await?;
+    }
     let config = Config {
+        archive,
         upstream,
         begin: if args.skip_history { Begin::Settled } else { Begin::First },
         retention: args.retention_seconds.map(Duration::from_secs),
         max_feeds: args.max_feeds,
         server,
-        ..Config::new(args.committee.load()?, args.data)
+        ..Config::new(committee, args.data)
     };
     serve(config, args.listen, args.admin_listen, args.exit_on_alarm, output).await
 }

@@ -1,5 +1,6 @@
 //! The `larkspur` binary. Each command is one file here; what they share is in `common`.
 
+mod archive;
 mod bench;
 mod check;
 mod common;
@@ -77,6 +78,7 @@ enum Command {
     Member(member::Args),
     Ledger(ledger::Args),
     Follower(follower::Args),
+    Archive(archive::Args),
     Watch(watch::Args),
     // For trying and testing.
     Demo(demo::Args),
@@ -122,6 +124,7 @@ fn run(command: Command, output: Output) -> Result {
         Command::Token(args) => token::run(args, output),
         Command::Member(args) => member::run(args),
         Command::Follower(args) => follower::run(args, output),
+        Command::Archive(args) => archive::run(args, output),
         Command::Watch(args) => watch::run(args, output),
         Command::Ledger(args) => ledger::run(args),
         // For trying and testing.

@@ -3,6 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use larkspur_api::server;
+use larkspur_archive::Archive;
 use larkspur_proof::Committee;
 
 /// How a follower is set up.
@@ -20,6 +21,8 @@ pub struct Config {
     pub begin: Begin,
     /// How long to keep batches, or `None` to keep all. Those that are not settled are kept regardless.
     pub retention: Option<Duration>,
+    /// Where it writes the whole log. It then prunes only what it has read back from there.
+    pub archive: Option<Archive>,
     /// How often it asks each source, and the ledger, for its newest header.
     pub poll_interval: Duration,
     /// The most feeds that it serves at once.
@@ -44,6 +47,7 @@ impl Config {
             upstream: Upstream::Members,
             begin: Begin::First,
             retention: None,
+            archive: None,
             poll_interval: Duration::from_secs(1),
             max_feeds: Self::MAX_FEEDS,
             server: server::Options::default(),

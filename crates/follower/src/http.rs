@@ -131,6 +131,9 @@ async fn metrics(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse,
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
+    if let Some(archiving) = &shared.archiving {
+        archiving.register_metrics(&shared, &mut registry);
+    }
     let mut text = String::new();
     prometheus_text::encode(&mut text, &registry).map_err(|_| Code::Internal)?;
     Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], text))

@@ -7,6 +7,7 @@
 //! fork at any height shows in the newest header of the other side.
 
 mod alarms;
+mod archiving;
 mod chain;
 mod claims;
 mod config;
@@ -17,13 +18,13 @@ mod http;
 mod reads;
 mod rounds;
 mod shared;
-mod validator;
 
 use std::{convert::Infallible, sync::Arc};
 
 use futures::future::{self, FutureExt};
 use larkspur_api::server;
 use larkspur_base::{Backend, Monitor, refetch};
+use larkspur_chain::Validator;
 use larkspur_proof::Header;
 use larkspur_store::{DirectoryRole, Ids, Store, Writer};
 use tokio::{net::TcpListener, sync::watch};
@@ -33,7 +34,7 @@ pub use config::{Begin, Config, Role, Upstream};
 pub use error::Error;
 pub use larkspur_store::OpenError;
 
-use crate::{shared::Shared, validator::Validator};
+use crate::shared::Shared;
 
 /// A follower whose directory is open.
 pub struct Follower {
@@ -94,6 +95,9 @@ impl Follower {
             serve.then(|()| future::pending()).boxed(),
         ];
         tasks.extend((0..shared.source_urls().len()).map(|it| shared.poll_source(it).boxed()));
+        if let Some(archiving) = &shared.archiving {
+            tasks.push(archiving::run(shared.clone(), archiving.clone()).boxed());
+        }
         if shared.config.role == Role::Watcher {
             let (log, role) = (shared.reader.clone(), larkspur_base::Role::NonMember);
             tasks.push(shared.ledger.run_poster(log, role).map(Ok).boxed());

@@ -12,7 +12,7 @@ use larkspur_proof::{
 };
 use tokio::time::sleep;
 
-use crate::{claims::Finding, error::Error, shared::Shared};
+use crate::{archiving::Unneeded, claims::Finding, error::Error, shared::Shared};
 
 impl Shared {
     /// Checks the newest settlement at once, which needs nothing of the committee.
@@ -66,7 +66,8 @@ impl Shared {
             self.checked_closed_ms.store(closed_ms, Relaxed);
             // After an alarm, what the ledger has settled may not be this chain.
             if self.alarms.is_empty() {
-                self.reader.prune(settled, self.retained_from_ms(&self.tip.borrow()), closed_ms);
+                let before_log_time_ms = self.retained_from_ms(&self.tip.borrow());
+                self.prune(Unneeded { settled, before_log_time_ms, before_expiry_ms: closed_ms });
             }
             round = round.next();
         }

@@ -19,6 +19,7 @@ use tokio::sync::watch;
 
 use crate::{
     alarms::Alarms,
+    archiving::Archiving,
     config::{Config, Upstream},
     error::Error,
     held::{Held, MAX_HELD},
@@ -48,6 +49,7 @@ pub struct Shared {
     /// Ids that expire before this may be in batches from before the oldest one here.
     pub unseen_ids_before_ms: OnceLock<u64>,
     pub final_round: RwLock<Option<FinalRound>>,
+    pub archiving: Option<Arc<Archiving>>,
     pub alarms: Alarms,
     pub held: Held,
     /// The newest header that each source has shown, by its index into [`Self::source_urls`].
@@ -93,6 +95,7 @@ impl Shared {
             is_held_up: AtomicBool::default(),
             unseen_ids_before_ms: OnceLock::new(),
             final_round: RwLock::default(),
+            archiving: config.archive.clone().map(Archiving::new).map(Arc::new),
             alarms: Alarms::open(data.join("alarms"))?,
             held: Held::open(data.join("held"), committee, MAX_HELD)?,
             shown: Mutex::default(),

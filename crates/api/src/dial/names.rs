@@ -63,7 +63,7 @@ pub fn set_name_servers(servers: Vec<SocketAddr>) {
 }
 
 /// At least one address of `host`.
-pub(super) async fn addresses(host: &str) -> io::Result<Vec<IpAddr>> {
+pub async fn addresses(host: &str) -> io::Result<Vec<IpAddr>> {
     let thread = THREAD.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
     let known = NAMES.lock().entry(host.to_owned()).or_default().clone();
     if known.send_if_modified(Known::begin_if_due) {

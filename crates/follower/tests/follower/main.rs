@@ -1,6 +1,7 @@
 //! A follower or a watcher over real sockets, between scripted members and a real ledger.
 
 mod applications;
+mod archive;
 mod committee;
 mod ledger;
 mod member;

@@ -1,10 +1,12 @@
-//! Which header may come next in a follower's log.
+//! Which header may come next in a log that a follower or an archive keeps.
 
-use larkspur_chain::{Checkpoint, Discontinuity, HeaderChain};
 use larkspur_proof::{Batch, Committee, Header, Height};
+
+use crate::{Checkpoint, Discontinuity, HeaderChain};
 
 /// The members' and the ledger's [`HeaderChain`], for a log that may begin at any height.
 pub enum Validator {
+    /// It knows the tree of all earlier headers.
     Chain(HeaderChain),
     /// The log resumed at a checkpoint in a format that this build cannot read. Without the tree of
     /// earlier headers, it can check only the link to the last one.
@@ -12,6 +14,7 @@ pub enum Validator {
 }
 
 impl Validator {
+    /// For a log that ends with `last`. An empty one takes any batch as its first.
     pub fn after(committee: &Committee, last: Option<&Batch>) -> Self {
         let Some(last) = last else { return Self::Chain(HeaderChain::genesis(committee)) };
         match Checkpoint::of(committee, last.header(), &last.checkpoint) {

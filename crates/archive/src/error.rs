@@ -1,0 +1,87 @@
+//! What can be wrong with an object.
+
+use std::sync::Arc;
+
+use larkspur_proof::CertifiedHeader;
+
+use crate::Object;
+
+/// Why an object could not be read or written.
+#[derive(Debug, thiserror::Error)]
+#[error("{object} {fault}")]
+pub struct Error {
+    /// Which object.
+    pub object: Object,
+    /// What is wrong with it.
+    pub fault: Fault,
+}
+
+/// What is wrong with an object.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// The store failed or refused, which says nothing of the object.
+    #[error("cannot be reached: {0}")]
+    Unavailable(Box<object_store::Error>),
+    /// The store says that there is no such object.
+    #[error("is missing")]
+    Missing,
+    /// It is not what any writer stored under this name. A writer replaces it.
+    #[error("is damaged: {0}")]
+    Damaged(String),
+    /// It is intact, but of another network, log or version. A writer never replaces it.
+    #[error("is not of this log: {0}")]
+    Foreign(String),
+    /// It has this certified header, and the writer's log has another at that height.
+    #[error("has a rival header at height {}", .0.header.height)]
+    Rival(Arc<CertifiedHeader>),
+}
+
+impl Fault {
+    /// Its name in JSON.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Unavailable(_) => "unavailable",
+            Self::Missing => "missing",
+            Self::Damaged(_) => "damaged",
+            Self::Foreign(_) => "foreign",
+            Self::Rival(_) => "rival",
+        }
+    }
+
+    /// Whether writing the object again would destroy nothing.
+    pub fn is_repairable(&self) -> bool {
+        matches!(self, Self::Missing | Self::Damaged(_))
+    }
+
+    pub(crate) fn damaged(why: impl ToString) -> Self {
+        Self::Damaged(why.to_string())
+    }
+
+    pub(crate) fn foreign(why: impl ToString) -> Self {
+        Self::Foreign(why.to_string())
+    }
+
+    pub(crate) fn of(self, object: Object) -> Error {
+        Error { object, fault: self }
+    }
+}
+
+impl From<object_store::Error> for Fault {
+    fn from(error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { .. } => Self::Missing,
+            error => Self::Unavailable(error.into()),
+        }
+    }
+}
+
+/// Names the object that a result is about.
+pub(crate) trait About<T> {
+    fn about(self, object: Object) -> Result<T, Error>;
+}
+
+impl<T, E: Into<Fault>> About<T> for Result<T, E> {
+    fn about(self, object: Object) -> Result<T, Error> {
+        self.map_err(|error| error.into().of(object))
+    }
+}

@@ -1,0 +1,72 @@
+//! The certified log and the ledger's rounds, in a directory or an S3 bucket.
+//!
+//! `docs/spec/archive.md` specifies the objects (`layout.rs`), and numbers the rules that the code
+//! cites. A follower writes them (`write.rs`). Readers trust none of them (`read.rs`, `verify.rs`).
+//!
+//! Every call here makes one attempt and can be repeated. The caller decides when to try again.
+
+mod error;
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
+mod layout;
+mod location;
+mod read;
+mod verify;
+mod write;
+
+use std::sync::{Arc, atomic::AtomicU64};
+
+use larkspur_proof::{CertifiedHeader, Committee, Committees, NetworkId};
+use object_store::ObjectStore;
+use parking_lot::RwLock;
+
+pub use error::{Error, Fault};
+pub use layout::{Chunk, Head, Object};
+pub use location::{Access, Location, LocationError};
+pub use verify::Report;
+pub use write::EncodedChunk;
+
+/// One network's archive.
+#[derive(Clone, Debug)]
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    /// The pinned committee, and those that the closing proofs read so far hand over to.
+    committees: Arc<RwLock<Committees>>,
+    repairs: Arc<AtomicU64>,
+}
+
+impl Archive {
+    /// The archive that is in `store`. This makes no request.
+    pub fn new(store: Arc<dyn ObjectStore>, committee: Arc<Committee>) -> Self {
+        Self { store, committees: Arc::new(RwLock::new(committee.into())), repairs: Arc::default() }
+    }
+
+    /// The committee of `epoch`, or the nearest that is known.
+    fn committee(&self, epoch: u64) -> Arc<Committee> {
+        self.committees.read().nearest(epoch).clone()
+    }
+
+    fn network(&self) -> NetworkId {
+        self.committees.read().pinned().network()
+    }
+
+    /// Call [`Self::learn_committee`] for its epoch first.
+    fn verify_certificate(&self, certified: &CertifiedHeader) -> Result<(), larkspur_proof::Error> {
+        let committee = self.committees.read().of(&certified.header)?.clone();
+        certified.verify(&committee)
+    }
+
+    /// Runs work that hashes a whole chunk, or checks certificates, where it holds up no other task.
+    async fn off_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let archive = self.clone();
+        match tokio::task::spawn_blocking(move || work(&archive)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and will drop the caller.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Reading objects. Nothing that the store says is believed, not even a length.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use larkspur_proof::{Batch, ClosingProof, Height, Round, codec::Codec};
+use object_store::ObjectStoreExt;
+
+use crate::{
+    Archive, Chunk, Error, Fault, Head, Object,
+    error::About,
+    layout::{self, Row, SettlingRound},
+};
+
+/// How many chunks a reader fetches and checks at once.
+pub(crate) const CHUNKS_AHEAD: usize = 4;
+
+impl Archive {
+    /// How far the archive says that it reaches. The header's certificate is verified.
+    pub async fn head(&self) -> Result<Head, Error> {
+        let contents = self.contents(Object::Head).await?;
+        let head = Head::from_bytes(contents).map_err(Fault::foreign).about(Object::Head)?;
+        self.learn_committee(head.certified.header.epoch).await?;
+        self.verify_certificate(&head.certified).map_err(Fault::foreign).about(Object::Head)?;
+        if head.round > head.certified.header.round() {
+            return Err(Fault::foreign("its header has not absorbed its round").of(Object::Head));
+        }
+        Ok(head)
+    }
+
+    /// `count` batches from `from` on, or those before the first that cannot be read and then why.
+    /// Their data is checked against their headers. **Their certificates are not checked.**
+    pub fn batches(&self, from: Height, count: u32) -> BoxStream<'static, Result<Batch, Error>> {
+        let (archive, from) = (self.clone(), from.max(Height(1)));
+        let end = from.plus(count.into());
+        let chunks = (Chunk::of(from).0..).map(Chunk);
+        let read = move |chunk: Chunk| {
+            let row = |height: Height| height.0.saturating_sub(chunk.first().0).min(Chunk::LEN);
+            archive.clone().read_rows(chunk, row(from) as usize..row(end) as usize)
+        };
+        let mut has_failed = false;
+        stream::iter(chunks.take_while(move |chunk| chunk.first().max(from) < end))
+            .map(read)
+            .buffered(CHUNKS_AHEAD)
+            .map_ok(stream::iter)
+            .try_flatten()
+            .take_while(move |read| {
+                std::future::ready(!std::mem::replace(&mut has_failed, read.is_err()))
+            })
+            .boxed()
+    }
+
+    /// It fetches only the selected bodies, so damage to one batch costs no other.
+    async fn read_rows(
+        self,
+        chunk: Chunk,
+        selected: Range<usize>,
+    ) -> Result<Vec<Result<Batch, Error>>, Error> {
+        let (object, rows) = (Object::Batches(chunk), self.rows(chunk).await?);
+        let range = layout::body_range(&rows, selected.clone());
+        let mut bodies = self.store.get_range(&object.path(), range).await.about(object)?;
+        let decode = move |row: &Row| {
+            let body = bodies.split_to(bodies.len().min(row.body_bytes as usize));
+            row.batch(body).about(object)
+        };
+        Ok(self.off_thread(move |_| rows[selected].iter().map(decode).collect()).await)
+    }
+
+    /// Follows the archive's closing proofs until the committee of `epoch` is known.
+    pub(crate) async fn learn_committee(&self, epoch: u64) -> Result<(), Error> {
+        loop {
+            let known = self.committee(epoch).epoch();
+            if known >= epoch {
+                return Ok(());
+            }
+            let proof = self.closing_proof(known).await?;
+            let learn = move |archive: &Self| archive.committees.write().learn(&proof);
+            self.off_thread(learn).await.map_err(Fault::foreign).about(Object::Epoch(known))?;
+        }
+    }
+
+    /// It is not verified.
+    pub(crate) async fn closing_proof(&self, epoch: u64) -> Result<ClosingProof, Error> {
+        let object = Object::Epoch(epoch);
+        let proof = ClosingProof::from_bytes(self.contents(object).await?);
+        let proof = proof.map_err(Fault::foreign).about(object)?;
+        if proof.header().epoch != epoch {
+            return Err(Fault::foreign("it closes another epoch").of(object));
+        }
+        Ok(proof)
+    }
+
+    /// A chunk's headers, whose certificates are not verified.
+    pub(crate) async fn rows(&self, chunk: Chunk) -> Result<Vec<Row>, Error> {
+        let object = Object::Headers(chunk);
+        layout::rows(chunk, self.contents(object).await?).about(object)
+    }
+
+    /// A round that the ledger signed, with the digests that it commits to.
+    pub(crate) async fn round(&self, round: Round) -> Result<SettlingRound, Error> {
+        let contents = self.contents(Object::Round(round)).await?;
+        let decode = move |archive: &Self| {
+            let stored = SettlingRound::from_bytes(contents).map_err(Fault::foreign)?;
+            stored.inbox.round.verify(&archive.committee(u64::MAX)).map_err(Fault::foreign)?;
+            if stored.header().round != round {
+                return Err(Fault::foreign("it is another round"));
+            }
+            if !stored.is_consistent() {
+                return Err(Fault::foreign("its digests are not those that the round settles"));
+            }
+            Ok(stored)
+        };
+        self.off_thread(decode).await.about(Object::Round(round))
+    }
+
+    /// What is inside an object's frame, if that is intact and of this network.
+    pub(crate) async fn contents(&self, object: Object) -> Result<Bytes, Error> {
+        let found = self.store.get(&object.path()).await.about(object)?;
+        if found.meta.size > object.max_bytes() {
+            return Err(Fault::damaged("it is too long").of(object));
+        }
+        let (bytes, network) = (found.bytes().await.about(object)?, self.network());
+        self.off_thread(move |_| object.unframe(network, &bytes)).await.about(object)
+    }
+}

@@ -1,0 +1,209 @@
+//! Checking a range of an archive against the committee file alone (X6).
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, stream};
+use larkspur_chain::Validator;
+use larkspur_proof::{Batch, Digest, Header, Height, Round, RoundHeader};
+
+use crate::{
+    Archive, Chunk, Error, Fault, Object, error::About, layout::SettlingRound, read::CHUNKS_AHEAD,
+};
+
+/// What [`Archive::verify`] found to be good.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// How many batches verified.
+    pub batches: u64,
+    /// How many transactions they have.
+    pub transactions: u64,
+    /// The length of their data.
+    pub bytes: u64,
+    /// The last of their headers.
+    pub last: Option<Header>,
+    /// How many rounds verified.
+    pub rounds: u64,
+    /// The last of their heights that a final round settles.
+    pub settled: Option<Height>,
+    /// How many faults were found. Unless it is 0, the range is not whole.
+    pub faults: u64,
+}
+
+impl Archive {
+    /// Checks the heights from `from` to `to`, or to the head, and the rounds that settle them. It
+    /// passes each fault to `found` and goes on. It fails only if the store cannot be reached.
+    pub async fn verify(
+        &self,
+        from: Height,
+        to: Option<Height>,
+        found: impl FnMut(&Error),
+    ) -> Result<Report, Error> {
+        // It forgets the closing proofs that earlier calls have read, so that it checks them too.
+        let archive = &Self::new(self.store.clone(), self.committee(0));
+        let mut check = Check::new(archive, found);
+        let head = check.note(archive.head().await)?;
+        let head_height = head.as_ref().map_or(Height(0), |it| it.certified.header.height);
+        check.last_round = head.as_ref().map_or(Round(0), |it| it.round);
+        let from = from.max(Height(1));
+        let end = if head.is_some() { head_height.max(from) } else { Height(u64::MAX) };
+        let heights = from..=to.unwrap_or(end);
+
+        let chunks = stream::iter(Chunk::of(from).0..=Chunk::of(*heights.end()).0).map(Chunk);
+        let read = async |chunk| (chunk, archive.verified_chunk(chunk).await);
+        let mut chunks = chunks.map(read).buffered(CHUNKS_AHEAD);
+        while let Some((chunk, batches)) = chunks.next().await {
+            let Some(batches) = check.note(batches)? else {
+                // Beyond the head, the first fault is the end of the archive.
+                if chunk.first() > head_height {
+                    break;
+                }
+                check.chain = None;
+                continue;
+            };
+            for (batch, bytes) in
+                batches.iter().filter(|it| heights.contains(&it.0.header().height))
+            {
+                check.batch(batch, *bytes).await?;
+                let claimed = head.as_ref().map(|it| &it.certified.header);
+                if claimed
+                    .is_some_and(|it| it.height == batch.header().height && it != batch.header())
+                {
+                    check.fault(Fault::foreign("it is on another chain").of(Object::Head));
+                }
+            }
+        }
+        while to.is_none() && check.report.last.is_some() && check.read_round().await? {}
+        Ok(check.report)
+    }
+
+    /// Checks all that needs no other chunk. Each batch comes with the length of its data.
+    async fn verified_chunk(&self, chunk: Chunk) -> Result<Vec<(Batch, u32)>, Error> {
+        let (rows, object) = (self.rows(chunk).await?, Object::Batches(chunk));
+        let epochs = rows.iter().filter_map(|row| row.certified.header.epoch_of_child());
+        self.learn_committee(epochs.map(|(epoch, _)| epoch).max().unwrap_or(0)).await?;
+        let mut bodies = self.contents(object).await?;
+        let verify = move |archive: &Self| {
+            let mut certified = rows.iter().map(|row| &row.certified);
+            let certified = certified.try_for_each(|it| archive.verify_certificate(it));
+            certified.map_err(Fault::foreign).about(Object::Headers(chunk))?;
+            if rows.iter().map(|row| row.body_bytes as usize).sum::<usize>() != bodies.len() {
+                return Err(Fault::foreign("its length is not what its headers list").of(object));
+            }
+            let batches = rows.iter().map(|row| {
+                let batch = row.batch(bodies.split_to(row.body_bytes as usize)).about(object)?;
+                Ok((batch, row.body_bytes))
+            });
+            batches.collect()
+        };
+        self.off_thread(verify).await
+    }
+}
+
+/// Walks the batches and the rounds side by side, and holds one round at a time.
+struct Check<'a, F> {
+    archive: &'a Archive,
+    found: F,
+    report: Report,
+    /// `None` before the first batch, and after a fault.
+    chain: Option<Validator>,
+    /// The last round that the head names.
+    last_round: Round,
+    /// The round to read next. It is `None` before the first batch, and after the archive's last round.
+    next_round: Option<Round>,
+    /// The newest round that verified.
+    round: Option<SettlingRound>,
+    /// The digests of the rounds that have been read, until the log absorbs them.
+    unabsorbed: BTreeMap<Round, Digest>,
+}
+
+impl<'a, F: FnMut(&Error)> Check<'a, F> {
+    fn new(archive: &'a Archive, found: F) -> Self {
+        let (report, chain, last_round, next_round, round, unabsorbed) = Default::default();
+        Self { archive, found, report, chain, last_round, next_round, round, unabsorbed }
+    }
+
+    fn fault(&mut self, error: Error) {
+        self.report.faults += 1;
+        (self.found)(&error);
+    }
+
+    /// Turns a fault into `None`, unless it is the store's.
+    fn note<T>(&mut self, result: Result<T, Error>) -> Result<Option<T>, Error> {
+        match result {
+            Ok(value) => return Ok(Some(value)),
+            Err(error @ Error { fault: Fault::Unavailable(_), .. }) => return Err(error),
+            Err(error) => self.fault(error),
+        }
+        Ok(None)
+    }
+
+    async fn batch(&mut self, batch: &Batch, bytes: u32) -> Result<(), Error> {
+        let (header, committee) = (batch.header(), &*self.archive.committee(batch.header().epoch));
+        let chain = self.chain.get_or_insert_with(|| Validator::after(committee, None));
+        if let Err(discontinuity) = chain.extend(committee, batch) {
+            *chain = Validator::after(committee, Some(batch));
+            let why = format!("at height {}, {discontinuity}", header.height);
+            self.fault(Fault::Foreign(why).of(Object::Headers(Chunk::of(header.height))));
+        }
+        if self.report.last.is_none() {
+            // No round settles a header of the segment that it opens, or of a later one.
+            self.next_round = Some(header.round().max(Round(1)));
+        }
+        let is_unsettled = |it: &SettlingRound| it.header().settled_height < header.height;
+        while self.round.as_ref().is_none_or(is_unsettled) && self.read_round().await? {}
+        self.compare_with_rounds(header);
+        self.report.batches += 1;
+        self.report.transactions += batch.entries.live().count() as u64;
+        self.report.bytes += u64::from(bytes);
+        self.report.last = Some(header.clone());
+        Ok(())
+    }
+
+    fn compare_with_rounds(&mut self, header: &Header) {
+        if self.unabsorbed.remove(&header.round()).is_some_and(|digest| digest != header.inbox) {
+            let why = format!("height {} absorbs another round of that number", header.height);
+            self.fault(Fault::Foreign(why).of(Object::Round(header.round())));
+        }
+        let Some(round) = &self.round else { return };
+        let RoundHeader { round: number, settled_height, settled_digest, .. } = *round.header();
+        let last = (header.height == settled_height).then_some(settled_digest);
+        match last.or(round.digest_at(header.height)) {
+            Some(digest) if digest == header.digest() => self.report.settled = Some(header.height),
+            Some(_) => {
+                // A fork differs at every later height too, so the rounds have no more to tell.
+                (self.round, self.next_round) = (None, None);
+                let why = format!("round {number} settles another header at {}", header.height);
+                self.fault(Fault::Foreign(why).of(Object::Headers(Chunk::of(header.height))));
+            }
+            None => {}
+        }
+    }
+
+    /// Reads the next round. Returns false if there is none.
+    async fn read_round(&mut self) -> Result<bool, Error> {
+        let Some(number) = self.next_round.take() else { return Ok(false) };
+        let read = self.archive.round(number).await;
+        if number > self.last_round && matches!(read, Err(Error { fault: Fault::Missing, .. })) {
+            return Ok(false);
+        }
+        let Some(round) = self.note(read)? else {
+            self.next_round = (number < self.last_round).then(|| number.next());
+            return Ok(true);
+        };
+        let previous = self.round.as_ref().map(SettlingRound::header);
+        let expected = match previous.filter(|it| it.round.next() == number) {
+            Some(it) => Some((it.digest(), it.settled_height.0, it.settled_root)),
+            None => (number == Round(1)).then(Default::default),
+        };
+        let found = (round.header().parent, round.before.count(), round.before.root());
+        if expected.is_some_and(|expected| expected != found) {
+            self.fault(
+                Fault::foreign("it does not follow the round before").of(Object::Round(number)),
+            );
+        }
+        self.unabsorbed.insert(number, round.header().digest());
+        (self.round, self.next_round) = (Some(round), Some(number.next()));
+        self.report.rounds += 1;
+        Ok(true)
+    }
+}

@@ -1,0 +1,292 @@
+//! Writing objects. A writer replaces only what is damaged (X2), and believes no acknowledgement (X3).
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use larkspur_proof::{
+    Batch, CertifiedHeader, ClosingProof, Digest, Height, Inbox, NetworkId, Round,
+    codec::{self, Codec},
+    merkle::History,
+};
+use object_store::{ObjectStoreExt, PutMode, PutPayload};
+
+use crate::{
+    Archive, Chunk, Error, Fault, Head, Object,
+    error::About,
+    layout::{Row, SettlingRound},
+};
+
+/// How many of the small objects in `headers/` are fetched at once.
+const HEADERS_AHEAD: usize = 16;
+
+/// A chunk of the writer's own log, ready to be stored. Clones share its bytes.
+#[derive(Clone)]
+pub struct EncodedChunk {
+    rows: Arc<[Row]>,
+    batches: Framed,
+    closings: Arc<[ClosingProof]>,
+    headers: Framed,
+}
+
+/// An object with its bytes, in parts.
+#[derive(Clone)]
+struct Framed {
+    object: Object,
+    parts: PutPayload,
+}
+
+impl Framed {
+    fn new(object: Object, network: NetworkId, contents: Vec<Bytes>) -> Self {
+        Self { object, parts: object.frame(network, contents).into_iter().collect() }
+    }
+
+    fn closing(proof: &ClosingProof) -> Self {
+        let header = proof.header();
+        Self::new(Object::Epoch(header.epoch), header.network, vec![proof.to_bytes().into()])
+    }
+
+    fn has_contents(&self, mut contents: &[u8]) -> bool {
+        let parts: &[Bytes] = self.parts.as_ref();
+        let mut inside_frame = parts[1..parts.len() - 1].iter();
+        inside_frame.all(|part| contents.split_off(..part.len()) == Some(part))
+            && contents.is_empty()
+    }
+}
+
+impl EncodedChunk {
+    /// `batches` are the encodings of the chunk's batches, which the caller has verified. It
+    /// computes the checksum of them all, so call it where that holds up no other task.
+    pub fn new(chunk: Chunk, batches: Vec<Bytes>) -> Result<Self, larkspur_proof::Error> {
+        let (mut rows, mut bodies, mut closings) = (Vec::new(), batches, Vec::new());
+        for body in &mut bodies {
+            let row = Row { certified: Codec::read(body)?, body_bytes: codec::length(body.len()) };
+            if row.certified.header.closes_epoch() {
+                closings.extend(ClosingProof::of(&Batch::from_body(
+                    row.certified.clone(),
+                    body.clone(),
+                )?));
+            }
+            rows.push(row);
+        }
+        let headers = || rows.iter().map(|row| &row.certified.header);
+        if !headers().map(|it| it.height.0).eq(chunk.first().0..=chunk.last().0)
+            || !headers().skip(1).zip(headers()).all(|(next, last)| next.follows(last))
+        {
+            return Err(larkspur_proof::Error::Malformed("the batches are not one whole chunk"));
+        }
+        let network = rows[0].certified.header.network;
+        Ok(Self {
+            batches: Framed::new(Object::Batches(chunk), network, bodies),
+            headers: Framed::new(Object::Headers(chunk), network, vec![rows.to_bytes().into()]),
+            closings: closings.into(),
+            rows: rows.into(),
+        })
+    }
+
+    /// Its last header.
+    pub fn last(&self) -> &Arc<CertifiedHeader> {
+        &self.rows[self.rows.len() - 1].certified
+    }
+
+    fn chunk(&self) -> Chunk {
+        Chunk::of(self.last().header.height)
+    }
+}
+
+impl Archive {
+    /// Stores a chunk that is probably new. If it is there already, this is [`Self::confirm_chunk`].
+    pub async fn write_chunk(&self, chunk: &EncodedChunk) -> Result<(), Error> {
+        let closings = Vec::from_iter(chunk.closings.iter().map(Framed::closing));
+        for framed in [&chunk.batches].into_iter().chain(&closings).chain([&chunk.headers]) {
+            if !self.create(framed).await? {
+                return self.confirm_chunk(chunk).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Succeeds only once it has read the whole chunk back (X4). It first writes whatever is missing
+    /// or damaged.
+    pub async fn confirm_chunk(&self, chunk: &EncodedChunk) -> Result<(), Error> {
+        // The headers are compared first, as they show a fork, and written last (X1).
+        let headers = match self.compare_headers(chunk).await {
+            Err(error) if !error.fault.is_repairable() => return Err(error),
+            headers => headers,
+        };
+        self.confirm(&chunk.batches, || self.compare(&chunk.batches)).await?;
+        for closing in &*chunk.closings {
+            self.confirm(&Framed::closing(closing), || self.compare_closing(closing)).await?;
+        }
+        match headers {
+            Ok(()) => Ok(()),
+            Err(_) => self.confirm(&chunk.headers, || self.compare_headers(chunk)).await,
+        }
+    }
+
+    /// Stores a round, once the archive has the batch that absorbs it (X5). `before` is the tree of
+    /// the headers that earlier rounds settled. Returns that tree for the next round.
+    pub async fn write_round(&self, inbox: Inbox, before: History) -> Result<History, Error> {
+        let header = inbox.round.header.clone();
+        let object = Object::Round(header.round);
+        let (after, digests) = self.extend(before.clone(), header.settled_height).await?;
+        if after.root() != header.settled_root {
+            return Err(Fault::foreign("it settles other headers than the archive has").of(object));
+        }
+        let contents = SettlingRound { inbox, before, digests }.to_bytes();
+        let framed = Framed::new(object, header.network, vec![contents.into()]);
+        self.create(&framed).await?;
+        self.confirm(&framed, || self.compare(&framed)).await?;
+        Ok(after)
+    }
+
+    /// Where a writer resumes if the head names `round`: the last intact round up to that, and the
+    /// tree of the headers that it settles.
+    pub async fn resume_rounds(&self, mut round: Round) -> Result<(Round, History), Error> {
+        while round > Round(0) {
+            match self.round(round).await {
+                Ok(stored) => {
+                    let settled = stored.header().settled_height;
+                    let mut history = stored.before;
+                    stored.digests.iter().for_each(|digest| history.push(digest));
+                    return Ok((round, self.extend(history, settled).await?.0));
+                }
+                Err(error) if error.fault.is_repairable() => round = Round(round.0 - 1),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((round, History::default()))
+    }
+
+    /// Overwrites the head. Read it first, to learn that the archive is not another network's.
+    pub async fn write_head(&self, head: &Head) -> Result<(), Error> {
+        let contents = vec![head.to_bytes().into()];
+        self.put(&Framed::new(Object::Head, self.network(), contents), PutMode::Overwrite)
+            .await
+            .about(Object::Head)
+    }
+
+    /// How many missing or damaged objects this archive and its clones have written again.
+    pub fn repairs(&self) -> u64 {
+        self.repairs.load(Relaxed)
+    }
+
+    /// Adds the archived headers up to `height` to `history`. Also returns their digests, unless
+    /// they are too many for a round's object.
+    async fn extend(
+        &self,
+        mut history: History,
+        height: Height,
+    ) -> Result<(History, Vec<Digest>), Error> {
+        let (heights, mut digests) = (Height(history.count()).next()..=height, Vec::new());
+        if heights.is_empty() {
+            return Ok((history, digests));
+        }
+        let are_listed = height.0 - history.count() <= SettlingRound::MAX_DIGESTS;
+        let chunks = stream::iter(Chunk::of(*heights.start()).0..=Chunk::of(height).0);
+        let mut chunks = chunks.map(|chunk| self.rows(Chunk(chunk))).buffered(HEADERS_AHEAD);
+        while let Some(rows) = chunks.next().await {
+            for row in rows?.iter().filter(|row| heights.contains(&row.certified.header.height)) {
+                let digest = row.certified.header.digest();
+                history.push(&digest);
+                digests.extend(are_listed.then_some(digest));
+            }
+        }
+        Ok((history, digests))
+    }
+
+    async fn compare_headers(&self, ours: &EncodedChunk) -> Result<(), Error> {
+        let object = ours.headers.object;
+        for (theirs, ours) in self.rows(ours.chunk()).await?.iter().zip(&*ours.rows) {
+            self.compare_certified(object, &theirs.certified, &ours.certified).await?;
+            if theirs.body_bytes != ours.body_bytes {
+                return Err(Fault::foreign("it gives a batch another length").of(object));
+            }
+        }
+        Ok(())
+    }
+
+    async fn compare_closing(&self, ours: &ClosingProof) -> Result<(), Error> {
+        let (object, theirs) =
+            (Object::Epoch(ours.header().epoch), self.closing_proof(ours.header().epoch).await?);
+        self.compare_certified(object, &theirs.certified, &ours.certified).await?;
+        if theirs.checkpoint != ours.checkpoint {
+            return Err(Fault::foreign("its checkpoint is not its header's").of(object));
+        }
+        Ok(())
+    }
+
+    /// Two honest writers may hold different certificates for one header.
+    async fn compare_certified(
+        &self,
+        object: Object,
+        theirs: &Arc<CertifiedHeader>,
+        ours: &CertifiedHeader,
+    ) -> Result<(), Error> {
+        if **theirs == *ours {
+            return Ok(());
+        }
+        self.learn_committee(theirs.header.epoch).await?;
+        let certified = theirs.clone();
+        let verified = self.off_thread(move |archive| archive.verify_certificate(&certified)).await;
+        verified.map_err(Fault::foreign).about(object)?;
+        if theirs.header != ours.header {
+            return Err(Fault::Rival(theirs.clone()).of(object));
+        }
+        Ok(())
+    }
+
+    /// Succeeds if `compare` does, at once or after the object has been repaired.
+    async fn confirm<F>(&self, ours: &Framed, compare: impl Fn() -> F) -> Result<(), Error>
+    where
+        F: Future<Output = Result<(), Error>>,
+    {
+        let Err(error) = compare().await else { return Ok(()) };
+        self.repair(ours, error).await?;
+        compare().await
+    }
+
+    /// For an object that every honest writer encodes alike.
+    async fn compare(&self, ours: &Framed) -> Result<(), Error> {
+        let (contents, framed) = (self.contents(ours.object).await?, ours.clone());
+        if self.off_thread(move |_| framed.has_contents(&contents)).await {
+            return Ok(());
+        }
+        Err(Fault::foreign("it is intact, and differs from this node's").of(ours.object))
+    }
+
+    /// Writes an object again, if `error` shows that this destroys nothing. Otherwise returns `error`.
+    async fn repair(&self, ours: &Framed, error: Error) -> Result<(), Error> {
+        match error.fault {
+            _ if error.object != ours.object => return Err(error),
+            Fault::Missing => _ = self.create(ours).await?,
+            Fault::Damaged(_) => self.put(ours, PutMode::Overwrite).await.about(ours.object)?,
+            _ => return Err(error),
+        }
+        tracing::warn!(%error, "wrote an object of the archive again");
+        self.repairs.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    /// Stores an object unless its name is taken, and checks that the store then lists its length.
+    /// Returns false if the name was taken.
+    async fn create(&self, framed: &Framed) -> Result<bool, Error> {
+        let object = framed.object;
+        match self.put(framed, PutMode::Create).await {
+            Ok(()) => {}
+            Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
+            // That includes "not found", which is then about the bucket.
+            Err(error) => return Err(Fault::Unavailable(error.into()).of(object)),
+        }
+        let stored = self.store.head(&object.path()).await.about(object)?;
+        if stored.size != framed.parts.content_length() as u64 {
+            return Err(Fault::damaged("it has another length than was written").of(object));
+        }
+        Ok(true)
+    }
+
+    async fn put(&self, framed: &Framed, mode: PutMode) -> object_store::Result<()> {
+        let (path, payload) = (framed.object.path(), framed.parts.clone());
+        self.store.put_opts(&path, payload, mode.into()).await.map(drop)
+    }
+}

@@ -1,0 +1,58 @@
+//! An archive of three committees, read with the first one's file.
+
+use larkspur_archive::{Archive, Chunk, Object};
+
+use crate::stage::{Chain, Stage};
+
+/// Epoch 1 closes at the end of a chunk, and epoch 2 inside one.
+fn three_epochs() -> (Chain, Chain) {
+    let mut chain = Chain::of(31);
+    let second = chain.fixture.successor(4..11, |_| ());
+    let third = second.successor(20..24, |_| ());
+    let retired = chain.clone();
+    chain.batches.push(chain.log.close(32_000, &second));
+    let mut chain = chain.grown_to(70);
+    chain.batches.push(chain.log.close(71_000, &third));
+    (chain.grown_to(128), retired)
+}
+
+#[tokio::test]
+async fn any_range_verifies_from_the_first_committee_file_or_a_later_one() {
+    let (chain, _) = three_epochs();
+    let mut stage = Stage::with(&chain).await;
+    for (from, to) in [(1, 128), (32, 32), (33, 40), (100, 128)] {
+        let (report, faults) = stage.verify(from, Some(to)).await;
+        assert_eq!((report.batches, faults), (to - from + 1, vec![]));
+    }
+    stage.archive =
+        Archive::new(stage.store.clone(), chain.fixture.successor(4..11, |_| ()).committee);
+    assert_eq!(stage.verify(33, None).await.1, []);
+    assert_eq!(stage.faults().await, [(Object::Headers(Chunk(0)), "foreign")]);
+}
+
+#[tokio::test]
+async fn a_lost_damaged_or_forged_closing_proof_is_reported_and_only_damage_is_repaired() {
+    let (chain, _) = three_epochs();
+    let (stage, object) = (Stage::with(&chain).await, Object::Epoch(2));
+    let good = stage.store.peek(object).await;
+    for (wrong, kind) in [(None, "missing"), (stage.store.peek(Object::Epoch(1)).await, "damaged")]
+    {
+        stage.store.poke(object, wrong).await;
+        assert!(stage.verify(100, Some(128)).await.1.contains(&(object, kind)));
+        stage.archive.confirm_chunk(&chain.chunk(2)).await.unwrap();
+        assert_eq!(stage.store.peek(object).await, good);
+    }
+    stage.forge(object, |bytes| *bytes.iter_mut().nth_back(100).unwrap() ^= 1).await;
+    assert!(stage.verify(65, Some(96)).await.1.contains(&(object, "foreign")));
+    assert_eq!(stage.archive.confirm_chunk(&chain.chunk(2)).await.unwrap_err().object, object);
+}
+
+#[tokio::test]
+async fn retired_keys_cannot_add_to_the_log() {
+    let (chain, retired) = three_epochs();
+    let (stage, forged) = (Stage::with(&chain).await, Stage::with(&retired.grown_to(128)).await);
+    for object in [Object::Batches(Chunk(3)), Object::Headers(Chunk(3))] {
+        stage.store.poke(object, forged.store.peek(object).await).await;
+    }
+    assert_eq!(stage.verify(97, None).await.1, [(Object::Headers(Chunk(3)), "foreign")]);
+}

@@ -1,0 +1,7 @@
+//! The archive's writer and readers, on a store that misbehaves.
+
+mod epochs;
+mod layout;
+mod reading;
+mod stage;
+mod writing;

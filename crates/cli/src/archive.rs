@@ -1,0 +1,119 @@
+use std::{sync::Arc, time::Instant};
+
+use anyhow::anyhow;
+use larkspur_archive::{Access, Archive, Fault, Location, LocationError, Report};
+use larkspur_proof::{Committee, Height};
+use serde_json::json;
+
+use crate::common::{Advise, CommitteeArg, Exit, Failure, Output, Result};
+
+/// Work with an archive of the log, which `larkspur follower --archive` writes
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Verify(Verify),
+}
+
+/// Check an archive's batches, certificates and rounds against the committee file
+///
+/// It trusts nothing in the archive, and connects to no member or ledger. It lists each object that
+/// is missing or wrong, and then exits with 3.
+#[derive(clap::Args)]
+struct Verify {
+    /// A directory, or s3://BUCKET/PREFIX with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
+    #[arg(value_name = "URL")]
+    archive: String,
+    #[command(flatten)]
+    committee: CommitteeArg,
+    /// The first height to check
+    #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    from: u64,
+    /// The last height to check [default: the last that the archive says it has]
+    #[arg(long, value_name = "HEIGHT")]
+    to: Option<u64>,
+}
+
+/// Opens the archive at `url`, with S3's settings from the environment. It makes no request.
+pub fn open(url: &str, access: Access, committee: Arc<Committee>) -> Result<Archive> {
+    let variable = |name: &str| std::env::var(name).ok();
+    match url.parse().and_then(|location: Location| location.open(access, variable)) {
+        Ok(store) => Ok(Archive::new(store, committee)),
+        Err(error @ LocationError::NoCredentials) => Err(error)
+            .advise("set them in the environment. No profile or instance role is looked up"),
+        Err(error) => Err(error).advise("see docs/operate/archive.md"),
+    }
+}
+
+#[tokio::main]
+pub async fn run(Args { command: Command::Verify(args) }: Args, output: Output) -> Result {
+    if args.to.is_some_and(|to| to < args.from) {
+        let wrong = clap::error::ErrorKind::ValueValidation;
+        clap::Error::raw(wrong, "--to must not be below --from\n").exit();
+    }
+    let archive = open(&args.archive, Access::Read, args.committee.load()?)?;
+    let found = |error: &larkspur_archive::Error| {
+        let (object, message) = (error.object.to_string(), error.to_string());
+        let fault = json!({ "object": object, "fault": error.fault.kind(), "message": message });
+        // A failure to print shows again with the result.
+        _ = output.print(&fault, error);
+    };
+    let started = Instant::now();
+    let report = archive.verify(Height(args.from), args.to.map(Height), found).await;
+    let report = report.advise("check the archive's URL, keys and server, and try again")?;
+    print(&report, args.from, started.elapsed().as_secs_f64(), output)?;
+    if report.faults == 0 {
+        return Ok(());
+    }
+    let error = anyhow!("the archive does not verify. Faults found: {}", report.faults);
+    Err(Failure::new(Exit::Invalid, error).advise(
+        "check the URL, the range and --committee. To repair it, see docs/operate/archive.md",
+    ))
+}
+
+fn print(report: &Report, from: u64, seconds: f64, output: Output) -> Result {
+    let Report { batches, transactions, bytes, rounds, faults, settled, last } = report;
+    let value = json!({
+        "valid": *faults == 0,
+        "faults": faults,
+        "from": from,
+        "last_height": last.as_ref().map(|it| it.height.0),
+        "last_digest": last.as_ref().map(|it| it.digest()),
+        "last_log_time_ms": last.as_ref().map(|it| it.log_time_ms),
+        "settled_height": settled.map(|it| it.0),
+        "batches": batches,
+        "transactions": transactions,
+        "bytes": bytes,
+        "rounds": rounds,
+        "seconds": seconds,
+    });
+    let verdict = match last {
+        Some(last) if *faults == 0 => format!("valid: heights {from} to {}", last.height),
+        _ => format!("not whole: {batches} good batches"),
+    };
+    let settled = match settled {
+        Some(height) => format!("its rounds settle them up to height {height}"),
+        None => "none of its rounds settles them".to_owned(),
+    };
+    let text = format!("{verdict}, with {transactions} transactions in {bytes} bytes; {settled}");
+    output.print(&value, text)
+}
+
+/// Fails if the archive is another network's. An archive that is down must not keep a follower from
+/// serving readers, so any other outcome passes, and the follower reports it as it runs.
+pub async fn check_is_ours(archive: &Archive) -> Result {
+    match tokio::time::timeout(std::time::Duration::from_secs(5), archive.head()).await {
+        Ok(Err(error @ larkspur_archive::Error { fault: Fault::Foreign(_), .. })) => {
+            Err(anyhow!("the archive's {error}")).advise(
+                "check --committee, or give each network an --archive of its own. Every \
+                 `larkspur dev` makes a new network",
+            )
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,195 @@
+//! `larkspur follower --archive` and `larkspur archive verify`, as processes beside a real committee.
+
+use std::{
+    fs,
+    path::Path,
+    process::Stdio,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use larkspur_archive::{Access, Chunk, Location, Object};
+use larkspur_harness::cluster::{Cluster, Options};
+use larkspur_proof::{Round, SecretKey, TransactionDraft, Via, fixtures::Fixture};
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde_json::Value;
+use tokio::{
+    process::{Child, Command},
+    time::{sleep, timeout},
+};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_larkspur");
+
+/// An archive, and all the environment that a process gets.
+struct Place {
+    url: String,
+    variables: Vec<(String, String)>,
+}
+
+impl Place {
+    fn command(&self, committee: &Path, arguments: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.env_clear().envs(self.variables.clone()).env("LARKSPUR_COMMITTEE", committee);
+        command.arg("--json").args(arguments.split_whitespace()).arg(&self.url);
+        command.stdin(Stdio::null()).kill_on_drop(true);
+        command
+    }
+
+    fn follower(&self, committee: &Path, data: &Path) -> Command {
+        let mut command =
+            self.command(committee, "follower --listen 127.0.0.1:0 --max-connections 9 --archive");
+        command.arg("--data").arg(data);
+        command
+    }
+
+    /// The exit code, and the lines of stdout.
+    async fn verify(&self, committee: &Path, range: &str) -> (i32, Vec<Value>) {
+        let output = self.command(committee, &format!("archive verify {range}")).output().await;
+        let output = output.unwrap();
+        let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+        (output.status.code().unwrap(), lines.map(Result::unwrap).collect())
+    }
+
+    /// Waits until the head has moved beyond `height`, and some of the log is settled.
+    async fn until_valid_beyond(&self, committee: &Path, height: u64, follower: &mut Child) -> u64 {
+        let wait = async {
+            loop {
+                assert_eq!(follower.try_wait().unwrap(), None);
+                if let (0, lines) = self.verify(committee, "").await
+                    && let Some(last) = lines[0]["last_height"].as_u64().filter(|&it| it > height)
+                    && lines[0]["settled_height"].as_u64() > Some(0)
+                {
+                    return last;
+                }
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        timeout(Duration::from_secs(120), wait).await.expect("the archive verifies")
+    }
+
+    fn store(&self) -> Arc<dyn ObjectStore> {
+        let variable =
+            |name: &str| self.variables.iter().find(|it| it.0 == name).map(|it| it.1.clone());
+        self.url.parse::<Location>().unwrap().open(Access::Write, variable).unwrap()
+    }
+}
+
+/// The exit code and stderr of a command that must end by itself.
+async fn failure(mut command: Command) -> (i32, String) {
+    let output = timeout(Duration::from_secs(120), command.output()).await.unwrap().unwrap();
+    (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+}
+
+fn write_committee(dir: &Path) -> std::path::PathBuf {
+    let mut file = Fixture::new(4).committee.file().clone();
+    // No test may dial a port that another program could have.
+    file.ledger.url = "http://127.0.0.1:0".into();
+    file.members.iter_mut().for_each(|member| member.url.clone_from(&file.ledger.url));
+    fs::write(dir.join("committee.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+    dir.join("committee.json")
+}
+
+async fn from_submission_to_repair(place: &Place) {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { round: Duration::from_millis(500), ..Options::new(BINARY, 4) };
+    let cluster = Cluster::start(&options).await.unwrap();
+    let (client, committee) = (cluster.client().unwrap(), &cluster.layout().committee());
+    let network = cluster.committee().network();
+    let load = tokio::spawn(async move {
+        for salt in 0.. {
+            let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+            let (expiry_ms, payload) = (now_ms + 60_000, &[7; 2_000]);
+            let draft = TransactionDraft { network, via: Via::Either, expiry_ms, salt, payload };
+            client.submit(draft.sign(&SecretKey::from_seed(&[1; 32]))).await;
+        }
+    });
+    let start = |name| place.follower(committee, &dir.path().join(name)).spawn().unwrap();
+
+    // Whenever a writer is killed, the archive is whole, and the next goes on, also from an empty disk.
+    let mut height = 0;
+    for data in ["first", "first", "second"] {
+        let mut follower = start(data);
+        height = place.until_valid_beyond(committee, height, &mut follower).await;
+        follower.kill().await.unwrap();
+        assert_eq!(place.verify(committee, "").await.0, 0);
+    }
+
+    let (store, damaged, lost) =
+        (place.store(), Object::Batches(Chunk(1)), Object::Round(Round(1)));
+    store.put(&damaged.path(), "not a chunk".into()).await.unwrap();
+    store.delete(&lost.path()).await.unwrap();
+    let (code, lines) = place.verify(committee, "").await;
+    let faults = lines.iter().filter_map(|it| it["object"].as_str().zip(it["fault"].as_str()));
+    let expected = [("rounds/00000000/0001", "missing"), ("batches/00000000/0001", "damaged")];
+    assert_eq!((code, Vec::from_iter(faults)), (3, expected.to_vec()));
+    assert_eq!(place.verify(committee, "--from 100000000 --to 100000001").await.0, 3);
+
+    let (code, error) =
+        failure(place.follower(&write_committee(dir.path()), &dir.path().join("other"))).await;
+    assert!(code == 1 && error.contains("was written for network"), "{error}");
+
+    store.delete(&Object::Head.path()).await.unwrap();
+    place.until_valid_beyond(committee, height, &mut start("second")).await;
+    assert!(!load.is_finished());
+}
+
+#[tokio::test]
+async fn a_directory_outlasts_killed_writers_and_is_repaired() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = format!("{}/new/an archive", dir.path().display());
+    from_submission_to_repair(&Place { url, variables: Vec::new() }).await;
+}
+
+#[tokio::test]
+#[ignore = "it needs an S3 server, which crates/archive/test-s3.sh starts"]
+async fn s3_outlasts_killed_writers_and_is_repaired() {
+    let variable = |name: &str| (name.to_owned(), std::env::var(name).expect(name));
+    let names = ["AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+    let mut place =
+        Place { url: "s3://archive/a/prefix".into(), variables: names.map(variable).into() };
+    assert!(place.variables[0].1.starts_with("http://127.0.0.1:"), "only for a local server");
+    from_submission_to_repair(&place).await;
+
+    place.variables[0].1 = place.variables[0].1.replace("127.0.0.1", "localhost");
+    // The server is found by name too. Keys that it refuses say nothing of the archive.
+    let dir = tempfile::tempdir().unwrap();
+    place.variables[2].1 = "wrong".into();
+    let (code, error) =
+        failure(place.command(&write_committee(dir.path()), "archive verify")).await;
+    assert!(code == 1 && error.contains("403"), "{error}");
+}
+
+#[tokio::test]
+async fn without_keys_s3_is_refused_before_any_request() {
+    let (dir, server) =
+        (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (committee, data) = (write_committee(dir.path()), dir.path().join("data"));
+    // Even a build that had lost the check could then reach only this listener.
+    let url = format!("http://{}", server.local_addr().unwrap());
+    let variables = ["AWS_ENDPOINT_URL", "AWS_METADATA_ENDPOINT", "ALL_PROXY"];
+    let place = Place {
+        url: "s3://archive".into(),
+        variables: variables.map(|it| (it.into(), url.clone())).into(),
+    };
+    for command in [place.follower(&committee, &data), place.command(&committee, "archive verify")]
+    {
+        let (code, error) = failure(command).await;
+        assert!(code == 1 && error.contains("AWS_SECRET_ACCESS_KEY"), "{error}");
+    }
+    server.set_nonblocking(true).unwrap();
+    assert_eq!(server.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    assert!(!data.exists());
+}
+
+#[tokio::test]
+async fn verify_names_a_missing_directory_or_a_wrong_range_and_makes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let (committee, missing) = (write_committee(dir.path()), dir.path().join("missing"));
+    let place = Place { url: missing.display().to_string(), variables: Vec::new() };
+    let (code, error) = failure(place.command(&committee, "archive verify")).await;
+    assert!(code == 1 && error.contains(&place.url) && !missing.exists(), "{error}");
+    fs::create_dir(missing).unwrap();
+    for (range, code) in [("", 3), ("--from 0", 2), ("--from 9 --to 8", 2)] {
+        assert_eq!(place.verify(&committee, range).await.0, code, "{range}");
+    }
+}

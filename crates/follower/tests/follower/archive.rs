@@ -1,0 +1,202 @@
+//! A follower that writes an archive, on a store that misbehaves.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::StreamExt;
+use larkspur_archive::{
+    Archive, Chunk, EncodedChunk, Head, Object,
+    fixtures::{Behaviour, FaultyStore},
+};
+use larkspur_follower::Begin;
+use larkspur_proof::{Height, Round, TransactionDraft, Via, codec::Codec};
+use serde_json::json;
+
+use crate::stage::{Chain, Stage, eventually};
+
+/// The watcher keeps nothing for longer than it must.
+async fn archiving() -> (Stage, Chain, Arc<FaultyStore>) {
+    let ((mut stage, chain), store) = (Stage::new().await, FaultyStore::new());
+    stage.config.archive = Some(Archive::new(store.clone(), stage.committee.clone()));
+    (stage.config.begin, stage.config.retention) = (Begin::First, Some(Duration::ZERO));
+    (stage, chain, store)
+}
+
+fn archive(stage: &Stage) -> &Archive {
+    stage.config.archive.as_ref().unwrap()
+}
+
+fn grow(chain: &mut Chain, to: u64) -> &mut Chain {
+    (chain.log.last.height.0..to).fold(chain, |chain, height| chain.add(height..height + 1))
+}
+
+/// Batches of 1 MiB, whose transactions expire at once. The store prunes files of 32 MiB.
+fn grow_large(chain: &mut Chain, to: u64) -> &mut Chain {
+    let (network, payload) = (chain.fixture.committee.network(), &[7; 64 << 10]);
+    for _ in chain.log.last.height.0..to {
+        let expiry_ms = chain.log.last.log_time_ms + 1_000;
+        let draft = |salt| TransactionDraft { network, via: Via::Either, expiry_ms, salt, payload };
+        let transactions = (0..16).map(|salt| draft(salt).sign(&chain.fixture.sender)).collect();
+        chain.batches.push(chain.log.append(expiry_ms, transactions));
+    }
+    chain
+}
+
+/// Settles `chain`, and has it absorb the round that did, which is when a follower prunes.
+async fn settle_and_absorb(stage: &Stage, chain: &mut Chain) {
+    stage.serve(0..4, chain);
+    stage.until_settled(chain).await;
+    let (height, mut rounds) =
+        (chain.log.last.height, stage.ledger.rounds(chain.log.last.round().next()));
+    while let Some(inbox) = rounds.next().await {
+        chain.batches.push(chain.log.absorb(
+            chain.log.last.log_time_ms + 1_000,
+            &inbox,
+            Vec::new(),
+        ));
+        if inbox.round.header.settled_height >= height {
+            break;
+        }
+    }
+    stage.serve(0..4, chain);
+    stage.until_status("checked_round", json!(chain.log.last.round().0)).await;
+}
+
+async fn until_metric(stage: &Stage, name: &str, least: u64) {
+    eventually(name, async || (stage.metric(name).await >= least).then_some(())).await;
+}
+
+async fn until_more_failures(stage: &Stage) {
+    let name = "archive_failures_total";
+    until_metric(stage, name, stage.metric(name).await + 4).await;
+}
+
+async fn until_whole(stage: &Stage, height: u64) -> Head {
+    let reached = async || {
+        archive(stage).head().await.ok().filter(|it| {
+            it.certified.header.height.0 >= height && it.round == it.certified.header.round()
+        })
+    };
+    let head = eventually("the archive's head", reached).await;
+    let report = archive(stage).verify(Height(1), None, |fault| panic!("{fault}")).await.unwrap();
+    assert!(report.batches >= height);
+    head
+}
+
+fn has_first_file(stage: &Stage) -> bool {
+    stage.watcher_file("log/000000000001.log").exists()
+}
+
+async fn until_pruned(stage: &Stage) {
+    eventually("it prunes", async || (!has_first_file(stage)).then_some(())).await;
+}
+
+#[tokio::test]
+async fn it_archives_batches_and_rounds_and_goes_on_after_a_restart() {
+    let (mut stage, mut chain, _) = archiving().await;
+    stage.start();
+    settle_and_absorb(&stage, grow(&mut chain, 10)).await;
+    let whole = Chunk::of(chain.log.last.height).next().last().0;
+    stage.serve(0..4, grow(&mut chain, whole + 5));
+    let head = until_whole(&stage, whole).await;
+    assert!(head.round > Round(0) && head.certified == chain.batches[whole as usize - 1].certified);
+    stage.until_height(Height(whole + 5)).await;
+    assert_eq!(stage.metric("archive_lag_seconds").await, 5);
+
+    stage.start();
+    settle_and_absorb(&stage, &mut chain).await;
+    let whole = Chunk::of(chain.log.last.height).last().0;
+    stage.serve(0..4, grow(&mut chain, whole));
+    assert!(until_whole(&stage, whole).await.round > head.round);
+    let read = archive(&stage).batches(Height(1), whole as u32).map(Result::unwrap);
+    assert_eq!(read.collect::<Vec<_>>().await, chain.batches);
+    assert_eq!(stage.metric("archive_failures_total").await, 0);
+}
+
+/// A second follower, with no archive, shows when the first would have pruned.
+#[tokio::test]
+async fn it_prunes_nothing_while_the_archive_is_down_forgets_or_keeps_wrong_bytes() {
+    let (mut stage, mut chain, store) = archiving().await;
+    let (dir, listener) =
+        (tempfile::tempdir().unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0"));
+    let plain = larkspur_follower::Config {
+        archive: None,
+        data: dir.path().into(),
+        ..stage.config.clone()
+    };
+    let plain = larkspur_follower::Follower::open(plain, &larkspur_ledger::StandInBackend).unwrap();
+    tokio::spawn(plain.run(listener.await.unwrap()));
+    store.behave(Behaviour::Down);
+    stage.start();
+    settle_and_absorb(&stage, grow_large(&mut chain, 70)).await;
+    let first_file = dir.path().join("log/000000000001.log");
+    eventually("the other follower prunes", async || (!first_file.exists()).then_some(())).await;
+
+    for behaviour in [Behaviour::Down, Behaviour::Forgets, Behaviour::Garbles] {
+        store.behave(behaviour);
+        stage.start();
+        stage.until_status("checked_round", json!(chain.log.last.round().0)).await;
+        until_more_failures(&stage).await;
+        assert_eq!(stage.metric("archive_confirmed_height").await, 0, "{behaviour:?}");
+        // Closing the store lets it prune all that it may.
+        stage.stop();
+        assert!(has_first_file(&stage), "{behaviour:?}");
+    }
+    stage.start();
+    until_more_failures(&stage).await;
+    store.behave(Behaviour::Honest);
+    until_pruned(&stage).await;
+    let read = archive(&stage).batches(Height(1), 32).map(Result::unwrap);
+    assert_eq!(read.collect::<Vec<_>>().await, chain.batches[..32]);
+}
+
+#[tokio::test]
+async fn what_the_store_lost_long_after_it_was_written_is_written_again_before_it_is_pruned() {
+    let (mut stage, mut chain, store) = archiving().await;
+    stage.start();
+    stage.serve(0..4, grow_large(&mut chain, 70));
+    until_whole(&stage, 64).await;
+    store.poke(Object::Batches(Chunk(0)), None).await;
+    store.poke(Object::Batches(Chunk(1)), Some("not a chunk".into())).await;
+    settle_and_absorb(&stage, &mut chain).await;
+    until_pruned(&stage).await;
+    until_metric(&stage, "archive_confirmed_height", 64).await;
+    assert_eq!(stage.metric("archive_repairs_total").await, 2);
+    until_whole(&stage, 64).await;
+
+    // Without a head it compares everything, and the ledger supplies what it has pruned.
+    stage.stop();
+    store.poke(Object::Batches(Chunk(0)), None).await;
+    store.poke(Object::Head, None).await;
+    stage.start();
+    until_whole(&stage, 64).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_skipped_history_archives_it_from_the_ledger() {
+    let (mut stage, mut chain, _) = archiving().await;
+    stage.config.begin = Begin::Settled;
+    stage.settle(grow(&mut chain, 40)).await;
+    stage.serve(0..4, grow(&mut chain, 64));
+    stage.start();
+    until_whole(&stage, 64).await;
+}
+
+#[tokio::test]
+async fn an_archive_of_the_other_side_of_a_fork_raises_an_alarm_and_is_not_added_to() {
+    let (mut stage, mut ours, store) = archiving().await;
+    let mut theirs = grow(&mut ours, 10).fork();
+    grow(theirs.add(1_000..1_002), 32);
+    let batches = theirs.batches.iter().map(|batch| batch.to_bytes().into()).collect();
+    let chunk = EncodedChunk::new(Chunk(0), batches).unwrap();
+    let head = Head { certified: chunk.last().clone(), round: Round(0) };
+    archive(&stage).write_chunk(&chunk).await.unwrap();
+    archive(&stage).write_head(&head).await.unwrap();
+
+    stage.serve(0..4, grow(&mut ours, 96));
+    stage.start();
+    assert_eq!(stage.until_evidence("two_headers").await, [1, 2]);
+    stage.until_height(Height(96)).await;
+    stage.stop();
+    assert_eq!(until_whole(&stage, 32).await, head);
+    assert_eq!(store.peek(Object::Batches(Chunk(1))).await, None);
+}
