@@ -53,6 +53,8 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [181](181-attack-the-windows-of-open-requests.md) An outside attack on the windows of open requests found a halt and three stalls. Replayed early shares did no harm.
 - [182](182-attack-the-last-fixes-to-fetching-and-handovers.md) An outside attack on the last fixes found a stall of 4.7 s in fetching, and a way to cost an idle leader its view.
 - [096](096-charge-a-source-for-its-time.md) A member that catches up asks the peers that have kept it waiting least.
+- [600](600-the-mirror-holds-the-logs-own-frames.md) A member's mirror holds the log's own frames, and an old one is imported. It replaces the formats and thresholds of 321 to 592.
+- [601](601-notice-a-missing-copy.md) A running node polls the name and length of its files, and restores a copy that is missing.
 
 ## Admission, overload and fairness
 

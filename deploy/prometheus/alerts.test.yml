@@ -266,8 +266,20 @@ tests:
         exp_alerts:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
-              summary: The mirror has lacked batches that are not settled for half an hour.
+              summary: Some batches have been on only one of the member's two disks for half an hour.
               runbook: runbook.md#a-mirror
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_ledger_missing_copies{instance="bad"}', values: 1x20 }
+      - { series: 'larkspur_ledger_missing_copies{instance="good"}', values: 0x7 1x3 0x10 }
+    alert_rule_test:
+      - alertname: LarkspurLedgerMissingCopy
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The ledger has been unable to restore a copy of one of its files for five minutes.
+              runbook: runbook.md#a-damaged-disk
   - interval: 1m
     input_series:
       - { series: 'larkspur_ledger_damaged_batches{instance="bad"}', values: 1x60 }

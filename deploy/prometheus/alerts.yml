@@ -62,7 +62,7 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: The mirror has lacked batches that are not settled for half an hour.
+          summary: Some batches have been on only one of the member's two disks for half an hour.
           runbook: runbook.md#a-mirror
       - alert: LarkspurDiskFilling
         expr: predict_linear(larkspur_free_disk_bytes[15m], 3600) < 2^30
@@ -126,6 +126,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The ledger has been unable to repair some batches for half an hour.
+          runbook: runbook.md#a-damaged-disk
+      - alert: LarkspurLedgerMissingCopy
+        expr: larkspur_ledger_missing_copies > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The ledger has been unable to restore a copy of one of its files for five minutes.
           runbook: runbook.md#a-damaged-disk
       - alert: LarkspurLedgerDiskFilling
         expr: predict_linear(larkspur_ledger_free_disk_bytes[1h], 86400) < 2^30

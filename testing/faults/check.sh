@@ -67,6 +67,11 @@ declare -A runs=(
   [bad-bit]="$pruning --seconds 90 --away-seconds 60 --gap-seconds 20 --episodes long_bad_bit"
   [damage]="$pruning --seconds 180 --fault-seconds 3 --gap-seconds 1 --episodes damage,ledger_damage,cold_cache,damage"
 
+  # Members with mirrors. In the first, every node loses one of its two disks, again and again.
+  [member-mirrors]="$pruning --mirrors --seconds 330 --round-seconds 1 --gap-seconds 0.5 --episodes
+                    mirror_all_lose_data,mirror_deleted_while_running,mirror_mixed,mirror_damage,mirror_all_lose_mirrors,mirror_stale_files"
+  [four-with-mirrors]="--members 4 --mirrors --seconds 800 --rate 12000 --term-ms 1000 --overload 100000 $brisk"
+
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
   [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"
   [attacks-on-seven]="--members 7 --seconds 400 $byzantine --fault-seconds 8 --attacks all
@@ -95,7 +100,7 @@ declare -A runs=(
                  --gap-seconds 15 --episodes long_backlog,calm,calm,calm,calm,calm,calm"
 )
 
-(($#)) || set -- control four seven thirty-one dense idle
+(($#)) || set -- control four seven thirty-one dense idle member-mirrors
 status=0
 for name; do
   echo "== $name"

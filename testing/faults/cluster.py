@@ -42,7 +42,11 @@ class Cluster:
         def disk(name, images=memory):
             return Disk(f"{images}/{name}.img", f"{work}/{name}")
 
-        self.members = [Node(self, m, f"member-{m}", [disk(f"member-{m}")]) for m in range(self.n)]
+        def member(m):
+            suffixes = ["", "-mirror"] if args.mirrors else [""]
+            return Node(self, m, f"member-{m}", [disk(f"member-{m}{it}") for it in suffixes])
+
+        self.members = [member(m) for m in range(self.n)]
         self.follower = Node(self, self.n, "follower", [disk("follower")])
         # The ledger never prunes. Its disks are in memory too if they fit, where other programs cannot slow them.
         log_bytes = args.rate * args.seconds * (args.payload_bytes + TRANSACTION_OVERHEAD_BYTES)
@@ -110,13 +114,15 @@ class Cluster:
         self.each([disk for node in self.nodes for disk in node.disks], Disk.format)
         for node in [*self.members, self.ledger]:
             for disk, directory in zip(node.disks, ["data", "data-mirror"]):
-                sh("cp", "-a", net / node.name / directory, disk.data)
-                disk.sync()
+                # A member makes its mirror at its first start.
+                if (net / node.name / directory).exists():
+                    sh("cp", "-a", net / node.name / directory, disk.data)
+                    disk.sync()
 
         for member in self.members:
             member.url = f"http://{member.ip}:{BASE_PORT + 200 + member.index}"
             member.config = net / member.name / "member.toml"
-            data = f'data = "{member.disks[0].data}"'
+            data = "\n".join(f'{key} = "{disk.data}"' for key, disk in zip(["data", "mirror"], member.disks))
             member.config.write_text(re.sub(r"(?m)^data = .*", data, member.config.read_text()))
             member.command = [args.larkspur, "member", "--config", member.config]
 
@@ -297,7 +303,8 @@ class Cluster:
             with node.lock:
                 node.kill()
                 node.lacks_safety_state = True
-                replace(node.disks[0])
+                for disk in node.disks:
+                    replace(disk)
                 node.start()
 
         self.play(action, nodes, restart_on_other_disk, fault="dead")

@@ -12,7 +12,8 @@ import tempfile
 import time
 
 from cluster import Cluster
-from episodes import SHUFFLED, Episodes
+from episodes import SHUFFLED
+from mirrors import MirrorEpisodes
 from summary import PROMISE_BROKEN, summarise
 from system import DIES_WITH_US, http, now_ms
 
@@ -50,6 +51,7 @@ def parse_arguments():
     flag("--overload", type=int, default=150_000, help="the rate of an overload")
 
     flag("--members", type=int, default=4)
+    flag("--mirrors", action="store_true", help="gives each member a mirror, for the episodes `mirror_...`")
     flag("--term-ms", type=int, default=10_000)
     flag("--retention-seconds", type=int, default=2)
     flag("--round-seconds", type=float, default=3)
@@ -150,7 +152,7 @@ def run(cluster, args):
     until = int(time.time()) + args.seconds
     clients = [start_recorder(cluster, args, number, until) for number in range(args.recorders)]
     time.sleep(6)
-    episodes = Episodes(cluster, args, random.Random(args.seed))
+    episodes = MirrorEpisodes(cluster, args, random.Random(args.seed))
     if args.sdk_rate:
         steady = episodes.start_load(f"--rate={args.sdk_rate}", f"--seconds={int(until - time.time()) - 20}")
     played = play(cluster, args, episodes, until)

@@ -54,7 +54,7 @@ pub async fn run<S: Stream<Item = Batch>>(
     }
 }
 
-/// The mirror's copies of these batches (W20). Until they are posted, there may be no others.
+/// The copies in a mirror that is being imported (W22). Until they are posted, there may be no others.
 async fn mirrored(repairer: &Repairer, from: Height, count: u8) -> Vec<Batch> {
     let (repairer, heights) = (repairer.clone(), (0..count.into()).map(move |nth| from.plus(nth)));
     let read = move || heights.filter_map(|height| repairer.mirrored_batch(height)).collect();

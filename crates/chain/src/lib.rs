@@ -41,8 +41,7 @@ pub use checkpoint::Checkpoint;
 pub use contents::Contents;
 pub use derive::{Derived, Exclusion};
 pub use durable::{
-    Body, IdIndex, IdKey, IndexFailure, MIRROR_LAG_BATCHES, MIRRORED_BODIES, Record, Recovered,
-    Source, UncertifiedBatch, Write,
+    Body, IdIndex, IdKey, IndexFailure, Record, Recovered, Source, UncertifiedBatch, Write,
 };
 pub use halt::Halt;
 pub use header_chain::{Discontinuity, HeaderChain};

@@ -28,7 +28,6 @@ use tonic::{Request, Streaming};
 use crate::{
     SEEN_ROUND_HEADER,
     excerpt::{Excerpt, Wanted},
-    posted_height::Nonce,
     witness::{Challenge, Memory, Seen, optional},
 };
 
@@ -48,8 +47,6 @@ const NO_PANIC: &str = "nothing panics while the lock is held";
 pub struct Status {
     /// The last batch that it has checked and stored. It is not final, so prune only by `final_round`.
     pub posted_height: Height,
-    /// Whether the ledger signed that height during this call.
-    pub is_posted_height_signed: bool,
     /// The newest final round, verified.
     pub final_round: Option<FinalRound>,
     /// How long a round lasts.
@@ -141,35 +138,22 @@ impl StandIn {
     /// Posts encoded batches of consecutive heights. Posts may overlap in time: one that arrives
     /// early waits a little for those before it.
     pub async fn post(&self, batches: Vec<Bytes>) -> Result<Posted, Refusal> {
-        self.post_asking(batches, false).await
-    }
-
-    /// As `post`, and asks the ledger to sign its posted height if `to_sign`.
-    pub(crate) async fn post_asking(
-        &self,
-        batches: Vec<Bytes>,
-        to_sign: bool,
-    ) -> Result<Posted, Refusal> {
-        let mut request = self.request(v1::PostRequest { batches });
-        let nonce = to_sign.then(|| Nonce::add_to(&mut request));
+        let request = self.request(v1::PostRequest { batches });
         let v1::PostResponse { status, repeats, .. } = answer(self.bulk().post(request)).await?;
-        Ok(Posted { status: self.verify_status(status.unwrap_or_default(), nonce)?, repeats })
+        Ok(Posted { status: self.verify_status(status.unwrap_or_default())?, repeats })
     }
 
     /// The ledger's status.
     pub async fn status(&self) -> Result<Status, Refusal> {
-        let mut request = self.request(v1::LedgerStatusRequest {});
-        let nonce = Nonce::add_to(&mut request);
-        self.verify_status(answer(self.client.clone().status(request)).await?, Some(nonce))
+        let request = self.request(v1::LedgerStatusRequest {});
+        self.verify_status(answer(self.client.clone().status(request)).await?)
     }
 
     /// The status as far as a poster needs it, also of a ledger that is catching up (G22f). That keeps
     /// anyone but a member waiting first.
     pub(crate) async fn status_for_posting(&self) -> Result<Status, Refusal> {
         match self.status().await {
-            Err(Refusal { code: Code::CatchingUp, .. }) => {
-                Ok(self.post_asking(Vec::new(), true).await?.status)
-            }
+            Err(Refusal { code: Code::CatchingUp, .. }) => Ok(self.post(Vec::new()).await?.status),
             status => status,
         }
     }
@@ -307,21 +291,14 @@ impl StandIn {
         Ok(inbox)
     }
 
-    pub(crate) fn verify_status(
-        &self,
-        status: v1::LedgerStatus,
-        nonce: Option<Nonce>,
-    ) -> Result<Status, Refusal> {
+    pub(crate) fn verify_status(&self, status: v1::LedgerStatus) -> Result<Status, Refusal> {
         let final_round = optional::<FinalRound>(status.final_round)?;
         final_round.iter().try_for_each(|round| round.verify(&self.committee))?;
         let round_length = Duration::from_millis(status.round_ms);
         let from = Height(status.damaged_from);
         let damaged = from..from.plus(u64::from(status.damaged_count).min(MAX_POST_BATCHES as u64));
         let posted_height = Height(status.posted_height);
-        let is_posted_height_signed = nonce.is_some_and(|it| {
-            it.is_signed(&self.committee, posted_height, status.posted_signature)
-        });
-        Ok(Status { posted_height, is_posted_height_signed, final_round, round_length, damaged })
+        Ok(Status { posted_height, final_round, round_length, damaged })
     }
 }
 

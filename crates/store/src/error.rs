@@ -105,6 +105,19 @@ pub enum OpenError {
     /// The directory has files of several stores, and it is not clear which are misplaced.
     #[error("{} mixes the files of different stores: {}", .0.display(), .1)]
     Mixed(PathBuf, String),
+    /// A directory cannot take its copy of the log. The store is as it was.
+    #[error(
+        "{} needs {} MiB for its copy of the log, but has {} MiB free",
+        path.display(), needed.div_ceil(1 << 20), free >> 20
+    )]
+    NoRoom {
+        /// The directory.
+        path: PathBuf,
+        /// The bytes that it has yet to take.
+        needed: u64,
+        /// The bytes that are free on its disk.
+        free: u64,
+    },
     /// The disk failed or is full.
     #[error(transparent)]
     Disk(Error),

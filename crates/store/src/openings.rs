@@ -3,6 +3,8 @@
 //! It is a sequence of records, each with a [`ChainLink`]. The member may be the only honest one that
 //! has them, so every append holds its records twice, a block apart, and a start skips what is damaged.
 //!
+//! A member with a mirror has the file in both directories, and a start reads both (W19).
+//!
 //! That search looks inside damaged records, and a leader chooses 2 KiB of a link. So each link is
 //! masked with random bytes that are drawn afterwards, and nobody can plant a record in one.
 
@@ -19,8 +21,9 @@ use larkspur_proof::{Digest, Height, codec::Codec};
 use rustix::fs::FallocateFlags;
 
 use crate::{
+    block_file::is_in_place,
     checksum::{CHECKSUM_BYTES, seal, unseal},
-    directory::write_synced,
+    directory::{OPENINGS, write_synced},
     error::{At, Error, NO_PANIC},
     reads::read_file,
 };
@@ -39,40 +42,61 @@ const GAP: &[u8] = &[0; 4096];
 
 /// A member's [`Openings`], in memory and on disk.
 pub struct OpeningsFile {
-    path: PathBuf,
     kept: Arc<Mutex<Openings>>,
     unsaved: Mutex<Vec<u8>>,
-    /// With its length. It is locked for a whole sync, so that a second caller waits for the first.
-    file: Mutex<(File, usize)>,
+    /// Locked for a whole sync, so that a second caller waits for the first.
+    copies: Mutex<Vec<CopyFile>>,
+}
+
+/// The file in one directory.
+struct CopyFile {
+    path: PathBuf,
+    file: File,
+    length: usize,
+}
+
+impl CopyFile {
+    fn append(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        self.length += bytes.len();
+        self.file.write_all(bytes).and_then(|()| self.file.sync_data()).at(&self.path)
+    }
+
+    /// Replaces the file atomically.
+    fn rewrite(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        let next = self.path.with_added_extension("next");
+        write_synced(&next, bytes).inspect_err(|_| _ = fs::remove_file(&next))?;
+        fs::rename(&next, &self.path).at(&self.path)?;
+        (self.file, self.length) = (append_to(&self.path)?, bytes.len());
+        Ok(())
+    }
 }
 
 impl OpeningsFile {
     /// Reads the file in a store's directory, which must be open. A failed read is an error (W15).
     /// Damage stays where it is (W16), and the links that are still needed are saved again.
     pub fn open(dir: &Path, certified: Height) -> Result<Self, Error> {
-        let path = dir.join("openings");
-        let file = append_to(&path)?;
-        let bytes = read_file(&path)?;
-        let (mut kept, mut rest, mut damaged_bytes) = (Openings::default(), &bytes[..], 0);
-        while let [first, others @ ..] = rest {
-            if let Some((link, after)) = split_record(rest) {
-                let link = ChainLink::from_bytes(Bytes::from(link));
-                kept.add(&link.map_err(|_| Error::Unreadable(path.clone()))?);
-                rest = after;
-            } else {
-                damaged_bytes += usize::from(*first != 0);
-                rest = others;
-            }
+        Self::open_copies(&[dir.into()], certified)
+    }
+
+    /// The same for a file in each of `dirs`. If they differ, each gets what only the other has.
+    pub(crate) fn open_copies(dirs: &[PathBuf], certified: Height) -> Result<Self, Error> {
+        let (mut kept, mut copies, mut contents) = (Openings::default(), Vec::new(), Vec::new());
+        let mut is_damaged = false;
+        for path in dirs.iter().map(|dir| dir.join(OPENINGS)) {
+            let (file, bytes) = (append_to(&path)?, read_file(&path)?);
+            is_damaged |= read_links(&path, &bytes, &mut kept)?;
+            copies.push(CopyFile { path, file, length: bytes.len() });
+            contents.push(bytes);
         }
         kept.forget_up_to(certified);
-        let mut unsaved = Vec::new();
-        if damaged_bytes > 0 {
-            let (damage, remedy) = (path.display(), "using the other copy of each record");
-            tracing::warn!(%damage, damaged_bytes, remedy, "found damage on the disk");
-            unsaved = records(kept.links());
+        let differ = contents.iter().any(|it| *it != contents[0]);
+        let unsaved = if is_damaged || differ { records(kept.links()) } else { Vec::new() };
+        let kept = Arc::new(Mutex::new(kept));
+        let file = Self { kept, unsaved: Mutex::new(unsaved), copies: Mutex::new(copies) };
+        if differ {
+            file.save()?;
         }
-        let (kept, file) = (Arc::new(Mutex::new(kept)), Mutex::new((file, bytes.len())));
-        Ok(Self { path, kept, unsaved: Mutex::new(unsaved), file })
+        Ok(file)
     }
 
     /// What is kept, saved or not.
@@ -94,13 +118,12 @@ impl OpeningsFile {
 
     /// Makes all that has been added durable. Except around a change of view, there is nothing to write.
     pub fn save(&self) -> Result<(), Error> {
-        let (file, length) = &mut *self.file.lock().expect(NO_PANIC);
+        let mut copies = self.copies.lock().expect(NO_PANIC);
         // They stay unsaved if this fails, or else a second caller would take them for durable.
         let unsaved = self.unsaved.lock().expect(NO_PANIC).clone();
         if !unsaved.is_empty() {
             let bytes = twice(&unsaved);
-            *length += bytes.len();
-            file.write_all(&bytes).and_then(|()| file.sync_data()).at(&self.path)?;
+            copies.iter_mut().try_for_each(|copy| copy.append(&bytes))?;
             self.unsaved.lock().expect(NO_PANIC).drain(..unsaved.len());
         }
         Ok(())
@@ -108,27 +131,54 @@ impl OpeningsFile {
 
     /// Call it once the certificate of that height is on disk.
     pub fn forget_up_to(&self, certified: Height) -> Result<(), Error> {
-        let (file, length) = &mut *self.file.lock().expect(NO_PANIC);
+        let mut copies = self.copies.lock().expect(NO_PANIC);
         let needed = {
             let mut kept = self.kept.lock().expect(NO_PANIC);
             kept.forget_up_to(certified);
             records(kept.links())
         };
-        if *length > 2 * needed.len() + MAX_STALE_BYTES {
-            let (next, needed) = (self.path.with_added_extension("next"), twice(&needed));
-            match write_synced(&next, &needed) {
+        for copy in copies.iter_mut().filter(|it| it.length > 2 * needed.len() + MAX_STALE_BYTES) {
+            match copy.rewrite(&twice(&needed)) {
                 // The old file still has reserved room.
-                Err(Error::Full(_)) => {
-                    _ = fs::remove_file(&next);
-                    return Ok(());
-                }
+                Err(Error::Full(_)) => {}
                 written => written?,
             }
-            fs::rename(&next, &self.path).at(&self.path)?;
-            (*file, *length) = (append_to(&self.path)?, needed.len());
         }
         Ok(())
     }
+
+    /// Presence (W21): writes each copy again that is gone, and says which was.
+    pub(crate) fn restore_missing(&self) -> Result<Option<Error>, Error> {
+        let mut damage = None;
+        for copy in self.copies.lock().expect(NO_PANIC).iter_mut() {
+            if !is_in_place(&copy.file, &copy.path, copy.length as u64)? {
+                let needed = records(self.kept.lock().expect(NO_PANIC).links());
+                copy.rewrite(&twice(&needed))?;
+                damage = Some(Error::damaged(&copy.path, "the file is missing or too short"));
+            }
+        }
+        Ok(damage)
+    }
+}
+
+/// Adds the intact records of one file to `kept`, and says whether it is damaged.
+fn read_links(path: &Path, mut rest: &[u8], kept: &mut Openings) -> Result<bool, Error> {
+    let mut damaged_bytes = 0;
+    while let [first, others @ ..] = rest {
+        if let Some((link, after)) = split_record(rest) {
+            let link = ChainLink::from_bytes(Bytes::from(link));
+            kept.add(&link.map_err(|_| Error::Unreadable(path.into()))?);
+            rest = after;
+        } else {
+            damaged_bytes += usize::from(*first != 0);
+            rest = others;
+        }
+    }
+    if damaged_bytes > 0 {
+        let (damage, remedy) = (path.display(), "using the other copy of each record");
+        tracing::warn!(%damage, damaged_bytes, remedy, "found damage on the disk");
+    }
+    Ok(damaged_bytes > 0)
 }
 
 fn records<'a>(links: impl IntoIterator<Item = &'a ChainLink>) -> Vec<u8> {

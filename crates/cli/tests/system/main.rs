@@ -18,3 +18,4 @@ mod strangers;
 mod streams;
 mod surroundings;
 mod till;
+mod upgrade;

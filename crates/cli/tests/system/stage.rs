@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    net::SocketAddr,
     num::NonZero,
     path::Path,
     process::Stdio,
@@ -18,6 +19,8 @@ use larkspur_proof::{MemberId, MemberSet, RoundHeader};
 use rustix::process::Pid;
 use serde_json::Value;
 use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
     process::Command,
     time::{sleep, timeout},
 };
@@ -85,6 +88,19 @@ pub async fn larkspur(dir: &Path, arguments: &str) -> (i32, Vec<Value>) {
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     let objects = text.lines().filter(|line| line.starts_with('{'));
     (output.status.code().unwrap(), objects.map(|it| serde_json::from_str(it).unwrap()).collect())
+}
+
+/// The answer to a GET, with its headers, if there is one.
+pub async fn http_get(address: SocketAddr, path: &str) -> Option<String> {
+    let (mut socket, mut text) = (TcpStream::connect(address).await.ok()?, String::new());
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
+    socket.read_to_string(&mut text).await.ok().map(|_| text)
+}
+
+/// A gauge of the process with this admin address, if that answers.
+pub async fn metric(admin: SocketAddr, name: &str) -> Option<u64> {
+    let text = http_get(admin, "/metrics").await?;
+    text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
 }
 
 pub fn committee_of(members: u8) -> Options {

@@ -14,6 +14,8 @@ const FILE_NAME: &str = "last-certificate";
 impl Disk {
     /// Overwrites one copy and then the other, so that a torn write spares one.
     pub(crate) fn save_certificate(&self, certified: &CertifiedHeader) -> Result<(), DiskError> {
+        let mut contents = self.small_files.lock();
+        contents.insert(FILE_NAME, certified.to_bytes());
         for dir in self.dirs.both() {
             let path = dir.join(FILE_NAME);
             let file = open_file(&path)?;
@@ -38,8 +40,10 @@ impl Disk {
             let height = Some(certified.header.height).filter(|&it| it <= batches.posted())?;
             (batches.header(height).ok()? == certified.header).then_some(certified)
         };
-        batches.certified_header(batches.posted()).ok().or_else(|| {
+        let last = batches.certified_header(batches.posted()).ok().or_else(|| {
             self.dirs.both().into_iter().filter_map(saved).max_by_key(|it| it.header.height)
-        })
+        })?;
+        self.small_files.lock().insert(FILE_NAME, last.to_bytes());
+        Some(last)
     }
 }

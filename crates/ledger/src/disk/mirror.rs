@@ -8,7 +8,10 @@ use std::{
     io::{self, Seek, SeekFrom},
     os::unix::fs::FileExt,
     path::PathBuf,
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::{
+        Arc, Mutex, MutexGuard, RwLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
     thread,
 };
 
@@ -17,6 +20,7 @@ use larkspur_proof::{
     Inbox,
     codec::{Codec, length},
 };
+use larkspur_store::is_in_place;
 
 use super::{
     At, Directories, DiskError,
@@ -31,6 +35,8 @@ const CONTINUES: u32 = 1 << 31;
 const MAX_PAYLOAD_BYTES: usize = Inbox::MAX_BYTES;
 /// How much of a file is restored at a time.
 const COPIED_BYTES: usize = 1 << 20;
+
+const NO_PANIC: &str = "nothing panics while the lock is held";
 
 /// An intact record of one copy.
 #[derive(Clone)]
@@ -56,13 +62,16 @@ pub(super) struct Mirror {
     /// The records before this offset were synced. It is 0 until [`Self::resume_at`], and no
     /// read repairs anything until then.
     end: AtomicU64,
+    /// Held while records are appended, or a missing copy is restored.
+    writing: Mutex<()>,
 }
 
 impl Mirror {
     /// Opens the files, or creates them empty.
     pub(super) fn open(dirs: &Directories, label: Label) -> Result<Self, DiskError> {
         let [first, second] = paths(dirs, label.kind).map(CopyFile::open);
-        Ok(Self { copies: [first?, second?], label: label.encode(), end: AtomicU64::new(0) })
+        let (end, writing) = Default::default();
+        Ok(Self { copies: [first?, second?], label: label.encode(), end, writing })
     }
 
     pub(super) fn end(&self) -> u64 {
@@ -110,7 +119,7 @@ impl Mirror {
             if offset < u64::MAX {
                 let len = LABEL_BYTES as u64 + offset;
                 copy.set_aside_from(len)?;
-                copy.file.set_len(len).and_then(|()| copy.file.sync_all()).at(&copy.path)?;
+                copy.file().set_len(len).and_then(|()| copy.file().sync_all()).at(&copy.path)?;
             }
         }
         Ok(())
@@ -144,7 +153,7 @@ impl Mirror {
             copy.restore_label(&self.label)?;
             copy.set_aside_from(len)?;
             copy.extend_from(other, len)?;
-            copy.file.set_len(len).at(&copy.path)?;
+            copy.file().set_len(len).at(&copy.path)?;
         }
         self.end.store(end, SeqCst);
         self.find_end(shared, 0)?;
@@ -155,18 +164,21 @@ impl Mirror {
             committed += record.len() as u64;
         }
         for copy in &self.copies {
-            copy.file.sync_all().at(&copy.path)?;
+            copy.file().sync_all().at(&copy.path)?;
             // A mark that stays costs only time.
             _ = fs::remove_file(copy.restore_mark());
         }
         Ok(())
     }
 
-    /// Appends records, and syncs both copies at the same time. Only one thread may call it.
+    /// Appends records, and syncs both copies at the same time. It first restores a missing copy,
+    /// and fails if it cannot, so no record rests on one copy (G24a).
     pub(super) fn append<T: Codec>(&self, values: &[T]) -> Result<(), DiskError> {
         if values.is_empty() {
             return Ok(());
         }
+        let writing = self.writing.lock().expect(NO_PANIC);
+        self.restore_missing_while(&writing)?;
         let (start, mut records) = (self.end(), Vec::new());
         for value in values {
             let record =
@@ -174,13 +186,44 @@ impl Mirror {
             records.extend(self.encode(start + records.len() as u64, &record));
         }
         let write = |copy: &CopyFile| {
-            copy.write(start, &records).and_then(|()| copy.file.sync_data()).at(&copy.path)
+            copy.write(start, &records).and_then(|()| copy.file().sync_data()).at(&copy.path)
         };
         thread::scope(|scope| {
             let second = scope.spawn(|| write(&self.copies[1]));
             write(&self.copies[0]).and(second.join().expect("writing does not panic"))
         })?;
         self.end.store(start + records.len() as u64, SeqCst);
+        Ok(())
+    }
+
+    /// Presence (G24a): restores each copy that has been deleted, replaced or cut short.
+    pub(super) fn restore_missing(&self) -> Result<(), DiskError> {
+        self.restore_missing_while(&self.writing.lock().expect(NO_PANIC))
+    }
+
+    /// How many copies that would restore.
+    pub(super) fn missing_copies(&self) -> usize {
+        let len = LABEL_BYTES as u64 + self.end();
+        self.copies.iter().filter(|copy| !copy.is_whole(len).is_ok_and(|it| it)).count()
+    }
+
+    fn restore_missing_while(&self, _writing: &MutexGuard<()>) -> Result<(), DiskError> {
+        let ([first, second], len) = (&self.copies, LABEL_BYTES as u64 + self.end());
+        for (copy, other) in [(first, second), (second, first)] {
+            if copy.is_whole(len)? {
+                continue;
+            }
+            tracing::warn!(path = %copy.path.display(), "a copy is missing: writing it again");
+            copy.is_restoring.store(true, SeqCst);
+            copy.relink(&self.label)?;
+            copy.restore_label(&self.label)?;
+            copy.extend_from(other, len)?;
+            // A file that was cut short while it was being written has a hole.
+            self.find_end(0, 0)?;
+            copy.file().sync_all().at(&copy.path)?;
+            _ = fs::remove_file(copy.restore_mark());
+            copy.is_restoring.store(false, SeqCst);
+        }
         Ok(())
     }
 
@@ -262,8 +305,10 @@ pub(super) fn paths(dirs: &Directories, kind: Kind) -> [PathBuf; 2] {
 
 #[derive(Debug)]
 struct CopyFile {
-    file: File,
+    file: RwLock<Arc<File>>,
     path: PathBuf,
+    /// It was found missing while the ledger ran, and is not yet restored and synced.
+    is_restoring: AtomicBool,
     repairs: AtomicU64,
     /// An offset, or `u64::MAX` if all of the file counts.
     disregarded_from: AtomicU64,
@@ -272,24 +317,65 @@ struct CopyFile {
 impl CopyFile {
     fn open(path: PathBuf) -> Result<Self, DiskError> {
         let (repairs, disregarded_from) = (AtomicU64::new(0), AtomicU64::new(u64::MAX));
-        Ok(Self { file: super::open_file(&path)?, path, repairs, disregarded_from })
+        let (file, is_restoring) = (RwLock::new(super::open_file(&path)?.into()), false.into());
+        Ok(Self { file, path, is_restoring, repairs, disregarded_from })
+    }
+
+    fn file(&self) -> Arc<File> {
+        self.file.read().expect(NO_PANIC).clone()
+    }
+
+    fn use_file(&self, file: File) {
+        *self.file.write().expect(NO_PANIC) = file.into();
+    }
+
+    /// Whether it is under its name, and has at least `len` bytes.
+    fn is_whole(&self, len: u64) -> Result<bool, DiskError> {
+        Ok(!self.is_restoring.load(SeqCst) && is_in_place(&self.file(), &self.path, len)?)
+    }
+
+    /// If the open file has lost its name, puts a copy of it there, atomically and durably. A file
+    /// that has taken the name is set aside, unless it is another ledger's.
+    fn relink(&self, label: &[u8]) -> Result<(), DiskError> {
+        if is_in_place(&self.file(), &self.path, 0)? {
+            return Ok(());
+        }
+        if self.path.try_exists().at(&self.path)? {
+            let found = Self::open(self.path.clone())?;
+            if found.read(0, label.len())?.is_some_and(|found| found != label) {
+                return Err(DiskError::Misplaced(self.path.clone()));
+            }
+            found.set_aside_from(0)?;
+        }
+        let dir = self.path.parent().expect("it is in a directory");
+        fs::create_dir_all(dir).at(dir)?;
+        let next = self.path.with_added_extension("next");
+        let (from, mut to) = (self.file(), super::open_file(&next)?);
+        to.set_len(0)
+            .and_then(|()| (&*from).rewind())
+            .and_then(|()| io::copy(&mut &*from, &mut to))
+            .and_then(|_| to.sync_all())
+            .and_then(|()| fs::rename(&next, &self.path))
+            .at(&next)?;
+        self.use_file(to);
+        super::sync_with_parent(dir)
     }
 
     /// `None` if the file ends sooner.
     fn read(&self, start: u64, len: usize) -> Result<Option<Bytes>, DiskError> {
         let mut bytes = vec![0; len];
-        match self.file.read_exact_at(&mut bytes, start) {
+        match self.file().read_exact_at(&mut bytes, start) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
             result => result.map(|()| Some(bytes.into())).at(&self.path),
         }
     }
 
     fn write(&self, offset: u64, records: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(records, LABEL_BYTES as u64 + offset)
+        self.file().write_all_at(records, LABEL_BYTES as u64 + offset)
     }
 
     fn len(&self) -> Result<u64, DiskError> {
-        Ok(self.file.metadata().at(&self.path)?.len())
+        Ok(self.file().metadata().at(&self.path)?.len())
     }
 
     /// An empty file that exists while restored bytes may not have been synced.
@@ -309,8 +395,8 @@ impl CopyFile {
         }
         for at in (start..end).step_by(COPIED_BYTES) {
             let mut bytes = vec![0; COPIED_BYTES.min((end - at) as usize)];
-            other.file.read_exact_at(&mut bytes, at).at(&other.path)?;
-            self.file.write_all_at(&bytes, at).at(&self.path)?;
+            other.file().read_exact_at(&mut bytes, at).at(&other.path)?;
+            self.file().write_all_at(&bytes, at).at(&self.path)?;
         }
         Ok(())
     }
@@ -332,7 +418,7 @@ impl CopyFile {
             return Ok(());
         }
         self.set_aside_from(0)?;
-        self.file.write_all_at(label, 0).at(&self.path)
+        self.file().write_all_at(label, 0).at(&self.path)
     }
 
     /// Saves the bytes from `start` on, if there are any, under a name that was never used.
@@ -344,7 +430,7 @@ impl CopyFile {
         let name = self.path.file_name().unwrap_or_default().display();
         let path = dir.join(format!("{name}-from-{start}-{:016x}", rand::random::<u64>()));
         fs::create_dir_all(&dir).at(&dir)?;
-        let (mut from, mut to) = (&self.file, File::create_new(&path).at(&path)?);
+        let (mut from, mut to) = (self.file(), File::create_new(&path).at(&path)?);
         from.seek(SeekFrom::Start(start))
             .and_then(|_| io::copy(&mut from, &mut to))
             .at(&self.path)?;
@@ -380,8 +466,8 @@ mod tests {
     }
 
     /// Reads through the new descriptor fail, and writes succeed.
-    fn fail_reads(copy: &mut CopyFile) {
-        copy.file = File::options().write(true).open(&copy.path).unwrap();
+    fn fail_reads(copy: &CopyFile) {
+        copy.use_file(File::options().write(true).open(&copy.path).unwrap());
     }
 
     #[test]
@@ -396,10 +482,10 @@ mod tests {
     fn a_read_error_is_neither_damage_nor_the_end_of_the_file() {
         for failing in [0, 1] {
             let dir = tempfile::tempdir().unwrap();
-            let mut mirror = written(dir.path());
+            let mirror = written(dir.path());
             let intact = fs::read(&mirror.copies[failing].path).unwrap();
-            mirror.copies[1 - failing].file.set_len(LABEL_BYTES as u64 + 9).unwrap();
-            fail_reads(&mut mirror.copies[failing]);
+            mirror.copies[1 - failing].file().set_len(LABEL_BYTES as u64 + 9).unwrap();
+            fail_reads(&mirror.copies[failing]);
 
             assert_eq!(mirror.read(0).unwrap(), [1][..]);
             assert!(matches!(mirror.read(9), Err(DiskError::Io(..))));
@@ -412,10 +498,10 @@ mod tests {
     #[test]
     fn a_start_writes_again_what_it_does_not_know_to_have_been_synced() {
         let dir = tempfile::tempdir().unwrap();
-        let mut mirror = written(dir.path());
+        let mirror = written(dir.path());
         // Every write then goes to the end of the file, where it can be seen.
-        for copy in &mut mirror.copies {
-            copy.file = File::options().read(true).append(true).open(&copy.path).unwrap();
+        for copy in &mirror.copies {
+            copy.use_file(File::options().read(true).append(true).open(&copy.path).unwrap());
         }
         mirror.resume_at(9, 9, 18).unwrap();
         for copy in &mirror.copies {
@@ -426,11 +512,11 @@ mod tests {
     #[test]
     fn a_restore_that_a_power_cut_left_with_holes_is_checked_from_the_beginning() {
         let dir = tempfile::tempdir().unwrap();
-        let mut interrupted = written(dir.path());
-        interrupted.copies[0].file.set_len(LABEL_BYTES as u64).unwrap();
-        fail_reads(&mut interrupted.copies[1]);
+        let interrupted = written(dir.path());
+        interrupted.copies[0].file().set_len(LABEL_BYTES as u64).unwrap();
+        fail_reads(&interrupted.copies[1]);
         interrupted.resume_at(0, 18, 18).unwrap_err();
-        interrupted.copies[0].file.set_len(LABEL_BYTES as u64 + 18).unwrap();
+        interrupted.copies[0].file().set_len(LABEL_BYTES as u64 + 18).unwrap();
 
         let mirror = mirror(dir.path(), 0, Kind::Forced);
         mirror.resume_at(9, 18, 18).unwrap();

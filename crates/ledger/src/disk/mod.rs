@@ -26,6 +26,7 @@ mod recovery;
 mod restore;
 mod rounds;
 mod scrub;
+mod small_files;
 mod stores;
 mod target;
 mod validity;
@@ -43,7 +44,7 @@ pub(crate) use self::{
     batches::{BatchWriter, Batches},
     rounds::Rounds,
 };
-use self::{commit_point::CommitPoint, label::VERSION, scrub::Scrubber};
+use self::{commit_point::CommitPoint, label::VERSION, scrub::Scrubber, small_files::SmallFiles};
 pub use self::{directories::Directories, last_start::LastStart, validity::create_directories};
 
 const STORE: &str = "batches";
@@ -99,6 +100,7 @@ pub(crate) struct Disk {
     /// It comes first, so that it stops before the stores release their locks.
     _scrubber: Scrubber,
     dirs: Directories,
+    small_files: Arc<SmallFiles>,
     pub(crate) batches: BatchWriter,
     rounds: Arc<Rounds>,
     /// Where the open round's transactions start in `forced`.

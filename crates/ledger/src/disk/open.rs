@@ -7,6 +7,7 @@ use larkspur_proof::{Committee, Height, Round, codec::Codec};
 
 use super::{
     At, BatchWriter, CommitPoint, Directories, Disk, DiskError, Rounds, STORE, Scrubber,
+    SmallFiles,
     batches::{HEADER_BYTES, HeaderRecord},
     header_tree::HeaderTree,
     interrupted,
@@ -78,11 +79,14 @@ impl Disk {
         batches.commit(Vec::new(), &committed)?;
 
         let files = [rounds.rounds.clone(), rounds.forced.clone(), headers];
-        let _scrubber = Scrubber::spawn(files, batches.reader().clone()).at(&dirs.data)?;
+        let small_files = Arc::new(SmallFiles::new(dirs.clone()));
+        let _scrubber =
+            Scrubber::spawn(files, small_files.clone(), batches.reader().clone()).at(&dirs.data)?;
         let (dirs, unsynced_forced) = (dirs.clone(), Vec::new());
         let disk = Self {
             _scrubber,
             dirs,
+            small_files,
             batches,
             rounds,
             open_start,

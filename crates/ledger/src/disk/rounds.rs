@@ -62,6 +62,11 @@ pub(crate) struct Rounds {
 }
 
 impl Rounds {
+    /// How many copies of `rounds` and `forced` are missing (G24a).
+    pub(crate) fn missing_copies(&self) -> usize {
+        self.rounds.missing_copies() + self.forced.missing_copies()
+    }
+
     pub(super) fn new(rounds: Arc<Mirror>, forced: Arc<Mirror>) -> Self {
         Self {
             rounds,

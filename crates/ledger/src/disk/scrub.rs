@@ -1,6 +1,7 @@
 //! Finds and repairs damage in the background, while the other copy is still intact. One thread
 //! reads every record of the ledger's own files (G19). Another reads each new batch back from both
 //! stores, and repairs each store from the other (G24). The stores scrub their older batches.
+//! A third restores the copies that have been deleted or cut short (G24a).
 
 use std::{
     io,
@@ -16,7 +17,7 @@ use std::{
 use larkspur_proof::Height;
 
 use super::{
-    Batches, DiskError,
+    Batches, DiskError, SmallFiles,
     mirror::{FRAME_BYTES, Mirror},
     stores::Stores,
 };
@@ -28,6 +29,8 @@ const CHUNK_PAUSE: Duration = Duration::from_millis(125);
 const PASS_PAUSE: Duration = Duration::from_secs(600);
 /// How often it looks for batches that are new or await repair.
 const BATCH_PAUSE: Duration = Duration::from_millis(100);
+/// How often it checks that every copy is still there.
+const PRESENCE_PAUSE: Duration = Duration::from_secs(1);
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
 /// Dropping it stops the threads.
@@ -35,8 +38,21 @@ pub(super) struct Scrubber(Vec<(SyncSender<()>, JoinHandle<ControlFlow<()>>)>);
 
 impl Scrubber {
     /// The first pass begins at once.
-    pub(super) fn spawn(mirrors: [Arc<Mirror>; 3], batches: Batches) -> io::Result<Self> {
+    pub(super) fn spawn(
+        mirrors: [Arc<Mirror>; 3],
+        small_files: Arc<SmallFiles>,
+        batches: Batches,
+    ) -> io::Result<Self> {
         let (mut scrubber, posted) = (Self(Vec::new()), batches.posted());
+        let watched = mirrors.clone();
+        scrubber.repeat("ledger-presence", move |stopped| {
+            pause(PRESENCE_PAUSE, stopped)?;
+            let restored = watched.iter().map(|mirror| mirror.restore_missing());
+            for error in restored.chain([small_files.restore_missing()]).filter_map(Result::err) {
+                tracing::error!(%error, "cannot restore a missing copy");
+            }
+            ControlFlow::Continue(())
+        })?;
         scrubber.repeat("ledger-scrub", move |stopped| {
             mirrors.iter().try_for_each(|mirror| scrub(mirror, stopped))?;
             pause(PASS_PAUSE, stopped)

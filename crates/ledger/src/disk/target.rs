@@ -39,6 +39,9 @@ impl Disk {
             let intact = Seen::from_bytes(bytes).ok().filter(|it| it.verify(committee).is_ok());
             target = Some(intact.unwrap_or_default().merge(target.unwrap_or_default()));
         }
+        if let Some(target) = target.as_ref().filter(|_| self.has_target_twice()) {
+            self.small_files.lock().insert(FILE_NAME, target.to_bytes());
+        }
         Ok(target)
     }
 
@@ -48,11 +51,15 @@ impl Disk {
 
     /// Every later start must know it, because the caller that showed it may not call again.
     pub(crate) fn save_target(&self, target: &Seen) -> Result<(), DiskError> {
+        let mut contents = self.small_files.lock();
+        contents.insert(FILE_NAME, target.to_bytes());
         let paths = self.dirs.both().map(|dir| dir.join(FILE_NAME));
         paths.iter().try_for_each(|path| replace_file(path, &target.to_bytes()).at(path))
     }
 
     pub(crate) fn remove_target(&self) -> Result<(), DiskError> {
+        let mut contents = self.small_files.lock();
+        contents.remove(FILE_NAME);
         for dir in self.dirs.both() {
             let path = dir.join(FILE_NAME);
             if path.try_exists().at(&path)? {

@@ -1,7 +1,7 @@
 //! Either directory restores the other (G23), and either store of batches repairs the other (G24).
 //! No test here has a poster or a witness to help.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, v1};
@@ -99,6 +99,75 @@ fn start_of(transaction: &Transaction, file: &[u8]) -> usize {
 
 /// Each directory, with the other.
 const PAIRS: [[&str; 2]; 2] = [DIRS, [DIRS[1], DIRS[0]]];
+
+/// The ledger is idle, so no write comes across the loss. Then the other directory is lost.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_running_ledger_restores_any_copy_that_is_deleted_moved_or_emptied() {
+    const FILES: [&str; 7] = [
+        "forced",
+        "rounds",
+        "headers",
+        "last-certificate",
+        LOG_FILE,
+        "batches/safety.0",
+        "batches/manifest",
+    ];
+    let losses: [fn(&Path); 4] = [
+        |dir| FILES.iter().for_each(|name| fs::remove_file(dir.join(name)).unwrap()),
+        |dir| FILES.iter().for_each(|name| fs::write(dir.join(name), []).unwrap()),
+        |dir| FILES.iter().for_each(|name| fs::rename(dir.join(name), dir.join("moved")).unwrap()),
+        |dir| fs::rename(dir, dir.with_file_name("moved")).unwrap(),
+    ];
+    for (lose, [dir, other]) in losses.into_iter().zip(PAIRS.into_iter().cycle()) {
+        let mut stage = Stage::new().await;
+        lose(&stage.ledger.file(dir));
+        for height in [1, 2] {
+            stage.await_replacement(dir, height).await;
+        }
+        for name in FILES.into_iter().filter(|&name| name != LOG_FILE) {
+            let [lost, kept] = [dir, other].map(|dir| stage.ledger.file(dir).join(name));
+            let bytes = |path: &Path| fs::metadata(path).map_or(0, |it| it.len());
+            let is_back = async || {
+                bytes(&lost) > 0 && (name.starts_with("batches") || bytes(&lost) == bytes(&kept))
+            };
+            eventually(name, is_back).await;
+        }
+        eventually("it is whole", async || stage.ledger.metric("missing_copies").await == 0).await;
+        stage.remove(other);
+        stage.ledger.start().unwrap();
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn no_receipt_rests_on_one_copy() {
+    for [dir, other] in PAIRS {
+        let mut stage = Stage::new().await;
+        fs::remove_file(stage.ledger.file(dir).join("forced")).unwrap();
+        stage.force().await;
+        stage.remove(other);
+        stage.ledger.start().unwrap();
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+/// A directory under the name of the temporary file keeps the ledger from writing it again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_ledger_that_cannot_restore_a_copy_says_so_and_signs_nothing() {
+    let mut stage = Stage::new().await;
+    assert_eq!(stage.ledger.metric("missing_copies").await, 0);
+    stage.ledger.admin("GET /readyz").await;
+    let (path, obstacle) =
+        (stage.ledger.file("data/forced"), stage.ledger.file("data/forced.next"));
+    fs::create_dir(obstacle).and_then(|()| fs::remove_file(path)).unwrap();
+
+    assert_eq!(stage.ledger.metric("missing_copies").await, 1);
+    let answer = http(stage.ledger.admin_address(), "GET /readyz", "").await;
+    assert!(answer.contains("a copy of one of the ledger's files is missing"), "{answer}");
+    let [transaction] = stage.ledger.transactions();
+    assert!(stage.ledger.force(&transaction).await.is_err());
+    assert!(matches!(stage.ledger.failure().await, ServiceError::Disk(DiskError::Io(..))));
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_directory_that_is_old_empty_or_missing_is_restored_before_any_answer() {

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 
-use super::slots::{Contents, LogPosition, MAX_STATE_BYTES, SlotWrite};
+use super::slots::{Contents, FILE_BYTES, LogPosition, MAX_STATE_BYTES, SlotWrite};
 use crate::{
     block_file::BlockFile,
     directory::{Directory, SAFETY_FILES},
@@ -112,6 +112,19 @@ impl SafetyWriter {
         Ok(self.queue.lock().expect(NO_PANIC).begin(version, state, 0)?.0)
     }
 
+    /// Presence (W21): if either file is gone, writes the newest state again, which replaces it.
+    pub(crate) fn restore_missing(&self) -> Result<(), Error> {
+        // A file that is being written is checked by that write.
+        let is_in_place = |copy: &Mutex<BlockFile>| {
+            copy.try_lock().map_or(Ok(true), |file| file.is_in_place(FILE_BYTES as u64))
+        };
+        if self.files.copies.iter().try_fold(true, |all, it| is_in_place(it).map(|it| all && it))? {
+            return Ok(());
+        }
+        let sequence = self.queue.lock().expect(NO_PANIC).send(0).sequence();
+        self.wait_for(sequence)
+    }
+
     /// Returns once write number `sequence` is synced in both files.
     pub(crate) fn wait_for(&self, sequence: u64) -> Result<(), Error> {
         self.files.wait_for(sequence)
@@ -147,13 +160,20 @@ impl Queue {
         if is_saved && version.is_some() {
             return Ok((self.sequence, None));
         }
-        (self.contents.state, self.contents.log_end) = (state, self.log_end);
+        self.contents.state = state;
+        let write = self.send(first_thread);
+        Ok((write.sequence(), Some(write)))
+    }
+
+    /// Numbers a write of the newest state, and gives it to the threads from `first_thread` on.
+    fn send(&mut self, first_thread: usize) -> SlotWrite {
+        self.contents.log_end = self.log_end;
         self.sequence = self.sequence.wrapping_add(1);
         let write = SlotWrite::new(self.store, self.sequence, &self.contents);
         for (writes, _) in &self.threads[first_thread..] {
             writes.send(write.clone()).expect("a file's thread runs until the writer is dropped");
         }
-        Ok((self.sequence, Some(write)))
+        write
     }
 }
 
@@ -194,10 +214,10 @@ impl Files {
 
     fn overwrite(&self, copy: usize, write: &SlotWrite) -> Result<(), Error> {
         let mut file = self.copies[copy].lock().expect(NO_PANIC);
-        if !file.is_deleted()? {
+        if file.is_in_place(FILE_BYTES as u64)? {
             return file.write(write.offset(), &write.blocks);
         }
-        let damage = Error::damaged(&file.path, "the file was deleted or replaced");
+        let damage = Error::damaged(&file.path, "the file was deleted, replaced or cut short");
         self.directory.report(&damage, "writing it again");
         self.directory.copy_aside(&file.path)?;
         *file = create(&self.directory, copy, write)?;
@@ -209,8 +229,10 @@ impl Files {
 fn create(directory: &Directory, copy: usize, write: &SlotWrite) -> Result<BlockFile, Error> {
     let directory = directory.of_safety_file(copy);
     let path = directory.named(SAFETY_FILES[copy]);
-    directory.replace(&path, &write.as_file())?;
-    BlockFile::to_write(path)
+    directory.write_despite_deletion(|| {
+        directory.replace(&path, &write.as_file())?;
+        BlockFile::to_write(path.clone())
+    })
 }
 
 fn check_length(state: &Bytes) -> Result<(), Error> {

@@ -6,6 +6,11 @@ use larkspur_chain::{ChainLink, UncertifiedBatch};
 use larkspur_proof::{Batch, Header, Height, View, codec::Codec, fixtures::Fixture};
 use larkspur_store::{OpeningsFile, fixtures::FailingReads};
 
+use crate::{
+    mirror,
+    support::{Disk, damage_found, wait_until},
+};
+
 /// Batches that each open a view, with the largest checkpoint.
 fn openings(count: u64) -> Vec<(Batch, ChainLink)> {
     let fixture = Fixture::new(4);
@@ -55,6 +60,37 @@ fn the_file_stays_small_though_one_opening_is_always_uncertified() {
         assert!(fs::metadata(dir.path().join("openings")).unwrap().len() < 2 << 20);
     }
     assert!(!has(&file, &all[98].0));
+}
+
+#[test]
+fn a_mirror_has_the_openings_too_and_either_directory_restores_the_other() {
+    let (mut disks, all) = ([Disk::new(), Disk::new()], openings(4));
+    for (saved, (_, link)) in all.iter().enumerate() {
+        let store = mirror::try_open(&disks[0], &disks[1]).unwrap();
+        let file = store.openings(Height(0)).unwrap();
+        assert!(all[..saved].iter().all(|(batch, _)| has(&file, batch)), "after {saved} losses");
+        file.add(std::slice::from_ref(link));
+        file.save().unwrap();
+        drop(store);
+        disks[saved % 2] = Disk::new();
+    }
+}
+
+#[test]
+fn a_running_store_writes_a_missing_copy_of_the_openings_again() {
+    let (disks, all) = ([Disk::new(), Disk::new()], openings(3));
+    let store = mirror::try_open(&disks[0], &disks[1]).unwrap();
+    let file = store.openings(Height(0)).unwrap();
+    for (saved, (_, link)) in all.iter().enumerate() {
+        file.add(std::slice::from_ref(link));
+        file.save().unwrap();
+        fs::remove_file(disks[saved % 2].file("openings")).unwrap();
+        wait_until(|| damage_found(&store) > saved as u64);
+    }
+    for disk in &disks {
+        let alone = OpeningsFile::open(disk.path(), Height(0)).unwrap();
+        assert!(all.iter().all(|(batch, _)| has(&alone, batch)));
+    }
 }
 
 /// Saves each of three openings on its own, and returns them with the bytes of the file.

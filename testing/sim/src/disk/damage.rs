@@ -1,10 +1,14 @@
 //! What damage leaves of a log, record by record, by the rules of `docs/spec/storage.md` (W10).
 
 use larkspur_proof::{Batch, Height};
-use larkspur_protocol::{MIRROR_LAG_BATCHES, MIRRORED_BODIES, UncertifiedBatch};
+use larkspur_protocol::UncertifiedBatch;
 
 use super::{Disk, Written};
 use crate::{Damage, rng::Rng};
+
+/// A mirror of version 6 has at least this many bodies, and lacks fewer than this many of the newest batches.
+const OLD_MIRROR_BODIES: usize = 256;
+const OLD_MIRROR_LAG_BATCHES: usize = 64;
 
 impl Disk {
     /// Damages the log of a member that is down. Its safety state is elsewhere, and stays.
@@ -92,17 +96,17 @@ impl Disk {
         *self = Self { safety_state: self.safety_state.take(), ..Self::default() };
     }
 
-    /// A mirror keeps the safety state (W18), the newest bodies (W19), and the batches after `posted`
-    /// (W20). This one is as far behind with those as a real one may be. A real one keeps them until
-    /// they settle, which can only help.
-    pub fn lose_all_but_the_mirror(&mut self, posted: Height) {
+    /// A mirror of version 6 has the safety state, the newest bodies, and the batches after `posted`
+    /// (W22). This one is as far behind with those as a real one may be. A real one kept them until
+    /// they settled, which can only help.
+    pub fn lose_all_but_an_old_mirror(&mut self, posted: Height) {
         let mut bodies = [&self.used_bodies[..], &self.bodies].concat();
         let mut mirrored = std::mem::take(&mut self.mirrored);
-        let copied = self.certified.iter().rev().skip(MIRROR_LAG_BATCHES as usize - 1);
+        let copied = self.certified.iter().rev().skip(OLD_MIRROR_LAG_BATCHES - 1);
         mirrored.extend(copied.map(|batch| (batch.header().height, batch.clone())));
         self.clear_log();
         self.mirrored = mirrored.split_off(&posted.next());
-        self.bodies = bodies.split_off(bodies.len().saturating_sub(MIRRORED_BODIES));
+        self.bodies = bodies.split_off(bodies.len().saturating_sub(OLD_MIRROR_BODIES));
         self.written =
             self.bodies.iter().map(|body| Written::Body(body.height, body.key)).collect();
     }

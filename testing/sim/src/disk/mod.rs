@@ -35,7 +35,7 @@ pub struct Disk {
     lacks_ids: Arc<AtomicBool>,
     /// The certified height when a batch was last pruned (W5).
     floor: Height,
-    /// The mirror's copies of batches, once the log has been lost (W20).
+    /// The batches in a mirror of version 6, once the log has been lost (W22).
     mirrored: BTreeMap<Height, Batch>,
 }
 

@@ -29,7 +29,7 @@ impl World<'_> {
 
     pub(super) fn lose_log(&mut self, host: usize) {
         self.crash(host, LastWrite::Lost);
-        self.hosts[host].disk.lose_all_but_the_mirror(self.ledger.posted());
+        self.hosts[host].disk.lose_all_but_an_old_mirror(self.ledger.posted());
     }
 
     pub(super) fn lose_safety_state(&mut self, host: usize) {

@@ -55,7 +55,8 @@ impl World<'_> {
                     self.replace_disk(host, Disk::default(), Amnesia::Wiped)
                 }
                 Fault::DamagedLog(damage) => self.damage_log(host, damage),
-                Fault::LostLog => self.lose_log(host),
+                Fault::LostLog => self.crash(host, LastWrite::Lost),
+                Fault::LostLogBeforeUpgrade => self.lose_log(host),
                 Fault::LostLogAndBodies => {
                     self.lose_log(host);
                     self.hosts[host].disk.clear_log();
@@ -249,6 +250,7 @@ fn keeps_down(fault: Fault) -> bool {
             | Fault::LostDisk
             | Fault::DamagedLog(_)
             | Fault::LostLog
+            | Fault::LostLogBeforeUpgrade
             | Fault::LostLogAndBodies
             | Fault::LostSafetyState
             | Fault::LostSafetyStateWithinF

@@ -92,22 +92,20 @@ class LedgerStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class LedgerStatus(_message.Message):
-    __slots__ = ("posted_height", "final_round", "settled_ahead", "round_ms", "damaged_from", "damaged_count", "posted_signature")
+    __slots__ = ("posted_height", "final_round", "settled_ahead", "round_ms", "damaged_from", "damaged_count")
     POSTED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
     SETTLED_AHEAD_FIELD_NUMBER: _ClassVar[int]
     ROUND_MS_FIELD_NUMBER: _ClassVar[int]
     DAMAGED_FROM_FIELD_NUMBER: _ClassVar[int]
     DAMAGED_COUNT_FIELD_NUMBER: _ClassVar[int]
-    POSTED_SIGNATURE_FIELD_NUMBER: _ClassVar[int]
     posted_height: int
     final_round: bytes
     settled_ahead: int
     round_ms: int
     damaged_from: int
     damaged_count: int
-    posted_signature: bytes
-    def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ..., damaged_from: _Optional[int] = ..., damaged_count: _Optional[int] = ..., posted_signature: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ..., damaged_from: _Optional[int] = ..., damaged_count: _Optional[int] = ...) -> None: ...
 
 class Signed(_message.Message):
     __slots__ = ("final_round", "receipt", "complete")

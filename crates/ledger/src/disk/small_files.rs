@@ -1,0 +1,42 @@
+//! The small files that each directory has, and that are replaced whole. Their contents stay in
+//! memory, so that a running ledger can write a missing copy again (G24a).
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    sync::{Mutex, MutexGuard},
+};
+
+use super::{At, Directories, DiskError};
+use crate::replace_file;
+
+pub(super) type Contents = BTreeMap<&'static str, Vec<u8>>;
+
+pub(super) struct SmallFiles {
+    dirs: Directories,
+    contents: Mutex<Contents>,
+}
+
+impl SmallFiles {
+    pub(super) fn new(dirs: Directories) -> Self {
+        Self { dirs, contents: Mutex::default() }
+    }
+
+    /// What both directories should hold, by name. Hold it while changing any of these files.
+    pub(super) fn lock(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock().expect("nothing panics while the lock is held")
+    }
+
+    pub(super) fn restore_missing(&self) -> Result<(), DiskError> {
+        for (name, bytes) in self.lock().iter() {
+            for dir in self.dirs.both() {
+                let path = dir.join(name);
+                if !fs::metadata(&path).is_ok_and(|it| it.len() > 0) {
+                    tracing::warn!(path = %path.display(), "a copy is missing: writing it again");
+                    fs::create_dir_all(dir).and_then(|()| replace_file(&path, bytes)).at(&path)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

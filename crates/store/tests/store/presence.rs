@@ -1,0 +1,180 @@
+//! Files that go missing while the store is open and idle (W21). The scrubber's first pass is over
+//! long before, and its next is ten minutes away.
+
+use std::{fs, path::Path};
+
+use larkspur_proof::Height;
+use larkspur_store::{Error, Options, Store};
+
+use crate::{mirror::*, support::*};
+
+/// The ways to lose a file.
+const LOSSES: [fn(&Path); 3] = [
+    |path| fs::remove_file(path).unwrap(),
+    |path| fs::write(path, []).unwrap(),
+    |path| fs::rename(path, path.with_file_name("moved")).unwrap(),
+];
+
+/// A mirrored store with 12 batches, of which the third is a replacement, and a body beyond them.
+fn running(disks: &[Disk; 2]) -> Store {
+    let mut store = try_open(&disks[0], &disks[1]).unwrap();
+    append(&mut store, &CHAIN[..12]);
+    write_bodies(&mut store, [99]);
+    disks.iter().for_each(|disk| disk.flip_in(CHAIN[2].entries.transactions()[0].bytes()));
+    assert!(store.reader.batch(Height(3)).is_err());
+    repair(&store, &CHAIN[2..3]);
+    wait_until(|| store.reader.unmirrored_batches() == 0);
+    store
+}
+
+fn await_repair(store: &Store, disk: &Disk) {
+    let is_back = |name| fs::metadata(disk.file(name)).is_ok_and(|it| it.len() > 0);
+    wait_until(|| is_back("000000000001.log") && store.reader.unmirrored_batches() == 0);
+}
+
+fn assert_has_everything(disk: &Disk, side: usize) {
+    let mut disks = [Disk::new(), Disk::new()];
+    disks[side] = snapshot(disk);
+    let store = try_open(&disks[0], &disks[1]).unwrap();
+    let batches = (1..=12).map(|height| store.reader.batch(Height(height)).unwrap().unwrap());
+    assert_eq!(Vec::from_iter(batches), CHAIN[..12]);
+    assert_eq!(store.recovered.safety_state, Some("promised".into()));
+    assert_eq!(Vec::from_iter(store.recovered.bodies.iter().map(|it| it.height)), [Height(99)]);
+}
+
+#[test]
+fn either_directory_gets_back_every_file_that_it_loses() {
+    for (lose, side) in LOSSES.into_iter().flat_map(|lose| [(lose, 0), (lose, 1)]) {
+        let disks = [Disk::new(), Disk::new()];
+        let store = running(&disks);
+        let (found, mut files) = (damage_found(&store), files_of(&disks[side]));
+        files.retain(|path| path.extension().is_none_or(|it| it != "next" && it != "ids"));
+        // The first log file goes last, so that its return shows a check that has seen all the rest.
+        files.iter().rev().for_each(|path| lose(path));
+        await_repair(&store, &disks[side]);
+        assert!(damage_found(&store) > found);
+        wait_until(|| {
+            disks[side].file("log.end").exists() && disks[side].file("manifest").exists()
+        });
+        assert_has_everything(&disks[side], side);
+    }
+}
+
+/// A commit comes across the loss first, and has the log copied before the next check is due.
+#[test]
+fn an_emptied_mirror_is_never_reported_as_whole() {
+    for commits in [true, false] {
+        let (data, mirror) = (Disk::new(), Disk::new());
+        // A flush of ids would write the manifests again.
+        let (committee, options) =
+            (FIXTURE.committee.clone(), Options { run_ids: 999, ..options() });
+        let mut store =
+            Store::open_with_mirror(data.path(), Some(mirror.path()), committee, options).unwrap();
+        fetch(&mut store, &CHAIN[..3]);
+        files_of(&mirror).iter().for_each(|path| fs::remove_file(path).unwrap());
+        if commits {
+            write_bodies(&mut store, [99]);
+        }
+        wait_until(|| store.reader.unmirrored_batches() == 0);
+        assert_eq!(copies_in(&snapshot(&mirror), 3), CHAIN[..3], "commits: {commits}");
+    }
+}
+
+/// The writer never rests, so the background cannot take its place.
+#[test]
+fn a_busy_writer_restores_its_own_files_and_does_not_hold_up_the_background() {
+    let disks = [Disk::new(), Disk::new()];
+    let mut store = running(&disks);
+    let names = ["log.end", "manifest", "000000000001.log"];
+    names.iter().for_each(|name| fs::remove_file(disks[1].file(name)).unwrap());
+    let began = std::time::Instant::now();
+    while !names.iter().all(|name| disks[1].file(name).exists()) {
+        store.writer.commit(&write(Vec::new())).unwrap();
+        assert!(began.elapsed().as_secs() < 60, "the files were never restored");
+    }
+}
+
+#[test]
+fn a_directory_that_is_moved_away_is_made_again_and_locked() {
+    for side in 0..2 {
+        let (disks, elsewhere) = ([Disk::new(), Disk::new()], Disk::new());
+        let mut store = running(&disks);
+        fs::rename(disks[side].path(), elsewhere.file("moved")).unwrap();
+        await_repair(&store, &disks[side]);
+        assert_has_everything(&disks[side], side);
+        assert!(matches!(disks[side].try_open(), Err(larkspur_store::OpenError::Locked(_))));
+        write_bodies(&mut store, [100]);
+    }
+}
+
+#[test]
+fn another_store_in_the_place_of_the_mirror_stops_the_writer_and_is_left_alone() {
+    let (disks, other, elsewhere) =
+        ([Disk::new(), Disk::new()], Disk::with(&CHAIN[..3]), Disk::new());
+    let mut store = running(&disks);
+    let exchange = rustix::fs::RenameFlags::EXCHANGE;
+    fs::rename(other.path(), elsewhere.file("other")).unwrap();
+    let cwd = rustix::fs::CWD;
+    let before = fs::read(elsewhere.file("other/safety.1")).unwrap();
+    rustix::fs::renameat_with(cwd, elsewhere.file("other"), cwd, disks[1].path(), exchange)
+        .unwrap();
+    let failure = store.writer.commit(&write(Vec::new()));
+    assert!(matches!(failure, Err(Error::Io { .. })), "{failure:?}");
+    drop(store);
+    assert!(fs::read(disks[1].file("safety.1")).unwrap() == before);
+    assert_eq!(disks[1].open().reader.heights(), Some(Height(1)..=Height(3)));
+}
+
+/// Its source cannot be read, so the copy stays missing for as long as the test likes.
+#[test]
+fn a_missing_copy_is_counted_until_it_is_back() {
+    let disks = [Disk::new(), Disk::new()];
+    let store = running(&disks);
+    let failing =
+        larkspur_store::fixtures::FailingReads::of(disks[0].file("000000000001.log"), 0..u64::MAX);
+    fs::remove_file(disks[1].file("000000000001.log")).unwrap();
+    wait_until(|| store.reader.unmirrored_batches() > 0);
+    wait_until(|| failing.has_struck());
+    assert!(store.reader.unmirrored_batches() > 0);
+    drop(failing);
+    await_repair(&store, &disks[1]);
+    assert_has_everything(&disks[1], 1);
+}
+
+/// As a follower's store, a member's without a mirror, or either of the ledger's.
+#[test]
+fn a_store_without_a_mirror_restores_its_small_files() {
+    for (lose, names) in LOSSES.into_iter().zip([[0, 1], [1, 0], [0, 0]]) {
+        let disk = Disk::new();
+        let mut store = disk.open();
+        append(&mut store, &CHAIN[..3]);
+        let pairs = [["manifest", "manifest.copy"], ["safety.0", "safety.1"]];
+        let [lost, kept] = [0, 1].map(|other| [0, 1].map(|pair| pairs[pair][names[pair] ^ other]));
+        lost.iter().for_each(|name| lose(&disk.file(name)));
+        let is_back = |name: &&str| fs::metadata(disk.file(name)).is_ok_and(|it| it.len() > 0);
+        wait_until(|| lost.iter().all(is_back));
+
+        let copy = snapshot(&disk);
+        kept.iter().for_each(|name| fs::remove_file(copy.file(name)).unwrap());
+        let store = copy.open();
+        assert_eq!(store.recovered.safety_state, Some("promised".into()));
+        assert_eq!(store.reader.heights(), Some(Height(1)..=Height(3)));
+    }
+}
+
+/// The newest file too, and a replacement. The ledger's other store, or peers, then supply them.
+#[test]
+fn the_batches_of_a_file_that_no_directory_has_are_marked_for_repair() {
+    for lose in LOSSES {
+        let disk = Disk::new();
+        let mut store = disk.open();
+        append(&mut store, &CHAIN[..12]);
+        let repairer = store.writer.repairer();
+        disk.files(".log").iter().for_each(|path| lose(path));
+        wait_until(|| repairer.missing_batches() == 12);
+        repair(&store, &CHAIN[..12]);
+        assert_eq!(repairer.missing_batches(), 0);
+        lose(&disk.files(".batch")[4]);
+        wait_until(|| repairer.wants(Height(5)));
+    }
+}
