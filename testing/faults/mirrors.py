@@ -1,8 +1,11 @@
 """Episodes for members that have mirrors (--mirrors).
 
-No node loses more than one of its two disks at a time. The audit is told only of kills and restarts, so it excuses
-nothing that is lost.
+No node loses more than one of its two disks at a time. The audit is told only of kills and
+restarts, so it excuses nothing that is lost.
 """
+
+# The rest of the player has no annotations.
+# mypy: allow-untyped-calls
 
 import re
 import shutil
@@ -42,7 +45,9 @@ def damage_one(disk: Disk, random: Random) -> list[str]:
 
 
 def damage_newest(disk: Disk, random: Random) -> list[str]:
-    return [damage(path, random) for path in [it for it in disk.files() if it.suffix == ".log"][-3:]]
+    return [
+        damage(path, random) for path in [it for it in disk.files() if it.suffix == ".log"][-3:]
+    ]
 
 
 def damage_many(disk: Disk, random: Random) -> list[str]:
@@ -51,13 +56,21 @@ def damage_many(disk: Disk, random: Random) -> list[str]:
 
 def mix_with_old(disk: Disk, random: Random) -> list[str]:
     """Some files are those of the snapshot."""
-    pairs = [(disk.snapshot / path.relative_to(disk.data), path) for path in disk.files() if random.random() < 0.35]
+    pairs = [
+        (disk.snapshot / path.relative_to(disk.data), path)
+        for path in disk.files()
+        if random.random() < 0.35
+    ]
     return [f"{shutil.copyfile(old, path).name} stale" for old, path in pairs if old.exists()]
 
 
 def lacking(cluster: Cluster, node: Node) -> float:
-    """How much the node says that it has in one copy only. One that does not answer lacks something."""
-    names = "ledger_missing_copies|ledger_damaged_batches" if node is cluster.ledger else "unmirrored_batches"
+    """How much the node says that it has in one copy only, or 1 if it does not answer."""
+    names = (
+        "ledger_missing_copies|ledger_damaged_batches"
+        if node is cluster.ledger
+        else "unmirrored_batches"
+    )
     found = re.findall(rf"^larkspur_(?:{names}) (\S+)", http(f"{node.admin}/metrics")[1], re.M)
     return sum(map(float, found)) if found else 1
 
@@ -73,12 +86,16 @@ class MirrorEpisodes(Episodes):
             time.sleep(0.1)
 
     def _lose_one_disk_each(self, faults: list[tuple[Fault, int]], most_flaps: int) -> None:
-        """All nodes die, often with batches that are not posted, and each comes back with one bad disk."""
+        """All die, often with batches that are not posted, and each returns with one bad disk."""
         c, pick = self.c, self.random
         assert self.args.mirrors, "this episode needs --mirrors"
         nodes = [*c.members, c.ledger]
         self._await_both_copies()
-        if fresh := [it for it in nodes if pick.random() < 0.5 or not all(d.snapshot.exists() for d in it.disks)]:
+        if fresh := [
+            it
+            for it in nodes
+            if pick.random() < 0.5 or not all(d.snapshot.exists() for d in it.disks)
+        ]:
             c.snapshot(fresh)
         c.begin_external("chaos")
         if stop_ledger := pick.choice([None, None, c.kill, c.kill, c.pause]):
@@ -127,7 +144,11 @@ class MirrorEpisodes(Episodes):
         self._lose_one_disk_each([(spare, DATA), *losses], 3)
 
     def mirror_damage(self) -> None:
-        damages = [(fault, side) for fault in (damage_one, damage_newest, damage_many) for side in (DATA, MIRROR)]
+        damages = [
+            (fault, side)
+            for fault in (damage_one, damage_newest, damage_many)
+            for side in (DATA, MIRROR)
+        ]
         self._lose_one_disk_each([(wipe, DATA), *damages], 2)
 
     def mirror_stale_files(self) -> None:
@@ -135,7 +156,7 @@ class MirrorEpisodes(Episodes):
         self._lose_one_disk_each([*stale, (damage_many, DATA), (roll_back, DATA)], 2)
 
     def mirror_deleted_while_running(self) -> None:
-        """Every node loses all files of one disk while it runs. Once they say that they are whole, the other goes."""
+        """Each running node loses one disk's files. Once all say they are whole, the other goes."""
         side = self.random.choice([DATA, MIRROR])
         nodes = [*self.c.members, self.c.ledger]
         self._await_both_copies()

@@ -14,7 +14,7 @@ cd net
 export LARKSPUR_COMMITTEE=committee.json
 
 start() { "$larkspur" "$@" 2>> ../log & pids+=($!); }
-wait_for() { until curl -sf "127.0.0.1:$1$2" | grep -q "$3"; do sleep 0.1; done; }
+wait_for() { until grep -q "$3" < <(curl -sf "127.0.0.1:$1$2"); do sleep 0.1; done; }
 confirm() { "$larkspur" --json "$@" --out ../proof --overwrite | jq -r '"\(.id) \(.position)"' >> confirmed; }
 
 start ledger --key ledger/ledger.key --data ledger/data --mirror ledger/data-mirror \
