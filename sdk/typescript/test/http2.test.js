@@ -105,9 +105,9 @@ test("a member that answers no ping loses its connection", async (t) => {
   t.mock.timers.enable({ apis: ["setInterval"] });
   const { connection, call } = await connect(t, raw(Boolean));
   const { ended } = call();
-  t.mock.timers.tick(20_000);
+  t.mock.timers.tick(5_000);
   assert.ok(connection.isOpen);
-  t.mock.timers.tick(20_000);
+  t.mock.timers.tick(5_000);
   assert.match(await ended, /pings/);
 });
 

@@ -35,6 +35,15 @@ class Member:
     identity_key: bytes
     certifying_key: G2Point = field(repr=False)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """For other processes. The curve library's points cannot be pickled."""
+        key = bytes(self.certifying_key.to_compressed_bytes())
+        return _unpickle_member, (self.name, self.url, self.identity_key, key)
+
+
+def _unpickle_member(name: str, url: str, identity_key: bytes, certifying_key: bytes) -> Member:
+    return Member(name, url, identity_key, G2Point.from_compressed_bytes(certifying_key))
+
 
 @dataclass(frozen=True)
 class Committee:

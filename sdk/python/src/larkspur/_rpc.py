@@ -18,8 +18,12 @@ _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 17 << 20),
     # gRPC's own back-off grows to two minutes, during which a restarted member would go unused.
     ("grpc.max_reconnect_backoff_ms", 2_000),
-    # Pings keep a quiet connection open, and end one whose server has vanished.
-    ("grpc.keepalive_time_ms", 20_000),
+    # Pings keep a quiet connection open, and end one whose server has vanished. A NAT may
+    # forget all connections at once, so that must take much less than a submission's deadline.
+    ("grpc.keepalive_time_ms", 5_000),
+    ("grpc.keepalive_timeout_ms", 5_000),
+    # That one ends only a connection whose packets go unacknowledged, which a proxy hides.
+    ("grpc.http2.ping_timeout_ms", 8_000),
     ("grpc.http2.max_pings_without_data", 0),
 ]
 # Otherwise gRPC shares a connection among all channels to one address, until the last is closed.

@@ -25,8 +25,11 @@ const WINDOW_BYTES = 4 << 20;
 const MESSAGE_HEAD_BYTES = 5;
 /** An honest member's responses stay below this. */
 const MAX_MESSAGE_BYTES = 4 << 20;
-/** A connection in use is pinged this often, and closed if nothing comes before the next time. */
-const KEEPALIVE_MS = 20_000;
+/**
+ * A connection in use is pinged this often, and closed if nothing comes before the next time.
+ * A NAT may forget all connections at once, and a submission must outlast two of these.
+ */
+const KEEPALIVE_MS = 5_000;
 /** Bounds the memory for a member that asks for acknowledgements and does not read them. */
 const MAX_UNSENT_WRITES = 1_000;
 /** An unsent write keeps Node running, so between calls it may wait only this long. */
