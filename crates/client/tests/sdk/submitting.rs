@@ -271,6 +271,14 @@ async fn it_is_refused_if_no_member_can_be_reached() {
 }
 
 #[tokio::test]
+async fn a_refusal_as_unreachable_says_why() {
+    let mut stage = Stage::new(&[Honest; 4]).await;
+    stage.options.member_urls.values_mut().for_each(|url| *url = "http://127.0.0.1:1".into());
+    let outcome = stage.client().await.submit(stage.transaction(0)).await;
+    assert!(format!("{outcome:?}").contains("127.0.0.1:1: Connection refused"), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn a_pinned_stream_keeps_its_order_and_its_member() {
     let stage = Stage::new(&[Crasher, Honest, Honest, Honest]).await;
     let client = stage.client().await;
