@@ -25,6 +25,7 @@ ALERTS = (DEPLOY / "prometheus/alerts.yml").read_text()
 DASHBOARD = (DEPLOY / "grafana/dashboard.json").read_text()
 RULES = [rule for group in yaml.safe_load(ALERTS)["groups"] for rule in group["rules"]]
 PORTS = [7000, 7001, 7800, 7900, 7990] + [base + m for base in (7100, 7200, 7300) for m in range(4)]
+CLOCK_UNIT = DEPLOY / "systemd/larkspur-clock.service"
 PROMETHEUS_PORT = 7990
 
 
@@ -40,10 +41,25 @@ def check_alerts_are_tested_and_explained():
 
 
 def check_the_units_commands_parse():
-    for unit in (DEPLOY / "systemd").iterdir():
+    for unit in set((DEPLOY / "systemd").iterdir()) - {CLOCK_UNIT}:
         command = re.search(r"^ExecStart=\S+(.*)", unit.read_text().replace("\\\n", ""), re.M)[1]
         # An unknown flag fails before --help is reached.
         subprocess.run([BINARY, *command.split(), "--help"], check=True, stdout=subprocess.DEVNULL)
+
+
+def check_the_units_wait_for_the_clock() -> None:
+    for unit in set((DEPLOY / "systemd").iterdir()) - {CLOCK_UNIT}:
+        for key in ("Wants", "After"):
+            assert re.search(rf"^{key}=.*{CLOCK_UNIT.name}", unit.read_text(), re.M), unit
+    command = re.search(r"^ExecStart=-(.*)", CLOCK_UNIT.read_text(), re.M)[1]
+    with tempfile.TemporaryDirectory() as folder:
+        # It says no the first time, and yes from then on.
+        fake = Path(folder, "timedatectl")
+        fake.write_text("#!/bin/sh\nmkdir no 2>&- || mkdir yes\necho NTPSynchronized=$(ls -d [ny]* | tail -1)\n")
+        fake.chmod(0o755)
+        env = os.environ | {"PATH": f"{folder}:{os.environ['PATH']}"}
+        subprocess.run(command, shell=True, check=True, cwd=folder, env=env)
+        assert Path(folder, "yes").exists(), "it did not wait"
 
 
 def free_shift():
@@ -175,6 +191,7 @@ def check_no_page_is_due_in_a_healthy_network(network):
 
 def main():
     check_alerts_are_tested_and_explained()
+    check_the_units_wait_for_the_clock()
     check_the_units_commands_parse()
     with ExitStack() as stack:
         network = Network(stack)

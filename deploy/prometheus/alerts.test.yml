@@ -172,6 +172,18 @@ tests:
               runbook: runbook.md#a-peer-floods
   - interval: 1m
     input_series:
+      - { series: 'larkspur_twin_links_total{instance="bad"}', values: 0x5 1x55 }
+      - { series: 'larkspur_twin_links_total{instance="good"}', values: 3x60 }
+    alert_rule_test:
+      - alertname: LarkspurKeyRunsTwice
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: A peer's key runs in two processes at once.
+              runbook: runbook.md#a-key-runs-twice
+  - interval: 1m
+    input_series:
       - { series: 'larkspur_ledger_round_closed_timestamp_seconds{instance="bad"}', values: 60x60 }
       - { series: 'larkspur_ledger_round_closed_timestamp_seconds{instance="good"}', values: 720x60 }
       - { series: 'larkspur_ledger_round{instance="bad"}', values: 1x60 }

@@ -104,6 +104,12 @@ groups:
         annotations:
           summary: A peer exceeded its rate limit.
           runbook: runbook.md#a-peer-floods
+      - alert: LarkspurKeyRunsTwice
+        expr: increase(larkspur_twin_links_total[15m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A peer's key runs in two processes at once.
+          runbook: runbook.md#a-key-runs-twice
   - name: larkspur-ledger
     rules:
       - alert: LarkspurLedgerStalled

@@ -44,7 +44,7 @@ use tokio::{
     task::JoinSet,
     time::timeout,
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 pub use self::{
     connection::{Buffered, Connection, Limits, MAX_PARTY_THREADS},
@@ -62,6 +62,9 @@ use crate::{MAX_SUBMIT_BYTES, fair_share::Pool};
 
 /// The most connections that a server keeps beyond its limit, in order to refuse them explicitly.
 pub const OVERFLOW_CONNECTIONS: usize = 256;
+/// The headers of an HTTP feed. Without the second, nginx holds its lines back until a buffer is full.
+pub const FEED_HEADERS: [(&str, &str); 2] =
+    [("content-type", "application/x-ndjson"), ("x-accel-buffering", "no")];
 /// The longest HTTP/2 frame, and the longest head of a request as it is encoded.
 const FRAME_BYTES: u32 = 32 << 10;
 /// New connections on their way to the network threads. Others wait on the listener's thread.
@@ -176,6 +179,8 @@ impl Server {
         let (shared, (sender, mut arrivals)) = (self.0.clone(), mpsc::channel(WAITING_ARRIVALS));
         let listening = Listening::start(listener, |it| accept(it, shared, router, sender));
         let (mut stop, mut tasks) = (pin!(stop), JoinSet::new());
+        let tls = self.0.options.tls.clone();
+        let _expiry = tls.map(|tls| AbortOnDropHandle::new(tokio::spawn(tls.watch_expiry())));
         loop {
             tokio::select! {
                 () = &mut stop => break,

@@ -9,7 +9,8 @@ use serde_json::json;
 use crate::{
     archive,
     common::{
-        Advise, CommitteeArg, Exit, Failure, Output, Result, bind, reserve_descriptors, stop_signal,
+        Advise, CommitteeArg, Exit, Failure, Output, Result, bind, reload_tls_on_hangup,
+        reserve_descriptors, stop_signal,
     },
 };
 
@@ -126,6 +127,7 @@ pub async fn serve(
     exit_on_alarm: bool,
     output: Output,
 ) -> Result {
+    reload_tls_on_hangup(config.server.tls.clone())?;
     reserve_descriptors(config.server.limits.connections)?;
     let (role, data) = (config.role.name(), config.data.clone());
     let scheme = if config.server.tls.is_some() { "https" } else { "http" };

@@ -11,7 +11,8 @@ use larkspur_ledger::{Config, Directories, DiskError, LastStart, Service, Servic
 use larkspur_proof::Round;
 
 use crate::common::{
-    Advise, CommitteeArg, Failure, Result, bind, reserve_descriptors, stop_signal,
+    Advise, CommitteeArg, Failure, Result, bind, reload_tls_on_hangup, reserve_descriptors,
+    stop_signal,
 };
 
 /// The longest wait for witnesses after a start: time for members to start again after a power cut,
@@ -84,6 +85,8 @@ pub struct Args {
 #[tokio::main(worker_threads = 4)]
 pub async fn run(args: Args) -> Result {
     let tls_files = args.tls_certificate.zip(args.tls_key);
+    let tls = tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?;
+    reload_tls_on_hangup(tls.clone())?;
     let is_mirror_named = args.mirror.is_some();
     let dirs = Directories::new(args.data, args.mirror);
     let key = larkspur_ledger::load_key(&args.key)?;
@@ -104,7 +107,7 @@ pub async fn run(args: Args) -> Result {
         signing_delay: SIGNING_DELAY.min(args.round_seconds.saturating_mul(3) / 4),
         disowned_through: disowned.unwrap_or(Round(0)),
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
-        tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,
+        tls,
     })
     .map_err(|error| advised(error, "check the flags and the disk"))?;
     reserve_descriptors(service.max_connections())?;

@@ -1,16 +1,20 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use larkspur_ledger::StandInBackend;
 use larkspur_member::{Config, RunError};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::watch,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    common::{Advise, Result, affordable_connections, reserve_descriptors, stop_signal},
+    common::{Advise, Result, affordable_connections, on_hangup, reserve_descriptors, stop_signal},
     setup::permit,
 };
 
-/// Run one member of the committee. On SIGTERM or Ctrl-C it hands over leadership, then stops
+/// Run one member of the committee. On SIGTERM or Ctrl-C it hands over leadership, then stops.
+/// On SIGHUP it reloads its addresses for peers, its TLS certificate and its issuers of tokens
 #[derive(clap::Args)]
 pub struct Args {
     /// The member's configuration file
@@ -22,9 +26,12 @@ pub struct Args {
 pub async fn run(args: Args) -> Result {
     let mut config = Config::load(&args.config).advise("see docs/operate/configuration.md")?;
     permit::require_spent(&config.key)?;
+    let at_start = config.clone();
     config.limits.max_connections = affordable_connections(config.limits.max_connections);
     reserve_descriptors(config.limits.max_connections.get())?;
     let stop_signal = stop_signal()?;
+    let (sender, settings) = watch::channel(config.clone());
+    on_hangup(move || reload(&args.config, &at_start, &sender))?;
     warm_memory(config.warm_memory_mib);
     // Unhandled, a limit on file size would kill the member. Handled, it is a write that fails.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
@@ -34,15 +41,29 @@ pub async fn run(args: Args) -> Result {
         stop_signal.await;
         stopper.cancel();
     });
-    let ended =
-        tokio::task::spawn_blocking(move || larkspur_member::run(&config, &StandInBackend, &stop))
-            .await?;
+    let ended = tokio::task::spawn_blocking(move || {
+        larkspur_member::run(&settings, &StandInBackend, &stop)
+    })
+    .await?;
     let advice = match &ended {
         Err(RunError::Halt(_)) => "keep the data as it is, and see docs/operate/evidence.md",
         Err(RunError::Disk(_)) => "make room or repair the disk, then start the member again",
         _ => "nothing has been changed on disk: correct this, then start the member again",
     };
     ended.advise(advice)
+}
+
+/// `at_start` is the file as it was first read.
+fn reload(path: &Path, at_start: &Config, running: &watch::Sender<Config>) -> anyhow::Result<()> {
+    let new = Config::load(path)?;
+    if at_start.reloaded(&new)? != new {
+        tracing::warn!(
+            "only dial, tls and clients.issuers are reloaded: the other changes take a restart"
+        );
+    }
+    let reloaded = running.borrow().reloaded(&new)?;
+    running.send_replace(reloaded);
+    Ok(())
 }
 
 /// Touches memory once, and has the allocator keep all that is freed. In a virtual machine a first

@@ -10,7 +10,6 @@ use axum::{
         Path, Query, State,
         rejection::{PathRejection, QueryRejection},
     },
-    http::header::CONTENT_TYPE,
     response::IntoResponse,
     routing::get,
 };
@@ -101,7 +100,7 @@ pub async fn follow(
             Err(end) => FeedLine::Error(end.into()).encode().into(),
         })
     });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
+    Ok((larkspur_api::server::FEED_HEADERS, Body::from_stream(lines)))
 }
 
 /// The committee file that this member runs with

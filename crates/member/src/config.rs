@@ -9,6 +9,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use larkspur_api::{
+    dial,
+    server::{Tls, TlsError},
+};
 use larkspur_proof::PublicKey;
 use larkspur_protocol::Tuning;
 use serde::{Deserialize, Serialize};
@@ -159,6 +163,9 @@ pub enum ConfigError {
     /// A time is too short or too long.
     #[error("in the configuration file {0}, {1} must be from {least} to {most}", least = .2.start(), most = .2.end())]
     Range(PathBuf, &'static str, RangeInclusive<u64>),
+    /// An address can never be dialled.
+    #[error("in the configuration file {0}, dial.{1} must be like host:port")]
+    Dial(PathBuf, u8),
 }
 
 /// Nothing moves while a client waits for its answer, and the SDKs wait for 30 s.
@@ -209,12 +216,19 @@ impl Config {
         if let Some((key, _, range)) = times.find(|(_, time, range)| !range.contains(time)) {
             return Err(ConfigError::Range(path.to_owned(), key, range));
         }
+        if let Some((&member, _)) = config.dial.iter().find(|it| dial::split(it.1).is_none()) {
+            return Err(ConfigError::Dial(path.to_owned(), member));
+        }
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let own = [&mut config.committee, &mut config.key, &mut config.data];
         for named in tls.chain(own).chain(&mut config.mirror) {
             *named = path.parent().unwrap_or(path).join(&named);
         }
         Ok(config)
+    }
+
+    pub(crate) fn load_tls(&self) -> Result<Option<Tls>, TlsError> {
+        self.tls.as_ref().map(|tls| Tls::from_pem_files(&tls.certificate, &tls.key)).transpose()
     }
 
     /// Each time that is bounded, with its key and its bounds.
@@ -285,6 +299,15 @@ mod tests {
             let text = text.replace(&format!("{key} = {default}"), &format!("{key} = {bad}"));
             assert!(load(&text).1.is_err_and(|it| it.to_string().contains(key)), "{key}");
         }
+    }
+
+    #[test]
+    fn an_address_that_can_never_be_dialled_is_refused() {
+        let with = |address| load(&example().to_toml().unwrap().replace("proxy:7", address)).1;
+        for bad in ["proxy", "proxy:", ":7", "proxy:70000", "tcp://proxy:7", "[::1]", "::1"] {
+            assert!(with(bad).is_err_and(|it| it.to_string().contains("dial.12")), "{bad}");
+        }
+        assert!(with("[::1]:7").is_ok() && with("10.0.0.9:7").is_ok());
     }
 
     #[test]

@@ -97,10 +97,11 @@ fn main() -> anyhow::Result<()> {
         return Ok(());
     };
     let config = Config::load(config)?;
+    let (_, settings) = tokio::sync::watch::channel(config.clone());
     let (keys, never) = (Keys::load(&config.key)?, CancellationToken::new());
     loop {
         match larkspur_member::run_with(
-            &config,
+            &settings,
             &larkspur_ledger::StandInBackend,
             &never,
             |setup, now| start(&args, &keys, setup, now),

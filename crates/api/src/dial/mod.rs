@@ -20,7 +20,7 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// The host and the port, if `address` is like `host:port`.
 pub fn split(address: &str) -> Option<(&str, u16)> {
     let (host, port) = address.rsplit_once(':')?;
-    let is_name = !host.is_empty() && !host.contains(['/', '[', ' ']);
+    let is_name = !host.is_empty() && !host.contains(['/', '[', ' ', ':']);
     (is_name || address.parse::<SocketAddr>().is_ok()).then_some((host, port.parse().ok()?))
 }
 

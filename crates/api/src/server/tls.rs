@@ -4,8 +4,10 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
+use parking_lot::RwLock;
 use rustls::{
     ServerConfig,
     pki_types::{
@@ -14,10 +16,22 @@ use rustls::{
     },
 };
 use tokio_rustls::TlsAcceptor;
+use x509_parser::{certificate::Validity, parse_x509_certificate, time::ASN1Time};
 
-/// What a server needs to speak TLS.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(3_600);
+
+/// What a server needs to speak TLS. A reload reaches all clones, and leaves open connections alone.
 #[derive(Clone, Debug)]
-pub struct Tls(Arc<ServerConfig>);
+pub struct Tls(Arc<RwLock<Loaded>>);
+
+#[derive(Clone, Debug)]
+struct Loaded {
+    config: Arc<ServerConfig>,
+    certificate: PathBuf,
+    key: PathBuf,
+    /// That of the server's own certificate, if it can be parsed.
+    validity: Option<Validity>,
+}
 
 /// Why a certificate and key cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -44,21 +58,60 @@ impl TlsError {
 impl Tls {
     /// Reads a chain of certificates, the server's own first, and its private key.
     pub fn from_pem_files(certificate: &Path, key: &Path) -> Result<Self, TlsError> {
-        let chain = CertificateDer::pem_file_iter(certificate)
+        let chain: Vec<_> = CertificateDer::pem_file_iter(certificate)
             .and_then(Iterator::collect)
             .map_err(|error| TlsError::of_file(certificate, error))?;
-        let key =
+        let own = chain.first().and_then(|it| parse_x509_certificate(it).ok());
+        let validity = own.map(|(_, own)| own.validity().clone());
+        let secret =
             PrivateKeyDer::from_pem_file(key).map_err(|error| TlsError::of_file(key, error))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(chain, key)?;
+            .with_single_cert(chain, secret)?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Self(Arc::new(config)))
+        let (config, certificate, key) = (Arc::new(config), certificate.into(), key.into());
+        Ok(Self(Arc::new(RwLock::new(Loaded { config, certificate, key, validity }))))
+    }
+
+    /// Reads the same files again. If that fails, nothing has changed.
+    pub fn reload(&self) -> Result<(), TlsError> {
+        let Loaded { certificate, key, .. } = self.0.read().clone();
+        Self::from_pem_files(&certificate, &key).map(|new| self.replace(&new))
+    }
+
+    /// Gives new connections the certificate of `new`.
+    pub fn replace(&self, new: &Self) {
+        let new = new.0.read().clone();
+        *self.0.write() = new;
+        self.check_expiry();
+    }
+
+    /// Never ends. A bad date only logs, as a member that refused to start would also stop voting.
+    pub(super) async fn watch_expiry(self) {
+        loop {
+            self.check_expiry();
+            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
+        }
+    }
+
+    fn check_expiry(&self) {
+        let Loaded { certificate, validity: Some(validity), .. } = self.0.read().clone() else {
+            return;
+        };
+        let (file, Validity { not_before, not_after }) = (certificate.display(), validity);
+        let [from, now, until] = [not_before, ASN1Time::now(), not_after].map(|it| it.timestamp());
+        if now > until {
+            tracing::error!(%file, %not_after, "the TLS certificate has expired");
+        } else if now < from {
+            tracing::error!(%file, %not_before, "the TLS certificate is not valid yet");
+        } else if until - now < (until - from) / 10 {
+            tracing::warn!(%file, %not_after, "the TLS certificate expires soon");
+        }
     }
 
     pub(super) fn acceptor(&self) -> TlsAcceptor {
-        self.0.clone().into()
+        self.0.read().config.clone().into()
     }
 }

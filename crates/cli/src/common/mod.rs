@@ -12,4 +12,6 @@ pub use failure::{Advise, Exit, Failure, Result};
 pub use logs::{LogFormat, Stderr};
 pub use output::Output;
 pub use parameters::ParameterArgs;
-pub use serving::{affordable_connections, bind, reserve_descriptors, stop_signal};
+pub use serving::{
+    affordable_connections, bind, on_hangup, reload_tls_on_hangup, reserve_descriptors, stop_signal,
+};

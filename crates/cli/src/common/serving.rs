@@ -3,7 +3,7 @@
 use std::{io, net::SocketAddr, num::NonZero};
 
 use anyhow::{Context, anyhow};
-use larkspur_api::server::OVERFLOW_CONNECTIONS;
+use larkspur_api::server::{OVERFLOW_CONNECTIONS, Tls};
 use rustix::{
     io::fcntl_dupfd_cloexec,
     process::{Resource, Rlimit, getrlimit, setrlimit},
@@ -52,6 +52,31 @@ pub fn reserve_descriptors(max_connections: usize) -> Result {
 pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
     let bound = TcpListener::bind(address).await;
     bound.with_context(|| format!("cannot listen on {address}")).advise("choose another port")
+}
+
+/// Calls `reload` on each SIGHUP, which is caught from this call on. It may read files. If it fails,
+/// it must have changed nothing.
+pub fn on_hangup(reload: impl Fn() -> anyhow::Result<()> + Clone + Send + 'static) -> Result {
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(reload.clone()).await {
+                tracing::error!(error = format!("{error:#}"), "nothing was reloaded");
+            }
+        }
+    });
+    Ok(())
+}
+
+/// For the nodes that have no configuration file.
+pub fn reload_tls_on_hangup(tls: Option<Tls>) -> Result {
+    on_hangup(move || {
+        match tls.as_ref().map(Tls::reload).transpose()? {
+            Some(()) => tracing::info!("reloaded the TLS certificate"),
+            None => tracing::info!("there is nothing to reload"),
+        }
+        Ok(())
+    })
 }
 
 /// Resolves on SIGTERM or Ctrl-C. Both are caught from this call on.

@@ -8,6 +8,8 @@ use serde_json::{Value, json};
 
 use crate::common::{Advise, Output, Result};
 
+const MAX_CAUSE_CHARS: usize = 300;
+
 type Answer<T> = std::result::Result<T, Error>;
 
 /// Fails unless a quorum is taking transactions and the ledger answers.
@@ -55,8 +57,13 @@ fn describe_member(
         Ok(status) => status,
         Err(error) => {
             let state = error.code().map_or("false_proof", |code| code.name());
-            let value = json!({ "member": member, "name": name, "url": url, "state": state });
-            return (value, format!("{label} {state:<13} {url}"));
+            let value = json!({ "member": member, "name": name, "url": url, "state": state, "error": error.to_string() });
+            // The member may have chosen these words.
+            let why = error.to_string();
+            let why = why.strip_prefix(&format!("{state}: ")).unwrap_or(&why);
+            let why =
+                String::from_iter(why.chars().filter(|it| !it.is_control()).take(MAX_CAUSE_CHARS));
+            return (value, format!("{label} {state:<13} {url} ({why})"));
         }
     };
     let state = status.refusing.as_ref().map_or("ready", |refusal| refusal.code.name());

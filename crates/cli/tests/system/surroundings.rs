@@ -3,16 +3,28 @@
 use std::{
     fs::{self, File, Permissions},
     io::{ErrorKind, Write},
+    net::SocketAddr,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
+    process::Stdio,
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_api::dial::NameServer;
 use larkspur_client::Route;
 use larkspur_harness::faults::Action;
+use larkspur_member::TlsFiles;
 use larkspur_proof::MemberId;
-use rustix::fs::{CWD, Mode, OFlags, mkfifoat};
-use tokio::process::Command;
+use rustix::{
+    fs::{CWD, Mode, OFlags, mkfifoat},
+    process::{Pid, Signal, kill_process},
+};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    process::Command,
+};
 
 use crate::stage::{BINARY, Stage, committee_of, until, within};
 
@@ -92,4 +104,218 @@ async fn a_misspelt_log_level_is_refused() {
     let said = String::from_utf8(output.stderr).unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(said.contains("LARKSPUR_LOG=warning") && said.contains("warn, info"), "{said}");
+}
+
+fn hang_up(pid: Pid) {
+    kill_process(pid, Signal::HUP).unwrap();
+}
+
+async fn until_logged(stage: &Stage, member: MemberId, words: &[&str]) {
+    let has_words = |line: &str| words.iter().all(|word| line.contains(word));
+    until(&format!("it logs {words:?}"), async || stage.log(member).lines().any(has_words)).await;
+}
+
+#[tokio::test]
+async fn a_member_says_why_it_cannot_dial_and_takes_a_new_address_on_sighup() {
+    let (mut stage, member) = (Stage::start(committee_of(4)).await, MemberId(0));
+    let right = stage.config(member);
+    let nowhere = format!("127.0.99.1:{}", peer_port(&stage, MemberId(3)));
+    stage.configure(member, |config| {
+        config.dial.insert(3, nowhere.clone());
+        config.ledger_url = Some(format!("http://{nowhere}"));
+    });
+    stage.hit(Action::Kill, member).await;
+    stage.hit(Action::Restart, member).await;
+    for what in ["cannot reach a member", "cannot reach the ledger"] {
+        until_logged(&stage, member, &["WARN", what, &nowhere, "Connection refused"]).await;
+    }
+
+    let (pid, path) = (stage.pid(member), stage.cluster.layout().config(member));
+    fs::write(&path, "dial = ").unwrap();
+    hang_up(pid);
+    until_logged(&stage, member, &["nothing was reloaded", "line 1"]).await;
+
+    fs::write(&path, right.to_toml().unwrap()).unwrap();
+    hang_up(pid);
+    until_logged(&stage, member, &["the other changes take a restart"]).await;
+    stage.status_once(member, "has all its links", |it| it.connected.len() == 3).await;
+    assert_eq!(stage.pid(member), pid);
+    stage.finish().await;
+}
+
+/// Writes a certificate for 127.0.0.1 that expires in `year` to `cert`, with its `key`, and adds it to
+/// `roots`.
+fn write_certificate(dir: &Path, year: i32) {
+    let mut wanted = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    wanted.not_after = rcgen::date_time_ymd(year, 1, 1);
+    wanted.distinguished_name.push(rcgen::DnType::CommonName, year.to_string());
+    let key = rcgen::KeyPair::generate().unwrap();
+    let certificate = wanted.self_signed(&key).unwrap().pem();
+    fs::write(dir.join("key"), key.serialize_pem()).unwrap();
+    fs::write(dir.join("cert"), &certificate).unwrap();
+    let mut roots = File::options().append(true).create(true).open(dir.join("roots")).unwrap();
+    roots.write_all(certificate.as_bytes()).unwrap();
+}
+
+/// What `larkspur status` says of member 0, if that is at `address` and speaks TLS.
+async fn status_over_tls(stage: &Stage, dir: &Path, address: &str) -> String {
+    let mut file = stage.cluster.committee().file().clone();
+    file.members[0].url = format!("https://{address}");
+    fs::write(dir.join("committee.json"), serde_json::to_string(&file).unwrap()).unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["status", "--committee", "committee.json"]).current_dir(dir);
+    let output = command.env("SSL_CERT_FILE", dir.join("roots")).output().await.unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    said.lines().find(|line| line.starts_with("  0 ")).expect(&said).to_owned()
+}
+
+#[tokio::test]
+async fn an_expired_certificate_is_reported_and_sighup_replaces_it() {
+    let (mut stage, member) = (Stage::start(committee_of(4)).await, MemberId(0));
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, plain) = (folder.path(), stage.config(member));
+    write_certificate(dir, 2001);
+    let files = TlsFiles { certificate: dir.join("cert"), key: dir.join("key") };
+    stage.configure(member, |config| config.tls = Some(files));
+    hang_up(stage.pid(member));
+    until_logged(&stage, member, &["nothing was reloaded", "TLS on or off takes a restart"]).await;
+    stage.hit(Action::Kill, member).await;
+    stage.hit(Action::Restart, member).await;
+    until_logged(&stage, member, &["ERROR", "the TLS certificate has expired", "2001"]).await;
+
+    let mut follower = Command::new(BINARY);
+    follower.args(
+        "--json follower --listen 127.0.0.1:0 --tls-certificate cert --tls-key key".split(' '),
+    );
+    follower.env("LARKSPUR_COMMITTEE", stage.cluster.layout().committee()).current_dir(dir);
+    let mut follower = follower.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let started = BufReader::new(follower.stdout.take().unwrap()).lines().next_line().await;
+    let started: Value = serde_json::from_str(&started.unwrap().unwrap()).unwrap();
+    let nodes = [
+        (stage.pid(member), format!("127.0.0.1:{}", plain.api_listen.port())),
+        (
+            Pid::from_raw(follower.id().unwrap() as i32).unwrap(),
+            started["url"].as_str().unwrap().replace("https://", ""),
+        ),
+    ];
+    for (_, address) in &nodes {
+        let said = status_over_tls(&stage, dir, address).await;
+        assert!(said.contains("unreachable") && said.contains("expired"), "{said}");
+    }
+
+    // A renewer may signal when it has written only one of the files.
+    fs::write(dir.join("key"), rcgen::KeyPair::generate().unwrap().serialize_pem()).unwrap();
+    hang_up(stage.pid(member));
+    until_logged(&stage, member, &["nothing was reloaded", "cannot be used together"]).await;
+    assert!(status_over_tls(&stage, dir, &nodes[0].1).await.contains("expired"));
+
+    write_certificate(dir, 4001);
+    for (pid, address) in &nodes {
+        hang_up(*pid);
+        until("it answers", async || status_over_tls(&stage, dir, address).await.contains("batch"))
+            .await;
+    }
+    stage.configure(member, |config| *config = plain);
+    stage.hit(Action::Kill, member).await;
+    stage.finish().await;
+}
+
+#[tokio::test]
+async fn one_key_that_runs_twice_raises_an_alarm_and_restarts_do_not() {
+    let (mut stage, member, peer) = (Stage::start(committee_of(4)).await, MemberId(0), MemberId(1));
+    let alarm = "a member's key runs in two processes at once";
+    for _ in 0..5 {
+        stage.hit(Action::Kill, member).await;
+        stage.hit(Action::Restart, member).await;
+        stage.status_once(member, "has all its links", |it| it.connected.len() == 3).await;
+    }
+    let admin = stage.config(peer).admin_listen;
+    assert!(get(admin, "/metrics").await.contains("larkspur_twin_links_total 0\n"));
+
+    let (dir, any) = (tempfile::tempdir().unwrap(), "127.0.0.1:0".parse().unwrap());
+    let mut config = stage.config(member);
+    (config.peer_listen, config.api_listen, config.admin_listen) = (any, any, any);
+    (config.data, config.mirror) = (dir.path().join("data"), None);
+    fs::write(dir.path().join("member.toml"), config.to_toml().unwrap()).unwrap();
+    let mut twin = Command::new(BINARY);
+    twin.args(["member", "--config", "member.toml"]).current_dir(&dir).stderr(Stdio::null());
+    let _twin = twin.kill_on_drop(true).spawn().unwrap();
+    until_logged(&stage, peer, &["ERROR", alarm, "peer=0"]).await;
+    assert!(!get(admin, "/metrics").await.contains("larkspur_twin_links_total 0\n"));
+    stage.till.confirm_by(20, 100, Route::Pinned(peer)).await;
+    stage.till.audit().await;
+}
+
+/// Sends a request and closes the sending half, as `nc -N` does.
+async fn ask(address: SocketAddr, request: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket.shutdown().await.unwrap();
+    socket
+}
+
+async fn answer(mut socket: TcpStream) -> String {
+    let mut answer = String::new();
+    within("it answers", socket.read_to_string(&mut answer)).await.unwrap();
+    answer
+}
+
+async fn get(address: SocketAddr, path: &str) -> String {
+    answer(ask(address, &format!("GET {path} HTTP/1.0\r\n\r\n")).await).await
+}
+
+#[tokio::test]
+async fn a_request_is_answered_though_its_sender_has_closed_its_half() {
+    let stage = Stage::start(committee_of(4)).await;
+    let config = stage.config(MemberId(0));
+    for _ in 0..100 {
+        assert!(get(config.admin_listen, "/livez").await.starts_with("HTTP/1.0 200"));
+    }
+    for transaction in stage.till.sign(5, 10) {
+        let body =
+            json!({ "transaction": BASE64_STANDARD.encode(transaction.bytes()) }).to_string();
+        let post = format!(
+            "POST /v1/transactions HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        let answer = answer(ask(config.api_listen, &post).await).await;
+        assert!(answer.contains("preconfirmation"), "{answer}");
+    }
+}
+
+#[tokio::test]
+async fn feeds_tell_proxies_not_to_hold_them_back() {
+    let stage = Stage::start(committee_of(4)).await;
+    let file = stage.cluster.committee().file();
+    for url in [&file.members[0].url, &file.ledger.url] {
+        let address = url.trim_start_matches("http://").parse().unwrap();
+        let feed = ask(address, "GET /v1/feed HTTP/1.1\r\nhost: x\r\n\r\n").await;
+        let (mut lines, mut head) = (BufReader::new(feed).lines(), Vec::new());
+        while let Some(line) = lines.next_line().await.unwrap().filter(|it| !it.is_empty()) {
+            head.push(line);
+        }
+        assert!(head.contains(&"x-accel-buffering: no".into()), "{head:?}");
+    }
+}
+
+/// The admin port keeps 32 connections, and all of these come from the prober's own address.
+#[tokio::test]
+async fn idle_connections_do_not_block_a_health_check() {
+    let stage = Stage::start(committee_of(4)).await;
+    let admin = stage.config(MemberId(0)).admin_listen;
+    for request in ["", "GET /livez HTTP/1.1\r\nhost: x\r\n\r\n"] {
+        let mut idle = Vec::new();
+        for _ in 0..100 {
+            let mut socket = TcpStream::connect(admin).await.unwrap();
+            if !request.is_empty() {
+                socket.write_all(request.as_bytes()).await.unwrap();
+                socket.read_u8().await.unwrap();
+            }
+            idle.push(socket);
+        }
+        for _ in 0..10 {
+            let answer = get(admin, "/readyz").await;
+            assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
+        }
+    }
 }

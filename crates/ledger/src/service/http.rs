@@ -177,7 +177,7 @@ async fn follow(
     let lines = ledger.follow(connection, start, 1, headers_only, encode)?.map(|line| {
         Ok::<_, Infallible>(line.unwrap_or_else(|end| FeedLine::Error(end.into()).encode()))
     });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
+    Ok((larkspur_api::server::FEED_HEADERS, Body::from_stream(lines)))
 }
 
 /// The ledger's status

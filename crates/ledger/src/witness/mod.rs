@@ -14,7 +14,7 @@ use larkspur_proof::{CertifiedHeader, Digest, FinalRound, Header, Height, Round}
 use larkspur_store::Reader;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 pub(crate) use self::{
@@ -29,6 +29,8 @@ use crate::{
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A shorter outage of the ledger, such as its restart, is not logged.
+const NOTABLE_OUTAGE: Duration = Duration::from_secs(5);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A member or follower, as a witness.
@@ -58,12 +60,24 @@ impl Witness {
 
     async fn call_ledger(&self) -> Infallible {
         let (mut fetched, mut offer) = (None, Excerpt::default());
+        let (mut failing_since, mut has_warned) = (None, false);
         loop {
             let before = *self.finding.borrow();
             let now = match self.exchange(before.is_reached, &mut fetched, &mut offer).await {
-                Ok(matches) => Finding { is_reached: true, is_mismatched: !matches },
+                Ok(matches) => {
+                    if has_warned {
+                        tracing::info!("the ledger answers again");
+                    }
+                    (failing_since, has_warned) = (None, false);
+                    Finding { is_reached: true, is_mismatched: !matches }
+                }
                 Err(refusal) => {
-                    tracing::debug!(%refusal, "cannot reach the ledger");
+                    let outage = failing_since.get_or_insert_with(Instant::now).elapsed();
+                    if outage >= NOTABLE_OUTAGE && !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(%refusal, "cannot reach the ledger");
+                    } else {
+                        tracing::debug!(%refusal, "cannot reach the ledger");
+                    }
                     // Another directory may answer next.
                     fetched = None;
                     self.ledger.forget_sent();

@@ -1,11 +1,14 @@
 //! Who a client is, and on what terms it may submit.
 
+use std::sync::{Arc, Weak};
+
 use larkspur_api::{
     Code, Refusal,
     token::{Claims, Verifier},
 };
-use larkspur_proof::{Domain, NetworkId};
+use larkspur_proof::{Domain, NetworkId, PublicKey};
 use larkspur_protocol::admission::{Flow, Terms};
+use parking_lot::RwLock;
 
 use crate::config::Clients;
 
@@ -14,7 +17,7 @@ const CLIENT_NAME: Domain = Domain::new("larkspur/client-name/v1");
 /// Which clients the operator lets in.
 pub(super) struct Policy {
     /// A member that knows no issuer ignores tokens, so an open network needs no special client.
-    verifier: Option<Verifier>,
+    verifier: Option<RwLock<Arc<Verifier>>>,
     anonymous: Terms,
 }
 
@@ -23,6 +26,8 @@ pub(super) struct Policy {
 pub(super) struct Credential {
     /// What its newest token says, or why that is no good.
     token: Option<Result<Claims, Refusal>>,
+    /// A good token, and who found it good. It is checked again once the issuers have changed.
+    verified: Option<(Vec<u8>, Weak<Verifier>)>,
     /// Whom its transactions have been taken from. A stream keeps its order only within one flow.
     client: Option<u128>,
 }
@@ -31,8 +36,16 @@ impl Policy {
     pub(super) fn new(network: NetworkId, clients: &Clients) -> Self {
         let Clients { issuers, anonymous_rate, anonymous_weight } = clients;
         Self {
-            verifier: (!issuers.is_empty()).then(|| Verifier::new(network, issuers)),
+            verifier: (!issuers.is_empty())
+                .then(|| Arc::new(Verifier::new(network, issuers)).into()),
             anonymous: Terms { weight: *anonymous_weight, rate: *anonymous_rate },
+        }
+    }
+
+    /// Replaces the issuers, for open streams too. It cannot turn tokens on or off.
+    pub(super) fn trust(&self, network: NetworkId, issuers: &[PublicKey]) {
+        if let Some(verifier) = &self.verifier {
+            *verifier.write() = Arc::new(Verifier::new(network, issuers));
         }
     }
 }
@@ -40,8 +53,12 @@ impl Policy {
 impl Credential {
     /// Checks a token, which replaces any earlier one. Returns false if it is invalid.
     pub(super) fn show(&mut self, policy: &Policy, token: &[u8], unix_ms: u64) -> bool {
-        self.token = policy.verifier.as_ref().map(|verifier| verifier.verify(token, unix_ms));
-        !matches!(self.token, Some(Err(_)))
+        let Some(verifier) = policy.verifier.as_ref().map(|it| it.read().clone()) else {
+            return true;
+        };
+        let claims = self.token.insert(verifier.verify(token, unix_ms));
+        self.verified = claims.is_ok().then(|| (token.to_vec(), Arc::downgrade(&verifier)));
+        claims.is_ok()
     }
 
     /// The client and its terms. A bad token is refused even where anonymous clients are welcome,
@@ -51,6 +68,12 @@ impl Credential {
         policy: &Policy,
         unix_ms: u64,
     ) -> Result<(u128, Terms), Refusal> {
+        if let Some(verifier) = &policy.verifier
+            && let Some((token, _)) =
+                self.verified.take_if(|(_, by)| by.as_ptr() != Arc::as_ptr(&verifier.read()))
+        {
+            self.show(policy, &token, unix_ms);
+        }
         let (client, terms) = match &self.token {
             None if policy.anonymous.rate == Some(0) => return Err(Code::TokenMissing.into()),
             None => (Flow::ANONYMOUS, policy.anonymous),

@@ -158,7 +158,8 @@ async fn a_connection_left_from_an_earlier_attempt_is_not_paired() {
     let ([_, old_bulk], [control, bulk]) = (attempt().await, attempt().await);
 
     let (sender, calls) = mpsc::channel(2);
-    let mut pairing = Pairing { calls, first: None };
+    let metrics = Arc::new(Metrics::new(&mut Registry::default()));
+    let mut pairing = Pairing { calls, first: None, twins: Default::default(), metrics };
     assert!(sender.try_send(old_bulk).is_ok() && sender.try_send(control).is_ok());
     assert!(futures::FutureExt::now_or_never(pairing.next()).is_none());
     assert!(sender.try_send(bulk).is_ok());

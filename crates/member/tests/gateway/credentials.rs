@@ -130,3 +130,25 @@ async fn the_lanes_credit_is_shared_by_the_weights_in_tokens() {
     assert_eq!(taken.len(), 800);
     assert!(taken.iter().filter(is_named).count().abs_diff(600) <= 2);
 }
+
+#[tokio::test]
+async fn a_change_of_issuers_applies_to_open_streams() {
+    let (mut rig, next) = (rig(None), Issuer::from_seed(&[2; 32]));
+    let (claims, address) = (Claims::new("acme", LIFETIME), rig.gateway.api_address());
+    let trust = |rig: &Rig, issuers| {
+        let mut config = larkspur_member::Config::new(address, address, address);
+        config.clients.issuers = issuers;
+        rig.gateway.reloader().reload(&config).unwrap();
+    };
+    let mut old = stream(&rig, &token(&rig, &claims)).await;
+    assert_eq!(submit(&mut rig, &mut old).await, Ok(()));
+
+    trust(&rig, vec![issuer().public(), next.public()]);
+    let mut new = stream(&rig, &next.issue(rig.fixture.committee.network(), &claims)).await;
+    assert_eq!(submit(&mut rig, &mut new).await, Ok(()));
+    assert_eq!(submit(&mut rig, &mut old).await, Ok(()));
+
+    trust(&rig, vec![next.public()]);
+    assert_eq!(submit(&mut rig, &mut old).await, Err(Code::TokenInvalid));
+    assert_eq!(submit(&mut rig, &mut new).await, Ok(()));
+}

@@ -136,8 +136,13 @@ impl Setup {
         thread::spawn(move || {
             let _kept = (dir, reserved);
             let start = |setup, now| Ok(Listener(Replica::new(setup, now)?.status(), tell.clone()));
-            run_with(&config, &larkspur_ledger::StandInBackend, &CancellationToken::new(), start)
-                .expect("no peer can stop it");
+            run_with(
+                &tokio::sync::watch::channel(config).1,
+                &larkspur_ledger::StandInBackend,
+                &CancellationToken::new(),
+                start,
+            )
+            .expect("no peer can stop it");
         });
         let connector = |peer| tls_endpoints(&FIXTURE.committee, &keys(peer)).0;
         let runtime = runtime::Builder::new_current_thread().enable_all().build();
