@@ -144,8 +144,12 @@ pub struct Server(Arc<Shared>);
 impl Server {
     /// A server that has no connections yet.
     pub fn new(options: Options) -> Self {
+        Self::with_pools(Pools::new(options.limits, options.idle_gives_way), options)
+    }
+
+    fn with_pools(public: Pools, options: Options) -> Self {
         Self(Arc::new(Shared {
-            public: Pools::new(options.limits, options.idle_gives_way),
+            public,
             members: options.members.as_ref().map(|reserved| Pools::new(reserved.limits, false)),
             overflow: Pool::transient(OVERFLOW_CONNECTIONS),
             stopping: CancellationToken::new(),
@@ -231,12 +235,16 @@ async fn serve_on_thread(
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let limits = Limits { connections: 32, buffered_bytes: 16 << 20, ..Limits::default() };
-    let (listener, options) = (listener.into_std()?, Options { limits, ..Options::default() });
+    // Calls here are brief, so the oldest connection gives way, even if it has not spoken yet.
+    let mut pools = Pools::new(limits, false);
+    pools.connections = Pool::transient(limits.connections);
+    let server = Server::with_pools(pools, Options { limits, ..Options::default() });
+    let listener = listener.into_std()?;
     let (stopping, (finished, outcome)) = (CancellationToken::new(), oneshot::channel());
     let (stopped, guard) = (stopping.clone().cancelled_owned(), stopping.drop_guard());
     let run = move || {
         runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            serve(TcpListener::from_std(listener)?, router, options, stopped).await;
+            server.serve(TcpListener::from_std(listener)?, router, stopped).await;
             Ok(())
         })
     };
