@@ -94,6 +94,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 ## The base ledger
 
 - [650](650-an-archive-that-nobody-trusts.md) Followers write the log to object storage in chunks of 32 heights, and read each back just before they prune it.
+- [651](651-a-contract-that-sees-one-header.md) The contract for Ethereum takes one certified header a post, checks Ed25519 on chain, and has no owner.
 - [017](017-posters-look-in-rotation-and-yield.md) Members take turns to post batches to the ledger, with no coordination.
 - [018](018-pipeline-posts-into-one-writer.md) The ledger checks posts in parallel, and writes them from one thread.
 - [019](019-check-every-position-and-keep-rounds-on-disk.md) The ledger checks every position itself, and keeps its rounds on disk.

@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Installs forge, anvil and solc into node_modules/.bin here: their makers' packages, at the versions
+# and hashes in package-lock.json.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+if ! command -v npm >/dev/null; then
+  echo "npm is missing. It comes with Node.js, version 20 or later, and installs forge, anvil and solc." >&2
+  exit 1
+fi
+npm ci --ignore-scripts --no-audit --no-fund --loglevel error
+node_modules/.bin/forge --version >/dev/null
