@@ -41,6 +41,8 @@ certificate is checked in that pass, as the hashes prove the rest.
 | A feed of headers beside the feed of batches. | The ledger has 128 feeds. Readers that each hold one and want a second could keep each other out for ever. |
 | **One feed at a time, up to an earlier round if the newest is far.** | Chosen. The span starts at 256 batches and grows fourfold to 65,536, so the first batch comes soon, and connections are seldom opened again. |
 
-It costs a second read of each header, and three more round trips for each round at the tip. Only the Rust SDK has a settled feed.
+It costs a second read of each header, and three more round trips for each round at the tip. On loopback and three busy cores, `follow --settled --batches` read 1,273 small batches in
+2.06, 1.63 and 1.67 s, alternating with 1.51, 1.19 and 1.23 s at `df182bc1`. The new binary was a development build and the old one a release build, so that is only an upper bound on the cost there.
+Distant readers were not measured again. Only the Rust SDK has a settled feed.
 
 A Rust feed also kept nothing of a polled round that was ahead of it, so one that always lagged might never have compared any. It now keeps it, as the other SDKs do.
