@@ -18,8 +18,8 @@ pub struct Checkpoint {
     pub recovery_nonces: Vec<RecoveryNonce>,
     /// All headers before the batch's own.
     pub(crate) history: History,
-    /// The latest expiry in all batches before this one. It tells a member with an empty disk
-    /// whether it can do without them (R4).
+    /// The latest expiry in all batches before this one. It tells a follower that starts midway
+    /// which ids it may have missed. Members go by the [`crate::HistoryBound`], which no signer can move.
     pub earlier_expiry_ms: u64,
 }
 

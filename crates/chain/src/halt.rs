@@ -20,8 +20,8 @@ pub enum Halt {
         rival: Option<Arc<CertifiedHeader>>,
     },
     /// The ledger broke its own rules, and going on could give a transaction a second position.
-    #[error("the ledger's round {0} forces a transaction that had expired before the round began")]
-    ForcedTooLate(Round),
+    #[error("the ledger's round {0} forces a transaction that had expired, or that lives too long")]
+    ForcedOutOfTime(Round),
     /// See [`IndexFailure`].
     #[error(transparent)]
     Index(#[from] IndexFailure),

@@ -12,11 +12,13 @@
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
 //! | `derive.rs` | what a block becomes | S1 to S6 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
+//! | `bound.rs` | which batches a member needs | R18 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |
 //! | `durable.rs` | what a disk must keep | |
 
 mod ballot;
 mod block;
+mod bound;
 mod bundle;
 mod checkpoint;
 mod contents;
@@ -36,6 +38,7 @@ mod validator;
 
 pub use ballot::{Ballot, BlockId};
 pub use block::{Block, RecoveryNonce};
+pub use bound::HistoryBound;
 pub use bundle::{Bundle, BundleRef, Cursor};
 pub use checkpoint::Checkpoint;
 pub use contents::Contents;

@@ -40,7 +40,7 @@ pub struct Config {
     pub admin_listen: SocketAddr,
     /// Replaces the ledger's URL in the committee file.
     pub ledger_url: Option<String>,
-    /// How long to keep batches. Those that are not settled are kept regardless.
+    /// How long to keep batches. Those above the history bound (R18) are kept regardless.
     #[serde(default = "default_retention_seconds")]
     pub retention_seconds: u64,
     /// With less disk free than this, the member refuses transactions.

@@ -39,6 +39,8 @@ use self::{
 use crate::{Error, blocking, history::Run};
 
 const LIFETIME: Duration = Duration::from_secs(60);
+/// The least that a network must allow for [`lifetime`] to be that long.
+pub(crate) const GREATEST_LIFETIME_MS: u32 = 2 * LIFETIME.as_millis() as u32;
 /// Just within what members allow, in case their clocks are behind.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(23 * 3_600);
 /// The SDK ends every submission within its deadline. This long after that, a row is unanswered.

@@ -1,5 +1,6 @@
 //! The ledger never contradicts a certificate, and a forced transaction needs no member.
 
+use larkspur_chain::HistoryBound;
 use larkspur_client::{Code, Forced, Inclusion, Key, Outcome, Route};
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
 use larkspur_proof::{Height, MemberId, MemberSet, Parameters, Position, Transaction};
@@ -117,6 +118,18 @@ pub fn forgetful(max_lifetime_ms: u32) -> Options {
     Options { parameters, settings: vec![Setting::new("retention_seconds", 1)], ..committee_of(4) }
 }
 
+/// The earliest close of a round by which the history bound (R18) is past all that exists now.
+pub async fn released_at_ms(stage: &Stage) -> u64 {
+    let newest = stage.till.confirm(1).await.remove(0);
+    HistoryBound::released_at_ms(stage.cluster.committee(), newest.certified.header())
+}
+
+/// Waits until a settled batch has absorbed a round that closed at `ms` or later.
+pub async fn settle_past(stage: &Stage, ms: u64) {
+    let closed = stage.round_once("a round closes after that", |it| it.closed_ms >= ms).await;
+    stage.round_once("a batch with it settles", |it| it.settled_head.round >= closed.round).await;
+}
+
 /// Logs are pruned by whole files. This fills more than two, and gives the first height it used.
 pub async fn fill_files(stage: &Stage) -> Height {
     let first = stage.till.confirm(1).await[0].certified.header().height;
@@ -139,7 +152,7 @@ async fn members_prune_only_what_is_final_on_the_ledger() {
     // The ledger checks and stores these, but does not make them final.
     stage.hit_all(Action::LedgerStall).await;
     let unsettled = fill_files(&stage).await;
-    let expired_ms = stage.till.sign(1, 0)[0].id().expiry_ms();
+    let expired_ms = released_at_ms(&stage).await;
     for member in everyone.iter() {
         // Members look for something to prune once a second.
         let status = stage.status_once(member, "is well past every expiry", |status| {

@@ -9,8 +9,9 @@ use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
 use crate::{Keys, Safety, SafetySetup, Verifier};
 
-/// The latest expiry among the ids that the member lacks.
-const EXPIRY_MS: u64 = 1_000;
+/// The log time of the first batch, and the second after the latest expiry that it allows.
+const START_MS: u64 = 1_500;
+const RELEASED_MS: u64 = 302_000;
 
 /// With this floor.
 struct NoIds(Height);
@@ -55,7 +56,7 @@ fn batches(closes_ms: &[u64]) -> Vec<Batch> {
     let fixture = Fixture::new(4);
     let (mut log, mut history) = (fixture.log(), History::default());
     let append = |&closed_ms: &u64| {
-        let batch = log.append(2 * EXPIRY_MS, Vec::new());
+        let batch = log.append(closed_ms.max(START_MS), Vec::new());
         let (header, mut state) = (batch.header(), ChainState::genesis(&fixture.committee));
         (state.ballot.view, state.ballot.block.height) = (header.view, header.height);
         (state.log_time_ms, state.closed_ms) = (header.log_time_ms, closed_ms);
@@ -64,7 +65,8 @@ fn batches(closes_ms: &[u64]) -> Vec<Batch> {
         state.write(&mut checkpoint);
         Vec::<RecoveryNonce>::new().write(&mut checkpoint);
         history.write(&mut checkpoint);
-        EXPIRY_MS.write(&mut checkpoint);
+        // It says that there are no earlier ids.
+        0_u64.write(&mut checkpoint);
         history.push(&header.digest());
         Batch { checkpoint: checkpoint.into(), ..batch }
     };
@@ -73,15 +75,18 @@ fn batches(closes_ms: &[u64]) -> Vec<Batch> {
 
 #[test]
 fn the_floor_outlives_restarts_and_falls_only_when_the_lacked_ids_have_expired() {
-    let batches = batches(&[0, 0, EXPIRY_MS, EXPIRY_MS + 1]);
+    let batches = batches(&[0, 0, RELEASED_MS - 1, RELEASED_MS]);
     let mut safety = start(None, None);
     safety.search_for_start(Height(9));
+    safety.signer.note_first_batch(batches[1].header());
     for (batch, floor) in batches[1..].iter().zip([9, 9, 4].map(Height)) {
         let checkpoint = Checkpoint::from_bytes(batch.checkpoint.clone()).unwrap();
-        safety.signer.lower_floor(&checkpoint, batch.header().height == Height(2), Height(0));
+        safety.signer.lower_floor(&checkpoint, Height(0));
         assert_eq!(safety.signer.floor(), floor);
         safety = start(Some(safety.signer.safety_state()), Some(batch.clone()));
         assert_eq!(safety.signer.floor(), floor, "after a restart");
+        safety.join();
+        assert_eq!(safety.may_derive(Height(10)), floor == Height(4));
     }
 }
 

@@ -5,7 +5,7 @@ use rangemap::RangeSet;
 
 use super::{
     run::{Omission, Run},
-    watermark::{BUCKET_MS, Watermark},
+    watermark::Watermark,
 };
 use crate::record::BatchInfo;
 
@@ -52,8 +52,7 @@ impl Flushed {
     /// Drops the runs whose ids all expire before `before_ms` and are in pruned batches, before
     /// `first_index`. Returns their numbers.
     pub fn forget(&mut self, before_ms: u64, first_index: u64) -> Vec<u64> {
-        let done =
-            |run: &mut Run| run.last_bucket < before_ms / BUCKET_MS && run.last_index < first_index;
+        let done = |run: &mut Run| !run.reaches(before_ms) && run.last_index < first_index;
         self.runs.extract_if(.., done).map(|run| run.number).collect()
     }
 

@@ -11,7 +11,7 @@ use larkspur_proof::codec_of_fields;
 
 use super::{
     memtable::{Key, Slot},
-    watermark::Watermark,
+    watermark::{BUCKET_MS, Watermark},
 };
 use crate::{
     checksum::{seal, unseal},
@@ -66,6 +66,11 @@ codec_of_fields!(Run {
 impl Run {
     pub fn may_have(&self, key: Key) -> bool {
         (self.first_bucket..=self.last_bucket).contains(&key.bucket)
+    }
+
+    /// Whether it may have an id that expires in the second of `expiry_ms`, or later.
+    pub fn reaches(&self, expiry_ms: u64) -> bool {
+        self.last_bucket >= expiry_ms / BUCKET_MS
     }
 
     /// The index of `key`, by binary search over the pages.

@@ -25,12 +25,14 @@ impl Unrestored {
         self.last_expiry_ms.remove(&height).is_some_and(|ms| self.by_expiry.remove(&(ms, height)))
     }
 
-    /// Whether any of these batches could hold an id with this expiry.
-    pub fn may_hold(&self, expiry_ms: u64) -> bool {
-        self.by_expiry.last().is_some_and(|&(latest_ms, _)| expiry_ms <= latest_ms)
+    pub fn remove_below(&mut self, height: Height) {
+        for (height, ms) in self.last_expiry_ms.extract_if(..height, |_, _| true) {
+            self.by_expiry.remove(&(ms, height));
+        }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.by_expiry.is_empty()
+    /// Whether any of these batches could hold an id with this expiry, or a later one.
+    pub fn may_hold(&self, expiry_ms: u64) -> bool {
+        self.by_expiry.last().is_some_and(|&(latest_ms, _)| expiry_ms <= latest_ms)
     }
 }

@@ -230,10 +230,9 @@ fn a_batch_whose_unexpired_ids_are_damaged_denies_no_id_and_waits_for_the_repair
     assert_known(&mut disk.open(), &batches);
 }
 
-/// A member neither votes nor serves while its index is not complete (R9).
+/// A member neither votes nor serves while it may lack an id that can still be claimed (R9).
 #[test]
-#[should_panic(expected = "it waits for ids that it may forget")]
-fn known_issue_a_member_waits_for_a_damaged_batch_whose_ids_may_be_forgotten() {
+fn a_member_does_not_wait_for_a_damaged_batch_whose_ids_may_be_forgotten() {
     let (mut log, old) = (FIXTURE.log(), transaction(1, 5_000));
     let mut batches = vec![log.append(1000, vec![old.clone()])];
     batches.extend(idle(&mut log, 2));
@@ -248,7 +247,40 @@ fn known_issue_a_member_waits_for_a_damaged_batch_whose_ids_may_be_forgotten() {
     drop(store);
     let mut store = disk.open();
     store.ids.may_forget_before(20_000);
-    assert!(store.ids.is_complete(), "it waits for ids that it may forget");
+    assert!(store.ids.is_complete_from(20_000), "it waits for ids that it may forget");
+    assert_eq!([5_999, 6_000].map(|ms| store.ids.is_complete_from(ms)), [false, true]);
+    assert!(store.ids.claim(old.id(), 2).is_err(), "it denies an id that it cannot read");
+
+    // Pruning waits only while one of those ids could be claimed again.
+    store.reader.prune(Height(20), u64::MAX, 5_999);
+    drop(store);
+    let store = disk.open();
+    assert_eq!(*store.reader.heights().unwrap().start(), Height(1));
+    store.reader.prune(Height(20), u64::MAX, 6_000);
+    wait_until(|| store.ids.is_complete());
+    assert!(*store.reader.heights().unwrap().start() > Height(1));
+    assert_eq!(store.writer.repairer().missing_batches(), 0);
+}
+
+/// The run also has an id that the ledger may still force, so it must be rebuilt without the batch.
+#[test]
+fn a_damaged_run_does_not_wait_for_a_damaged_batch_whose_ids_may_be_forgotten() {
+    let (mut log, old, recent) = (FIXTURE.log(), transaction(1, 1_000), transaction(2, 3_000));
+    let mut batches = vec![log.append(1_000, vec![old.clone()])];
+    batches.push(log.append(1_001, (2..2_000).map(|salt| transaction(salt, 3_000)).collect()));
+    batches.push(log.append(9_000, Vec::new()));
+    batches.extend(idle(&mut log, 10));
+    let disk = Disk::with(&batches);
+    assert_eq!(disk.files(".ids").len(), 1);
+    damage_runs(&disk);
+    disk.flip_in(&old.id().hash().0[..16]);
+    disk.flip_in(old.bytes());
+
+    let mut store = disk.open();
+    assert_ne!(store.ids.claim(recent.id(), 0), Ok(true));
+    wait_until(|| store.ids.is_complete_from(2_000));
+    assert_known(&mut store, &batches[1..]);
+    assert!(!store.ids.is_complete_from(1_999) && store.ids.claim(old.id(), 0).is_err());
 }
 
 /// The list is recomputed from the transactions, so not even a repair is needed.

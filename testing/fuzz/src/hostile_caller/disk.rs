@@ -128,7 +128,7 @@ impl IdIndex for Ids {
         self.known.retain(|id| id.expiry_ms() >= expiry_ms);
     }
 
-    fn is_complete(&self) -> bool {
+    fn is_complete_from(&self, _: u64) -> bool {
         !self.faults.lock().is_incomplete
     }
 }

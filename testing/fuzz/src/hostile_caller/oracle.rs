@@ -26,7 +26,7 @@ pub struct Oracle {
     recovered_in: Option<View>,
     /// The height by which the start of the log was chosen.
     search_goal: Height,
-    /// The latest expiry among the ids from before the log, if there is a log.
+    /// The latest expiry that an id from before the log could have, if there is a log.
     lacked_expiry_ms: Option<u64>,
     /// The first batch that lets every member forget those ids (S5).
     lacks_no_ids_after: Option<Height>,
@@ -94,8 +94,10 @@ impl Oracle {
     pub fn on_appended(&mut self, checkpoint: &Checkpoint) {
         let height = checkpoint.state.ballot.block.height;
         self.log_start.get_or_insert(height);
-        let lacked_ms = *self.lacked_expiry_ms.get_or_insert(checkpoint.earlier_expiry_ms);
-        if height == Height(1) || lacked_ms < checkpoint.state.closed_ms {
+        let lifetime_ms = committee().parameters().max_lifetime_ms.into();
+        let latest_ms = checkpoint.state.log_time_ms.saturating_add(lifetime_ms);
+        let lacked_ms = *self.lacked_expiry_ms.get_or_insert(latest_ms);
+        if height == Height(1) || lacked_ms / 1_000 < checkpoint.state.closed_ms / 1_000 {
             self.lacks_no_ids_after = Some(self.lacks_no_ids_after.unwrap_or(height).min(height));
         }
         let (fresh, view) = (self.awaited_nonces.as_deref(), checkpoint.state.ballot.view);

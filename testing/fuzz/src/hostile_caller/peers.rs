@@ -17,8 +17,9 @@ use crate::sample::{SAMPLE, committee};
 
 pub const OTHERS: MemberSet = MemberSet(0b1110);
 pub const SIGNED: Signature = Signature([0; _]);
-/// Expiries are multiples of this, so that blocks often repeat a transaction.
-const EXPIRY_STEP_MS: u64 = 2_000;
+/// Expiries are multiples of this, so that blocks often repeat a transaction. It is half the greatest
+/// lifetime, so that a short log reaches past the history bound (R18).
+const EXPIRY_STEP_MS: u64 = 150_000;
 
 /// A block, all that it names, and what the peers say that it becomes.
 pub struct Proposal {
@@ -66,7 +67,8 @@ impl Peers {
         let before = self.block(parent).cloned();
         let state = before.as_ref().and_then(|it| it.state.clone());
         let state = state.unwrap_or_else(|| Arc::new(ChainState::genesis(committee())));
-        let later_ms = state.log_time_ms.saturating_add(1 + 400 * u64::from(choices.below(4)));
+        let later_ms =
+            state.log_time_ms.saturating_add(1 + EXPIRY_STEP_MS / 4 * u64::from(choices.below(4)));
         let log_time_ms = if choices.one_in(32) { choices.near(later_ms - 1) } else { later_ms };
         let bundles = Vec::from_iter((0..choices.below(3)).map(|nth| {
             let lane = MemberId((nth + choices.below(2) * 2) % 4);

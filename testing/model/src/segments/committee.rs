@@ -65,8 +65,8 @@ impl Segments {
     /// Where an empty log starts (R4): a member with an empty disk learns ids only from the batches
     /// since it starts.
     pub(super) fn rebuild(&self, state: &mut State) {
-        let is_needless = |batch: &&Batch| match self.keeps(Rule::RebuildByExpiry) {
-            true => batch.entries.iter().all(|entry| entry.tx.expiry() < state.closed),
+        let is_needless = |batch: &&Batch| match self.keeps(Rule::RebuildByBound) {
+            true => batch.log_time + LIFETIME < state.closed,
             false => batch.log_time < state.closed,
         };
         let start = state.log.iter().take_while(is_needless).count();

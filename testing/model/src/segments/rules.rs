@@ -30,9 +30,8 @@ pub enum Rule {
     /// Forgetting ids (S5): ids are forgotten by the close of the last absorbed round, and not by
     /// log time.
     ForgetByClose,
-    /// Where an empty log starts (R4): a member with an empty disk starts by the ids' expiries, and
-    /// not by log time.
-    RebuildByExpiry,
+    /// The history bound (R18): a member with an empty disk goes back a whole lifetime before the close.
+    RebuildByBound,
 
     /// Valid certificate and data (G1): the ledger takes no batch that runs past the end of its
     /// segment.

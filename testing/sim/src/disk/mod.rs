@@ -6,14 +6,14 @@ use std::{
     collections::{BTreeMap, VecDeque},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use bytes::Bytes;
 use larkspur_proof::{Batch, Digest, Header, Height, TxId};
 use larkspur_protocol::{
-    Body, IdIndex, IndexFailure, Record, Recovered, Source, UncertifiedBatch, Write,
+    Body, HistoryBound, IdIndex, IndexFailure, Record, Recovered, Source, UncertifiedBatch, Write,
     initial_safety_state, newest_headers,
 };
 
@@ -31,8 +31,8 @@ pub struct Disk {
     written: Vec<Written>,
     /// The certified batches that await repair, each with whether its ids are unreadable too.
     damaged: BTreeMap<Height, bool>,
-    /// Tells the running member's index whether any are.
-    lacks_ids: Arc<AtomicBool>,
+    /// Tells the running member's index that the unreadable ids all expire before this.
+    unknown_before_ms: Arc<AtomicU64>,
     /// The certified height when a batch was last pruned (W5).
     floor: Height,
     /// The batches in a mirror of version 6, once the log has been lost (W22).
@@ -172,25 +172,28 @@ impl Disk {
     }
 
     fn note_completeness(&self) {
-        self.lacks_ids.store(self.damaged.values().any(|&lacks_ids| lacks_ids), Relaxed);
+        let unreadable = self.damaged.iter().filter(|(_, lacks_ids)| **lacks_ids);
+        let batches = unreadable.filter_map(|(&height, _)| self.as_written(height));
+        // Like the store, it knows the second of a batch's last expiry, which is 0 if that is empty.
+        let last_ms = batches.map(|batch| {
+            batch.entries.transactions().iter().map(|tx| tx.id().expiry_ms()).max().unwrap_or(0)
+        });
+        self.unknown_before_ms
+            .store(last_ms.max().map_or(0, |ms| ms / 1_000 * 1_000 + 1_000), Relaxed);
     }
 
-    /// Drops the batches up to `settled` whose ids all expired before `forget_before_ms`.
-    pub fn prune(&mut self, settled: Height, forget_before_ms: u64) {
-        let is_spent = |batch: &Batch| {
-            let mut transactions = batch.entries.transactions().iter();
-            batch.header().height <= settled
-                && transactions.all(|tx| tx.id().expiry_ms() < forget_before_ms)
-        };
-        let spent = self.certified.iter().take_while(|batch| is_spent(batch)).count();
-        let spent = spent.min(self.certified.len().saturating_sub(1));
-        if spent == 0 || self.lacks_ids.load(Relaxed) {
+    /// Drops the batches below `bound`, but for the last of them (W5).
+    pub fn prune(&mut self, bound: HistoryBound) {
+        let spent = self.certified.iter().take_while(|batch| !bound.needs(batch.header())).count();
+        let spent = spent.saturating_sub(1);
+        if spent == 0 || bound.closed_ms() < self.unknown_before_ms.load(Relaxed) {
             return;
         }
         self.certified.drain(..spent);
         let first = self.first().expect("the last batch stays");
-        self.floor = self.floor.max(settled);
+        self.floor = self.floor.max(bound.settled());
         self.damaged.retain(|&height, _| height >= first);
+        self.note_completeness();
         self.used_bodies.retain(|body| body.height >= first);
         self.written.retain(|written| {
             let (Written::Body(at, _) | Written::Batch(at, _) | Written::Certificate(at)) =
@@ -200,11 +203,11 @@ impl Disk {
     }
 
     pub fn open(&mut self) -> (Recovered, Ids) {
-        self.lacks_ids = Arc::default();
+        self.unknown_before_ms = Arc::default();
         self.note_completeness();
         let certified = self.certified.iter().map(|batch| (batch.header(), &batch.entries));
         let uncertified = self.uncertified.iter().map(|batch| (&batch.header, &batch.entries));
-        let mut ids = Ids { lacks_some: self.lacks_ids.clone(), ..Ids::default() };
+        let mut ids = Ids { unknown_before_ms: self.unknown_before_ms.clone(), ..Ids::default() };
         for (header, entries) in certified.chain(uncertified) {
             let index = |entry| header.first_index + u64::from(entry);
             ids.indexes.extend(entries.live().map(|(entry, tx)| (*tx.id(), index(entry))));
@@ -225,7 +228,7 @@ impl Disk {
 pub struct Ids {
     indexes: BTreeMap<TxId, u64>,
     forgotten_before_ms: u64,
-    lacks_some: Arc<AtomicBool>,
+    unknown_before_ms: Arc<AtomicU64>,
 }
 
 impl Ids {
@@ -233,8 +236,10 @@ impl Ids {
         if id.expiry_ms() < self.forgotten_before_ms {
             return Err(IndexFailure(format!("{id} was claimed after it could be forgotten")));
         }
-        if !self.is_complete() {
-            return Err(IndexFailure(format!("{id} was claimed while some ids were unreadable")));
+        if !self.is_complete_from(id.expiry_ms()) {
+            return Err(IndexFailure(format!(
+                "{id} was claimed, and may be in an unreadable batch"
+            )));
         }
         Ok(self.indexes.contains_key(id))
     }
@@ -251,8 +256,8 @@ impl IdIndex for Ids {
         Ok(is_new)
     }
 
-    fn is_complete(&self) -> bool {
-        !self.lacks_some.load(Relaxed)
+    fn is_complete_from(&self, expiry_ms: u64) -> bool {
+        expiry_ms >= self.unknown_before_ms.load(Relaxed)
     }
 
     fn may_forget_before(&mut self, expiry_ms: u64) {
