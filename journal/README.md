@@ -101,6 +101,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [019](019-check-every-position-and-keep-rounds-on-disk.md) The ledger checks every position itself, and keeps its rounds on disk.
 - [144](144-keep-the-ledgers-own-records-twice.md) The ledger keeps rounds, forced transactions and headers in two copies, and can fetch any batch again.
 - [640](640-the-seam-to-the-base-ledger.md) Members and followers see the base ledger only through three traits.
+- [621](621-the-ledger-has-no-default-mirror.md) The ledger has no default mirror, which deletes the record of its last start.
 
 ## SDKs
 

@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use larkspur_api::server::Tls;
-use larkspur_ledger::{Config, Directories, DiskError, LastStart, Service, ServiceError};
+use larkspur_ledger::{Config, Directories, DiskError, Service, ServiceError};
 use larkspur_proof::Round;
 
 use crate::common::{
@@ -21,9 +21,8 @@ const SIGNING_DELAY: Duration = Duration::from_secs(20);
 const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
     would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
 const NAME_THE_MIRROR: &str = "name the mirror that the ledger last ran with, or its new place if \
-    --data has not moved, with --mirror. See \"The directories\" in docs/operate/ledger.md";
-const LAST_START_FILE: &str = "let the ledger write in the folder of its key. Or delete that file, \
-    and always name --mirror";
+    --data has not moved, with --mirror DIR. Unless it was named at set-up or has moved, it is beside \
+    --data, with the same name and the ending -mirror. See \"The directories\" in docs/operate/ledger.md";
 const DIVERGED: &str = "move away the directory that the network has not followed, and start again. \
     See \"The wrong directory\" in docs/operate/ledger.md";
 const CHOICE_FILE: &str =
@@ -40,8 +39,8 @@ pub struct Args {
     /// The ledger's directory, as `larkspur setup ledger` or `larkspur init` made it
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// Its second directory, for another disk. Either is restored from the other. Name it
-    /// whenever either has moved [default: DATA-mirror]
+    /// Required: its second directory, on another disk. Either is restored from the other
+    // Optional only so that the error can say where set-up has put it.
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
     /// Where to serve gRPC and HTTP/JSON
@@ -87,21 +86,14 @@ pub async fn run(args: Args) -> Result {
     let tls_files = args.tls_certificate.zip(args.tls_key);
     let tls = tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?;
     reload_tls_on_hangup(tls.clone())?;
-    let is_mirror_named = args.mirror.is_some();
-    let dirs = Directories::new(args.data, args.mirror);
+    let mirror = args.mirror.context("the ledger has no default mirror").advise(NAME_THE_MIRROR)?;
     let key = larkspur_ledger::load_key(&args.key)?;
-    let last_start = LastStart::beside(&args.key);
-    if !is_mirror_named && !last_start.allows(&dirs) {
-        let error =
-            anyhow!("the ledger is not known to have last run on --data and its default mirror");
-        return Err(Failure::from(error).advise(NAME_THE_MIRROR));
-    }
     let choice = args.disown_once.as_deref();
     let disowned = choice.map(read_disowned).transpose()?.flatten();
     let service = Service::open(Config {
         committee: args.committee.load()?,
         key,
-        dirs: dirs.clone(),
+        dirs: Directories { data: args.data, mirror },
         round_length: args.round_seconds,
         // Less than a round, so that what is forced meanwhile is still final within two.
         signing_delay: SIGNING_DELAY.min(args.round_seconds.saturating_mul(3) / 4),
@@ -117,8 +109,6 @@ pub async fn run(args: Args) -> Result {
         None => None,
     };
     let stop = stop_signal()?;
-    // Only now, so that a start that fails is not taken for a move (G23a).
-    last_start.update(&dirs).advise(LAST_START_FILE)?;
     // After all that can fail the start, and before anything is signed.
     if let Some((path, round)) = choice.zip(disowned) {
         delete_choice(path)?;

@@ -127,7 +127,8 @@ fn a_transaction_that_no_member_takes_is_saved_and_can_be_forced() {
     follow_guide(
         JOINED,
         "export LARKSPUR_COMMITTEE=committee.json
-         larkspur ledger --key ledger/ledger.key --data ledger/data --listen 127.0.1.5:7000 &
+         larkspur ledger --key ledger/ledger.key --data ledger/data --listen 127.0.1.5:7000 \
+           --mirror ledger/data-mirror &
          larkspur member --config alder/member.toml &
          until curl -sf 127.0.1.1:7300/livez && curl -s 127.0.1.5:7000; do sleep 0.2; done
          refused 1 'The committee has stopped' larkspur status
@@ -142,11 +143,11 @@ fn the_ledger_refuses_an_empty_directory_and_catches_up_on_an_old_copy() {
         JOINED,
         "export LARKSPUR_COMMITTEE=committee.json
          ledger='larkspur ledger --key ledger/ledger.key --listen 127.0.1.5:7000 --round-seconds 4'
-         refused 1 'not the directory that set-up made' timeout 20 $ledger --data elsewhere
+         refused 1 'not the directory that set-up made' timeout 20 $ledger --data elsewhere --mirror other
          refused 1 'never replaced' larkspur setup ledger --dir ledger --data new --url http://a
-         test ! -e elsewhere; test ! -e new
+         test ! -e elsewhere; test ! -e other; test ! -e new
          cp -r ledger/data old; cp -r ledger/data-mirror old-mirror
-         $ledger --data ledger/data & running=$!
+         $ledger --data ledger/data --mirror ledger/data-mirror & running=$!
          until curl -s 127.0.1.5:7000; do sleep 0.2; done
          for me in alder birch cedar; do larkspur member --config $me/member.toml & done
          until larkspur submit first --out first.lkpc --overwrite; do sleep 1; done
@@ -167,11 +168,11 @@ fn a_ledger_that_is_moved_does_not_leave_its_mirror_behind() {
         JOINED,
         "export LARKSPUR_COMMITTEE=committee.json
          ledger='larkspur ledger --key ledger/ledger.key --listen 127.0.1.5:7000 --round-seconds 1'
-         $ledger --data ledger/data & running=$!
+         $ledger --data ledger/data --mirror ledger/data-mirror & running=$!
          until curl -s 127.0.1.5:7000; do sleep 0.2; done
          kill $running; wait $running
          cp -r ledger/data moved; cp -r ledger/data-mirror stale
-         $ledger --data ledger/data & running=$!
+         $ledger --data ledger/data --mirror ledger/data-mirror & running=$!
          until curl -s 127.0.1.5:7000; do sleep 0.2; done
          larkspur force exit --ledger-only --wait --out exit.lkfp
          kill $running; wait $running
@@ -203,7 +204,7 @@ fn a_moved_ledger_is_neither_started_on_a_retired_mirror_nor_advised_to_use_it()
          }
          stop() { kill $running; wait $running; }
          cp -r ledger/data unused
-         start --data ledger/data; stop
+         start --data ledger/data --mirror ledger/data-mirror; stop
          cp -r ledger/data copy; cp -r ledger/data interrupted; rm interrupted/rounds
          start --data ledger/data --mirror true-mirror
          larkspur force exit --ledger-only --wait --out exit.lkfp; stop
@@ -216,53 +217,25 @@ fn a_moved_ledger_is_neither_started_on_a_retired_mirror_nor_advised_to_use_it()
     );
 }
 
+/// The record is what an earlier version kept beside a key, by which it would have taken the default.
 #[test]
-fn a_set_up_that_names_a_mirror_removes_the_record_of_an_earlier_key() {
-    follow_guide(
-        KEYS,
-        "again='larkspur setup ledger --dir ledger --url http://127.0.1.5:7000 --data a --mirror b'
-         rm ledger/entry.json
-         refused 1 ledger.key $again
-         test -e ledger/ledger.key.last-start
-         rm -r ledger/ledger.key ledger/data ledger/data-mirror
-         $again
-         test ! -e ledger/ledger.key.last-start",
-    );
-}
-
-/// The record beside the original key still says that the ledger was never started.
-#[test]
-fn a_ledger_that_has_run_on_a_copy_of_its_key_is_not_taken_for_a_new_one() {
+fn a_start_that_names_no_mirror_is_refused_and_changes_nothing() {
     follow_guide(
         JOINED,
         "export LARKSPUR_COMMITTEE=committee.json
-         ledger='larkspur ledger --listen 127.0.1.5:7000 --round-seconds 1'
-         cp -p ledger/ledger.key copied.key
-         $ledger --key copied.key --data ledger/data --mirror ledger/data-mirror & running=$!
-         until curl -s 127.0.1.5:7000; do kill -0 $running; sleep 0.2; done
-         larkspur force exit --ledger-only --wait --out exit.lkfp
-         kill $running; wait $running
-         cp -r ledger/data copy
-         refused 1 'with --mirror' timeout 20 $ledger --key ledger/ledger.key --data copy
-         test ! -e copy-mirror",
-    );
-}
-
-#[test]
-fn a_first_start_that_ended_before_it_served_does_not_count() {
-    follow_guide(
-        JOINED,
-        "export LARKSPUR_COMMITTEE=committee.json
-         ledger='larkspur ledger --key ledger/ledger.key --data ledger/data'
-         refused 1 'in use' timeout 60 $ledger --listen 127.0.1.5:7000 --admin-listen 127.0.1.5:7000
-         test -n \"$(ls ledger/data/batches)\"
-         $ledger --listen 127.0.1.5:7000 & running=$!
+         ledger='larkspur ledger --key ledger/ledger.key --data ledger/data --listen 127.0.1.5:7000'
+         test ! -e ledger/ledger.key.last-start
+         echo 'never started' > ledger/ledger.key.last-start
+         cp -r ledger before
+         refused 1 'with --mirror DIR' timeout 20 $ledger
+         diff -r before ledger
+         $ledger --mirror ledger/data-mirror & running=$!
          until curl -s 127.0.1.5:7000; do kill -0 $running; sleep 0.2; done",
     );
 }
 
 #[test]
-fn a_ledger_that_stays_in_place_restores_either_directory_without_a_named_mirror() {
+fn a_ledger_that_stays_in_place_restores_either_directory() {
     follow_guide(
         JOINED,
         "export LARKSPUR_COMMITTEE=committee.json
@@ -272,7 +245,7 @@ fn a_ledger_that_stays_in_place_restores_either_directory_without_a_named_mirror
            until curl -s 127.0.1.5:7000; do kill -0 $running; sleep 0.2; done
          }
          stop() { kill $running; wait $running; }
-         start --data ledger/data; stop
+         start --data ledger/data --mirror ledger/data-mirror; stop
          cp -r ledger/data-mirror from-before-the-move
          start --data moved --mirror ledger/data-mirror; stop
          start --data moved --mirror moved-mirror
@@ -280,7 +253,7 @@ fn a_ledger_that_stays_in_place_restores_either_directory_without_a_named_mirror
          for dir in moved-mirror moved; do
            for replacement in 'cp -r from-before-the-move' mkdir true; do
              rm -r $dir; $replacement $dir
-             start --data moved
+             start --data moved --mirror moved-mirror
              until larkspur status exit.lkfp; do sleep 0.2; done; stop
            done
          done",
@@ -293,7 +266,7 @@ fn nodes_go_on_though_their_logs_cannot_be_written() {
         JOINED,
         "export LARKSPUR_COMMITTEE=committee.json
          larkspur ledger --key ledger/ledger.key --data ledger/data --listen 127.0.1.5:7000 \
-           --round-seconds 1 2> /dev/full & nodes=$!
+           --mirror ledger/data-mirror --round-seconds 1 2> /dev/full & nodes=$!
          until curl -s 127.0.1.5:7000; do kill -0 $nodes; sleep 0.2; done
          for me in alder birch cedar; do
            larkspur member --config $me/member.toml 2> /dev/full & nodes=\"$nodes $!\"
@@ -311,7 +284,7 @@ fn the_ledger_can_be_stalled_only_if_it_was_started_for_tests() {
         JOINED,
         "export LARKSPUR_COMMITTEE=committee.json
          unset LARKSPUR_TEST_CONTROLS
-         ledger='larkspur ledger --key ledger/ledger.key --data ledger/data
+         ledger='larkspur ledger --key ledger/ledger.key --data ledger/data --mirror ledger/data-mirror
                  --listen 127.0.1.5:7000 --admin-listen 127.0.1.5:7300'
          answers() {
            status=$1; shift; env $@ & running=$!
@@ -367,7 +340,7 @@ fn nor_does_it_found_while_the_ledger_is_catching_up() {
         "kill $(jobs -pr); wait
          touch ledger/data/catching-up alder/member.key.permit; rm -r alder/data
          larkspur ledger --committee committee.json --key ledger/ledger.key --data ledger/data \\
-           --listen 127.0.1.5:7000 --round-seconds 60 &
+           --mirror ledger/data-mirror --listen 127.0.1.5:7000 --round-seconds 60 &
          until curl -s 127.0.1.5:7000; do sleep 0.2; done
          refused 1 'already certified' {JOIN_ALDER}"
     );
@@ -527,7 +500,7 @@ fn the_ledger_refuses_an_enormous_round_without_a_panic() {
     follow_guide(
         CHECKED,
         "refused 1 'a round' larkspur ledger --committee committee.json --key ledger/ledger.key \
-           --data ledger/data --listen 127.0.1.5:7000 --round-seconds 1e19",
+           --data ledger/data --mirror ledger/data-mirror --listen 127.0.1.5:7000 --round-seconds 1e19",
     );
 }
 

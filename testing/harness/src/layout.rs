@@ -173,9 +173,9 @@ impl Layout {
         let ledger = self.ledger();
         fs::create_dir_all(&ledger).doing_to("create", &ledger)?;
         let key = larkspur_ledger::generate_key(&self.ledger_key()).map_err(failed)?;
-        let dirs = larkspur_ledger::Directories::new(self.ledger_data(), None);
+        let (data, mirror) = (self.ledger_data(), self.ledger_mirror());
+        let dirs = larkspur_ledger::Directories { data, mirror };
         larkspur_ledger::create_directories(&dirs, &key).map_err(failed)?;
-        larkspur_ledger::LastStart::beside(&self.ledger_key()).create().map_err(failed)?;
         let issuer = larkspur_ledger::generate_key(&self.dir.join(ISSUER_FILE)).map_err(failed)?;
         let keys: Vec<_> = plan.members.iter().map(|_| Keys::generate()).collect();
         let entry = |(number, (keys, (endpoints, _))): (usize, (&Keys, &(Endpoints, _)))| {
@@ -258,6 +258,11 @@ impl Layout {
     /// The ledger's first directory. Its mirror is the default one, beside it.
     pub fn ledger_data(&self) -> PathBuf {
         self.ledger().join("data")
+    }
+
+    /// The ledger's second directory.
+    pub fn ledger_mirror(&self) -> PathBuf {
+        self.ledger().join("data-mirror")
     }
 
     /// The ledger's key file.

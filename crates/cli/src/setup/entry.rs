@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use larkspur_api::is_valid_url;
-use larkspur_ledger::{Directories, LastStart, create_directories};
+use larkspur_ledger::{Directories, create_directories};
 use larkspur_member::Keys;
 use larkspur_proof::LedgerEntry;
 use serde::Serialize;
@@ -66,13 +66,9 @@ pub fn ledger(args: LedgerArgs, output: Output) -> Result {
     let key = larkspur_ledger::generate_key(&path).advise(KEEP_KEYS)?;
     // Only a new key gets a directory (G21), so one that could not get it is of no use.
     let data = args.data.unwrap_or_else(|| args.dir.join("data"));
-    let is_mirror_named = args.mirror.is_some();
     create_directories(&Directories::new(data, args.mirror), &key)
         .inspect_err(|_| _ = fs::remove_file(&path))
         .advise("give --data and --mirror two empty directories that you can write to")?;
-    // A ledger that always names its mirror needs no record, so its key's folder can be read-only.
-    let last_start = LastStart::beside(&path);
-    if is_mirror_named { last_start.remove() } else { last_start.create() }.advise(KEEP_KEYS)?;
     publish(&LedgerEntry { key, url: args.url }, &path, output)
 }
 

@@ -49,6 +49,7 @@ fn ledger_with_rounds(stage: &Stage, seconds: &str, flags: &[&str]) -> Command {
     let listen = stage.cluster.committee().file().ledger.url.trim_start_matches("http://");
     command.args(["ledger", "--round-seconds", seconds, "--listen", listen]).args(flags);
     command.arg("--committee").arg(layout.committee()).arg("--key").arg(layout.ledger_key());
+    command.arg("--mirror").arg(layout.ledger_mirror());
     command.arg("--data").arg(layout.ledger_data()).stdin(Stdio::null()).kill_on_drop(true);
     command
 }

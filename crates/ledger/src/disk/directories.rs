@@ -19,7 +19,7 @@ pub struct Directories {
 }
 
 impl Directories {
-    /// Without a `mirror`, that is the sibling `<data>-mirror`.
+    /// For set-up. Without a `mirror`, that is the sibling `<data>-mirror`. A start must name both (G23).
     pub fn new(data: PathBuf, mirror: Option<PathBuf>) -> Self {
         Self { mirror: mirror.unwrap_or_else(|| sibling(&data)), data }
     }

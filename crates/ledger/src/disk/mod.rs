@@ -19,7 +19,6 @@ mod header_tree;
 mod interrupted;
 mod label;
 mod last_certificate;
-mod last_start;
 mod mirror;
 mod open;
 mod recovery;
@@ -45,7 +44,7 @@ pub(crate) use self::{
     rounds::Rounds,
 };
 use self::{commit_point::CommitPoint, label::VERSION, scrub::Scrubber, small_files::SmallFiles};
-pub use self::{directories::Directories, last_start::LastStart, validity::create_directories};
+pub use self::{directories::Directories, validity::create_directories};
 
 const STORE: &str = "batches";
 

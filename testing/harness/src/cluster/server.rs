@@ -79,6 +79,7 @@ impl Server {
             ("--committee", layout.committee_of(Node::Ledger).into()),
             ("--key", layout.ledger_key().into()),
             ("--data", data.clone().into()),
+            ("--mirror", layout.ledger_mirror().into()),
             ("--listen", listen.to_string().into()),
             ("--admin-listen", admin.to_string().into()),
             ("--round-seconds", round.as_secs_f64().to_string().into()),
