@@ -91,6 +91,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [149](149-a-committee-only-flag.md) A committee-only transaction cannot be forced, so its expiry is a deadline.
 - [104](104-one-validator-of-the-header-chain.md) Members, followers and the ledger share one validator of the header chain.
 - [107](107-forbid-the-replacement-character.md) The committee file may not contain U+FFFD, so that all three verifiers agree on it.
+- [622](622-a-status-says-only-what-its-evidence-shows.md) `expired`, `pruned`, health and a played fault each say only what the server's own evidence shows.
 
 ## The base ledger
 

@@ -111,7 +111,9 @@ class Node:
                         disk.fill(0)
                 process, generation = self.process, self.generation
                 may_be_ready = process and not self.faults and not self.ready
-            if may_be_ready and http(f"{self.admin}/readyz")[0] == 200:
+            # A member that abstains serves clients, so it must not excuse a slow answer.
+            status, reason = http(f"{self.admin}/readyz") if may_be_ready else (0, "")
+            if status == 200 or reason.strip() == "abstaining":
                 with self.lock:
                     if generation == self.generation and not self.faults:
                         self.ready, self.lacks_safety_state = True, False

@@ -13,6 +13,7 @@ const RETRY = {
   bad_signature: "never",
   wrong_network: "never",
   expired: "check_fate",
+  clock_ahead: "check_fate",
   lifetime_too_long: "check_fate",
   ledger_only: "check_fate",
   committee_only: "check_fate",

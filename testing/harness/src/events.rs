@@ -77,7 +77,7 @@ pub enum What {
     },
     /// No fault is in force on it, and it has voted since it last started.
     Up,
-    /// It is up, and its `/readyz` has answered since.
+    /// It is up, and its `/readyz` has since answered `ok` or `abstaining`.
     Ready,
     /// It ended, though the runner had done nothing to end it.
     Exit {

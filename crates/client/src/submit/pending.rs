@@ -104,7 +104,7 @@ impl<T> Pending<T> {
     pub fn deniers(&self) -> impl Iterator<Item = MemberId> {
         let denials = self.final_refusals.iter().filter(|(_, it)| match it.code {
             // Honest members differ in what they have kept, in their clocks, and in whom they serve.
-            Code::AlreadySequenced | Code::LifetimeTooLong => false,
+            Code::AlreadySequenced | Code::LifetimeTooLong | Code::ClockAhead => false,
             Code::TokenMissing | Code::TokenExpired | Code::TokenInvalid => false,
             // Its predecessor may have come in between.
             Code::OutOfOrder => false,
@@ -154,6 +154,7 @@ mod tests {
             (Code::Expired, past_ms, false),
             (Code::Expired, future_ms, true),
             (Code::LifetimeTooLong, future_ms, false),
+            (Code::ClockAhead, future_ms, false),
             (Code::TokenExpired, future_ms, false),
             (Code::AlreadySequenced, future_ms, false),
             (Code::BadSignature, past_ms, true),

@@ -11,6 +11,7 @@ use std::{
 
 use hashbrown::{HashMap, hash_map::Entry};
 use larkspur_api::{Code, Refusal};
+use larkspur_chain::rules::LOG_TIME_AHEAD_MS;
 use larkspur_logserver::log::{Head, Log};
 use larkspur_proof::{Batch, CertificateKind, Committee, Transaction, TxId};
 use larkspur_protocol::EarlyBatch;
@@ -81,6 +82,7 @@ impl Waiters {
         let lifetime_ms = committee.parameters().max_lifetime_ms;
         let latest_ms = now_ms().max(head.log_time_ms).saturating_add(lifetime_ms.into());
         let mut refused = HashMap::<Code, Vec<Ticket>>::new();
+        let mut late = Vec::new();
         let mut refuse = |code, ticket| refused.entry(code).or_default().push(ticket);
         for (submission, index) in submissions.into_iter().zip(indexes) {
             let Submission { transaction, ticket, refusing: on_arrival } = submission;
@@ -94,7 +96,7 @@ impl Waiters {
                 (None, Some(code)) => refuse(code, ticket),
                 // Sequenced, and only its certificate is missing.
                 (Some(_), None) => table.add(id, ticket, u64::MAX),
-                _ if expiry_ms < head.log_time_ms => refuse(expired, ticket),
+                _ if expiry_ms < head.log_time_ms => late.push((expiry_ms, ticket)),
                 _ if expiry_ms > latest_ms => refuse(Code::LifetimeTooLong, ticket),
                 _ => {
                     table.add(id, ticket, expiry_ms);
@@ -104,6 +106,7 @@ impl Waiters {
         }
         drop(table);
         refused.into_iter().for_each(|(code, tickets)| answers::refuse(tickets, code));
+        refuse_late(late, expired, head);
         admitted
     }
 
@@ -171,8 +174,10 @@ impl Waiters {
 
     /// Refuses those whose expiry is before the log time of the last batch matched.
     pub(super) fn expire(&self, code: Code) {
-        let too_late = self.0.lock().take_expired();
-        answers::refuse(too_late, code);
+        let mut table = self.0.lock();
+        let (late, head) = (table.take_expired(), table.head);
+        drop(table);
+        refuse_late(late, code, head);
     }
 
     /// Refuses one submission for each of these ids, unless it has been sequenced after all. The
@@ -180,9 +185,10 @@ impl Waiters {
     pub(super) fn dropped(&self, log: &Log, ids: &[TxId], code: Code) {
         let unknown: Vec<_> = ids.iter().filter(|id| log.index_of(id) == Ok(None)).collect();
         let mut table = self.0.lock();
-        let tickets: Vec<_> = unknown.into_iter().filter_map(|id| table.take_newest(id)).collect();
+        let take = |id: &TxId| Some((id.expiry_ms(), table.take_newest(id)?));
+        let tickets: Vec<_> = unknown.into_iter().filter_map(take).collect();
         drop(table);
-        answers::refuse(tickets, code);
+        refuse_late(tickets, code, log.head());
     }
 
     pub(super) fn refuse_all(&self, code: Code) {
@@ -222,17 +228,35 @@ impl Table {
         other.or_else(|| self.by_id.remove(id).map(|waiter| waiter.first))
     }
 
-    fn take_expired(&mut self) -> Vec<Ticket> {
+    /// Each with its expiry.
+    fn take_expired(&mut self) -> Vec<(u64, Ticket)> {
         let log_time_ms = self.head.log_time_ms;
         if log_time_ms <= self.earliest_give_up_ms {
             return Vec::new();
         }
         let expired = self.by_id.extract_if(|_, waiter| waiter.give_up_ms < log_time_ms);
-        let tickets = expired.flat_map(|(_, waiter)| waiter.tickets()).collect();
+        let tickets = expired
+            .flat_map(|(id, waiter)| waiter.tickets().map(move |it| (id.expiry_ms(), it)))
+            .collect();
         let earliest = self.by_id.values().map(|waiter| waiter.give_up_ms).min();
         self.earliest_give_up_ms = earliest.unwrap_or(u64::MAX);
         tickets
     }
+}
+
+/// Refuses tickets, each with its expiry. The code `expired` needs this member's clock to agree, to
+/// within the error that voters allow log time (V7). Otherwise only log time bars the transaction.
+fn refuse_late(mut tickets: Vec<(u64, Ticket)>, code: Code, head: Head) {
+    if code == Code::Expired && !tickets.is_empty() {
+        let latest_ms = now_ms().saturating_add(LOG_TIME_AHEAD_MS);
+        let unexpired = tickets.extract_if(.., |(expiry_ms, _)| *expiry_ms >= latest_ms);
+        let message = format!(
+            "Log time is ahead of this member's clock: it takes no expiry before Unix time {} ms.",
+            head.log_time_ms
+        );
+        answers::refuse(unexpired.map(|it| it.1), Refusal::new(Code::ClockAhead, message));
+    }
+    answers::refuse(tickets.into_iter().map(|it| it.1), code);
 }
 
 pub(super) fn now_ms() -> u64 {

@@ -199,6 +199,16 @@ async fn a_member_that_lags_is_not_ready() {
 }
 
 #[tokio::test]
+async fn a_member_that_abstains_is_not_ready_and_takes_transactions() {
+    let mut rig = Rig::new();
+    rig.status.send_modify(|status| status.abstaining = true);
+    assert_eq!(admin(&rig, "/readyz").await, (503, "abstaining\n".into()));
+    assert_eq!(gauge(&rig, "larkspur_ready").await, 0);
+    // This has a transaction confirmed.
+    rig.pass_ms(0).await;
+}
+
+#[tokio::test]
 async fn the_admin_port_tells_liveness_from_readiness_and_counts() {
     let mut rig = Rig::new();
     assert_eq!(admin(&rig, "/readyz").await.0, 200);

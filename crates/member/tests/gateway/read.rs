@@ -4,7 +4,10 @@ use larkspur_api::{
     Code, Refusal,
     v1::{self, follow_request::From, follow_response::Item, lookup_request::By},
 };
-use larkspur_proof::{Batch, Height, Position, Preconfirmation, Transaction, TxId, codec::Codec};
+use larkspur_chain::ChainState;
+use larkspur_proof::{
+    Batch, Height, Position, Preconfirmation, Tc, Transaction, TxId, codec::Codec, merkle::History,
+};
 use tonic::Streaming;
 
 use crate::rig::{Rig, at, soon, until};
@@ -84,6 +87,21 @@ async fn a_member_that_cannot_know_does_not_say_not_found() {
     rig.log_time_ms += 100_000;
     rig.absorb(&[], Vec::new());
     assert_eq!(lookup(&rig, id(sent[1].id())).await, Err(Code::Pruned));
+}
+
+#[tokio::test]
+async fn a_member_that_is_out_of_touch_with_the_ledger_says_pruned_only_of_what_it_may_forget() {
+    let mut rig = Rig::new();
+    let closed_ms = rig.log_time_ms + 1;
+    let state = ChainState { closed_ms, ..ChainState::genesis(&rig.fixture.committee) };
+    let rest = [0_u32.to_bytes(), History::default().to_bytes(), 0_u64.to_bytes()].concat();
+    rig.log.checkpoint = [None::<Tc>.to_bytes(), state.to_bytes(), rest].concat().into();
+    rig.absorb(&[], Vec::new());
+    rig.status.send_modify(|status| status.final_round = None);
+    rig.pass_ms(100_000).await;
+    for (expiry_ms, code) in [(closed_ms - 1, Code::Pruned), (closed_ms, Code::NotFound)] {
+        assert_eq!(lookup(&rig, id(rig.fixture.transaction(0, expiry_ms).id())).await, Err(code));
+    }
 }
 
 #[tokio::test]

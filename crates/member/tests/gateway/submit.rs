@@ -163,9 +163,29 @@ async fn submissions_that_race_with_their_own_batches_are_all_confirmed() {
     assert_eq!(stream.outcomes().await, Vec::from_iter((0..2_000).map(|n| Ok(at(0, n)))));
 }
 
+/// One waits as log time jumps, one is dropped by the replica, and one comes later.
+#[tokio::test]
+async fn what_only_log_time_has_passed_is_not_called_expired() {
+    let mut rig = Rig::new();
+    let (live, old) = (rig.transactions(3), rig.fixture.transaction(0, rig.log_time_ms - 1));
+    let mut stream = rig.stream().await;
+    stream.send(&live[..2]).await;
+    rig.take(2).await;
+    rig.gateway.dropped(vec![*live[0].id()], Code::Expired);
+    stream.read(1).await;
+    rig.log_time_ms += 3_600_000;
+    rig.certify(&[]);
+    stream.read(2).await;
+    stream.send(&[live[2].clone(), old]).await;
+    let ahead = Err(Code::ClockAhead);
+    assert_eq!(stream.outcomes().await, [ahead, ahead, ahead, Err(Code::Expired)]);
+}
+
 #[tokio::test]
 async fn a_waiter_expires_only_once_certified_log_time_is_past_its_expiry() {
     let mut rig = Rig::new();
+    // So that the clock agrees.
+    rig.log_time_ms -= 60_000;
     let expiry_ms = rig.log_time_ms + 60_000;
     let sent = [expiry_ms - 1, expiry_ms].map(|expiry_ms| rig.fixture.transaction(99, expiry_ms));
     let mut stream = rig.stream().await;

@@ -42,7 +42,8 @@ _CODES = {
     Retry.NEVER: """malformed oversized bad_signature wrong_network
         void bad_certificate fork bad_data wrong_inbox bad_void token_missing
         token_expired token_invalid unknown_path wrong_method""",
-    Retry.CHECK_FATE: "expired lifetime_too_long ledger_only committee_only already_sequenced",
+    Retry.CHECK_FATE: """expired clock_ahead lifetime_too_long ledger_only committee_only
+        already_sequenced""",
     Retry.ELSEWHERE: """overloaded catching_up stalled disk_full shutting_down unreachable pruned
         read_only ledger_mismatch internal""",
     Retry.LATER: "segment_full pending not_found inbox_full gap rate_limited out_of_order",

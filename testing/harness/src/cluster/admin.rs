@@ -17,14 +17,25 @@ pub(super) async fn call(method: Method, address: SocketAddr, path: &str) -> Res
     let exchange = async {
         let request = Request::builder().method(method).uri(&url).body(Empty::<Bytes>::new())?;
         let response = Client::builder(TokioExecutor::new()).build_http().request(request).await?;
-        if !response.status().is_success() {
-            return Err(response.status().to_string().into());
+        let status = response.status();
+        let body = String::from_utf8(response.into_body().collect().await?.to_bytes().into())?;
+        if !status.is_success() {
+            return Err(format!("{status}: {}", body.trim_end()).into());
         }
-        Ok(String::from_utf8(response.into_body().collect().await?.to_bytes().into())?)
+        Ok(body)
     };
     let answer: Result<_, Box<dyn std::error::Error + Send + Sync>> =
         tokio::time::timeout(TIMEOUT, exchange).await.unwrap_or_else(|late| Err(late.into()));
     answer.map_err(|why| Error::Cluster(format!("{url} failed: {why}")))
+}
+
+/// Whether `/readyz` has no complaint, other than that a member abstains. Such a member serves
+/// clients, so it must not excuse a slow answer.
+pub(super) async fn is_serving(address: SocketAddr) -> bool {
+    call(Method::GET, address, "/readyz")
+        .await
+        .err()
+        .is_none_or(|it| it.to_string().ends_with("abstaining"))
 }
 
 /// The counters and the histogram of stages in Prometheus's text format, each series by its name

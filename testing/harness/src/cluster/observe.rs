@@ -177,8 +177,8 @@ impl Cluster {
                 self.start_nodes(&[node])?;
             }
             let server = self.server(node);
-            let readyz = timeout(READYZ_TIMEOUT, admin::call(Method::GET, server.admin, "/readyz"));
-            if server.health == Health::Up && readyz.await.is_ok_and(|answer| answer.is_ok()) {
+            let readyz = timeout(READYZ_TIMEOUT, admin::is_serving(server.admin));
+            if server.health == Health::Up && readyz.await == Ok(true) {
                 server.health = Health::Ready;
                 self.log.note(node, What::Ready);
             }

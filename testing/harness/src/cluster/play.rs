@@ -197,6 +197,8 @@ impl Cluster {
     fn has_work_for(&self, action: Action, node: Node) -> bool {
         let process = &self.servers[&node].process;
         match action {
+            Action::Kill => process.is_running(),
+            Action::Pause => process.is_awake(),
             Action::Resume => process.is_running() && !process.is_awake(),
             Action::Restart | Action::RestartAfterPowerLoss => !process.is_running(),
             _ => true,

@@ -31,7 +31,7 @@ pub struct ClusterReport {
     pub attacker_views_led: u64,
     /// The faults as they were played.
     pub faults: Vec<PlayedFault>,
-    /// The rows of the schedule that some host did not play, or that found no leader to hit.
+    /// The rows of the schedule that some host did not play, or that hit nobody.
     pub skipped_faults: Vec<String>,
     /// Whether a power loss really dropped unsynced writes. `None` if there was none.
     pub power_loss_dropped_unsynced_writes: Option<bool>,
@@ -205,6 +205,9 @@ impl<'a> Events<'a> {
         if fault.target == Target::Leader && !fault.action.undoes() && !any_hit {
             return Err("no member that was running took itself for the leader".into());
         }
+        if fault.action.has_target() && !any_hit {
+            return Err("it hit nobody".into());
+        }
         let busy = all.values().filter(|(_, played)| played.hit || !any_hit);
         let at_ms = busy.clone().map(|&(at_ms, _)| at_ms).min().unwrap_or_default();
         let ends = busy.clone().map(|(at_ms, played)| at_ms.saturating_add(played.took_ms));
@@ -273,6 +276,15 @@ mod tests {
         events.remove(2);
         assert!(report(&events).skipped_faults[0].contains("4 of 5"));
         assert!(report(&run_with("100,kill,leader,", 9)).skipped_faults[0].contains("leader"));
+    }
+
+    #[test]
+    fn a_row_with_a_target_is_skipped_if_it_hit_nobody() {
+        for row in ["100,restart,all,", "100,resume,leader,", "100,kill,1,", "100,restart,ledger,"]
+        {
+            assert_eq!(report(&run_with(row, 9)).skipped_faults, [format!("{row}: it hit nobody")]);
+        }
+        assert_eq!(report(&run_with("100,heal,,", 9)).skipped_faults, [""; 0]);
     }
 
     #[test]
