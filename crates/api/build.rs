@@ -7,7 +7,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let mut compiler = protox::Compiler::new(["proto"])?;
     compiler.include_source_info(true).include_imports(true);
-    compiler.open_files(["larkspur/v1/member.proto", "larkspur/v1/ledger.proto"])?;
+    compiler.open_files([
+        "larkspur/v1/member.proto",
+        "larkspur/v1/ledger.proto",
+        "larkspur/v1/epochs.proto",
+    ])?;
     let descriptors = Path::new(&env::var("OUT_DIR")?).join("descriptors.bin");
     fs::write(descriptors, compiler.encode_file_descriptor_set())?;
     Ok(tonic_prost_build::configure().bytes(".").compile_fds(compiler.file_descriptor_set())?)

@@ -20,13 +20,15 @@ export async function watch(
   onPick: (entry: Preconfirmation) => void,
   signal: AbortSignal,
 ): Promise<void> {
-  const [rates, members] = [new Rates(), new Members(client.committee)];
+  const rates = new Rates();
+  let members = new Members(client.committee);
   const [heads, forced] = [new Heads(client), new Forced(client, onPick)];
 
   const refresh = async () => {
-    const status = await fetchStatus(client.committee);
+    const status = await fetchStatus(client);
     await Promise.all([heads.prepare(status), forced.prepare(status)]);
     if (signal.aborted) return;
+    if (members.committee !== client.committee) members = new Members(client.committee);
     [rates, members, heads, forced].forEach((panel) => panel.show(status));
     for (const id of MEMBER_ONLY) byId(id).hidden = status.member === undefined;
     showHealth(...healthOf(client, status));

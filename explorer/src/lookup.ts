@@ -27,7 +27,7 @@ export class Lookup {
     readonly client: Client,
     readonly signal: AbortSignal,
   ) {
-    this.#ledger = new Ledger(client.committee);
+    this.#ledger = new Ledger(client.committees);
     byId("found").replaceChildren();
     byId("try").onclick = () => this.#await(this.#sendTest());
     byId("lookup").onsubmit = (event) => {
@@ -104,7 +104,7 @@ export class Lookup {
   }
 
   #resultOf(proof: Preconfirmation): Result {
-    const result = ofPreconfirmation(this.client.committee, proof);
+    const result = ofPreconfirmation(this.client.committees, proof);
     return { ...result, rows: { ...result.rows, Proof: this.#link(proof, "lkpc") } };
   }
 

@@ -18,7 +18,7 @@ function use(committee: Committee): void {
   const client = new Client(committee, { memberUrls: [SERVER_URL] });
   const lookup = new Lookup(client, session.signal);
   say("fingerprint", committee.fingerprint.replace(/.{8}(?!$)/g, "$& "));
-  verify.use(committee);
+  verify.use(client);
   void watch(client, (entry) => lookup.show(entry), session.signal);
 }
 

@@ -1,7 +1,7 @@
 // What a proof says, in words.
 
 import {
-  type Committee,
+  type Committees,
   type InclusionStatus,
   type Preconfirmation,
   verifyAbsenceProof,
@@ -29,7 +29,7 @@ export function showResult(id: string, { tone, title, rows = {} }: Result): void
   if (terms.length > 0) byId(id).append(element("dl", {}, ...terms));
 }
 
-export function ofPreconfirmation(committee: Committee, proof: Preconfirmation): Result {
+export function ofPreconfirmation(committees: Committees, proof: Preconfirmation): Result {
   const {
     id,
     position,
@@ -50,7 +50,7 @@ export function ofPreconfirmation(committee: Committee, proof: Preconfirmation):
       Id: hex(id),
       ...(transaction && { Sender: hex(transaction.sender) }),
       Batch: `${whole(header.height)} · ${time}${forced}`,
-      Signers: `${signers.length} of ${committee.members.length} members`,
+      Signers: `${signers.length} of ${committees.nearest(header.epoch).members.length} members`,
       Certificate: kind === "early" ? "Early: look its position up for the final one" : "Final",
     },
   };
@@ -68,16 +68,16 @@ export function ofInclusion({ stage, id, position }: InclusionStatus): Result {
 }
 
 /** Verifies a file of any kind. Throws a `ProofError` if it is bad. */
-export function ofFile(committee: Committee, bytes: Uint8Array): Result {
+export function ofFile(committees: Committees, bytes: Uint8Array): Result {
   switch (String.fromCharCode(...bytes.subarray(0, 4))) {
     case "LKFR":
-      return ofInclusion({ stage: "accepted", ...verifyForcedReceipt(committee, bytes) });
+      return ofInclusion({ stage: "accepted", ...verifyForcedReceipt(committees, bytes) });
     case "LKFP":
-      return ofInclusion({ stage: "settled_ahead", ...verifyForcedProof(committee, bytes) });
+      return ofInclusion({ stage: "settled_ahead", ...verifyForcedProof(committees, bytes) });
     case "LKSP":
-      return ofInclusion({ stage: "settled", ...verifySettlementProof(committee, bytes) });
+      return ofInclusion({ stage: "settled", ...verifySettlementProof(committees, bytes) });
     case "LKAP": {
-      const { id, transaction } = verifyAbsenceProof(committee, bytes);
+      const { id, transaction } = verifyAbsenceProof(committees, bytes);
       return {
         tone: "warn",
         title: "Genuine proof that it can never settle",
@@ -85,8 +85,8 @@ export function ofFile(committee: Committee, bytes: Uint8Array): Result {
       };
     }
     case "LKEV": {
-      const { conflict, culprits } = verifyEvidence(committee, bytes);
-      const names = culprits.map((member) => committee.members[member]?.name);
+      const { conflict, culprits, epoch } = verifyEvidence(committees, bytes);
+      const names = culprits.map((member) => committees.nearest(epoch).members[member]?.name);
       const unnamed = "More than f, but naming them takes one batch of the rival chain";
       const rows = {
         Conflict: conflict.replaceAll("_", " "),
@@ -94,8 +94,14 @@ export function ofFile(committee: Committee, bytes: Uint8Array): Result {
       };
       return { tone: "warn", title: "Genuine evidence: members signed conflicting claims", rows };
     }
+    case "LKCP":
+      committees.learn(bytes);
+      return {
+        tone: "good",
+        title: `✓ The committees are known up to epoch ${committees.newest.epoch}`,
+      };
     default:
-      return ofPreconfirmation(committee, verifyPreconfirmation(committee, bytes));
+      return ofPreconfirmation(committees, verifyPreconfirmation(committees, bytes));
   }
 }
 

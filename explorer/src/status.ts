@@ -1,6 +1,7 @@
 import {
   type CertifiedHeader,
-  type Committee,
+  type Client,
+  ProofError,
   type FinalRound,
   verifyCertifiedHeader,
   verifyFinalRound,
@@ -32,16 +33,30 @@ export async function get(path: string): Promise<Response> {
   return response;
 }
 
-/** Throws a `ProofError` if the server's heads do not verify against `committee`. */
-export async function fetchStatus(committee: Committee): Promise<Status> {
+/** Throws a `ProofError` if the server's heads do not verify against what `client` trusts. */
+export async function fetchStatus(client: Client): Promise<Status> {
   const { certified, settled, ...unverified } = await (await get("v1/status")).json();
   return {
     ...(unverified as Unverified),
     certified: certified
-      ? verifyCertifiedHeader(committee, bytes(certified.certified_header))
+      ? await catchingUp(client, () =>
+          verifyCertifiedHeader(client.committees, bytes(certified.certified_header)),
+        )
       : undefined,
-    settled: settled ? verifyFinalRound(committee, bytes(settled.final_round)) : undefined,
+    settled: settled ? verifyFinalRound(client.committees, bytes(settled.final_round)) : undefined,
   };
+}
+
+/** Verifies again with the server's closing proofs, if the epoch is not known. */
+export async function catchingUp<T>(client: Client, verify: () => T): Promise<T> {
+  try {
+    return verify();
+  } catch (error) {
+    if (!(error instanceof ProofError && error.code === "wrong_epoch")) throw error;
+    // Without them, the error says what is needed.
+    await client.refreshCommittees().catch(() => {});
+    return verify();
+  }
 }
 
 function bytes(base64: string): Uint8Array {

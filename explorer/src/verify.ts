@@ -1,14 +1,15 @@
-import type { Committee } from "@larkspur/sdk";
+import type { Client } from "@larkspur/sdk";
 
 import { byId, onFile, reason } from "./page.js";
-import { ofFile, showResult } from "./result.js";
+import { ofFile, type Result, showResult } from "./result.js";
+import { catchingUp } from "./status.js";
 
 /** No proof is longer. */
 const MAX_FILE_BYTES = 1 << 20;
 
 /** The box that verifies a file. */
 export class Verify {
-  #committee: Committee | undefined;
+  #client: Client | undefined;
   #bytes: Uint8Array | undefined;
 
   constructor() {
@@ -29,24 +30,26 @@ export class Verify {
   }
 
   /** A verdict holds for one committee only, so the last file is judged again. */
-  use(committee: Committee): void {
-    this.#committee = committee;
-    this.#judge();
+  use(client: Client): void {
+    this.#client = client;
+    void this.#judge();
   }
 
   async #read(file: File): Promise<void> {
     // What cannot be read, such as a folder, is judged as empty: an old verdict must not stay up.
     const content = file.slice(0, MAX_FILE_BYTES).arrayBuffer();
     this.#bytes = new Uint8Array(await content.catch(() => new ArrayBuffer(0)));
-    this.#judge();
+    await this.#judge();
   }
 
-  #judge(): void {
-    if (!this.#committee || !this.#bytes) return;
-    try {
-      showResult("verified", ofFile(this.#committee, this.#bytes));
-    } catch (error) {
-      showResult("verified", { tone: "bad", title: `✕ Rejected: ${reason(error)}` });
-    }
+  async #judge(): Promise<void> {
+    const [client, bytes] = [this.#client, this.#bytes];
+    if (!client || !bytes) return;
+    // The last verdict must not stay up while closing proofs are fetched.
+    showResult("verified", { title: "Verifying…" });
+    const result = await catchingUp(client, () => ofFile(client.committees, bytes)).catch(
+      (error): Result => ({ tone: "bad", title: `✕ Rejected: ${reason(error)}` }),
+    );
+    if (client === this.#client && bytes === this.#bytes) showResult("verified", result);
   }
 }

@@ -55,6 +55,7 @@ class Api:
         position = {"position": answer["position"]}
         self.succeed("GET", "/v1/positions/{position}", path_parameters=position)
         self.succeed("GET", "/v1/status")
+        self.succeed("GET", "/v1/epochs")
 
     def follow(self):
         schema = {"$ref": "#/components/schemas/FeedLine", "components": self.document["components"]}

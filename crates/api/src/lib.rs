@@ -34,6 +34,9 @@ pub const MAX_SUBMIT_BYTES: usize = 1 << 20;
 /// The largest of all other messages: the largest batch, with room to spare for its framing.
 pub const MAX_MESSAGE_BYTES: usize = Batch::MAX_BYTES + (1 << 20);
 
+/// The most bytes of closing proofs in one answer.
+pub const MAX_CLOSINGS_BYTES: usize = 256 << 10;
+
 /// A `Submit` call with this key in its metadata gets heartbeats while it is owed an answer.
 // Lets a client tell a frozen member from a stalled committee, and so leave it sooner (journal 151
 // has the runs, which show only a direction). Off unless asked for, because a client must expect

@@ -16,6 +16,7 @@
 mod bodies;
 mod calls;
 mod connection;
+pub mod epochs;
 mod fast_origins;
 mod feeds;
 mod frames;

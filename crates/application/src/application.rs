@@ -73,7 +73,8 @@ impl Batch {
     /// last round that the log has absorbed, or 0. Log time gives no such bound, as a forced
     /// transaction waits for its round however long the ledger is down.
     pub fn complete_before_ms(&self) -> u64 {
-        Checkpoint::from_bytes(self.0.checkpoint.clone()).map_or(0, |it| it.state.closed_ms)
+        // A closing header's checkpoint goes on with the next committee file.
+        Checkpoint::read(&mut self.0.checkpoint.clone()).map_or(0, |it| it.state.closed_ms)
     }
 
     /// The entries, in order. A void slot is left out: its transaction had an earlier position,

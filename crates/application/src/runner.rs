@@ -126,7 +126,9 @@ impl Runner {
         let genesis = || Cursor { last: Header::genesis(committee), settled: Head::default() };
         let cursor = saved.unwrap_or_else(genesis);
         if cursor.last.height > Height(0) {
-            cursor.last.check(committee).map_err(Error::OtherNetwork)?;
+            // The feed finds the closing proofs for a later epoch, and then verifies the header.
+            let flaw = cursor.last.check(committee).err().filter(|it| !it.needs_closing_proofs());
+            flaw.map_or(Ok(()), |flaw| Err(Error::OtherNetwork(flaw)))?;
             self.publish(&cursor);
         }
         let history = history(&cursor, application).map_err(Error::Application)?;

@@ -26,11 +26,11 @@ pub struct Checkpoint {
 codec_of_fields!(Checkpoint { tc, state, recovery_nonces, history, earlier_expiry_ms });
 
 impl Checkpoint {
-    /// Reads a batch's checkpoint, if it agrees with the header. No member can carry on from a
-    /// header that closes the epoch.
+    /// Reads a batch's checkpoint, if it agrees with the header. `committee` cannot carry on from
+    /// a header of another epoch, or from one that closes its own.
     pub fn of(committee: &Committee, header: &Header, bytes: &Bytes) -> Option<Self> {
         Self::from_bytes(bytes.clone()).ok().filter(|Self { state, history, .. }| {
-            !header.closes_epoch()
+            (header.epoch == committee.epoch() && !header.closes_epoch())
                 && state.cursors.len() == committee.size()
                 && (state.ballot.rank(), state.log_time_ms) == (header.rank(), header.log_time_ms)
                 && (state.round, state.inbox) == (header.round(), header.inbox)
@@ -53,6 +53,26 @@ mod tests {
 
     use super::*;
     use crate::rules::BLOCK_RECOVERY_NONCES;
+
+    #[test]
+    fn a_committee_carries_on_only_from_an_open_header_of_its_own_epoch() {
+        let committee = &Fixture::new(4).committee;
+        let checkpoint = Checkpoint {
+            tc: None,
+            state: Arc::new(ChainState::genesis(committee)),
+            recovery_nonces: Vec::new(),
+            history: History::default(),
+            earlier_expiry_ms: 0,
+        };
+        let (own, bytes) = (Header::genesis(committee), checkpoint.to_bytes().into());
+        let headers = [
+            Header { epoch: 2, ..own.clone() },
+            Header { next: Digest([1; 32]), ..own.clone() },
+            own,
+        ];
+        let read = headers.map(|header| Checkpoint::of(committee, &header, &bytes).is_some());
+        assert_eq!(read, [false, false, true]);
+    }
 
     #[test]
     fn the_largest_checkpoint_fits_in_a_batch() {

@@ -1,18 +1,17 @@
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use anyhow::anyhow;
 use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_client::{Client, Options, Source};
 use larkspur_proof::{
-    Claim, Committee, ConfirmedHeader, Evidence, Height, Preconfirmation, codec::Codec,
+    Claim, Committee, Committees, ConfirmedHeader, Evidence, Height, Preconfirmation, codec::Codec,
 };
 
 use crate::{
-    common::{Advise, CommitteeArg, Exit, Failure, Output, Result},
+    common::{Advise, Exit, Failure, Output, Result, TrustArgs},
     user::{self, Accusation, OutArgs},
 };
 
@@ -38,34 +37,53 @@ pub struct Args {
     #[arg(long, requires = "second")]
     offline: bool,
     #[command(flatten)]
-    committee: CommitteeArg,
+    committee: TrustArgs,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args, output: Output) -> Result {
     let out = args.out.or("evidence.lkev");
     out.check()?;
-    let committee = args.committee.load()?;
-    let paths = [&args.first].into_iter().chain(&args.second);
-    let inputs = paths.map(|path| read_input(path, &committee)).collect::<Result<Vec<_>>>()?;
+    let (mut known, mut inputs) = (args.committee.load()?, Vec::new());
+    let client = (!args.offline).then(|| user::connect(&args.committee, Options::default()));
+    let client = client.transpose()?;
+    for path in [&args.first].into_iter().chain(&args.second) {
+        if let Some(client) = &client {
+            known = user::committees_for(client, path).await;
+        }
+        inputs.push(read_input(path, &known)?);
+    }
+    let claims = Vec::from_iter(inputs.iter().flat_map(Input::claims).cloned());
+    let committee = known.nearest(claims[0].certified.header().epoch).clone();
+    if claims.iter().any(|it| it.certified.header().epoch != committee.epoch()) {
+        return Err(Failure::new(Exit::Unknown, anyhow!("the two files are of different epochs"))
+            .advise("give each alone: evidence holds only claims of one epoch"));
+    }
     let mut evidence = match &inputs[..] {
         [Input::Evidence(evidence)] => (**evidence).clone(),
         [Input::Claim(a), Input::Claim(b)] if let Some(evidence) = pair(a, b) => evidence,
-        _ if args.offline => {
+        _ if let Some(client) = &client => {
+            output.progress("asking the ledger and the members for their headers");
+            let found = search(&claims, &committee, client).await;
+            if found.is_err() {
+                _ = client.refresh_committees().await;
+            }
+            match client.committees().newest().epoch() > known.newest().epoch() {
+                true => search(&claims, &committee, client).await?,
+                false => found?,
+            }
+        }
+        _ => {
             return Err(Failure::new(Exit::Unknown, anyhow!("the two files show no conflict"))
                 .advise("leave out --offline: a fork may show only in another header"));
         }
-        _ => {
-            output.progress("asking the ledger and the members for their headers");
-            search(&Vec::from_iter(inputs.iter().flat_map(Input::claims).cloned()), &committee)
-                .await?
-        }
     };
-    if evidence.lacks_opening().is_some() && !args.offline {
+    if evidence.lacks_opening().is_some()
+        && let Some(client) = &client
+    {
         output
             .progress("asking for the batch in which the rival chain left the early header's view");
-        let sources = Source::all(&committee).advise("correct the URL in the committee file")?;
-        evidence = Source::name_culprits(&sources, evidence, &committee).await;
+        evidence = Source::name_culprits(&sources(client)?, evidence, &committee).await;
     }
     let verdict = evidence.verify(&committee)?;
     let file = out.write(None, "lkev", &evidence.to_bytes())?;
@@ -88,10 +106,12 @@ impl Input {
     }
 }
 
-fn read_input(path: &Path, committee: &Committee) -> Result<Input> {
+fn read_input(path: &Path, known: &Committees) -> Result<Input> {
+    let committee = |claim: &Claim| known.nearest(claim.certified.header().epoch);
     let bytes = user::read(path)?;
     if bytes.starts_with(b"LKEV") {
-        let verified = |it: Evidence| it.verify(committee).map(|_| Input::Evidence(it.into()));
+        let verified =
+            |it: Evidence| it.verify(committee(&it.first)).map(|_| Input::Evidence(it.into()));
         return Evidence::from_bytes(bytes)
             .and_then(verified)
             .map_err(|error| user::invalid(path, &error));
@@ -108,7 +128,8 @@ fn read_input(path: &Path, committee: &Committee) -> Result<Input> {
         true => Preconfirmation::from_bytes(bytes).map(Claim::from),
         false => ConfirmedHeader::from_bytes(bytes).map(Claim::from),
     };
-    let claim = claim.and_then(|claim| claim.verify(committee).map(|()| Input::Claim(claim)));
+    let claim =
+        claim.and_then(|claim| claim.verify(committee(&claim)).map(|()| Input::Claim(claim)));
     claim.map_err(|error| user::invalid(path, &error))
 }
 
@@ -118,9 +139,14 @@ fn pair(first: &Claim, second: &Claim) -> Option<Evidence> {
 
 /// A source whose chain has one of two forked claims has a rival to the other at that one's height,
 /// if it has got that far. If it has not, its settled header is the rival, once that is as late.
-async fn search(claims: &[Claim], committee: &Arc<Committee>) -> Result<Evidence> {
-    let sources = Source::all(committee).advise("correct the URL in the committee file")?;
-    let status = Client::new(committee.clone(), Options::default())?.ledger_status().await;
+async fn search(claims: &[Claim], committee: &Committee, client: &Client) -> Result<Evidence> {
+    if let Some(closing) = client.committees().closings_from(committee.epoch()).first()
+        && let closing = Claim::from(closing.certified.clone())
+        && let Some(evidence) = claims.iter().find_map(|claim| pair(claim, &closing))
+    {
+        return Ok(evidence);
+    }
+    let (sources, status) = (sources(client)?, client.ledger_status().await);
     let round = status.ok().and_then(|status| status.final_round);
     let settled = round.map(|round| round.header.settled_height).filter(|height| height.0 > 0);
     let heights = BTreeSet::from_iter(heights_of(claims).chain(settled));
@@ -155,6 +181,10 @@ async fn search(claims: &[Claim], committee: &Arc<Committee>) -> Result<Evidence
         anyhow!("no conflict: {agreeing} of the {asked} headers asked for came, and all agree");
     Err(Failure::new(Exit::Unknown, error)
         .advise("keep the files: `larkspur status FILE --wait` ends with settlement or evidence"))
+}
+
+fn sources(client: &Client) -> Result<Vec<Source>> {
+    Source::all(client.committees().newest()).advise("correct the URL in the committee file")
 }
 
 fn heights_of(claims: &[Claim]) -> impl Iterator<Item = Height> {

@@ -6,7 +6,7 @@ use larkspur_proof::codec::Codec;
 use serde_json::json;
 
 use crate::{
-    common::{Advise, CommitteeArg, Output, Result},
+    common::{Advise, Output, Result, TrustArgs},
     user::{self, Held, OutArgs, Promise, Summary},
 };
 
@@ -29,7 +29,7 @@ pub struct Args {
     #[command(flatten)]
     out: OutArgs,
     #[command(flatten)]
-    committee: CommitteeArg,
+    committee: TrustArgs,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -37,15 +37,15 @@ pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
     let path = Path::new(&args.transaction);
+    let promise = Promise::in_file(path, &client).await;
     let held = match args.transaction.parse() {
         Ok(id) => Held::Id(id),
         Err(_) if !path.exists() => {
             return Err(anyhow!("{} is no id or file", args.transaction))
                 .advise("give the file that `submit` saved, or an id of 80 hexadecimal digits");
         }
-        Err(_) => Held::read(path, client.committee())?,
+        Err(_) => Held::read(path, &client.committees())?,
     };
-    let promise = Promise::in_file(path, client.committee());
     if args.wait {
         output.progress("waiting until it is settled, or can no longer be...");
     }

@@ -4,7 +4,7 @@ use larkspur_proof::{Batch, FinalRound, Header, Height, Position};
 use serde_json::json;
 
 use crate::{
-    common::{CommitteeArg, Output, Result},
+    common::{Output, Result, TrustArgs},
     user,
 };
 
@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
     #[command(flatten)]
-    committee: CommitteeArg,
+    committee: TrustArgs,
 }
 
 #[tokio::main(worker_threads = 1)]

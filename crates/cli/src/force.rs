@@ -2,7 +2,7 @@ use larkspur_client::{Code, Error, Forced, Inclusion, Key, Options};
 use larkspur_proof::Via;
 
 use crate::{
-    common::{CommitteeArg, Output, Result},
+    common::{Output, Result, TrustArgs},
     user::{self, OutArgs, Summary, TransactionArgs},
 };
 
@@ -31,7 +31,7 @@ pub struct Args {
     #[command(flatten)]
     out: OutArgs,
     #[command(flatten)]
-    committee: CommitteeArg,
+    committee: TrustArgs,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -39,7 +39,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
     let via = if args.ledger_only { Via::Ledger } else { Via::Either };
-    let saved = args.transaction.saved(&client, via, &args.out, output)?;
+    let saved = args.transaction.saved(&client, via, &args.out, output).await?;
     let transaction = &saved.transaction;
     let show = |inclusion: &Inclusion| {
         saved.promise.check(inclusion)?;

@@ -7,6 +7,7 @@ mod common;
 mod completions;
 mod demo;
 mod dev;
+mod epoch;
 mod evidence;
 mod fate;
 mod follow;
@@ -70,6 +71,7 @@ enum Command {
     Follow(follow::Args),
     Force(force::Args),
     Evidence(evidence::Args),
+    Epoch(epoch::Args),
     SenderKey(sender_key::Args),
     Completions(completions::Args),
     // For operators.
@@ -117,6 +119,7 @@ fn run(command: Command, output: Output) -> Result {
         Command::Follow(args) => follow::run(args, output),
         Command::Force(args) => force::run(args, output),
         Command::Evidence(args) => evidence::run(args, output),
+        Command::Epoch(args) => epoch::run(args, output),
         Command::SenderKey(args) => sender_key::run(args, output),
         Command::Completions(args) => completions::run(args),
         // For operators.

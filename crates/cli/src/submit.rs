@@ -6,7 +6,7 @@ use larkspur_proof::{CertificateKind, MemberId, Transaction, Via};
 use serde_json::json;
 
 use crate::{
-    common::{Advise, CommitteeArg, Output, Result},
+    common::{Advise, Output, Result, TrustArgs},
     user::{self, OutArgs, Summary, TransactionArgs},
 };
 
@@ -52,7 +52,7 @@ pub struct Args {
     #[arg(long, env = "LARKSPUR_TOKEN", hide_env_values = true)]
     token: Option<String>,
     #[command(flatten)]
-    committee: CommitteeArg,
+    committee: TrustArgs,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -65,7 +65,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         ..Options::default()
     };
     let client = user::connect(&args.committee, options)?;
-    let size = client.committee().size();
+    let size = client.committees().newest().size();
     let route = match args.member.map(MemberId) {
         Some(member) if member.index() >= size => {
             return Err(anyhow!("there is no member {member}"))
@@ -81,7 +81,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     if args.sign_only {
         return save_unsent(&args.transaction.transaction(&client, via)?, &args.out, output);
     }
-    let saved = args.transaction.saved(&client, via, &args.out, output)?;
+    let saved = args.transaction.saved(&client, via, &args.out, output).await?;
     match client.submit_by(saved.transaction.clone(), route).await {
         Outcome::Confirmed(preconfirmation) => {
             let inclusion = Inclusion::Certified(preconfirmation);

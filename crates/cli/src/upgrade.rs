@@ -5,7 +5,7 @@ use larkspur_client::{Inclusion, Options};
 use tokio::time::timeout;
 
 use crate::{
-    common::{CommitteeArg, Exit, Failure, Output, Result},
+    common::{Exit, Failure, Output, Result, TrustArgs},
     user::{self, OutArgs, Summary},
 };
 
@@ -25,13 +25,14 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
     #[command(flatten)]
-    committee: CommitteeArg,
+    committee: TrustArgs,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args, output: Output) -> Result {
     let client = user::connect(&args.committee, Options::default())?;
-    let Inclusion::Certified(early) = user::read_proof(&args.file, client.committee())? else {
+    let known = user::committees_for(&client, &args.file).await;
+    let Inclusion::Certified(early) = user::read_proof(&args.file, &known)? else {
         let error = anyhow!("{} is not a pre-confirmation", args.file.display());
         return Err(Failure::new(Exit::Invalid, error).advise("give a .lkpc file"));
     };

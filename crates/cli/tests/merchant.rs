@@ -375,3 +375,56 @@ fn a_follower_does_not_advise_removing_a_file_that_was_mistaken_for_its_director
         (1, &"give each follower a --data directory of its own".into())
     );
 }
+
+/// Serves `known`'s closing proofs on `listener`, for as long as the runtime lives.
+fn serve_closing_proofs(listener: TcpListener, known: Committees) -> tokio::runtime::Runtime {
+    let (runtime, known) = (tokio::runtime::Runtime::new().unwrap(), std::sync::Arc::new(known));
+    listener.set_nonblocking(true).unwrap();
+    runtime.spawn(async move {
+        let listener = tokio::net::TcpListener::from_std(listener).unwrap();
+        let router = larkspur_api::server::epochs::router(move || known.clone());
+        let router = larkspur_api::server::with_fallbacks(router);
+        larkspur_api::server::serve(listener, router, Default::default(), std::future::pending())
+            .await;
+    });
+    runtime
+}
+
+#[test]
+fn fetched_closing_proofs_let_verify_follow_the_committee_offline() {
+    let (shop, listener) = (Shop::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    shop.use_server(&url);
+    let successor = |members| {
+        shop.fixture.successor(members, |file| {
+            file.ledger.url = url.clone();
+            file.members.iter_mut().for_each(|member| member.url = url.clone());
+        })
+    };
+    let save = |name, log: &mut fixtures::Log, log_time_ms| {
+        let batch = log.append(log_time_ms, vec![shop.fixture.transaction(log_time_ms, 9)]);
+        shop.write(name, batch.preconfirmation(0).unwrap().to_bytes());
+    };
+    let mut log = shop.fixture.log();
+    save("old", &mut log, 1);
+    save("forged", &mut log.clone(), 5);
+    let rival = ClosingProof::of(&log.clone().close(2, &successor(20..24))).unwrap();
+    shop.write("rival.lkcp", rival.to_bytes());
+    let mut known = Committees::from(shop.fixture.committee.clone());
+    known.learn(&ClosingProof::of(&log.close(2, &successor(4..11))).unwrap()).unwrap();
+    save("new", &mut log, 3);
+
+    let (code, said) = shop.run("verify new");
+    assert!(code == 3 && said.to_string().contains("larkspur epoch fetch"), "{said}");
+    let server = serve_closing_proofs(listener, known);
+    let (code, said) = shop.run("epoch fetch --out epochs.lkcp");
+    assert_eq!((code, &said["epochs"][1]["members"]), (0, &7.into()), "{said}");
+    let (code, said) = shop.run("evidence forged");
+    assert_eq!((code, &said["culprits"]), (0, &serde_json::json!([0, 1, 2])), "{said}");
+    drop(server);
+
+    let verify = |file| shop.run(&format!("verify {file} --closing-proofs epochs.lkcp")).0;
+    let files = ["old", "new", "forged", "epochs.lkcp", "evidence.lkev", "rival.lkcp"];
+    assert_eq!(files.map(verify), [0, 0, 3, 0, 0, 6]);
+    assert_eq!(shop.run("verify old --closing-proofs new").0, 3);
+}

@@ -105,6 +105,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         members.spawn(larkspur_api::server::serve(listener, router, Default::default(), forever));
     }
     let clients = runtime(CLIENT_THREADS, 4)?;
+    options.ledger_url = options.member_urls.values().next().cloned();
     let client = clients.block_on(async { Client::new(fixture.committee.clone(), options) })?;
     let mut latencies =
         clients.block_on(clients.spawn(play(client, transactions, rate / 1_000)))?;

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use larkspur_proof::{CertifiedHeader, Committee, ConfirmedHeader, Digest, Error, Verifier};
+use larkspur_proof::{
+    CertifiedHeader, ClosingProof, Committee, Committees, ConfirmedHeader, Error, Header, Verifier,
+};
 use tokio::sync::{Mutex, watch};
 
-/// The recent certificates that have been verified. Clones share them.
+/// The closing proofs and recent certificates that have been verified. Clones share them.
 #[derive(Clone, Debug)]
 pub struct Certificates {
-    fingerprint: Digest,
     /// Held through a check, so that other tasks with the same header wait instead of repeating it.
     checking: Arc<Mutex<Verifier>>,
     /// A copy of `checking`, so that a known header never waits behind the check of a new one.
@@ -16,15 +17,48 @@ pub struct Certificates {
 }
 
 impl Certificates {
-    /// An empty cache.
-    pub fn new(committee: Arc<Committee>) -> Self {
-        let (fingerprint, verifier) = (committee.fingerprint(), Verifier::new(committee));
+    /// An empty cache, for a pinned committee or for [`Committees`].
+    pub fn new(committees: impl Into<Committees>) -> Self {
+        let verifier = Verifier::new(committees);
         let known = watch::Sender::new(verifier.clone());
-        Self { fingerprint, known, checking: Arc::new(verifier.into()) }
+        Self { known, checking: Arc::new(verifier.into()) }
     }
 
     pub(crate) fn are_of(&self, committee: &Committee) -> bool {
-        self.fingerprint == committee.fingerprint()
+        self.read(|known| known.pinned().fingerprint() == committee.fingerprint())
+    }
+
+    pub(crate) fn read<T>(&self, read: impl FnOnce(&Committees) -> T) -> T {
+        read(self.known.borrow().committees())
+    }
+
+    pub(crate) fn committees(&self) -> Committees {
+        self.read(Committees::clone)
+    }
+
+    pub(crate) fn newest(&self) -> Arc<Committee> {
+        self.read(|known| known.newest().clone())
+    }
+
+    /// As [`Committees::nearest`], for the epoch of `header`.
+    pub(crate) fn nearest(&self, header: &Header) -> Arc<Committee> {
+        self.read(|known| known.nearest(header.epoch).clone())
+    }
+
+    /// As [`Committees::of`].
+    pub(crate) fn committee_of(&self, header: &Header) -> Result<Arc<Committee>, Error> {
+        self.read(|known| known.of(header).cloned())
+    }
+
+    /// As [`Committees::learn`].
+    pub(crate) async fn learn(&self, proof: ClosingProof) -> Result<bool, Error> {
+        let (mut verifier, known) = (self.checking.clone().lock_owned().await, self.known.clone());
+        off_thread(move || {
+            let learnt = verifier.learn(&proof);
+            known.send_replace(verifier.clone());
+            learnt
+        })
+        .await
     }
 
     /// A verified certificate for the header of `claimed`, as by [`Verifier::adopt`].

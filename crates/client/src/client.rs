@@ -6,16 +6,18 @@ use std::{
 };
 
 use larkspur_api::ChannelError;
-use larkspur_proof::{Committee, MemberEntry, SecretKey, Transaction, TransactionDraft, Via};
+use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, Via};
 use tokio::runtime::Handle;
 
 use crate::{
     Certificates,
     network::{Network, Options, now_ms},
+    roster::Roster,
     submit::Driver,
 };
 
-/// A client of one committee and its ledger. Clones share its connections.
+/// A client of a network's committee and its ledger. It follows changes of committee from the one
+/// that it pinned. Clones share its connections.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) network: Arc<Network>,
@@ -32,42 +34,25 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime, or if `options.certificates` is of another committee.
     pub fn new(committee: Arc<Committee>, options: Options) -> Result<Self, ChannelError> {
-        let file = committee.file();
-        let url = |(member, entry): (_, &MemberEntry)| {
-            options.member_urls.get(&member).unwrap_or(&entry.url).clone()
-        };
-        let member_urls: Vec<_> = committee.ids().zip(&file.members).map(url).collect();
-        let connect = |urls: &[String]| -> Result<Vec<_>, _> {
-            urls.iter().map(|url| larkspur_api::member_client(url)).collect()
-        };
-        let members = connect(&member_urls)?;
-        let (feed_sources, feed_urls) = match &options.follower_urls[..] {
-            [] => (members.clone(), member_urls.clone()),
-            urls => (connect(urls)?, urls.to_vec()),
-        };
-        let ledger_url = options.ledger_url.as_ref().unwrap_or(&file.ledger.url).clone();
-        let ledger = larkspur_api::ledger_client(&ledger_url)?;
+        let roster = Arc::new(Roster::pinned(committee.clone(), &options)?).into();
         let shared = options.certificates.clone();
         let certificates = shared.unwrap_or_else(|| Certificates::new(committee.clone()));
         assert!(certificates.are_of(&committee), "the shared certificates are another committee's");
         let network = Arc::new(Network {
-            committee,
+            pinned: committee,
             options,
             certificates,
-            members,
-            member_urls,
-            feed_sources,
-            feed_urls,
-            ledger,
-            ledger_url,
+            roster,
+            ledger_watch: Default::default(),
+            runtime: Handle::current(),
             newest_seen: Default::default(),
         });
         Ok(Self { network, driver: Arc::default(), runtime: Handle::current() })
     }
 
-    /// What it checks everything against.
+    /// The committee that it pinned. [`Self::committees`] also has the later ones.
     pub fn committee(&self) -> &Arc<Committee> {
-        &self.network.committee
+        &self.network.pinned
     }
 
     /// Signs `payload` for this network, with a random salt, to expire in a minute.
@@ -85,6 +70,7 @@ impl Client {
     }
 
     pub(crate) fn driver(&self) -> &Driver {
+        self.network.watch_ledger();
         self.driver.get_or_init(|| Driver::start(self.network.clone(), &self.runtime))
     }
 }

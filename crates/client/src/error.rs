@@ -62,6 +62,12 @@ pub enum Contradiction {
         /// The round that shows it, unless a rival batch does.
         round: Option<Box<FinalRound>>,
     },
+    /// One epoch has two closing proofs, so the client accepts no more certificates.
+    #[error("epoch {} has two closing proofs", evidence.first.certified.header().epoch)]
+    RivalClosings {
+        /// It names at least f+1 of that epoch's members, whose keys may have leaked since.
+        evidence: Box<Evidence>,
+    },
     /// A certified batch does not follow the certified batch of the height before.
     #[error("the log forks: batch {} does not follow batch {}", later.header.height, earlier.header.height)]
     Fork {

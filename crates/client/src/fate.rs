@@ -26,13 +26,13 @@ impl Client {
     /// It takes the whole transaction, because a mistyped id would be dead too.
     pub async fn fate(&self, transaction: &Transaction) -> Result<Fate, Error> {
         // This ledger knows nothing of one that is damaged or is another network's.
-        transaction.verify(self.committee()).map_err(Refusal::from)?;
+        transaction.verify(&self.network.certificates.newest()).map_err(Refusal::from)?;
         if let Some(inclusion) = self.ledger_inclusion(Key::Id(*transaction.id())).await? {
             let is_final = inclusion.is_final();
             return Ok(if is_final { Fate::Settled(inclusion.into()) } else { Fate::Unknown });
         }
         let request = v1::AbsenceRequest { transaction: transaction.bytes().clone() };
-        let mut ledger = self.network.ledger.clone();
+        let mut ledger = self.network.ledger();
         let proof = match answer(LEDGER_TIMEOUT, ledger.prove_absence(request)).await {
             Err(error) if matches!(error.code(), Some(Code::NotFound | Code::AlreadySequenced)) => {
                 return Ok(Fate::Unknown);
@@ -42,7 +42,7 @@ impl Client {
         if proof.transaction.id() != transaction.id() {
             return Err(Error::UNRELATED_PROOF);
         }
-        match proof.verify(self.committee()) {
+        match proof.verify(&self.network.certificates.newest()) {
             Ok(()) => Ok(Fate::Dead(proof.into())),
             Err(larkspur_proof::Error::Premature) => Ok(Fate::Unknown),
             Err(error) => Err(error.into()),

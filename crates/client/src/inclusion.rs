@@ -8,8 +8,8 @@ use larkspur_api::{
     v1::{self, lookup_request::By, standing::Proof},
 };
 use larkspur_proof::{
-    CertificateKind, Claim, ClaimedEntry, Committee, Evidence, ForcedProof, ForcedReceipt, Header,
-    Position, Preconfirmation, SettlementProof, TxId, codec::Codec,
+    CertificateKind, Claim, ClaimedEntry, Committee, Committees, Evidence, ForcedProof,
+    ForcedReceipt, Header, Position, Preconfirmation, SettlementProof, TxId, codec::Codec,
 };
 
 use crate::{
@@ -110,6 +110,15 @@ impl Inclusion {
         }
     }
 
+    /// [`Self::verify`], for a proof of any epoch that `committees` knows.
+    pub fn verify_with(&self, committees: &Committees) -> Result<Position, larkspur_proof::Error> {
+        self.verify(match self {
+            Self::Certified(proof) | Self::Posted(proof) => committees.of(proof.header())?,
+            Self::Accepted(_) | Self::SettledAhead(_) => committees.newest(),
+            Self::Settled(proof) => committees.nearest(proof.header.epoch),
+        })
+    }
+
     /// Whether this and `certified`, which share an id or a position, can both be true.
     fn agrees_with(&self, certified: &Preconfirmation) -> bool {
         *self.id() == certified.id
@@ -187,17 +196,18 @@ impl Client {
     /// pre-confirmation.
     async fn refute(&self, certified: &Preconfirmation, rival: Claim) -> Result<(), Error> {
         let held = Claim::from(certified.clone());
-        if held.conflict_with(&rival).is_none() {
-            return Ok(());
-        }
+        let Some(conflict) = held.conflict_with(&rival) else { return Ok(()) };
+        let committee = &self.network.certificates.nearest(certified.header());
         let evidence = Evidence::new(held, rival);
-        let mut evidence = name_culprits(evidence, self.committee(), &SettledLog(self)).await;
+        let mut evidence = name_culprits(evidence, committee, &SettledLog(self)).await;
         if evidence.lacks_opening().is_some() {
-            let members = self.network.member_urls.iter().flat_map(|url| Source::member(url));
-            let members = Vec::from_iter(members);
-            evidence = Source::name_culprits(&members, evidence, self.committee()).await;
+            let roster = self.network.roster();
+            let members =
+                Vec::from_iter(roster.members.iter().flat_map(|it| Source::member(&it.url)));
+            evidence = Source::name_culprits(&members, evidence, committee).await;
         }
-        let conflict = evidence.verify(self.committee())?.conflict;
+        // Claims of two epochs conflict just the same, but make no evidence that verifies.
+        let conflict = evidence.verify(committee).map_or(conflict, |verdict| verdict.conflict);
         Err(Contradiction::Refuted { conflict, evidence: evidence.into() }.into())
     }
 
@@ -268,7 +278,7 @@ impl Client {
 
     /// A transaction's inclusion, by the ledger alone.
     pub async fn ledger_inclusion(&self, key: Key) -> Result<Option<Inclusion>, Error> {
-        let mut ledger = self.network.ledger.clone();
+        let mut ledger = self.network.ledger();
         let response =
             match answer(LEDGER_TIMEOUT, ledger.lookup(v1::LookupRequest::from(key))).await {
                 Err(error) if error.code() == Some(Code::NotFound) => return Ok(None),
@@ -280,7 +290,10 @@ impl Client {
             Proof::Receipt(bytes) => Inclusion::Accepted(Codec::from_bytes(bytes)?),
             Proof::Preconfirmation(bytes) => Inclusion::Posted(from_log(bytes)?),
         };
-        let position = inclusion.verify(self.committee())?;
+        if let Some(header) = inclusion.header() {
+            self.catch_up_with_ledger(header).await;
+        }
+        let position = inclusion.verify_with(&self.committees())?;
         if key.matches(inclusion.id(), position) {
             Ok(Some(inclusion))
         } else {

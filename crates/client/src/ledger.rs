@@ -8,7 +8,7 @@ use larkspur_api::{
     v1::{self, follow_request, follow_response, force_response, ledger_client::LedgerClient},
 };
 use larkspur_proof::{
-    Batch, CertifiedHeader, FinalRound, ForcedReceipt, Height, Inbox, Position, Round,
+    Batch, CertifiedHeader, FinalRound, ForcedReceipt, Header, Height, Inbox, Position, Round,
     SettlementProof, Transaction, codec::Codec,
 };
 use tonic::Streaming;
@@ -59,7 +59,7 @@ impl Client {
     /// [`Code::Unreachable`](crate::Code::Unreachable), force the same bytes again.
     pub async fn force(&self, transaction: &Transaction) -> Result<Forced, Error> {
         let request = v1::ForceRequest { transaction: transaction.bytes().clone() };
-        let response = answer(LEDGER_TIMEOUT, self.network.ledger.clone().force(request)).await?;
+        let response = answer(LEDGER_TIMEOUT, self.network.ledger().force(request)).await?;
         let (id, forced) = match response.outcome.ok_or(Error::UNRELATED_PROOF)? {
             force_response::Outcome::Receipt(bytes) => {
                 let receipt = ForcedReceipt::from_bytes(bytes)?;
@@ -68,22 +68,28 @@ impl Client {
             }
             force_response::Outcome::SettlementProof(bytes) => {
                 let proof = SettlementProof::from_bytes(bytes)?;
-                proof.verify(self.committee())?;
+                self.catch_up_with_ledger(&proof.header).await;
+                proof.verify(&self.network.certificates.nearest(&proof.header))?;
                 (proof.id, Forced::Settled(Box::new(proof)))
             }
         };
         if id == *transaction.id() { Ok(forced) } else { Err(Error::UNRELATED_PROOF) }
     }
 
+    /// Learns of the epoch of a header that the ledger has shown.
+    pub(crate) async fn catch_up_with_ledger(&self, header: &Header) {
+        self.network.catch_up(header.epoch, self.network.roster().ledger_channel.clone()).await;
+    }
+
     /// Asks the ledger for its status.
     pub async fn ledger_status(&self) -> Result<LedgerStatus, Error> {
-        self.status_of(self.network.ledger.clone()).await
+        self.status_of(self.network.ledger()).await
     }
 
     /// The same on a connection of its own, which is then closed. Feeds must not hold the
     /// connections that others need for forcing.
     pub(crate) async fn ledger_status_once(&self) -> Option<LedgerStatus> {
-        let url = self.network.ledger_url.clone();
+        let url = self.network.roster().ledger_url.clone();
         // For `https`, this reads the system's roots from disk.
         let ledger = off_thread(move || larkspur_api::ledger_client(&url)).await.ok()?;
         self.status_of(ledger).await.ok()
@@ -122,7 +128,7 @@ impl Client {
         let from = Some(follow_request::From::Height(height.0));
         let read = async {
             let request = v1::FollowRequest::of(from, true);
-            let mut feed = self.network.ledger.clone().follow(request).await?.into_inner();
+            let mut feed = self.network.ledger().follow(request).await?.into_inner();
             loop {
                 let item = feed.message().await?.ok_or_else(Error::stream_ended)?.item;
                 if let Some(follow_response::Item::CertifiedHeader(bytes)) = item {
@@ -131,7 +137,8 @@ impl Client {
             }
         };
         let read = tokio::time::timeout(LEDGER_TIMEOUT, read).await;
-        let claimed = Codec::from_bytes(read.map_err(|_| Error::timed_out())??)?;
+        let claimed = Arc::<CertifiedHeader>::from_bytes(read.map_err(|_| Error::timed_out())??)?;
+        self.catch_up_with_ledger(&claimed.header).await;
         let certified = self.network.certificates.adopt_final(claimed).await?;
         if certified.header.height == height { Ok(certified) } else { Err(Error::UNRELATED_PROOF) }
     }
@@ -139,12 +146,13 @@ impl Client {
     async fn settled_batch(&self, height: Height) -> Result<Batch, Error> {
         let read = async {
             let request = v1::ReadRequest { from_height: height.0, count: 1 };
-            let mut batches = self.network.ledger.clone().read(request).await?.into_inner();
+            let mut batches = self.network.ledger().read(request).await?.into_inner();
             batches.message().await?.ok_or_else(Error::stream_ended)
         };
         let read = tokio::time::timeout(LEDGER_TIMEOUT, read).await;
         let bytes = read.map_err(|_| Error::timed_out())??.batch;
         let batch = off_thread(|| Batch::from_bytes(bytes)).await?;
+        self.catch_up_with_ledger(batch.header()).await;
         let certified = self.network.certificates.adopt_final(batch.certified).await?;
         if certified.header.height != height {
             return Err(Error::UNRELATED_PROOF);
@@ -160,7 +168,7 @@ impl Client {
         let request = v1::RoundsRequest { from_round: round.0 };
         let mut call = match call {
             Some(call) => call,
-            None => answer(LEDGER_TIMEOUT, self.network.ledger.clone().rounds(request)).await?,
+            None => answer(LEDGER_TIMEOUT, self.network.ledger().rounds(request)).await?,
         };
         let bytes = call.message().await?.ok_or_else(Error::stream_ended)?.inbox;
         let inbox = off_thread(|| Inbox::from_bytes(bytes)).await?;

@@ -3,6 +3,7 @@
 mod blame;
 mod certificates;
 mod client;
+mod epochs;
 mod error;
 mod fate;
 mod feed;
@@ -10,6 +11,7 @@ mod inclusion;
 mod ledger;
 mod members;
 mod network;
+mod roster;
 mod source;
 mod submit;
 mod token;

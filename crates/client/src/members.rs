@@ -4,10 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use larkspur_api::{
-    Channel, Code, Refusal,
-    v1::{self, member_client::MemberClient},
-};
+use larkspur_api::{Code, Refusal, v1};
 use larkspur_proof::{
     CertifiedHeader, Committee, FinalRound, Height, MemberId, MemberSet, Preconfirmation,
     codec::Codec,
@@ -15,7 +12,12 @@ use larkspur_proof::{
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Client, Error, Key, error::answer, feed::NewestSeen, inclusion::from_log, network::now_ms,
+    Client, Error, Key,
+    error::answer,
+    feed::NewestSeen,
+    inclusion::from_log,
+    network::now_ms,
+    roster::{Roster, Server},
 };
 
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -46,25 +48,22 @@ pub struct MemberStatus {
 }
 
 impl Client {
-    /// Asks one member for its status.
+    /// Asks one member of the newest committee for its status.
     pub async fn member_status(&self, member: MemberId) -> Result<MemberStatus, Error> {
-        self.verified_status(self.network.members.get(member.index())).await
+        self.verified_status(self.network.roster().members.get(member.index())).await
     }
 
     /// Asks one of the servers that feeds read from for its status. `source` is an index into
     /// [`follower_urls`](crate::Options::follower_urls), or a member's number if that is empty.
     pub async fn source_status(&self, source: usize) -> Result<MemberStatus, Error> {
-        self.verified_status(self.network.feed_sources.get(source)).await
+        self.verified_status(self.network.roster().feed_sources().get(source)).await
     }
 
-    async fn verified_status(
-        &self,
-        server: Option<&MemberClient<Channel>>,
-    ) -> Result<MemberStatus, Error> {
-        let (committee, asked_at) = (self.committee(), Instant::now());
+    async fn verified_status(&self, server: Option<&Server>) -> Result<MemberStatus, Error> {
+        let asked_at = Instant::now();
         let server = server.ok_or(Refusal::new(Code::Unreachable, "there is no such server"))?;
         let status = self.unverified_status(server).await?;
-        let answered_in = asked_at.elapsed();
+        let (answered_in, committee) = (asked_at.elapsed(), &*self.network.certificates.newest());
         let certified = match decode_optional(status.certified_header)? {
             Some(claimed) => Some(self.network.certificates.adopt_final(claimed).await?),
             None => None,
@@ -93,15 +92,36 @@ impl Client {
     /// `None` means that more than f members, and so an honest one, know of none, and that no
     /// other produced one. It proves nothing: the transaction may yet be certified.
     pub async fn lookup(&self, key: Key) -> Result<Option<Preconfirmation>, Error> {
-        let committee = self.committee();
+        self.network.watch_ledger();
+        loop {
+            let roster = self.network.roster();
+            let found = self.lookup_among(&roster, key).await;
+            if found.is_err() {
+                self.network.suspect_a_change();
+                self.network.first_asking().await;
+            }
+            self.network.check_running()?;
+            // What retired members do not know, their successors may.
+            if matches!(found, Ok(Some(_))) || Arc::ptr_eq(&roster, &self.network.roster()) {
+                return found;
+            }
+        }
+    }
+
+    async fn lookup_among(
+        &self,
+        roster: &Roster,
+        key: Key,
+    ) -> Result<Option<Preconfirmation>, Error> {
+        let committee = &roster.committee;
         // One member is usually enough.
-        let anyone = MemberId(rand::random_range(0..committee.size() as u8));
+        let anyone = &roster.members[rand::random_range(0..committee.size())];
         let hedge_after = self.network.options.hedge_after;
         if let Ok(Ok(found)) = timeout(hedge_after, self.lookup_at(anyone, key)).await {
             return Ok(Some(found));
         }
         let ask = |member| self.lookup_at(member, key);
-        let mut answers: FuturesUnordered<_> = committee.ids().map(ask).collect();
+        let mut answers: FuturesUnordered<_> = roster.members.iter().map(ask).collect();
         let mut counts = BTreeMap::<Code, usize>::new();
         while counts.get(&Code::NotFound) < Some(&committee.quorum())
             && let Some(answer) = answers.next().await
@@ -121,30 +141,39 @@ impl Client {
         }
     }
 
-    async fn lookup_at(&self, member: MemberId, key: Key) -> Result<Preconfirmation, Error> {
-        let mut member = self.network.members[member.index()].clone();
-        let response = answer(MEMBER_TIMEOUT, member.lookup(v1::LookupRequest::from(key))).await?;
+    async fn lookup_at(&self, member: &Server, key: Key) -> Result<Preconfirmation, Error> {
+        let request = v1::LookupRequest::from(key);
+        let response = answer(MEMBER_TIMEOUT, member.client()?.lookup(request)).await?;
         let claimed = from_log(response.preconfirmation)?;
         if !key.matches(&claimed.id, claimed.position()) || claimed.transaction.is_none() {
             return Err(Error::UNRELATED_PROOF);
         }
         claimed.certified.check_clock(now_ms())?;
-        self.verify(claimed).await
+        self.network.catch_up(claimed.header().epoch, member.channel()?).await;
+        self.verify_known(claimed).await
     }
 
     /// `claimed`, verified, though perhaps with another certificate for the same header.
     pub(crate) async fn verify(&self, claimed: Preconfirmation) -> Result<Preconfirmation, Error> {
-        claimed.verify_entry(self.committee())?;
+        self.network.watch_ledger();
+        self.network.catch_up_from_anyone(claimed.header().epoch).await;
+        self.verify_known(claimed).await
+    }
+
+    /// The same, by the closing proofs that are already held.
+    async fn verify_known(&self, claimed: Preconfirmation) -> Result<Preconfirmation, Error> {
+        self.network.check_running()?;
+        claimed.verify_entry(&self.network.certificates.nearest(claimed.header()))?;
         let certified = self.network.certificates.adopt(claimed.certified.clone()).await?;
         Ok(Preconfirmation { certified, ..claimed })
     }
 
     pub(crate) async fn unverified_status(
         &self,
-        server: &MemberClient<Channel>,
+        server: &Server,
     ) -> Result<v1::MemberStatus, Error> {
-        let status = answer(MEMBER_TIMEOUT, server.clone().status(v1::StatusRequest {})).await?;
-        if status.fingerprint != self.committee().fingerprint().0[..] {
+        let status = answer(MEMBER_TIMEOUT, server.client()?.status(v1::StatusRequest {})).await?;
+        if !self.network.recognises(&status.fingerprint, server).await {
             let message = "the server runs with another committee file";
             return Err(Refusal::new(Code::WrongNetwork, message).into());
         }

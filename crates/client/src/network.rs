@@ -2,23 +2,21 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::{Duration, SystemTime},
 };
 
-use larkspur_api::{
-    Channel,
-    v1::{ledger_client::LedgerClient, member_client::MemberClient},
-};
+use larkspur_api::{Channel, v1::ledger_client::LedgerClient};
 use larkspur_proof::{CertificateKind, Committee, MemberId};
-use tokio::sync::watch;
+use tokio::{runtime::Handle, sync::watch};
 
-use crate::{Certificates, Token, feed::NewestSeen};
+use crate::{Certificates, Token, epochs::LedgerWatch, feed::NewestSeen, roster::Roster};
 
 /// How a [`Client`](crate::Client) behaves. The defaults suit a committee on one continent.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Where to reach these members, instead of at their URLs in the committee file.
+    /// Where to reach these members, instead of at their URLs in the pinned committee file. In later
+    /// epochs, each applies for as long as a member has that URL.
     pub member_urls: BTreeMap<MemberId, String>,
     /// Where to reach the ledger, instead of at its URL in the committee file.
     pub ledger_url: Option<String>,
@@ -48,7 +46,8 @@ pub struct Options {
     // Lets a test see members' own refusals. Off because the SDK can refuse such a transaction at
     // once. Turn it on only in tests. Not measured, and no journal entry.
     pub send_invalid: bool,
-    /// Shared among clients of the same committee, it spares all but one of them each check.
+    /// Shared among clients of the same committee, it spares all but one of them each check. It
+    /// also holds the closing proofs, so give one to start with those that you have.
     pub certificates: Option<Certificates>,
 }
 
@@ -72,20 +71,31 @@ impl Default for Options {
 
 /// Whom a client talks to, and what it checks their answers with.
 pub(crate) struct Network {
-    pub committee: Arc<Committee>,
+    pub pinned: Arc<Committee>,
     pub options: Options,
     pub certificates: Certificates,
-    /// By member number.
-    pub members: Vec<MemberClient<Channel>>,
-    /// Their URLs, for evidence that needs an opening.
-    pub member_urls: Vec<String>,
-    /// Whom feeds read from: the followers if any are given, and otherwise the members.
-    pub feed_sources: Vec<MemberClient<Channel>>,
-    /// Their URLs, for a feed that needs further connections.
-    pub feed_urls: Vec<String>,
-    pub ledger: LedgerClient<Channel>,
-    pub ledger_url: String,
+    /// Read it through [`Self::roster`], which keeps it up with `certificates`.
+    pub roster: Mutex<Arc<Roster>>,
+    pub ledger_watch: LedgerWatch,
     pub newest_seen: watch::Sender<NewestSeen>,
+    pub runtime: Handle,
+}
+
+impl Network {
+    /// The servers of the newest committee that is known.
+    pub fn roster(&self) -> Arc<Roster> {
+        let mut roster = self.roster.lock().expect("nothing panics under this lock");
+        let newest = self.certificates.newest();
+        if roster.committee.epoch() != newest.epoch() {
+            let _inside = self.runtime.enter();
+            *roster = Arc::new(roster.moved_to(newest, &self.options));
+        }
+        roster.clone()
+    }
+
+    pub fn ledger(&self) -> LedgerClient<Channel> {
+        self.roster().ledger()
+    }
 }
 
 /// This machine's clock, in Unix milliseconds.

@@ -25,7 +25,7 @@ use larkspur_api::{
 use larkspur_chain::rules::LOG_TIME_AHEAD_MS;
 use larkspur_client::IN_SYNC_WITHIN;
 use larkspur_logserver::{Host, forensics, grpc, http, log::Log};
-use larkspur_proof::{Committee, FinalRound, codec::Codec};
+use larkspur_proof::{FinalRound, codec::Codec};
 use serde::Serialize;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use utoipa::{OpenApi, ToSchema};
@@ -40,7 +40,14 @@ use crate::{alarms::Alarm, config::Upstream, shared::Shared};
         description = "The part of the member API that reads the log.",
         license(name = "MIT OR Apache-2.0")
     ),
-    paths(http::by_id, http::by_position, http::follow, status, http::committee)
+    paths(
+        http::by_id,
+        http::by_position,
+        http::follow,
+        status,
+        http::committee,
+        larkspur_api::server::epochs::closings
+    )
 )]
 struct Document;
 
@@ -60,8 +67,8 @@ pub fn router(shared: &Arc<Shared>) -> Router {
 }
 
 impl Host for Shared {
-    fn committee(&self) -> &Committee {
-        &self.config.committee
+    fn committees(&self) -> Arc<larkspur_proof::Committees> {
+        Arc::new(self.config.committee.clone().into())
     }
 
     fn log(&self) -> &Arc<Log> {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use larkspur_api::{Code, Refusal, server::Feeds};
-use larkspur_proof::{Committee, FinalRound};
+use larkspur_proof::{Committees, FinalRound};
 
 use crate::log::Log;
 
 /// A member or a follower.
 pub trait Host: Send + Sync + 'static {
-    /// The committee whose log it serves.
-    fn committee(&self) -> &Committee;
+    /// The committees whose log it serves.
+    fn committees(&self) -> Arc<Committees>;
 
     /// What it has published.
     fn log(&self) -> &Arc<Log>;

@@ -17,7 +17,7 @@ use futures::StreamExt;
 use larkspur_api::{
     ErrorBody, Refusal,
     json::{FeedLine, FeedQuery, malformed},
-    server::Connection,
+    server::{Connection, epochs},
 };
 
 use crate::{
@@ -29,14 +29,16 @@ use crate::{
     lookup::{self, Key},
 };
 
-/// Look-ups, the feed, the committee file and the explorer.
+/// Look-ups, the feed, the committee file, closing proofs and the explorer.
 pub fn router<S: Clone + Send + Sync + 'static>(host: Arc<dyn Host>) -> Router<S> {
+    let known = host.clone();
     Router::new()
         .route("/v1/transactions/{id}", get(by_id))
         .route("/v1/positions/{position}", get(by_position))
         .route("/v1/feed", get(follow))
         .route("/v1/committee", get(committee))
-        .merge(explorer::router(&host.committee().file().ledger.url))
+        .merge(epochs::router(move || known.committees()))
+        .merge(explorer::router(&host.committees().newest().file().ledger.url))
         .with_state(host)
 }
 
@@ -110,5 +112,5 @@ pub async fn follow(
     (status = 200, description = "The committee file.", body = Object),
 ))]
 pub async fn committee(State(host): State<Arc<dyn Host>>) -> impl IntoResponse {
-    Json(host.committee().file()).into_response()
+    Json(host.committees().pinned().file()).into_response()
 }

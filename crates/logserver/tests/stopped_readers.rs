@@ -17,8 +17,8 @@ use tokio::time::timeout;
 struct Server(Arc<Committee>, Arc<Log>, Feeds);
 
 impl Host for Server {
-    fn committee(&self) -> &Committee {
-        &self.0
+    fn committees(&self) -> Arc<larkspur_proof::Committees> {
+        Arc::new(self.0.clone().into())
     }
 
     fn log(&self) -> &Arc<Log> {

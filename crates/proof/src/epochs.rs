@@ -110,6 +110,11 @@ impl Committees {
         &self.committees[self.index(epoch)]
     }
 
+    /// The committee of each known epoch, from the pinned one.
+    pub fn all(&self) -> &[Arc<Committee>] {
+        &self.committees
+    }
+
     /// Whether the committee of some known epoch has this fingerprint.
     pub fn has_fingerprint(&self, fingerprint: &Digest) -> bool {
         self.committees.iter().rev().any(|committee| committee.fingerprint() == *fingerprint)

@@ -8,13 +8,19 @@ use std::{
 };
 
 /// Several times the largest of them, which is a pre-confirmation with a payload of 128 KiB.
-const MAX_BYTES: u64 = 1 << 20;
+const MAX_MIB: u64 = 1;
 
 /// The whole file. It fails if that has more than 1 MiB.
 pub fn read(path: &Path) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    if File::open(path)?.take(MAX_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_BYTES {
-        return Err(io::Error::new(io::ErrorKind::FileTooLarge, "it has more than 1 MiB"));
+    read_at_most(path, MAX_MIB)
+}
+
+/// The same, with another limit.
+pub fn read_at_most(path: &Path, mib: u64) -> io::Result<Vec<u8>> {
+    let (mut bytes, limit) = (Vec::new(), mib << 20);
+    if File::open(path)?.take(limit + 1).read_to_end(&mut bytes)? as u64 > limit {
+        let message = format!("it has more than {mib} MiB");
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
     }
     Ok(bytes)
 }

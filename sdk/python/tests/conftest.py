@@ -12,6 +12,9 @@ from larkspur import Committee
 
 ROOT = Path(__file__).resolve().parents[3]
 VECTORS = json.loads((ROOT / "docs/spec/vectors.json").read_text())
+# Clients ask their ledger unprompted, and the vectors' address for it is not ours.
+for _file in VECTORS["committees"].values():
+    _file["ledger"]["url"] = "http://127.0.0.1:0"
 COMMITTEES = {
     name: Committee.parse(json.dumps(file)) for name, file in VECTORS["committees"].items()
 }

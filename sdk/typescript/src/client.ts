@@ -1,11 +1,13 @@
 import { openStream } from "#runtime";
 
+import { Epochs } from "./epochs.js";
 import { Feed, type FeedEvent, type FollowOptions } from "./feed.js";
 import { about, binary, type Key, open, pathOf, readJson } from "./http.js";
 import { type Answer, Members } from "./members.js";
 import { Newest } from "./newest.js";
 import { type Carrier, OrderedStream, type StreamOptions } from "./ordered.js";
 import type { Committee } from "./proof/committee.js";
+import { Committees, type Trusted } from "./proof/epochs.js";
 import { ensure } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
 import { asFinal, type CertificateKind } from "./proof/header.js";
@@ -15,13 +17,12 @@ import { type Code, isFinal, type Refusal } from "./refusal.js";
 import type { Sender } from "./sender.js";
 import { Slots } from "./slots.js";
 import { abortable, type Call, currentToken, type Submitter, type Token } from "./transport.js";
-import { Verifier } from "./verifier.js";
 import { SafetyViolation } from "./violation.js";
 
 export interface ClientOptions {
-  /** The members to ask, nearest first. By default all those of the committee file, shuffled. */
+  /** The members to ask, nearest first. By default all those of the newest committee, shuffled. */
   memberUrls?: readonly string[];
-  /** Where feeds ask for the ledger's newest round. By default as in the committee file. */
+  /** Where to ask for closing proofs, and feeds for the newest round. By default as in the committee file. */
   ledgerUrl?: string;
   /**
    * How long to wait for one member before also asking the next. By default 500 ms. Over gRPC, it is
@@ -68,42 +69,54 @@ export type Outcome =
 
 /** Talks to a committee, and trusts no single member. */
 export class Client {
+  /** The pinned committee, and all that has been learnt since. */
+  readonly committees: Committees;
+  readonly #options: ClientOptions;
   readonly #members: Members;
-  readonly #verifier: Verifier;
+  readonly #epochs: Epochs;
   readonly #newest: Newest;
-  readonly #ledgerUrl: string;
   readonly #token: Token | undefined;
   readonly #certificate: CertificateKind;
-  readonly #submitters = new Map<string, Submitter>();
+  readonly #submitters = new Map<string, Submitter | undefined>();
   readonly #maxInFlight: number;
   readonly #slots: Slots;
 
-  constructor(
-    readonly committee: Committee,
-    options: ClientOptions = {},
-  ) {
-    const urls = options.memberUrls ?? shuffled(committee.members.map(({ url }) => url));
-    this.#members = new Members(urls, committee.maxFaulty, options.hedgeAfterMs ?? 500);
-    this.#verifier = new Verifier(committee);
-    this.#newest = new Newest(this.#verifier, this.#members);
-    this.#ledgerUrl = options.ledgerUrl ?? committee.ledger.url;
+  /** It follows changes of committee. Given `Committees`, it adds what it learns to those. */
+  constructor(trusted: Trusted, options: ClientOptions = {}) {
+    const committees = (this.committees = Committees.from(trusted));
+    const { memberUrls, ledgerUrl } = (this.#options = options);
+    const epochs = new Epochs(committees, ledgerUrl);
+    this.#members = new Members(
+      committees,
+      ({ members }) => memberUrls ?? shuffled(members.map(({ url }) => url)),
+      options.hedgeAfterMs ?? 500,
+      () => memberUrls ?? epochs.suspectAChange(this.#members.all),
+    );
+    this.#epochs = epochs;
+    this.#newest = new Newest(epochs, this.#members);
     this.#token = options.token;
     this.#certificate = options.certificate ?? "early";
     this.#maxInFlight = options.maxInFlight ?? 10_000;
     this.#slots = new Slots(this.#maxInFlight);
-    const silenceMs = this.#members.hedgeAfterMs / 5;
-    for (const url of urls) {
-      // gRPC has no way to put a prefix before its paths.
-      const streams = !options.httpOnly && /^https?:\/\/[^/]+\/?$/.test(url);
-      const stream = streams
-        ? openStream?.(url, this.#verifier, this.#token, silenceMs, this.#certificate)
-        : undefined;
-      if (stream) this.#submitters.set(url, stream);
-    }
+  }
+
+  /** The newest committee that it knows. */
+  get committee(): Committee {
+    return this.committees.newest;
   }
 
   /**
-   * Submits a transaction. To submit the same one again is always safe.
+   * Asks the ledger and every member for closing proofs now. Throws a `Refusal` if none of them
+   * answers, and a `ForkError` at rival ones.
+   */
+  async refreshCommittees(): Promise<Committees> {
+    await this.#epochs.askEveryone(this.#members.all);
+    return this.committees;
+  }
+
+  /**
+   * Submits a transaction. To submit the same one again is always safe. Like every call, it throws
+   * a `ForkError` once one epoch has two closing proofs.
    *
    * The log may have transactions in another order than they were submitted in: see `stream`.
    */
@@ -121,13 +134,18 @@ export class Client {
 
   /** A new stream, whose transactions keep their order through any failover. */
   stream(sender: Sender, options: StreamOptions = {}): OrderedStream {
+    this.#epochs.watchLedger();
+    this.#epochs.throwIfStopped();
+    const { committees } = this;
     const carrier: Carrier = {
-      committee: this.committee,
+      get committee() {
+        return committees.newest;
+      },
       members: this.#members,
       slots: this.#slots,
       call: (url, transaction, onSilence) => this.#send(url, transaction, onSilence),
       // HTTP requests overtake each other, and the later transaction would be refused.
-      maxInFlight: (url) => (this.#submitters.has(url) ? this.#maxInFlight : 1),
+      maxInFlight: (url) => (this.#submitterTo(url) ? this.#maxInFlight : 1),
     };
     const { timeoutMs = DEFAULT_TIMEOUT_MS, lifetimeMs } = options;
     return new OrderedStream(carrier, sender, timeoutMs, lifetimeMs);
@@ -174,7 +192,8 @@ export class Client {
    * itself. It throws only a `ForkError`, `SettledElsewhere`, or the refusal `pruned`.
    */
   follow(options: FollowOptions = {}): AsyncGenerator<FeedEvent, void> {
-    return new Feed(this.#verifier, this.#members, this.#newest, this.#ledgerUrl, options).events();
+    this.#epochs.watchLedger();
+    return new Feed(this.#epochs, this.#members, this.#newest, options).events();
   }
 
   /**
@@ -189,12 +208,25 @@ export class Client {
 
   /** Closes the gRPC connections now. Idle ones do not keep Node running, so this is optional. */
   close(): void {
-    for (const submitter of this.#submitters.values()) submitter.close();
+    for (const submitter of this.#submitters.values()) submitter?.close();
+  }
+
+  #submitterTo(url: string): Submitter | undefined {
+    if (!this.#submitters.has(url)) {
+      // gRPC has no way to put a prefix before its paths.
+      const streams = !this.#options.httpOnly && /^https?:\/\/[^/]+\/?$/.test(url);
+      const [verifier, silenceMs] = [this.#epochs.verifierOf(url), this.#members.hedgeAfterMs / 5];
+      const stream = streams
+        ? openStream?.(url, verifier, this.#token, silenceMs, this.#certificate)
+        : undefined;
+      this.#submitters.set(url, stream);
+    }
+    return this.#submitters.get(url);
   }
 
   #send(url: string, transaction: Transaction, onSilence: () => void): Call<Preconfirmation> {
     return (
-      this.#submitters.get(url)?.submit(transaction, onSilence) ??
+      this.#submitterTo(url)?.submit(transaction, onSilence) ??
       this.#request(url, "/v1/transactions", transaction.id, transaction)
     );
   }
@@ -204,7 +236,9 @@ export class Client {
       const token = transaction && (await currentToken(this.#token, url));
       const kind = transaction ? this.#certificate : "final";
       const body = await readJson(await open(url, path, signal, transaction, token, kind));
-      const found = await this.#verifier.preconfirmation(binary(body, "preconfirmation"));
+      const found = await this.#epochs
+        .verifierOf(url)
+        .preconfirmation(binary(body, "preconfirmation"));
       if (kind === "final") asFinal(found.certified);
       // Without it the proof is still valid, but shows nobody what was paid.
       ensure(found.transaction !== undefined, "malformed", "the transaction is left out");
@@ -217,6 +251,8 @@ export class Client {
     alsoFinal: readonly Code[],
     { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: CallOptions,
   ): Promise<Answer<Preconfirmation>> {
+    this.#epochs.watchLedger();
+    this.#epochs.throwIfStopped();
     return this.#members.ask({
       call,
       isFinal: (refusal) => isFinal(refusal) || alsoFinal.includes(refusal.code),

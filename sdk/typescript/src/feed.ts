@@ -2,19 +2,21 @@
 
 import { DEFAULT_CHECK_EVERY_MS } from "#runtime";
 
+import type { Epochs } from "./epochs.js";
 import { binary, type Json, open, parseJson, readLines } from "./http.js";
 import type { Members } from "./members.js";
 import type { Newest } from "./newest.js";
 import type { Batch, Entry } from "./proof/batch.js";
 import { decode } from "./proof/codec.js";
 import { findEvidence } from "./proof/evidence.js";
-import { follows, type Header, readCertifiedHeader } from "./proof/header.js";
+import { closesEpoch, follows, type Header, readCertifiedHeader } from "./proof/header.js";
 import { type FinalRound, verifyFinalRound } from "./proof/settlement.js";
 import { asRefusal, Refusal, refusalIn } from "./refusal.js";
 import { SettledElsewhere, Settlement } from "./settled.js";
 import { Scope, sleep, within } from "./time.js";
 import type { HttpResponse } from "./transport.js";
 import type { Verifier } from "./verifier.js";
+import { ForkError } from "./violation.js";
 import { LedgerWatch } from "./watch.js";
 
 /** How much may be read ahead to share one check of a certificate. */
@@ -54,16 +56,6 @@ export type FeedEvent =
   /** It comes after the last batch that it settles, once its digest has matched that batch's. */
   | { readonly type: "round"; readonly round: FinalRound };
 
-/** A quorum signed two headers that fit on no one chain. More than f members are faulty. */
-export class ForkError extends Error {
-  override readonly name = "ForkError";
-
-  /** `evidence` is an `.lkev` file. Keep it. */
-  constructor(readonly evidence: Uint8Array) {
-    super("The committee has certified a fork.");
-  }
-}
-
 /** A line of a feed, and the round that it holds, if it holds one, verified. */
 interface Line {
   readonly body: Json;
@@ -81,15 +73,17 @@ export class Feed {
   #timeouts = 0;
   readonly #settlement = new Settlement();
   readonly #watch: LedgerWatch;
+  /** For the member that is being read. */
+  verifier: Verifier;
 
   constructor(
-    readonly verifier: Verifier,
+    readonly epochs: Epochs,
     readonly members: Members,
     readonly newest: Newest,
-    ledgerUrl: string,
     readonly options: FollowOptions,
   ) {
-    this.#watch = new LedgerWatch(verifier, ledgerUrl, this.#settlement);
+    this.#watch = new LedgerWatch(epochs, this.#settlement);
+    this.verifier = epochs.verifier;
   }
 
   async *events(): AsyncGenerator<FeedEvent, void> {
@@ -97,7 +91,7 @@ export class Feed {
     try {
       this.#firstHeight = this.options.fromHeight ?? (await this.newest.survey(scope.signal));
       this.newest.poll(scope.signal);
-      this.#watch.poll(this.members.urls, scope.signal);
+      this.#watch.poll(this.members, scope.signal);
       yield* this.#fromAnyMember();
     } finally {
       scope.close();
@@ -110,14 +104,17 @@ export class Feed {
       const before = this.#last;
       const pruned = [];
       for (const url of this.members.urls) {
+        if (!this.members.all.includes(url)) continue;
         const why = yield* this.#fromMember(url);
         if (signal?.aborted) return;
+        this.epochs.throwIfStopped();
         this.#watch.throwIfSettledElsewhere();
         this.members.demote(url);
         onFailover?.(url, why);
         if (why.code === "pruned") pruned.push(why);
       }
       if (this.#last === before && pruned.length >= this.members.weakQuorum) throw pruned[0];
+      if (this.#last === before) this.members.onTrouble();
       await sleep(PAUSE_MS, signal);
     }
   }
@@ -145,6 +142,7 @@ export class Feed {
     } = this.options;
     const from = this.#nextHeight === undefined ? "" : `&height=${this.#nextHeight}`;
     const scope = new Scope(signal);
+    this.verifier = this.epochs.verifierOf(url);
     try {
       const opening = open(url, `/v1/feed?headers_only=${headersOnly}${from}`, scope.signal);
       const lag = new Lag(silenceMs);
@@ -162,6 +160,7 @@ export class Feed {
           yield event;
         }
         lag.credit(this.#logMsSince(before));
+        if (!this.members.all.includes(url)) return new Refusal("shutting_down", "It has retired.");
       }
       this.#timeouts++;
       return new Refusal("stalled", "The feed is silent, or falls behind.");
@@ -226,6 +225,10 @@ export class Feed {
         throw new Refusal("stalled", "The feed keeps the ledger's rounds back.");
       }
       run.push(batch);
+      if (closesEpoch(batch.certified.header)) {
+        yield* this.#accept(run.splice(0));
+        if (data) this.epochs.committees.learnOne(batch);
+      }
     }
     yield* this.#accept(run);
   }

@@ -48,11 +48,11 @@ export { Verifier } from "./verifier.js";
 
 // Online.
 export { type CallOptions, Client, type ClientOptions, type Outcome } from "./client.js";
-export { type FeedEvent, type FollowOptions, ForkError } from "./feed.js";
+export type { FeedEvent, FollowOptions } from "./feed.js";
 export type { Key } from "./http.js";
 export { type Fate, Ledger, type Stage, type InclusionStatus } from "./ledger.js";
 export type { OrderedStream, StreamOptions } from "./ordered.js";
 export { SettledElsewhere } from "./settled.js";
 export { type Code, Refusal, type Retry } from "./refusal.js";
 export type { Token } from "./transport.js";
-export { SafetyViolation } from "./violation.js";
+export { ForkError, SafetyViolation } from "./violation.js";

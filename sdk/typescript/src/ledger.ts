@@ -1,4 +1,5 @@
 import { type CallOptions, DEFAULT_TIMEOUT_MS } from "./client.js";
+import { Epochs } from "./epochs.js";
 import {
   about,
   binary,
@@ -12,6 +13,7 @@ import {
 } from "./http.js";
 import { Members } from "./members.js";
 import type { Committee } from "./proof/committee.js";
+import { Committees, type Trusted } from "./proof/epochs.js";
 import { ensure, ProofError } from "./proof/error.js";
 import { type Claim, findEvidence, mayBeAbandoned, verifyEvidence } from "./proof/evidence.js";
 import { asFinal, type CertifiedHeader, type Header } from "./proof/header.js";
@@ -42,8 +44,8 @@ const ATTEMPT_MS = 30_000;
 
 const PROOFS = {
   accepted: verifyForcedReceipt,
-  posted: async (committee: Committee, bytes: Uint8Array) => {
-    const posted = await new Verifier(committee).preconfirmation(bytes);
+  posted: async (committees: Committees, bytes: Uint8Array) => {
+    const posted = await new Verifier(committees).preconfirmation(bytes);
     asFinal(posted.certified);
     return posted;
   },
@@ -75,13 +77,21 @@ export type Fate =
 
 /** Talks to the base ledger. Calls are tried again until their timeout, then throw a `Refusal`. */
 export class Ledger {
+  /** The pinned committee, and all that has been learnt since. */
+  readonly committees: Committees;
   readonly #server: Members;
+  readonly #epochs: Epochs;
 
-  constructor(
-    readonly committee: Committee,
-    url: string = committee.ledger.url,
-  ) {
-    this.#server = new Members([url], 0, POLL_MS);
+  /** Without `url`, the ledger is where the newest committee's file says. */
+  constructor(trusted: Trusted, url?: string) {
+    this.committees = Committees.from(trusted);
+    this.#server = new Members(this.committees, ({ ledger }) => [url ?? ledger.url], POLL_MS);
+    this.#epochs = new Epochs(this.committees, url);
+  }
+
+  /** The newest committee that it knows. */
+  get committee(): Committee {
+    return this.committees.newest;
   }
 
   /** Sends a transaction past the committee. To force the same one again is always safe. */
@@ -166,12 +176,12 @@ export class Ledger {
       else [before, parent] = [middle, header];
     }
     const { certified, checkpoint } = await this.#firstInFeed(`height=${past}`, options, (body) =>
-      new Verifier(this.committee).batch(binary(body, "batch")),
+      this.#epochs.verifier.batch(binary(body, "batch")),
     );
     const opening = { header: certified.header, path: [], parent, checkpoint };
     const evidence = findEvidence(early, { certified }, opening);
     // A faulty ledger can serve headers of several chains.
-    if (evidence) verifyEvidence(this.committee, evidence);
+    if (evidence) verifyEvidence(this.committees, evidence);
     return evidence;
   }
 
@@ -237,8 +247,9 @@ export class Ledger {
   /** The certified header that the ledger serves at a height that it has settled. */
   #settledHeader(height: bigint, options: CallOptions): Promise<CertifiedHeader> {
     return this.#firstInFeed(`headers_only=true&height=${height}`, options, async (body) => {
-      const verifier = new Verifier(this.committee);
-      const certified = await verifier.certifiedHeader(binary(body, "certified_header"));
+      const certified = await this.#epochs.verifier.certifiedHeader(
+        binary(body, "certified_header"),
+      );
       ensure(certified.header.height === height, "mismatch", "the header is of another height");
       return certified;
     });
@@ -252,7 +263,7 @@ export class Ledger {
     const answer = await this.#call(undefined, options, async (url, signal) => {
       for await (const line of readLines(await open(url, `/v1/feed?${query}`, signal))) {
         const body = parseJson(line);
-        if (body.type === "batch") return verify(body);
+        if (body.type === "batch") return this.#catchingUp(url, () => verify(body));
       }
       throw new Refusal("unreachable", "The feed ended.");
     });
@@ -265,10 +276,23 @@ export class Ledger {
       const body = await readJson(await open(url, path, signal, transaction));
       const stage = body.stage as Stage;
       ensure(Object.hasOwn(PROOFS, stage), "malformed", "the stage is not known");
-      const proof = await PROOFS[stage](this.committee, binary(body, "proof"));
+      const proof = await this.#catchingUp(url, async () =>
+        PROOFS[stage](this.committees, binary(body, "proof")),
+      );
       const { id, position, bytes } = about(key, proof);
       return { stage, id, position, bytes };
     });
+  }
+
+  /** Verifies again with the ledger's closing proofs, if the epoch is not known. */
+  async #catchingUp<T>(url: string, verify: () => Promise<T>): Promise<T> {
+    try {
+      return await verify();
+    } catch (error) {
+      if (!(error instanceof ProofError && error.code === "wrong_epoch")) throw error;
+      await this.#epochs.catchUp(url);
+      return verify();
+    }
   }
 
   #call<T>(

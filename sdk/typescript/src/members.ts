@@ -1,5 +1,7 @@
 // Asking a committee of which any f members may be crashed, slow or Byzantine.
 
+import type { Committee } from "./proof/committee.js";
+import type { Committees } from "./proof/epochs.js";
 import { asRefusal, type Code, Refusal } from "./refusal.js";
 import { onAbort } from "./time.js";
 import type { Call } from "./transport.js";
@@ -44,30 +46,48 @@ export interface Request<T> {
 }
 
 export class Members {
-  #urls: readonly string[];
-  readonly hedgeAfterMs: number;
-  /** f+1, so one of them is honest. A caller who names fewer has chosen to trust them. */
-  readonly weakQuorum: number;
+  #committee: Committee | undefined;
+  #all: readonly string[] = [];
+  #urls: readonly string[] = [];
 
-  constructor(urls: readonly string[], maxFaulty: number, hedgeAfterMs: number) {
-    this.#urls = [...new Set(urls)];
-    if (this.#urls.length === 0) throw new RangeError("there is no member to ask");
-    this.hedgeAfterMs = hedgeAfterMs;
-    this.weakQuorum = Math.min(maxFaulty + 1, this.#urls.length);
+  /** `urlsOf` says whom to ask in a committee's epoch. `onTrouble` is told when f+1 have failed. */
+  constructor(
+    readonly committees: Committees,
+    readonly urlsOf: (committee: Committee) => readonly string[],
+    readonly hedgeAfterMs: number,
+    readonly onTrouble: () => void = () => {},
+  ) {
+    if (this.urls.length === 0) throw new RangeError("there is no member to ask");
+  }
+
+  /** f+1, so one of them is honest. A caller who names fewer has chosen to trust them. */
+  get weakQuorum(): number {
+    return Math.min(this.committees.newest.maxFaulty + 1, this.all.length);
+  }
+
+  /** Those of the newest epoch. It is the same array for as long as that lasts. */
+  get all(): readonly string[] {
+    if (this.#committee !== this.committees.newest) {
+      this.#committee = this.committees.newest;
+      this.#all = [...new Set(this.urlsOf(this.#committee))];
+      const staying = this.#urls.filter((url) => this.#all.includes(url));
+      this.#urls = [...new Set([...staying, ...this.#all])];
+    }
+    return this.#all;
   }
 
   /** The last member to answer well comes first, and the last to fail comes last. */
   get urls(): readonly string[] {
-    return this.#urls;
+    return this.all && this.#urls;
   }
 
   promote(url: string): void {
-    if (this.#urls[0] === url) return;
+    if (this.#urls[0] === url || !this.all.includes(url)) return;
     this.#urls = [url, ...this.#urls.filter((other) => other !== url)];
   }
 
   demote(url: string): void {
-    if (this.#urls.at(-1) === url) return;
+    if (this.#urls.at(-1) === url || !this.all.includes(url)) return;
     this.#urls = [...this.#urls.filter((other) => other !== url), url];
   }
 
@@ -86,8 +106,10 @@ export class Members {
  */
 class HedgedRequest<T> {
   /** The members in their order at the start, and how many of them have been asked. */
-  readonly #urls: readonly string[];
+  #urls: readonly string[];
   #asked = 0;
+  /** `Members.all` in the epoch that those are of. */
+  #all: readonly string[];
   /** Who may be asked again, in turn, and from when. */
   readonly #backingOff: { url: string; untilMs: number }[] = [];
   readonly #open = new Map<string, Call<T>>();
@@ -105,7 +127,7 @@ class HedgedRequest<T> {
     reject: (reason: unknown) => void,
   ) {
     const { signal, timeoutMs } = request;
-    this.#urls = members.urls;
+    [this.#all, this.#urls] = [members.all, members.urls];
     this.#deadlineMs = performance.now() + timeoutMs;
     this.#stopListening =
       signal &&
@@ -117,6 +139,8 @@ class HedgedRequest<T> {
 
   /** Gives up, or asks one more member and sets the timer. */
   step(): void {
+    if (this.#asked >= this.members.weakQuorum) this.members.onTrouble();
+    this.#followCommittee();
     const nowMs = performance.now();
     const candidates = this.#urls.length - this.#asked + this.#backingOff.length + this.#open.size;
     if (nowMs >= this.#deadlineMs || candidates === 0) return this.#end(this.#giveUp());
@@ -132,6 +156,14 @@ class HedgedRequest<T> {
       (value) => this.#open.delete(url) && this.#onAnswer(url, value),
       (error) => this.#open.delete(url) && this.#onRefusal(url, asRefusal(error), call),
     );
+  }
+
+  /** After a change of committee, the new members are asked, and earlier refusals count no more. */
+  #followCommittee(answered?: string): void {
+    if (this.#all === this.members.all) return;
+    this.#all = this.members.all;
+    this.#urls = this.members.urls.filter((url) => url !== answered && !this.#open.has(url));
+    this.#asked = this.#backingOff.length = this.#finals.length = 0;
   }
 
   /** Those not yet asked come first, or a quick Byzantine member could keep it from the honest. */
@@ -160,7 +192,10 @@ class HedgedRequest<T> {
   #onRefusal(url: string, refusal: Refusal, call: Call<T>): void {
     // An answer that was too long has not been read to its end.
     call.cancel();
-    if (this.request.isFinal(refusal)) {
+    this.#followCommittee(url);
+    if (!this.#all.includes(url)) {
+      if (IN_DOUBT.includes(refusal.code)) this.#doubt = refusal;
+    } else if (this.request.isFinal(refusal)) {
       this.#finals.push(refusal);
       if (refusal.code === "already_sequenced") this.#doubt = refusal;
       const agreeing = this.#finals.filter(({ code }) => code === refusal.code).length;

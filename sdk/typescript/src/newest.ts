@@ -1,10 +1,10 @@
 // Finding out how far the log has got, without relying on a feed's own member.
 
+import type { Epochs } from "./epochs.js";
 import { binary, type Json, open, readJson } from "./http.js";
 import type { Members } from "./members.js";
 import type { Header } from "./proof/header.js";
 import { Scope, sleep } from "./time.js";
-import type { Verifier } from "./verifier.js";
 
 /** A feed asks one member for its newest header this often, each in turn. */
 const POLL_EVERY_MS = 500;
@@ -17,16 +17,19 @@ export class Newest {
   header: Header | undefined;
 
   constructor(
-    readonly verifier: Verifier,
+    readonly epochs: Epochs,
     readonly members: Members,
   ) {}
 
   /** Keeps `header` up to date until `signal` aborts, if there is a second member to turn to. */
   poll(signal: AbortSignal): void {
-    const { urls } = this.members;
+    let { all, urls } = this.members;
     if (urls.length < 2 || signal.aborted) return;
     let turn = 0;
-    const ask = () => this.#ask(urls[++turn % urls.length]!, STATUS_TIMEOUT_MS, signal);
+    const ask = () => {
+      if (all !== this.members.all) ({ all, urls } = this.members);
+      return this.#ask(urls[++turn % urls.length]!, STATUS_TIMEOUT_MS, signal);
+    };
     const timer = setInterval(ask, POLL_EVERY_MS);
     // In Node, a feed that is no longer read must not keep the process running.
     timer.unref?.();
@@ -53,7 +56,7 @@ export class Newest {
     try {
       const status = await readJson(await open(url, "/v1/status", scope.signal));
       const claimed = binary(status.certified as Json, "certified_header");
-      const { header } = await this.verifier.certifiedHeader(claimed);
+      const { header } = await this.epochs.verifierOf(url).certifiedHeader(claimed);
       if (header.height > (this.header?.height ?? 0n)) this.header = header;
       return !status.refusing;
     } catch {

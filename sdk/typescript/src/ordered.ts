@@ -85,6 +85,8 @@ export class OrderedStream {
   #hasGap = false;
   #window = Infinity;
   readonly #askAgainMs = new Map<string, number>();
+  /** How many members it has left since its last confirmation. */
+  #leaves = 0;
   #patience = 1;
   #lateMs = -Infinity;
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -183,6 +185,7 @@ export class OrderedStream {
   #leave(url: string, restMs: number): void {
     this.#rest(url, restMs);
     this.#carrier.members.demote(url);
+    if (++this.#leaves >= this.#carrier.members.weakQuorum) this.#carrier.members.onTrouble();
     [this.#url, this.#unsent, this.#sentCount] = [undefined, this.#head, 0];
   }
 
@@ -209,6 +212,7 @@ export class OrderedStream {
       (preconfirmation) => {
         if (!isAwaited()) return;
         this.#window += 1;
+        this.#leaves = 0;
         this.#end(item, { status: "confirmed", preconfirmation });
         this.#advance();
       },
@@ -257,7 +261,8 @@ export class OrderedStream {
   /** A code counts only from more than f members. Until the timeout, it must be final. */
   #verdict(head: Item, isOver: boolean): Outcome | undefined {
     if (!head.refusals) return undefined;
-    const all = [...head.refusals.values()];
+    // Any number of retired members may be faulty.
+    const all = this.#carrier.members.all.flatMap((url) => head.refusals?.get(url) ?? []);
     const refusal = all.find(
       (each) =>
         // Nothing of this stream was before it, so its predecessor is missing or has expired.

@@ -29,7 +29,9 @@ const REMEMBERED_CERTIFICATES = 1024;
 export class Verifier {
   readonly #run: Runner;
   /** Checks that have passed or are under way, by all the bytes of the certified header. */
-  readonly #certificates = new Map<Hex, Promise<unknown>>();
+  #certificates = new Map<Hex, Promise<unknown>>();
+  /** Fetches closing proofs, if it is an online client's. */
+  #catchUp: (() => Promise<void>) | undefined;
 
   /** What it trusts. Have that `learn` closing proofs, and this verifies the later epochs too. */
   readonly committees: Committees;
@@ -42,6 +44,13 @@ export class Verifier {
   /** The newest committee that it knows. */
   get committee(): Committee {
     return this.committees.newest;
+  }
+
+  /** @internal The same, except that it runs `catchUp` at an epoch that it does not know. */
+  catchingUp(catchUp: () => Promise<void>): Verifier {
+    const verifier = new Verifier(this.committees);
+    [verifier.#certificates, verifier.#catchUp] = [this.#certificates, catchUp];
+    return verifier;
   }
 
   // Decoding copies the caller's bytes. It is the copy that is checked, and then returned.
@@ -75,6 +84,7 @@ export class Verifier {
   /** @internal The caller must not change `bytes`. */
   async group(bytes: Uint8Array): Promise<Group> {
     const certified = readConfirmedHeader(new Reader(bytes));
+    if (certified.header.epoch > this.committee.epoch) await this.#catchUp?.();
     await this.#run("group", bytes, this.committees.of(certified.header));
     await this.#checkCertified(certified);
     return decode(bytes, readGroup);
@@ -97,6 +107,7 @@ export class Verifier {
 
   /** Resolves to the committee that certified it. */
   async #checkCertified({ header, bytes }: ConfirmedHeader): Promise<Committee> {
+    if (header.epoch > this.committee.epoch) await this.#catchUp?.();
     const committee = this.committees.of(header);
     const key = toHex(bytes);
     let check = this.#certificates.get(key);

@@ -15,3 +15,13 @@ export class SafetyViolation extends Error {
     super(`A log has been certified without ${preconfirmation.id} at ${preconfirmation.position}.`);
   }
 }
+
+/** A quorum signed two headers that fit on no one chain. More than f members are faulty. */
+export class ForkError extends Error {
+  override readonly name = "ForkError";
+
+  /** `evidence` is an `.lkev` file. Keep it. */
+  constructor(readonly evidence: Uint8Array) {
+    super("The committee has certified a fork.");
+  }
+}

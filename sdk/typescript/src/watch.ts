@@ -1,10 +1,11 @@
 // Compares the ledger's newest round with a feed's log, as members on another log keep rounds back.
 
+import type { Epochs } from "./epochs.js";
 import { binary, getAndClose, type Json, open, parseJson, readLines } from "./http.js";
+import type { Members } from "./members.js";
 import { type FinalRound, rulesOut, verifyFinalRound } from "./proof/settlement.js";
 import { SettledElsewhere, type Settlement } from "./settled.js";
 import { Scope, sleep } from "./time.js";
-import type { Verifier } from "./verifier.js";
 
 /** A feed asks the ledger this often, whatever the members do. */
 const POLL_EVERY_MS = 10_000;
@@ -16,16 +17,15 @@ export class LedgerWatch {
   #found: SettledElsewhere | undefined;
 
   constructor(
-    readonly verifier: Verifier,
-    readonly ledgerUrl: string,
+    readonly epochs: Epochs,
     readonly settlement: Settlement,
   ) {}
 
   /** Polls until `signal` aborts. */
-  poll(memberUrls: readonly string[], signal: AbortSignal): void {
+  poll(members: Members, signal: AbortSignal): void {
     if (signal.aborted) return;
     let turn = 0;
-    const compare = () => this.#compare(memberUrls[turn++ % memberUrls.length]!, signal);
+    const compare = () => this.#compare(members.all[turn++ % members.all.length]!, signal);
     const timer = setInterval(compare, POLL_EVERY_MS);
     // In Node, a feed that is no longer read must not keep the process running.
     timer.unref?.();
@@ -54,9 +54,9 @@ export class LedgerWatch {
 
   async #finalRound(signal: AbortSignal): Promise<FinalRound | undefined> {
     // Idle readers must not hold the connections that others need for forcing.
-    const { settled } = await getAndClose(this.ledgerUrl, "/v1/status", signal);
+    const { settled } = await getAndClose(this.epochs.ledgerUrl(), "/v1/status", signal);
     if (!settled) return undefined;
-    return verifyFinalRound(this.verifier.committee, binary(settled as Json, "final_round"));
+    return verifyFinalRound(this.epochs.committees, binary(settled as Json, "final_round"));
   }
 
   /** Compares a round that ends before the feed with a member's header just after it. */
@@ -65,7 +65,9 @@ export class LedgerWatch {
     for await (const line of readLines(await open(url, path, signal))) {
       const body = parseJson(line);
       if (body.type !== "batch") continue;
-      const { header } = await this.verifier.certifiedHeader(binary(body, "certified_header"));
+      const { header } = await this.epochs
+        .verifierOf(url)
+        .certifiedHeader(binary(body, "certified_header"));
       if (rulesOut(round, header)) throw new SettledElsewhere(round, header);
       return;
     }

@@ -30,7 +30,7 @@ async function asksTheLedger(t, options) {
     await poll();
   await feed.return();
   const asked = fetch.mock.calls.some(({ arguments: [url] }) =>
-    url.startsWith(committee.ledger.url),
+    url.startsWith(`${committee.ledger.url}/v1/status`),
   );
   assert.ok(asked, "the ledger was not asked");
 }

@@ -56,7 +56,7 @@ export const SECTIONS = {
   forced_proofs: [sdk.verifyForcedProof, placed],
   settlement_proofs: [sdk.verifySettlementProof, placed],
   absence_proofs: [sdk.verifyAbsenceProof, ({ id, round }) => ({ id, round: `${round.round}` })],
-  evidence: [sdk.verifyEvidence, (verdict) => verdict],
+  evidence: [sdk.verifyEvidence, ({ conflict, culprits }) => ({ conflict, culprits })],
 };
 
 export const describeCommittee = ({ fingerprint, maxFaulty, members, quorum }) => ({

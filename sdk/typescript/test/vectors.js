@@ -6,6 +6,9 @@ export const vectors = JSON.parse(
   readFileSync(new URL("../../../docs/spec/vectors.json", import.meta.url), "utf8"),
 );
 
+// Clients ask their ledger unprompted, and the vectors' address for it is not ours.
+for (const { ledger } of Object.values(vectors.committees)) ledger.url = "nowhere";
+
 export const committees = Object.fromEntries(
   Object.entries(vectors.committees).map(([name, file]) => [
     name,

@@ -19,6 +19,9 @@ struct Args {
     /// The committee file
     #[arg(long)]
     committee: PathBuf,
+    /// Closing proofs that lead from that file to the committee that is running
+    #[arg(long)]
+    closing_proofs: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -73,7 +76,8 @@ async fn check(committee: &Committee, args: CheckArgs) -> Result<Report> {
 async fn main() -> Result<ExitCode> {
     let args = Args::parse();
     let text = fs::read_to_string(&args.committee).context("reading the committee file")?;
-    let committee = Committee::from_json(&text)?;
+    let proofs = args.closing_proofs.map(fs::read).transpose().context("reading closing proofs")?;
+    let committee = Committee::from_json(&text)?.learn(&proofs.unwrap_or_default())?;
     match args.command {
         Command::Record(options) => recorder::run(&committee, options).await?,
         Command::Check(args) => {

@@ -5,6 +5,7 @@
 
 mod checker;
 mod committee;
+mod epochs;
 mod files;
 mod formats;
 mod hostile_caller;
@@ -39,6 +40,8 @@ pub const TARGETS: &[Target] = &[
     formats::SETTLEMENT_PROOF,
     formats::ABSENCE_PROOF,
     formats::EVIDENCE,
+    epochs::CLOSING_PROOFS,
+    epochs::SUCCESSOR,
     texts::COMMITTEE_FILE,
     texts::NAMES,
     texts::SETTINGS,

@@ -18,7 +18,7 @@ use tonic_health::pb::{
     health_server::{self, HealthServer},
 };
 
-use crate::{Code, Refusal};
+use crate::{Code, Refusal, v1::epochs_server};
 
 /// How often a `Watch` call looks for a change.
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
@@ -52,6 +52,7 @@ pub fn health_and_reflection(
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
             .with_service_name(service)
+            .with_service_name(epochs_server::SERVICE_NAME)
             .with_service_name(health_server::SERVICE_NAME)
     };
     const VALID: &str = "the descriptors were compiled with this crate";

@@ -1,7 +1,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
-use larkspur_proof::Committee;
+use larkspur_proof::{Committee, Committees};
 use larkspur_store::small_file;
 
 use super::{Advise, Result};
@@ -27,5 +27,26 @@ impl CommitteeArg {
                 .with_context(|| format!("cannot use {path}"))
                 .advise("get a fresh copy of the committee file from the network's operators")?;
         Ok(Arc::new(committee))
+    }
+}
+
+/// What a user's command trusts: the committee file, and any closing proofs after it.
+#[derive(clap::Args)]
+pub struct TrustArgs {
+    #[command(flatten)]
+    committee: CommitteeArg,
+    /// Closing proofs that lead to later committees, from `larkspur epoch fetch`
+    #[arg(long, value_name = "FILE", env = "LARKSPUR_CLOSING_PROOFS")]
+    closing_proofs: Option<PathBuf>,
+}
+
+impl TrustArgs {
+    /// Reads and checks both files.
+    pub fn load(&self) -> Result<Committees> {
+        let mut committees = Committees::from(self.committee.load()?);
+        if let Some(path) = &self.closing_proofs {
+            crate::user::learn_file(path, &mut committees)?;
+        }
+        Ok(committees)
     }
 }

@@ -7,7 +7,7 @@ mod output;
 mod parameters;
 mod serving;
 
-pub use committee::CommitteeArg;
+pub use committee::{CommitteeArg, TrustArgs};
 pub use failure::{Advise, Exit, Failure, Result};
 pub use logs::{LogFormat, Stderr};
 pub use output::Output;

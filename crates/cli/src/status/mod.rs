@@ -7,7 +7,7 @@ use larkspur_client::{Fate, Inclusion, Key, Options};
 use larkspur_proof::{Transaction, codec::Codec};
 
 use crate::{
-    common::{Advise, CommitteeArg, Exit, Failure, Output, Result},
+    common::{Advise, Exit, Failure, Output, Result, TrustArgs},
     user::{self, Held, OutArgs, Promise, Summary},
 };
 
@@ -29,7 +29,7 @@ pub struct Args {
     #[command(flatten)]
     out: OutArgs,
     #[command(flatten)]
-    committee: CommitteeArg,
+    committee: TrustArgs,
 }
 
 #[derive(Clone)]
@@ -52,7 +52,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
     let promise = match &args.subject {
-        Some(Subject::File(path)) => Promise::in_file(path, client.committee()),
+        Some(Subject::File(path)) => Promise::in_file(path, &client).await,
         _ => Promise::default(),
     };
     let show = |inclusion: &Inclusion| {
@@ -81,9 +81,9 @@ pub async fn run(args: Args, output: Output) -> Result {
                 .advise("an id has 80 hexadecimal digits, and a position is written like 1042:17");
         }
         Some(Subject::File(path)) if Transaction::from_bytes(user::read(path)?).is_ok() => {
-            Held::read(path, client.committee())?
+            Held::read(path, &client.committees())?
         }
-        Some(Subject::File(path)) => match user::read_proof(path, client.committee())? {
+        Some(Subject::File(path)) => match user::read_proof(path, &client.committees())? {
             Inclusion::Certified(preconfirmation) => {
                 let inclusion = client.check(&preconfirmation).await.map_err(user::explain)?;
                 if args.show(&inclusion, output)? {

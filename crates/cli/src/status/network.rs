@@ -14,12 +14,21 @@ type Answer<T> = std::result::Result<T, Error>;
 
 /// Fails unless a quorum is taking transactions and the ledger answers.
 pub async fn show(client: &Client, output: Output) -> Result {
-    let committee = client.committee();
-    let members = join_all(committee.ids().map(|member| client.member_status(member)));
-    let (members, ledger) = tokio::join!(members, client.ledger_status());
+    let (committee, members, ledger) = loop {
+        let committee = client.committees().newest().clone();
+        let members = join_all(committee.ids().map(|member| client.member_status(member)));
+        let (members, ledger, known) =
+            tokio::join!(members, client.ledger_status(), client.refresh_committees());
+        if let Err(error @ Error::Contradiction(_)) = known {
+            return Err(crate::user::explain(error));
+        }
+        if committee.epoch() == client.committees().newest().epoch() {
+            break (committee, members, ledger);
+        }
+    };
 
     let (network, fingerprint) = (committee.network(), committee.fingerprint());
-    let (size, quorum) = (committee.size(), committee.quorum());
+    let (epoch, size, quorum) = (committee.epoch(), committee.size(), committee.quorum());
     let ready = members.iter().flatten().filter(|status| status.refusing.is_none()).count();
     let rows = committee.ids().zip(&committee.file().members).zip(&members);
     let (member_values, member_lines): (Vec<_>, Vec<_>) =
@@ -27,11 +36,11 @@ pub async fn show(client: &Client, output: Output) -> Result {
     let (ledger_value, ledger_line) = describe_ledger(&ledger);
     output.print(
         &json!({
-            "network": network, "epoch": committee.epoch(), "fingerprint": fingerprint,
+            "network": network, "epoch": epoch, "fingerprint": fingerprint,
             "quorum": quorum, "ready": ready, "members": member_values, "ledger": ledger_value,
         }),
         format_args!(
-            "network {network}, committee {fingerprint}\n\
+            "network {network}, committee {fingerprint} of epoch {epoch}\n\
              {ready} of {size} members are ready, and a certificate needs {quorum}\n\n{}\n\n\
              ledger: {ledger_line}",
             member_lines.join("\n")

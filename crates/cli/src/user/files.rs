@@ -158,6 +158,7 @@ pub(super) fn proof_kind(bytes: &[u8]) -> Option<&'static str> {
         b"LKSP" => "a settlement proof",
         b"LKAP" => "an absence proof",
         b"LKEV" => "evidence",
+        b"LKCP" => "a file of closing proofs",
         _ => return None,
     })
 }

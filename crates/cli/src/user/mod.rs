@@ -9,7 +9,7 @@ mod proofs;
 mod signing;
 
 use anyhow::{Context, anyhow};
-use larkspur_client::{Client, Code, Contradiction, Error, Options};
+use larkspur_client::{Certificates, Client, Code, Contradiction, Error, Options};
 use larkspur_proof::codec::Codec;
 
 pub use self::{
@@ -17,19 +17,21 @@ pub use self::{
     fate::{Held, dead},
     files::{OutArgs, kind_of, read, transaction_in},
     promise::Promise,
-    proofs::{Summary, invalid, read_proof},
+    proofs::{Summary, committees_for, invalid, learn_file, read_proof},
     signing::{TransactionArgs, predecessor, require_network},
 };
-use crate::common::{Advise, CommitteeArg, Exit, Failure, Result};
+use crate::common::{Advise, Exit, Failure, Result, TrustArgs};
 
 pub const NOBODY_ANSWERS: &str =
     "see who is up with `larkspur status`, or start a local committee with `larkspur dev`";
 const AFTER_A_FORK: &str = "accept no more pre-confirmations, and tell the operators";
 
 /// A client of the committee. Call it inside the runtime.
-pub fn connect(committee: &CommitteeArg, options: Options) -> Result<Client> {
+pub fn connect(trusted: &TrustArgs, options: Options) -> Result<Client> {
     let place = if options.follower_urls.is_empty() { "" } else { "--source or " };
-    Client::new(committee.load()?, options)
+    let known = trusted.load()?;
+    let (pinned, certificates) = (known.pinned().clone(), Some(Certificates::new(known)));
+    Client::new(pinned, Options { certificates, ..options })
         .advise(format!("correct the URL in {place}the committee file"))
 }
 
@@ -57,7 +59,9 @@ pub fn explain(error: Error) -> Failure {
 /// Writes the proof of a contradiction to the current directory, and says where.
 fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
     let files = match contradiction {
-        Contradiction::Refuted { evidence, .. } => vec![("lkev", evidence.to_bytes())],
+        Contradiction::Refuted { evidence, .. } | Contradiction::RivalClosings { evidence } => {
+            vec![("lkev", evidence.to_bytes())]
+        }
         Contradiction::Displaced { certified, ledger } => {
             vec![("lkpc", certified.to_bytes()), proofs::encode(ledger)]
         }
@@ -74,7 +78,7 @@ fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
         Contradiction::Refuted { evidence, .. } if evidence.lacks_opening().is_some() => {
             "`larkspur status --wait` on the pre-confirmation names the Byzantine members".into()
         }
-        Contradiction::Refuted { .. } => {
+        Contradiction::Refuted { .. } | Contradiction::RivalClosings { .. } => {
             format!("`larkspur verify {}` names the Byzantine members", names[0])
         }
         _ => format!("`larkspur evidence {}` looks for evidence", names[0]),

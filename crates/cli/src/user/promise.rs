@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use anyhow::anyhow;
-use larkspur_client::Inclusion;
-use larkspur_proof::{AbsenceProof, Committee, codec::Codec};
+use larkspur_client::{Client, Inclusion};
+use larkspur_proof::{AbsenceProof, codec::Codec};
 
-use super::{AFTER_A_FORK, keep_files, proofs::encode, read_proof};
+use super::{AFTER_A_FORK, committees_for, keep_files, proofs::encode, read_proof};
 use crate::common::{Exit, Failure, Result};
 
 /// The verified proof in a file that the user named, if it holds one.
@@ -14,8 +14,8 @@ use crate::common::{Exit, Failure, Result};
 pub struct Promise(Option<Inclusion>);
 
 impl Promise {
-    pub fn in_file(path: &Path, committee: &Committee) -> Self {
-        Self(read_proof(path, committee).ok())
+    pub async fn in_file(path: &Path, client: &Client) -> Self {
+        Self(read_proof(path, &committees_for(client, path).await).ok())
     }
 
     /// Fails if `answer`, which is about the same transaction, contradicts it.

@@ -5,19 +5,23 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use larkspur_client::Inclusion;
+use larkspur_client::{Client, Contradiction, Inclusion};
 use larkspur_proof::{
-    CertificateKind, Committee, Error, Height, Position, PublicKey, Transaction, TxId, codec::Codec,
+    CertificateKind, Committees, ConfirmedHeader, Error, Evidence, Height, Position,
+    Preconfirmation, PublicKey, SettlementProof, Transaction, TxId, codec::Codec,
 };
 use serde::Serialize;
 
-use super::{OutArgs, kind_of, preview, read};
-use crate::common::{Exit, Failure, Result};
+use super::{OutArgs, explain, kind_of, preview, read};
+use crate::common::{Advise, Exit, Failure, Result};
+
+/// Over a thousand changes of a committee of 100.
+const MAX_CLOSING_PROOFS_MIB: u64 = 64;
 
 /// Reads a proof of any kind, and verifies it offline.
-pub fn read_proof(path: &Path, committee: &Committee) -> Result<Inclusion> {
+pub fn read_proof(path: &Path, known: &Committees) -> Result<Inclusion> {
     let bytes = read(path)?;
     let decoded = match bytes.first_chunk() {
         Some(b"LKPC") => Codec::from_bytes(bytes).map(Inclusion::Certified),
@@ -31,13 +35,51 @@ pub fn read_proof(path: &Path, committee: &Committee) -> Result<Inclusion> {
             ));
         }
     };
-    let verified = decoded.and_then(|inclusion| inclusion.verify(committee).map(|_| inclusion));
+    let verified = decoded.and_then(|inclusion| inclusion.verify_with(known).map(|_| inclusion));
     verified.map_err(|error| invalid(path, &error))
+}
+
+/// What `client` trusts, once it has fetched any closing proofs that the file at `path` needs.
+pub async fn committees_for(client: &Client, path: &Path) -> Committees {
+    let epoch = read(path).ok().and_then(epoch_of);
+    if epoch > Some(client.committees().newest().epoch()) {
+        // If that fails, verifying the file says what is missing.
+        _ = client.refresh_committees().await;
+    }
+    client.committees()
+}
+
+/// The epoch that a file names, if it holds a header.
+fn epoch_of(bytes: Vec<u8>) -> Option<u64> {
+    Some(match bytes.first_chunk()? {
+        b"LKPC" => Preconfirmation::from_bytes(bytes).ok()?.header().epoch,
+        b"LKSP" => SettlementProof::from_bytes(bytes).ok()?.header.epoch,
+        b"LKEV" => Evidence::from_bytes(bytes).ok()?.first.certified.header().epoch,
+        _ => ConfirmedHeader::from_bytes(bytes).ok()?.header().epoch,
+    })
+}
+
+/// Verifies a file of closing proofs, and adds them to `known`.
+pub fn learn_file(path: &Path, known: &mut Committees) -> Result {
+    let bytes = larkspur_store::small_file::read_at_most(path, MAX_CLOSING_PROOFS_MIB)
+        .with_context(|| format!("cannot read {}", path.display()))
+        .advise("make the file with `larkspur epoch fetch --out FILE`")?;
+    known.learn_file(bytes).map_err(|error| match known.rivals().cloned().map(Box::new) {
+        Some(evidence) => explain(Contradiction::RivalClosings { evidence }.into()),
+        None => invalid(path, &error),
+    })
 }
 
 /// The failure for a file that does not verify.
 pub fn invalid(path: &Path, error: &Error) -> Failure {
     let advice = match error {
+        _ if error.needs_closing_proofs() => {
+            "it may be genuine: get the closing proofs with `larkspur epoch fetch --out FILE`, and \
+             pass --closing-proofs FILE"
+        }
+        Error::OutsideEpoch { .. } => {
+            "do not rely on it: `larkspur evidence` names the members whose keys signed it"
+        }
         Error::WrongNetwork { .. } | Error::WrongEpoch { .. } => {
             "pass --committee with the file of the network that it was made for, if you trust that one"
         }

@@ -47,18 +47,24 @@ impl TransactionArgs {
                 .advise("make a key with `larkspur sender-key FILE`")?,
             None => SecretKey::from_seed(&rand::random()),
         };
-        let payload = self.input.read(client.committee())?;
+        let payload = self.input.read(client.committees().newest())?;
         let draft = client.draft(&payload, Duration::from_secs(self.lifetime.into()));
         Ok(TransactionDraft { via, ..draft }.sign(&key))
     }
 
     /// Gives the transaction to send, once it is on disk. If the command is then interrupted, the
     /// transaction may still be executed, and signing the payload again would make a second one.
-    pub fn saved(&self, client: &Client, via: Via, out: &OutArgs, output: Output) -> Result<Saved> {
-        self.check_lifetime(client.committee())?;
+    pub async fn saved(
+        &self,
+        client: &Client,
+        via: Via,
+        out: &OutArgs,
+        output: Output,
+    ) -> Result<Saved> {
+        self.check_lifetime(client.committees().newest())?;
         let transaction = self.transaction(client, via)?;
         if let Some(path) = self.again.clone() {
-            let promise = Promise::in_file(&path, client.committee());
+            let promise = Promise::in_file(&path, client).await;
             return Ok(Saved { transaction, path, is_ours: false, promise });
         }
         let path = out.save_transaction(&transaction)?;

@@ -106,6 +106,7 @@ impl Client {
         let first_poll_after = if history.is_some() { Duration::ZERO } else { ASK_LEDGER_EVERY };
         let (sender, updates) = mpsc::channel(READ_AHEAD);
         let client = self.clone();
+        self.network.watch_ledger();
         let reader = self.runtime.spawn(async move {
             let (shown, round) = watch::channel(None);
             if extent == Extent::Settled {

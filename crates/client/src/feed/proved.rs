@@ -110,7 +110,7 @@ pub enum Next {
 
 impl Headers {
     pub async fn open(client: &Client, from: Option<From>) -> Result<Self, Error> {
-        let mut ledger = client.network.ledger.clone();
+        let mut ledger = client.network.ledger();
         answer(LEDGER_TIMEOUT, ledger.follow(FollowRequest::of(from, true))).await.map(Self)
     }
 

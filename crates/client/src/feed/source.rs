@@ -44,15 +44,21 @@ pub async fn open<T: Item>(
     connections: usize,
 ) -> Result<Stripes<Verifying<T>>, Refusal> {
     let (network, is_striped) = (&client.network, connections > 1);
+    let roster = &*network.roster();
+    // The committee may have changed since the source was chosen.
+    let server = |it: usize| roster.feed_sources().get(it).ok_or(Refusal::from(Code::Unreachable));
     let call = |request| async move {
         let opened = match (source, is_striped) {
-            (Source::Server(it), false) => network.feed_sources[it].clone().follow(request).await,
-            (Source::Ledger, false) => network.ledger.clone().follow(request).await,
+            (Source::Server(it), false) => server(it)?.client()?.follow(request).await,
+            (Source::Ledger, false) => network.ledger().follow(request).await,
             (Source::Server(it), true) => {
-                member_client(&network.feed_urls[it]).map_err(unreachable)?.follow(request).await
+                member_client(&server(it)?.url).map_err(unreachable)?.follow(request).await
             }
             (Source::Ledger, true) => {
-                ledger_client(&network.ledger_url).map_err(unreachable)?.follow(request).await
+                ledger_client(&network.roster().ledger_url)
+                    .map_err(unreachable)?
+                    .follow(request)
+                    .await
             }
         };
         Ok(opened?)
@@ -72,12 +78,16 @@ async fn verify<T: Item>(
 ) -> Result<Verified<T>, Error> {
     let bytes = encoding.len();
     let mut item = off_thread(|| T::from_bytes(encoding)).await?;
-    let claimed = item.certified().clone();
+    let (claimed, certificates) = (item.certified().clone(), &client.network.certificates);
+    if let Some(proof) = item.closing_proof() {
+        certificates.learn(proof).await?;
+    }
     if is_striped {
         // The client's cache checks one certificate at a time, and a backlog has none that it knows.
-        off_thread(move || claimed.verify(client.committee())).await?;
+        let committee = certificates.committee_of(&claimed.header)?;
+        off_thread(move || claimed.verify(&committee)).await?;
     } else {
-        *item.certified() = client.network.certificates.adopt_final(claimed).await?;
+        *item.certified() = certificates.adopt_final(claimed).await?;
     }
     Ok(Verified { item, bytes })
 }

@@ -37,12 +37,11 @@ impl Client {
 
     /// Keeps [`NewestSeen`] up to date. It ends at once if there is no second source to turn to.
     pub(super) async fn poll_sources(&self) {
-        let count = self.network.feed_sources.len();
+        let count = self.network.roster().feed_sources().len();
         if count > 1 {
-            let turns = stream::iter((0..count).cycle().skip(rand::random_range(0..count)));
-            let paced = turns.then(|source| async move {
+            let paced = stream::iter(rand::random_range(0..count)..).then(|turn| async move {
                 sleep(POLL_INTERVAL).await;
-                source
+                turn % self.network.roster().feed_sources().len()
             });
             let poll = |source| async move { _ = self.source_status(source).await };
             paced.for_each_concurrent(MAX_OPEN_POLLS, poll).await;
@@ -51,12 +50,16 @@ impl Client {
 
     /// The highest certified height that f+1 sources in sync show, so that an honest one is among them.
     pub(super) async fn survey_newest(&self) -> Option<Height> {
-        let sources = 0..self.network.feed_sources.len();
+        let sources = 0..self.network.roster().feed_sources().len();
         let answers: FuturesUnordered<_> = sources.map(|it| self.source_status(it)).collect();
         let in_sync = answers.filter(|answer| {
             std::future::ready(answer.as_ref().is_ok_and(|status| status.refusing.is_none()))
         });
-        _ = timeout(SURVEY_TIMEOUT, in_sync.take(self.committee().max_faulty() + 1).count()).await;
+        _ = timeout(
+            SURVEY_TIMEOUT,
+            in_sync.take(self.network.certificates.newest().max_faulty() + 1).count(),
+        )
+        .await;
         Some(self.network.newest_seen.borrow().height).filter(|&height| height > Height(0))
     }
 }

@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use larkspur_api::{Code, Refusal};
 use larkspur_proof::Transaction;
 use tokio::{runtime::Handle, sync::mpsc, sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -16,7 +17,7 @@ use super::{
     session::{MAX_TRANSACTION_BYTES, Report, Session, plain_flaw},
     submission::{Answer, Submission},
 };
-use crate::network::Network;
+use crate::{network::Network, roster::Roster};
 
 const TICK: Duration = Duration::from_millis(10);
 /// With nothing in flight, a tick only reopens links.
@@ -51,9 +52,10 @@ impl Driver {
         let (reports, report_queue) = mpsc::channel(QUEUE);
         let (gauges, gauge_reader) = watch::channel(Gauges::default());
         let (started_at, first_turn) = (Instant::now(), rand::random::<u16>().into());
-        let router = Router::new(&network.committee, &network.options, first_turn, started_at);
+        let roster = network.roster();
+        let router = Router::new(&roster.committee, &network.options, first_turn, started_at);
         let sessions = router.links.iter().map(|_| None).collect();
-        let task = Task { network, router, sessions, reports, gauges, started_at };
+        let task = Task { network, roster, router, sessions, reports, gauges, started_at };
         runtime.spawn(task.run(request_queue, report_queue));
         Self { requests, gauges: gauge_reader }
     }
@@ -61,6 +63,8 @@ impl Driver {
 
 struct Task {
     network: Arc<Network>,
+    /// The members that the router's links lead to.
+    roster: Arc<Roster>,
     router: Router<(Reply, u64)>,
     /// One for each of the router's links that is not closed.
     sessions: Vec<Option<Running>>,
@@ -96,9 +100,15 @@ impl Task {
             new_reports.extend(std::iter::from_fn(|| reports.try_recv().ok()).take(QUEUE));
             let now = Instant::now();
             new_reports.drain(..).for_each(|report| self.take_report(report, now));
+            if let Some(queue) = self.follow_committee(now) {
+                reports = queue;
+            }
             new_requests.drain(..).for_each(|request| self.take_request(request, now));
             if now - ticked_at >= TICK {
                 self.router.tick(now);
+                if self.router.is_cut_off() {
+                    self.network.suspect_a_change();
+                }
                 ticked_at = now;
             }
             self.router.place(now);
@@ -111,6 +121,21 @@ impl Task {
         }
     }
 
+    /// Turns to the newest committee's members. If they are others, it ends all sessions, and
+    /// returns a new queue for reports, so that none of the old ones is taken for a new link's.
+    fn follow_committee(&mut self, now: Instant) -> Option<mpsc::Receiver<Report>> {
+        let before = mem::replace(&mut self.roster, self.network.roster());
+        let [old, new] = [&before, &self.roster].map(|it| it.members.iter().map(|it| &it.url));
+        if Arc::ptr_eq(&before, &self.roster) || old.eq(new) {
+            return None;
+        }
+        self.router.change_committee(&self.roster.committee, &self.network.options, now);
+        self.sessions = self.router.links.iter().map(|_| None).collect();
+        let queue;
+        (self.reports, queue) = mpsc::channel(QUEUE);
+        Some(queue)
+    }
+
     fn take_report(&mut self, Report { link, session, event }: Report, now: Instant) {
         if self.router.links[link].current_session() == Some(session) {
             self.router.handle(link, event, now);
@@ -118,12 +143,14 @@ impl Task {
     }
 
     fn take_request(&mut self, Request { submissions, reply }: Request, now: Instant) {
-        let Network { committee, options, .. } = &*self.network;
+        let (committee, options) = (&self.roster.committee, &self.network.options);
+        let stopped = self.network.check_running().err();
+        let stopped = stopped.map(|error| Refusal::new(Code::Fork, error.to_string()));
         for Submission { transaction, token, route } in submissions {
             let tag = (reply.clone(), token);
             let unchecked =
                 options.send_invalid && transaction.bytes().len() <= MAX_TRANSACTION_BYTES;
-            match plain_flaw(&transaction, committee).filter(|_| !unchecked) {
+            match plain_flaw(&transaction, committee).filter(|_| !unchecked).or(stopped.clone()) {
                 Some(flaw) => self.router.reject(*transaction.id(), route, tag, flaw),
                 None => self.router.submit(transaction, route, tag, now),
             }
@@ -135,7 +162,8 @@ impl Task {
         for (index, link) in self.router.links.iter_mut().enumerate() {
             let (running, wanted) = (&mut self.sessions[index], link.current_session());
             if running.as_ref().map(|running| running.number) != wanted {
-                *running = wanted.map(|_| start(&self.network, index, link, self.reports.clone()));
+                *running = wanted
+                    .map(|_| start(&self.network, &self.roster, index, link, self.reports.clone()));
             }
             // What a busy session cannot take now stays in the outbox for a later turn.
             if let Some(running) = running
@@ -168,6 +196,7 @@ impl Task {
 
 fn start(
     network: &Arc<Network>,
+    roster: &Roster,
     index: usize,
     link: &Link,
     reports: mpsc::Sender<Report>,
@@ -175,7 +204,7 @@ fn start(
     let (outbox, outbox_queue) = mpsc::channel(16);
     let session = Session {
         network: network.clone(),
-        member: network.members[link.member.index()].clone(),
+        member: roster.members[link.member.index()].clone(),
         link: index,
         number: link.session,
         reports,

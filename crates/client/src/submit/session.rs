@@ -7,10 +7,7 @@ use std::{
 };
 
 use hashbrown::HashMap;
-use larkspur_api::{
-    Channel, Code, HEARTBEAT_INTERVAL, HEARTBEATS_HEADER, MAX_SUBMIT_BYTES, Refusal,
-    v1::{self, member_client::MemberClient},
-};
+use larkspur_api::{Code, HEARTBEAT_INTERVAL, HEARTBEATS_HEADER, MAX_SUBMIT_BYTES, Refusal, v1};
 use larkspur_proof::{
     CertificateKind, Committee, ConfirmedHeader, Error, Preconfirmation, Transaction, codec::Codec,
     merkle::Path,
@@ -19,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::metadata::MetadataValue;
 
-use crate::{Token, network::Network};
+use crate::{Token, network::Network, roster::Server};
 
 /// The most that protobuf adds to a transaction in a request.
 const FRAMING_BYTES: usize = 4;
@@ -65,6 +62,12 @@ pub enum Fault {
     Silent,
 }
 
+impl From<Refusal> for Fault {
+    fn from(refusal: Refusal) -> Self {
+        Self::Broken(refusal)
+    }
+}
+
 impl From<tonic::Status> for Fault {
     fn from(status: tonic::Status) -> Self {
         Self::Broken(status.into())
@@ -80,7 +83,7 @@ pub struct Report {
 
 pub struct Session {
     pub network: Arc<Network>,
-    pub member: MemberClient<Channel>,
+    pub member: Server,
     pub link: usize,
     pub number: u64,
     pub reports: mpsc::Sender<Report>,
@@ -123,8 +126,8 @@ impl Session {
     }
 
     async fn status(&self) -> Result<v1::MemberStatus, Fault> {
-        let status = self.member.clone().status(v1::StatusRequest {}).await?.into_inner();
-        let ours = status.fingerprint == self.network.committee.fingerprint().0[..];
+        let status = self.member.client()?.status(v1::StatusRequest {}).await?.into_inner();
+        let ours = self.network.recognises(&status.fingerprint, &self.member).await;
         if ours { Ok(status) } else { Err(Fault::OtherCommittee) }
     }
 
@@ -180,7 +183,7 @@ impl Session {
         &self,
         call: tonic::Request<ReceiverStream<v1::SubmitRequest>>,
     ) -> Result<Infallible, Fault> {
-        let mut member = self.member.clone().max_decoding_message_size(MAX_RESPONSE_BYTES);
+        let mut member = self.member.client()?.max_decoding_message_size(MAX_RESPONSE_BYTES);
         let mut next_heartbeat_at = Instant::now();
         let mut responses = member.submit(call).await?.into_inner();
         while let Some(response) = responses.message().await? {
@@ -211,14 +214,16 @@ impl Session {
         if claimed.kind() < self.network.options.certificate {
             return Err(Error::NotFinal.into());
         }
+        self.network.catch_up(claimed.header().epoch, self.member.channel()?).await;
         let certified = self.network.certificates.adopt(claimed).await?;
+        let committee = self.network.certificates.nearest(certified.header());
         certified.check_clock(crate::network::now_ms())?;
         let verify = |v1::Confirmed { number, entry, path }| {
             let (transaction, path) = (self.answered(number)?, Path::from_bytes(path)?);
             transaction.check_slot(entry < certified.header().forced)?;
             let (id, certified) = (*transaction.id(), certified.clone());
             let proof = Preconfirmation { certified, id, entry, path, transaction: None };
-            proof.verify_entry(&self.network.committee)?;
+            proof.verify_entry(&committee)?;
             Ok((number, proof))
         };
         let is_long = batch.entries.len() >= YIELD_AFTER_PATHS;
@@ -243,7 +248,8 @@ impl Session {
             return Ok(());
         }
         for number in numbers {
-            let (transaction, committee) = (self.answered(number)?, &self.network.committee);
+            let (transaction, committee) =
+                (self.answered(number)?, &*self.network.certificates.newest());
             let flaw = plain_flaw(&transaction, committee)
                 .or_else(|| transaction.verify(committee).err().map(Refusal::from));
             let refusal = flaw.ok_or(Fault::Misbehaved("called a valid transaction invalid"))?;

@@ -1,6 +1,7 @@
 //! The SDK against scripted members and a scripted ledger, over real sockets.
 
 mod early;
+mod epochs;
 mod feed;
 mod ledger;
 mod member;

@@ -77,6 +77,14 @@ impl Chain {
         transactions.iter().map(find).collect()
     }
 
+    /// Closes the epoch. `next` certifies all later batches.
+    pub fn close(&self, next: &Fixture) -> Batch {
+        let (log, _) = &mut *self.log.lock().unwrap();
+        let batch = log.close(Self::START_MS.max(log.last.log_time_ms + 1), next);
+        self.batches.send_modify(|batches| batches.push(batch.clone()));
+        batch
+    }
+
     /// The pre-confirmation that a look-up asks for, with its transaction.
     pub fn find(&self, request: v1::LookupRequest) -> Result<Preconfirmation, Code> {
         let key = match request.by.unwrap() {

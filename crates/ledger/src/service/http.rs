@@ -18,9 +18,9 @@ use futures::StreamExt;
 use larkspur_api::{
     Code, ErrorBody, Refusal,
     json::{BatchSummary, FeedLine, FeedQuery, malformed},
-    server::{Connection, with_fallbacks},
+    server::{Connection, epochs, with_fallbacks},
 };
-use larkspur_proof::Round;
+use larkspur_proof::{Committees, Round};
 use utoipa::OpenApi;
 
 use super::{
@@ -37,12 +37,13 @@ use super::{
         description = "Force a transaction past the committee, and get proofs of settlement.",
         license(name = "MIT OR Apache-2.0")
     ),
-    paths(force, by_id, by_position, absence, round, follow, status)
+    paths(force, by_id, by_position, absence, round, follow, status, epochs::closings)
 )]
 struct Document;
 
 pub(super) fn router(ledger: Arc<Ledger>) -> Router {
     let document = Document::openapi().to_pretty_json().expect("the document is valid JSON") + "\n";
+    let committees = Arc::new(Committees::from(ledger.committee.clone()));
     let routes = Router::new()
         .route("/v1/forced", post(force))
         .route("/v1/transactions/{id}", get(by_id))
@@ -51,6 +52,7 @@ pub(super) fn router(ledger: Arc<Ledger>) -> Router {
         .route("/v1/rounds/{round}", get(round))
         .route("/v1/feed", get(follow))
         .route("/v1/status", get(status))
+        .merge(epochs::router(move || committees.clone()))
         .route(
             "/v1/openapi.json",
             get(([(CONTENT_TYPE, "application/json")], Bytes::from(document))),

@@ -38,7 +38,15 @@ const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
         description = "Submit a signed transaction, and get a pre-confirmation to verify offline.",
         license(name = "MIT OR Apache-2.0")
     ),
-    paths(submit, reads::by_id, reads::by_position, reads::follow, status, reads::committee)
+    paths(
+        submit,
+        reads::by_id,
+        reads::by_position,
+        reads::follow,
+        status,
+        reads::committee,
+        larkspur_api::server::epochs::closings
+    )
 )]
 struct Document;
 

@@ -9,9 +9,11 @@ from dataclasses import replace
 from typing import Any, Self, TypeVar
 
 from ._bulk import BulkSubmission
+from ._catch_up import CatchUp
 from ._chain import Batch, CertificateKind, CertifiedHeader, Preconfirmation
 from ._committee import Committee
 from ._encoding import Position
+from ._epochs import Committees
 from ._errors import Invalid, Refusal, SafetyViolation, require
 from ._evidence import Claim, Evidence, Opening
 from ._feed import Feed
@@ -48,16 +50,19 @@ _MAX_YIELDS = 32
 class Client:
     """Talks to the members and the ledger, and verifies all that it returns.
 
-    Make it inside an event loop, and use it with `async with`.
+    Make it inside an event loop, and use it with `async with`. It follows changes of committee,
+    and adds what it learns to the `Committees` that it was given, if any.
     """
 
-    def __init__(self, committee: Committee, options: Options | None = None) -> None:
-        self.committee = committee
+    def __init__(self, committee: Committee | Committees, options: Options | None = None) -> None:
         self.options = options = options or Options()
         self.verifier = Verifier(committee)
-        ledger_url = options.ledger_url or committee.ledger_url
-        self._ledger = Server(ledger_url, "Ledger", options.root_certificates)
-        self._members = Members(self.verifier, options)
+        self.committees = self.verifier.committees
+        """The pinned committee, and all that has been learnt since."""
+        ledger_url = options.ledger_url or self.committees.pinned.ledger_url
+        self._ledgers = {ledger_url: Server(ledger_url, "Ledger", options.root_certificates)}
+        self._catch_up = CatchUp(self.committees, self._every_ledger)
+        self._members = Members(self.verifier, options, self._catch_up)
         self._newest = Newest(self._members)
         self._has_room = asyncio.Event()
         self._turn_to_wait = asyncio.Lock()
@@ -66,6 +71,24 @@ class Client:
         self._room = options.max_in_flight
         self._waiting = 0
         self._yield_at = 0.0
+
+    @property
+    def committee(self) -> Committee:
+        """The newest committee that it knows."""
+        return self.committees.newest
+
+    @property
+    def _ledger(self) -> Server:
+        return self._every_ledger()[-1]
+
+    def _every_ledger(self) -> list[Server]:
+        """One for each address that the ledger has had, ending with the newest."""
+        for committee in self.committees.all:
+            url = self.options.ledger_url or committee.ledger_url
+            with suppress(ValueError):
+                known = self._ledgers.pop(url, None)
+                self._ledgers[url] = known or Server(url, "Ledger", self.options.root_certificates)
+        return list(self._ledgers.values())
 
     async def __aenter__(self) -> Self:
         await self._members.ready()
@@ -79,7 +102,19 @@ class Client:
             stream.close()
         self._newest.close()
         await self._members.close()
-        await self._ledger.channel.close()
+        await self._catch_up.close()
+        for ledger in self._ledgers.values():
+            await ledger.channel.close()
+
+    async def refresh_committees(self) -> Committees:
+        """Asks the ledger and every member for closing proofs now.
+
+        Raises `Refusal` if none of them answers. Once one epoch has two closing proofs, this and
+        every call to the members raises `SafetyViolation`.
+        """
+        members = self._members
+        await self._catch_up.ask_everyone([members.servers[each] for each in members.current()])
+        return self.committees
 
     async def submit(self, transaction: Transaction) -> Outcome:
         """Sends a transaction, to as many members as it takes, and waits for the outcome."""
@@ -103,6 +138,7 @@ class Client:
         """
         if len(transactions) > self.options.max_in_flight:
             raise ValueError("these are more transactions than max_in_flight: send fewer at once")
+        self._catch_up.check_running()
         self._check_signatures(transactions)
         await self._wait_for_room(len(transactions))
         submission = BulkSubmission(self._members, transactions, self._on_end)
@@ -122,6 +158,7 @@ class Client:
         return OrderedStream(self._members, key, lifetime_ms, self._admit_to, self._on_end_in)
 
     async def _admit(self, transaction: Transaction) -> None:
+        self._catch_up.check_running()
         self._check_signatures((transaction,))
         if self._room < 1 or self._waiting or time.monotonic() >= self._yield_at:
             await self._wait_for_room(1)
@@ -175,14 +212,31 @@ class Client:
         None means that more than f members know of none now: ids are forgotten some time after
         their expiry, and then only `inclusion` finds them. Otherwise it raises `Refusal`.
         """
+        while True:
+            # What retired members do not know, their successors may.
+            asked = self.committee
+            try:
+                found = await self._lookup(key)
+                if found or asked is self.committee:
+                    return found
+            except Refusal:
+                await self._catch_up.has_asked_ledger.wait()
+                self._catch_up.check_running()
+                if asked is self.committee:
+                    raise
+
+    async def _lookup(self, key: bytes | Position) -> Preconfirmation | None:
+        self._catch_up.check_running()
         refusals: list[Refusal] = []
         for member in self._members.in_order():
+            server = self._members.servers[member]
             try:
-                response = await self._members.servers[member].call(
+                response = await server.call(
                     "Lookup", _request(key), member_pb2.LookupResponse, self.options.silence_s
                 )
                 with as_refusal():
-                    found = self.verifier.preconfirmation(response.preconfirmation)
+                    verify = self.verifier.preconfirmation
+                    found = await self._catch_up.verified(server, verify, response.preconfirmation)
                     found.certified.as_final()
                     _require_about(found, key)
                     # Without it the proof is still valid, but shows nobody what was paid.
@@ -259,7 +313,9 @@ class Client:
             proof = (
                 self.verifier.forced_receipt(response.receipt)
                 if response.receipt
-                else self.verifier.settlement_proof(response.settlement_proof)
+                else await self._from_ledger(
+                    self.verifier.settlement_proof, response.settlement_proof
+                )
             )
             _require_about(proof, transaction.id)
         return proof
@@ -275,20 +331,25 @@ class Client:
                 return None
             raise
         with as_refusal():
-            proof = self._verify_inclusion(response)
+            proof = await self._verify_inclusion(response)
             _require_about(proof, key)
         return proof
 
-    def _verify_inclusion(self, response: ledger_pb2.Standing) -> InclusionStatus:
+    async def _from_ledger(self, verify: Callable[[bytes], T], data: bytes) -> T:
+        return await self._catch_up.verified(self._ledger, verify, data)
+
+    async def _verify_inclusion(self, response: ledger_pb2.Standing) -> InclusionStatus:
         match response.WhichOneof("proof"):
             case "settlement_proof":
-                return self.verifier.settlement_proof(response.settlement_proof)
+                verify = self.verifier.settlement_proof
+                return await self._from_ledger(verify, response.settlement_proof)
             case "forced_proof":
                 return self.verifier.forced_proof(response.forced_proof)
             case "receipt":
                 return self.verifier.forced_receipt(response.receipt)
             case "preconfirmation":
-                posted = self.verifier.preconfirmation(response.preconfirmation)
+                data = response.preconfirmation
+                posted = await self._from_ledger(self.verifier.preconfirmation, data)
                 posted.certified.as_final()
                 return posted
         raise Invalid("malformed", "the answer holds no proof")
@@ -381,7 +442,7 @@ class Client:
             with as_refusal():
                 async for message in call:
                     if data := getattr(common_pb2.FollowResponse.FromString(message), item):
-                        return verify(data)
+                        return await self._from_ledger(verify, data)
             raise Refusal("unreachable", "the feed ended")
         finally:
             call.cancel()

@@ -80,6 +80,11 @@ class Committees:
         return self._committees[len(self._closings)]
 
     @property
+    def all(self) -> list[Committee]:
+        """The committee of each known epoch, from the pinned one."""
+        return self._committees[: len(self._closings) + 1]
+
+    @property
     def closing_proofs(self) -> bytes:
         """All that it has learnt, as a `.lkcp` file for an offline verifier."""
         return b"".join(proof.encoded for proof in self._closings)

@@ -35,6 +35,8 @@ class Verdict:
 
     conflict: Conflict
     culprits: tuple[int, ...]
+    epoch: int
+    """The epoch whose members those numbers are."""
 
 
 @dataclass(frozen=True)
@@ -220,7 +222,9 @@ class Evidence:
             against = self.opening.dropped_by(committee, early.certified.header) or against
         elif needs_opening:
             against = []
-        return Verdict(conflict, tuple(m for m in early.certified.signers if m in against))
+        return Verdict(
+            conflict, tuple(m for m in early.certified.signers if m in against), committee.epoch
+        )
 
     def _judge_tc(self, committee: Committee, tc: Tc) -> Verdict:
         early = self.first.certified
@@ -228,7 +232,11 @@ class Evidence:
         if against is None or early.kind != CertificateKind.EARLY:
             raise Invalid("no_conflict", "the TC drops no early certificate")
         require(self.opening is None, "mismatch", "a TC needs no opening")
-        return Verdict(Conflict.DROPPED_HEADER, tuple(m for m in early.signers if m in against))
+        return Verdict(
+            Conflict.DROPPED_HEADER,
+            tuple(m for m in early.signers if m in against),
+            committee.epoch,
+        )
 
     def _best_conflict(self) -> tuple[Conflict | None, bool]:
         """The first conflict that needs no opening, or else the first, and whether it needs one."""

@@ -5,12 +5,12 @@ import math
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
-from itertools import cycle
 from typing import Any, Generic, TypeVar
 
 import grpc
 
 from ._chain import Batch, CertifiedHeader
+from ._epochs import ClosingProof
 from ._errors import Refusal, SafetyViolation
 from ._evidence import Claim, Evidence
 from ._ledger import FinalRound
@@ -46,7 +46,7 @@ class Feed(Generic[Item]):
         self._newest = newest
         self._final_round = final_round
         # Several members may have been given one URL, such as a follower's.
-        self._sources = len({server.url for server in members.servers})
+        self._sources = len({members.servers[member].url for member in members.current()})
         self._verify: Callable[[bytes], Item] = verify
         self._headers_only = headers_only
         self._last = start if isinstance(start, CertifiedHeader) else None
@@ -76,7 +76,7 @@ class Feed(Generic[Item]):
         """Compares the ledger's newest round with this log: members on another keep rounds back."""
         ahead = None
         try:
-            for server in cycle(self._members.servers):
+            for server in self._members.in_turn():
                 await asyncio.sleep(_LEDGER_EVERY_S)
                 with suppress(Refusal):
                     if self._last and (final := ahead or await self._final_round()):
@@ -110,6 +110,8 @@ class Feed(Generic[Item]):
         while True:
             refusals: list[Refusal] = []
             for member in members.in_order():
+                if member not in members.current():
+                    continue
                 try:
                     async with aclosing(self._read(member)) as items:
                         async for item in items:
@@ -117,17 +119,19 @@ class Feed(Generic[Item]):
                             self._deadline, refusals = time.monotonic() + deadline_s, []
                 except Refusal as refusal:
                     refusals.append(refusal)
+                members.catch_up.check_running()
                 if self._violation:
                     raise self._violation
                 # Of several sources, each gets its turn: f silent ones must not end the feed.
                 if self._sources == 1 and time.monotonic() > self._deadline:
                     break
             pruned = [refusal for refusal in refusals if refusal.code == "pruned"]
-            all_refused = len(refusals) == len(members.servers)
+            all_refused = len(refusals) == len(members.current())
             if all_refused and len(pruned) >= members.verifier.committee.quorum:
                 raise pruned[0]
             if time.monotonic() > self._deadline:
                 raise Refusal("unreachable", f"no member serves the feed: {refusals[-1]}")
+            members.catch_up.suspect_a_change()
             await asyncio.sleep(_PAUSE_S)
 
     async def _read(self, member: int) -> AsyncGenerator[Item, None]:
@@ -149,11 +153,16 @@ class Feed(Generic[Item]):
                 with as_refusal():
                     data, waited_s = await self._wait(call, min(limit_s - behind_s, target_left_s))
                     behind_s, target_left_s = behind_s + waited_s, target_left_s - waited_s
-                    item = self._verify(data)
+                    item = await self._members.catch_up.verified(server, self._verify, data)
+                    if isinstance(item, Batch) and item.header.closes_epoch:
+                        proof = ClosingProof(item.certified, item.checkpoint)
+                        self._members.verifier.committees.learn(proof.encoded)
                 certified = item if isinstance(item, CertifiedHeader) else item.certified
                 behind_s = max(behind_s - self._log_s_until(certified), 0)
                 self._advance(certified)
                 yield item
+                if member not in self._members.current():
+                    raise Refusal("shutting_down", "the member has retired")
         finally:
             call.cancel()
 

@@ -4,11 +4,14 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import count
 
+from ._catch_up import CatchUp
 from ._chain import CertificateKind
+from ._committee import Committee
 from ._errors import Refusal
 from ._rpc import Server
 from ._stream import HEARTBEAT_S, Stream, Token
@@ -48,7 +51,10 @@ class Options:
     prefer: Sequence[int] = ()
     """Members to ask first. The others are asked nearest first."""
     member_urls: Mapping[int, str] = field(default_factory=dict)
-    """Replaces URLs of the committee file, by member number."""
+    """Replaces URLs of the pinned committee file, by member number.
+
+    In later epochs, each applies for as long as a member has that URL.
+    """
     ledger_url: str | None = None
     """Replaces the committee file's."""
     root_certificates: bytes | None = None
@@ -56,24 +62,61 @@ class Options:
 
 
 class Members:
-    def __init__(self, verifier: Verifier, options: Options) -> None:
-        members = verifier.committee.members
-        urls = [options.member_urls.get(m, member.url) for m, member in enumerate(members)]
+    """Those of the pinned committee have their numbers here, and later ones the next free."""
+
+    def __init__(self, verifier: Verifier, options: Options, catch_up: CatchUp) -> None:
+        self._committee = verifier.committees.pinned
+        members = self._committee.members
         self.verifier = verifier
         self.options = options
         self.timers = Timers()
-        self.servers = [Server(url, "Member", options.root_certificates) for url in urls]
-        self.streams = [
-            Stream(server, verifier, options.token, options.certificate) for server in self.servers
-        ]
+        self.catch_up = catch_up
+        self.servers: list[Server] = []
+        self.streams: list[Stream] = []
+        self._by_listed_url: dict[str, int] = {}
+        self._round_trip_s: list[float] = []
+        self._backoff_until: list[float] = []
+        for number, member in enumerate(members):
+            self._add(member.url, options.member_urls.get(number, member.url))
         # Shuffled, so that clients with nothing to go by do not all choose member 0.
         self._order = random.sample(range(len(members)), len(members))
-        self._round_trip_s = [math.inf] * len(members)
-        self._backoff_until = [0.0] * len(members)
         self._check_again = asyncio.Event()
         self._health_checker = asyncio.create_task(self._check_health())
         self._answered = asyncio.Event()
         self._sort()
+
+    def _add(self, listed_url: str, url: str) -> None:
+        options = self.options
+        server = Server(url, "Member", options.root_certificates)
+        self._by_listed_url.setdefault(listed_url, len(self.servers))
+        self.servers.append(server)
+        stream = Stream(server, self.verifier, self.catch_up, options.token, options.certificate)
+        self.streams.append(stream)
+        self._round_trip_s.append(math.inf)
+        self._backoff_until.append(0.0)
+
+    def current(self) -> list[int]:
+        """The members of the newest committee, nearest first."""
+        if self._committee is not self.verifier.committee:
+            self._move_to(self.verifier.committee)
+        return self._order
+
+    def _move_to(self, committee: Committee) -> None:
+        urls = {member.url for member in committee.members}
+        for url in urls - self._by_listed_url.keys():
+            # A URL that cannot be dialled makes its member one of the faulty.
+            with suppress(ValueError):
+                self._add(url, url)
+        seated = [self._by_listed_url[url] for url in urls if url in self._by_listed_url]
+        self._committee, self._order = committee, random.sample(seated, len(seated)) or self._order
+        self._sort()
+        self._check_again.set()
+
+    def in_turn(self) -> Iterator[Server]:
+        """The current members' servers, round and round."""
+        for turn in count():
+            members = sorted(self.current())
+            yield self.servers[members[turn % len(members)]]
 
     async def ready(self) -> None:
         """Waits for the nearest member's answer, but not for long: there may be none."""
@@ -82,13 +125,15 @@ class Members:
 
     def first(self) -> int:
         """Is `in_order()[0]`, faster."""
-        member = self._order[0]
+        member = self.current()[0]
         return member if self._backoff_until[member] <= time.monotonic() else self.in_order()[0]
 
     def in_order(self) -> list[int]:
-        now = time.monotonic()
-        available = [member for member in self._order if self._backoff_until[member] <= now]
-        backing_off = [member for member in self._order if self._backoff_until[member] > now]
+        now, order = time.monotonic(), self.current()
+        available = [member for member in order if self._backoff_until[member] <= now]
+        backing_off = [member for member in order if self._backoff_until[member] > now]
+        if len(backing_off) > self._committee.max_faulty:
+            self.catch_up.suspect_a_change()
         return available + sorted(backing_off, key=self._backoff_until.__getitem__)
 
     def back_off(self, member: int, seconds: float) -> None:
@@ -112,7 +157,7 @@ class Members:
 
         It backs off from them until they answer, so no transaction is spent on finding that out.
         """
-        everyone = asked = list(self._order)
+        asked = list(self.current())
         while True:
             self._check_again.clear()
             answered = await asyncio.gather(*map(self._probe, asked))
@@ -120,12 +165,12 @@ class Members:
             await asyncio.sleep(_HEALTH_CHECK_S)
             if not silent:
                 await self._check_again.wait()
-            asked = everyone if self._check_again.is_set() else silent
+            asked = list(self.current()) if self._check_again.is_set() else silent
 
     async def _probe(self, member: int) -> bool:
         start = time.monotonic()
         try:
-            await self.servers[member].call(
+            status = await self.servers[member].call(
                 "Status", StatusRequest(), MemberStatus, _HEALTH_CHECK_S
             )
         except Refusal:
@@ -138,6 +183,8 @@ class Members:
             self.streams[member].silence_limit_s = limit_s + self._round_trip_s[member]
             self._sort()
             self._answered.set()
+        if status.fingerprint and status.fingerprint != self._committee.fingerprint:
+            await self.catch_up.learn_from(self.servers[member])
         return True
 
     def _sort(self) -> None:

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Coroutine, Iterator
 from contextlib import contextmanager, suppress
-from itertools import cycle
 
 from ._errors import Refusal
 from ._members import Members
@@ -44,13 +43,14 @@ class Newest:
 
     async def _poll(self) -> None:
         async with asyncio.TaskGroup() as polls:
-            for server in cycle(self._members.servers):
+            for server in self._members.in_turn():
                 await asyncio.sleep(_POLL_EVERY_S)
                 polls.create_task(self._ask(server))
 
     async def survey(self) -> int | None:
         """The highest certified height that f+1 members in sync show, one of them honest."""
-        asked = [asyncio.create_task(self._ask(server)) for server in self._members.servers]
+        servers = [self._members.servers[member] for member in self._members.current()]
+        asked = [asyncio.create_task(self._ask(server)) for server in servers]
         in_sync = 0
         try:
             with suppress(TimeoutError):
@@ -68,7 +68,8 @@ class Newest:
         try:
             status = await server.call("Status", StatusRequest(), MemberStatus, _STATUS_TIMEOUT_S)
             with as_refusal():
-                header = self._members.verifier.certified_header(status.certified_header).header
+                verify, data = self._members.verifier.certified_header, status.certified_header
+                header = (await self._members.catch_up.verified(server, verify, data)).header
         except Refusal:
             return False
         if header.height > self.height:

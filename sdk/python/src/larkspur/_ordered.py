@@ -250,7 +250,9 @@ class OrderedStream:
 
     def _verdict(self, head: Item, is_over: bool = False) -> Outcome | None:
         """A code counts only from more than f members. Until the deadline, it must be final."""
-        codes = Counter(refusal.code for refusal in head.refusals.values())
+        # Any number of retired members may be faulty.
+        current = self._members.current()
+        codes = Counter(each.code for member, each in head.refusals.items() if member in current)
         for refusal in head.refusals.values():
             # Nothing of this stream was before it, so its predecessor is missing or has expired.
             is_final = refusal.retry.is_final or refusal.code == "out_of_order"

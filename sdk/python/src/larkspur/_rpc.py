@@ -45,12 +45,13 @@ class Server:
             credentials = grpc.ssl_channel_credentials(self._root_certificates)
             return flavour.secure_channel(parts.netloc, credentials, options)
         if parts.scheme == "http":
-            target = parts.netloc if parts.port else f"{parts.netloc}:80"
+            target = parts.netloc if parts.port is not None else f"{parts.netloc}:80"
             return flavour.insecure_channel(target, options)
         raise ValueError(f"{self.url!r} is neither an http nor an https URL")
 
     def path(self, method: str) -> str:
-        return f"/larkspur.v1.{self._service}/{method}"
+        """`method` may name another service before its slash."""
+        return "/larkspur.v1." + (method if "/" in method else f"{self._service}/{method}")
 
     async def call(
         self, method: str, request: Message, response: type[Response], timeout_s: float
@@ -77,7 +78,8 @@ class Server:
             call.add_done_callback(ended.set_result)
             await asyncio.wrap_future(ended)
             if call.exception():
-                raise Refusal("unreachable", call.details() or "the call failed")
+                code = dict(call.trailing_metadata() or ()).get("larkspur-code", "unreachable")
+                raise Refusal(str(code), call.details() or "the call failed")
             answer = call.result()
             require(answer is not None, "malformed", "the call ended without a message")
             return response.FromString(answer)

@@ -12,6 +12,7 @@ from typing import Any
 
 import grpc
 
+from ._catch_up import CatchUp
 from ._chain import CertificateKind, Preconfirmation
 from ._crypto import EntryProof
 from ._encoding import decode_path
@@ -60,13 +61,19 @@ class Stream:
     """
 
     def __init__(
-        self, server: Server, verifier: Verifier, token: Token | None, kind: CertificateKind
+        self,
+        server: Server,
+        verifier: Verifier,
+        catch_up: CatchUp,
+        token: Token | None,
+        kind: CertificateKind,
     ) -> None:
         self._wants_final = CertificateKind(kind) == CertificateKind.FINAL
         self._server = server
         self._token = token
         self._last_token = ""
         self._verifier = verifier
+        self._catch_up = catch_up
         self._queued: dict[Attempt, None] = {}
         self._sent: dict[int, Attempt] = {}
         # How many answers the member still owes on this call, with those of withdrawn attempts.
@@ -197,14 +204,16 @@ class Stream:
     async def _read(self, response: SubmitResponse) -> None:
         self._count_answers(response)
         for group in response.confirmed:
-            self._confirmed(group)
+            await self._confirmed(group)
             # A member could give each entry a certificate of its own, and each is slow to check.
             await asyncio.sleep(0)
         for refused in response.refused:
             self._refused(refused)
 
-    def _confirmed(self, group: ConfirmedInBatch) -> None:
-        certified = self._verifier.confirmed_header(group.certified_header)
+    async def _confirmed(self, group: ConfirmedInBatch) -> None:
+        verify = self._verifier.confirmed_header
+        certified = await self._catch_up.verified(self._server, verify, group.certified_header)
+        committee = self._verifier.committees.nearest(certified.header.epoch)
         if self._wants_final:
             certified.as_final()
         certified.check_clock()
@@ -213,7 +222,7 @@ class Stream:
                 path = decode_path(entry.path)
                 slot = EntryProof(attempt.transaction.id, entry.entry, path)
                 slot.check(certified.header.count, certified.header.entries_root)
-                certified.header.check_lifetime(self._verifier.committee, slot.id, slot.entry)
+                certified.header.check_lifetime(committee, slot.id, slot.entry)
                 attempt.transaction.check_slot(forced=slot.entry < certified.header.forced)
                 del self._sent[entry.number]
                 # The id leaves the signature out, so what was sequenced may be a better copy.

@@ -158,7 +158,9 @@ class Submission:
 
     def _accepted_refusal(self, now: float) -> Refusal | None:
         """A refusal is accepted only from more than f members, because one of them is honest."""
-        committee = self._members.verifier.committee
+        committee, current = self._members.verifier.committee, self._members.current()
+        # Any number of retired members may be faulty.
+        self._refusals = {m: refusal for m, refusal in self._refusals.items() if m in current}
         if len(self._refusals) <= committee.max_faulty:
             return None
         codes = Counter(refusal.code for refusal in self._refusals.values())
@@ -169,7 +171,7 @@ class Submission:
             return None
         if final := [refusal for refusal in agreed if refusal.retry.is_final]:
             return final[0]
-        all_asked = len(self._ask_again_at.keys() | self._open.keys()) == len(committee.members)
+        all_asked = (self._ask_again_at.keys() | self._open.keys()).issuperset(current)
         if all_asked and now >= self._start + self._members.options.refuse_after_s:
             # Without agreement a Byzantine member's "never" must not become the advice.
             transient = [r for r in self._refusals.values() if not r.retry.is_final]

@@ -62,6 +62,11 @@ export class Committees {
     return this.#committees.at(-1)!;
   }
 
+  /** The committee of each known epoch, from the pinned one. */
+  get all(): readonly Committee[] {
+    return this.#committees;
+  }
+
   /** All that it has learnt, as a `.lkcp` file for an offline verifier. */
   get closingProofs(): Uint8Array {
     return concatBytes(...this.#closings.map(encodeClosingProof));
@@ -113,7 +118,7 @@ export class Committees {
     ensure(next.fingerprint === header.next, "mismatch", "the header names another committee");
     if (known) this.#rivals = [known, proof];
     this.#checkRunning();
-    this.#closings.push(proof);
+    this.#closings.push({ certified, checkpoint });
     this.#committees.push(next);
   }
 

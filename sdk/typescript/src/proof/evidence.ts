@@ -48,6 +48,8 @@ export interface Verdict {
    * view, and the evidence has no opening.
    */
   readonly culprits: readonly number[];
+  /** The epoch whose members those numbers are. */
+  readonly epoch: bigint;
 }
 
 /** An `.lkev` file, if two verified claims cannot both be true. */
@@ -92,7 +94,7 @@ export function verifyEvidence(trusted: Trusted, bytes: Uint8Array): Verdict {
     ensure(isDropped, "no_conflict", "the TC drops no early certificate");
     ensure(!opening, "mismatch", "a TC needs no opening");
     const culprits = signers.filter((member) => other.tc.signers.includes(member));
-    return { conflict: "dropped_header", culprits };
+    return { conflict: "dropped_header", culprits, epoch: committee.epoch };
   }
   const { claim: second, ancestor } = other;
   if (ancestor) checkAncestor(ancestor, first.certified.header.height, second.certified.header);
@@ -109,7 +111,7 @@ export function verifyEvidence(trusted: Trusted, bytes: Uint8Array): Verdict {
     against = droppedBy(committee, opening, early.header) ?? rival.signers;
   }
   const culprits = early.signers.filter((member) => against.includes(member));
-  return { conflict: found.conflict, culprits };
+  return { conflict: found.conflict, culprits, epoch: committee.epoch };
 }
 
 function readClaim(reader: Reader): Claim {

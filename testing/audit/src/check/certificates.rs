@@ -31,12 +31,13 @@ impl Certificates {
         let mut by_digest = HashMap::<_, Vec<_>>::new();
         for bytes in &self.waiting {
             let read = decode(bytes, Certified::read_either);
-            match read.and_then(|it| Ok((it.sealed(committee)?, it.seal))) {
+            match read.and_then(|it| Ok(((it.header.epoch, it.sealed(committee)?), it.seal))) {
                 Ok((digest, seal)) => by_digest.entry(digest).or_default().push(seal),
                 Err(error) => report.judge(Check::Certificates, false, || error.to_string()),
             }
         }
-        let verdicts = by_digest.par_iter().flat_map_iter(|(digest, seals)| {
+        let verdicts = by_digest.par_iter().flat_map_iter(|((epoch, digest), seals)| {
+            let committee = committee.of_epoch(*epoch);
             let all_hold = committee.all_signed(digest, seals).is_ok();
             let verify =
                 move |&seal| if all_hold { Ok(()) } else { committee.all_signed(digest, &[seal]) };

@@ -4,6 +4,8 @@ use anyhow::{Context, Result, ensure};
 use blst::{BLST_ERROR, MultiPoint, min_sig};
 use serde::Deserialize;
 
+use super::{Digest, Header, hash};
+
 const SIG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POP: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
@@ -12,11 +14,15 @@ pub struct Committee {
     #[serde(with = "hex")]
     pub network: [u8; 8],
     pub epoch: u64,
+    protocol: Option<u32>,
     pub parameters: Parameters,
     pub ledger: Ledger,
     pub members: Vec<Member>,
     #[serde(skip)]
     keys: Vec<min_sig::PublicKey>,
+    /// The committee of the epoch before and its closing header, unless this one was pinned.
+    #[serde(skip)]
+    pub(super) before: Option<Box<(Committee, Header)>>,
 }
 
 #[derive(Deserialize)]
@@ -25,6 +31,19 @@ pub struct Parameters {
     pub max_lifetime_ms: u64,
     pub max_segment_length: u32,
     pub max_forced_per_round: u32,
+}
+
+impl Parameters {
+    pub(super) fn all(&self) -> [u64; 4] {
+        let Self { max_payload_bytes, max_lifetime_ms, max_segment_length, max_forced_per_round } =
+            *self;
+        [
+            max_payload_bytes.into(),
+            max_lifetime_ms,
+            max_segment_length.into(),
+            max_forced_per_round.into(),
+        ]
+    }
 }
 
 #[derive(Deserialize)]
@@ -36,6 +55,9 @@ pub struct Ledger {
 
 #[derive(Deserialize)]
 pub struct Member {
+    name: String,
+    #[serde(with = "hex")]
+    identity_key: [u8; 32],
     #[serde(with = "hex")]
     certifying_key: Vec<u8>,
     #[serde(with = "hex")]
@@ -61,6 +83,23 @@ impl Committee {
             committee.keys.push(key);
         }
         Ok(committee)
+    }
+
+    /// The fingerprint of a file of version 2, which is all that a closing header can name.
+    pub(super) fn fingerprint(&self) -> Option<Digest> {
+        let mut details = [&self.protocol?.to_be_bytes()[..], &[0], &self.ledger.key].concat();
+        for Member { name, identity_key, .. } in &self.members {
+            details.extend(
+                [&(name.len() as u32).to_be_bytes(), name.as_bytes(), identity_key].concat(),
+            );
+        }
+        let mut fields = [self.network, self.epoch.to_be_bytes()].concat();
+        for parameter in self.parameters.all() {
+            fields.extend(u32::try_from(parameter).ok()?.to_be_bytes());
+        }
+        fields.extend(hash("larkspur/committee-details/v1", &details));
+        fields.extend(self.members.iter().flat_map(|member| &member.certifying_key));
+        Some(hash("larkspur/committee/v3", &fields))
     }
 
     pub fn f(&self) -> usize {

@@ -9,8 +9,8 @@ const MAX_SLOTS: u128 = 133_152;
 /// The default is the header that stands before height 1.
 #[derive(Clone, Debug, Default)]
 pub struct Header {
-    network: [u8; 8],
-    epoch: u64,
+    pub(super) network: [u8; 8],
+    pub epoch: u64,
     pub view: u64,
     pub height: u64,
     pub log_time_ms: u64,
@@ -24,6 +24,8 @@ pub struct Header {
     pub history_root: Digest,
     pub inbox: Digest,
     pub(super) checkpoint: Digest,
+    opened_by: Digest,
+    pub(super) next: Digest,
     pub digest: Digest,
 }
 
@@ -47,15 +49,14 @@ impl Header {
             history_root: input.array()?,
             inbox: input.array()?,
             checkpoint: input.array()?,
-            digest: {
-                // `opened_by` and `next`, which no rule reads.
-                input.take(64)?;
-                hash("larkspur/header/v2", input.since(before))
-            },
+            opened_by: input.array()?,
+            next: input.array()?,
+            digest: hash("larkspur/header/v2", input.since(before)),
         })
     }
 
     pub(super) fn check(&self, committee: &Committee) -> Result<()> {
+        let committee = committee.of_epoch(self.epoch);
         ensure!(self.network == committee.network, "wrong network");
         ensure!(self.epoch == committee.epoch, "wrong epoch");
         ensure!(self.height > 0, "height 0");
@@ -67,7 +68,23 @@ impl Header {
         Ok(())
     }
 
-    fn may_lead_to(&self, later: &Self) -> bool {
+    pub(super) fn closes(&self) -> bool {
+        self.next != Digest::default()
+    }
+
+    /// Whether `later`, which is `steps` higher, can have its `epoch` and `opened_by`. A committee
+    /// file says nothing of how its epoch was opened, so any will do after the default.
+    fn has_room_for_epoch_of(&self, later: &Self, steps: u128) -> bool {
+        let epoch = u128::from(self.epoch) + u128::from(self.closes());
+        let opened_by = if self.closes() { self.digest } else { self.opened_by };
+        self.height == 0
+            || match u128::from(later.epoch).checked_sub(epoch) {
+                Some(0) => later.opened_by == opened_by,
+                closings => closings.is_some_and(|closings| closings < steps),
+            }
+    }
+
+    pub fn may_lead_to(&self, later: &Self) -> bool {
         let gap = |earlier: u64, later: u64| later.checked_sub(earlier).map(u128::from);
         let (Some(steps @ 2..), Some(ms), Some(rounds), Some(slots)) = (
             gap(self.height, later.height),
@@ -79,6 +96,7 @@ impl Header {
         };
         let offset = u128::from(later.first.offset);
         later.view >= self.view
+            && self.has_room_for_epoch_of(later, steps)
             && ms >= steps
             && rounds <= steps
             && slots <= (steps - 1) * MAX_SLOTS
@@ -99,6 +117,7 @@ impl Header {
         let next_segment = Position { round: before.first.round.saturating_add(1), offset: 0 };
         Some(self.height) == before.height.checked_add(1)
             && self.parent == before.digest
+            && before.has_room_for_epoch_of(self, 1)
             && self.view >= before.view
             && self.log_time_ms > before.log_time_ms
             && self.first_index == before.first_index.saturating_add(before.count.into())
@@ -149,7 +168,7 @@ impl<'a> Certified<'a> {
     }
 
     pub fn verify(&self, committee: &Committee) -> Result<()> {
-        committee.all_signed(&self.sealed(committee)?, &[self.seal])
+        committee.of_epoch(self.header.epoch).all_signed(&self.sealed(committee)?, &[self.seal])
     }
 
     /// The log time of the header that the seal is over.
@@ -160,8 +179,10 @@ impl<'a> Certified<'a> {
     /// Checks all but the seal, and gives the digest that it must be over.
     pub fn sealed(&self, committee: &Committee) -> Result<Digest> {
         self.header.check(committee)?;
+        committee.check_inside(&self.header)?;
         let mut signed = &self.header;
         if let Some((later, path)) = &self.voucher {
+            ensure!(later.epoch == signed.epoch, "a voucher of another epoch");
             later.check(committee)?;
             ensure!(signed.is_under(path, later.height - 1, later.history_root), "bad voucher");
             ensure!(signed.may_lead_to(later), "the voucher cannot come later");

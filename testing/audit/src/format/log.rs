@@ -87,7 +87,8 @@ impl<'a> Batch<'a> {
     pub fn read(input: &mut Input<'a>) -> Result<Self> {
         ensure!(input.0.len() <= 16 << 20, "over 16 MiB");
         let (certified, checkpoint) = (Certified::read(input)?, input.bytes()?);
-        ensure!(checkpoint.len() <= 32 << 10, "a checkpoint of over 32 KiB");
+        let most_kib = if certified.header.closes() { 128 } else { 32 };
+        ensure!(checkpoint.len() <= most_kib << 10, "a checkpoint of over {most_kib} KiB");
         let voids = (0..input.u32()?).map(|_| input.u32()).collect::<Result<_>>()?;
         let transactions = read_many(input, certified.header.count)?;
         Ok(Self { certified, checkpoint, voids, transactions })

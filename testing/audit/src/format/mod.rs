@@ -1,6 +1,7 @@
 //! docs/spec/formats.md, implemented a second time.
 
 mod committee;
+mod epochs;
 mod header;
 mod log;
 pub mod merkle;

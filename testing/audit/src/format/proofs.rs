@@ -22,6 +22,7 @@ impl<'a> Preconfirmation<'a> {
             input.expect(b"LKPC\x02")?;
             let (certified, id) = (Certified::read_either(input)?, input.array()?);
             let (header, entry) = (&certified.header, input.u32()?);
+            let committee = committee.of_epoch(header.epoch);
             let (position, is_forced) =
                 (header.place(&id, entry, input.path()?)?, entry < header.forced);
             let expiry_ms = Input(&id).u64()?;

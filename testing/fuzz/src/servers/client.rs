@@ -12,7 +12,7 @@ use super::{
     frame,
 };
 use crate::{
-    Target,
+    Target, epochs,
     sample::{SAMPLE, committee},
 };
 
@@ -23,13 +23,15 @@ const FOLLOW: u8 = 3;
 const FORCE: u8 = 4;
 const INCLUSION: u8 = 5;
 const LEDGER_STATUS: u8 = 6;
+const CLOSINGS: u8 = 7;
+const KINDS: u8 = 8;
 
 pub const CLIENT: Target = Target {
     name: "client",
     seeds,
     run: |input| {
         let is_accepted =
-            async |kind, answer| call(&served_with(kind % 7, answer).await, kind % 7).await;
+            async |kind, answer| call(&served_with(kind % KINDS, answer).await, kind % KINDS).await;
         fake_server::play(input, &SEEDS, |_| Duration::from_millis(20), is_accepted)
     },
 };
@@ -72,6 +74,7 @@ fn seeds() -> Vec<Vec<u8>> {
         inclusion(Proof::SettlementProof(bytes(&SAMPLE.settlement_proof()))),
         inclusion(Proof::ForcedProof(bytes(&SAMPLE.forced_proof()))),
         (LEDGER_STATUS, frame(&v1::LedgerStatus { final_round: round, ..Default::default() })),
+        (CLOSINGS, frame(&v1::ClosingsResponse { closing_proofs: bytes(&epochs::PROOFS[0]) })),
     ];
     answers.map(|(kind, answer)| Answer::success(&answer).to(kind)).into()
 }
@@ -109,6 +112,12 @@ async fn call(client: &Client, kind: u8) -> bool {
             return true;
         }
         FOLLOW => return follows(client).await,
+        CLOSINGS => {
+            // The server repeats its answer, which is then an error.
+            _ = client.refresh_committees().await;
+            epochs::assert_true(&client.committees());
+            return client.committees().newest().epoch() > 1;
+        }
         _ => {
             let Ok(status) = client.ledger_status().await else { return false };
             status.final_round.inspect(|round| SAMPLE.assert_final(round));

@@ -34,6 +34,12 @@ pub struct Streams {
     broken: HashSet<u64>,
 }
 
+impl Streams {
+    pub(super) fn inherit_breaks(&mut self, old: Self) {
+        self.broken = old.broken;
+    }
+}
+
 struct Stream {
     /// The head, and then those that have followed it to its present member.
     sent: VecDeque<Ticket>,

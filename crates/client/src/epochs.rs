@@ -1,0 +1,185 @@
+//! Keeping up with changes of committee.
+//!
+//! A server that shows an unknown epoch or committee is itself asked for the closing proofs, so a
+//! false claim costs only its author. The ledger is asked unprompted, as retired members may stay
+//! silent about their successors, or be gone.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use larkspur_api::{
+    Channel, Code, MAX_CLOSINGS_BYTES, Refusal,
+    v1::{self, epochs_client::EpochsClient},
+};
+use larkspur_proof::{ClosingProof, Committee, Committees, Digest};
+use tokio::{
+    sync::{Notify, watch},
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Client, Contradiction, Error, certificates::off_thread, error::answer, network::Network,
+    roster::Server,
+};
+
+/// For one page of closing proofs.
+const TIMEOUT: Duration = Duration::from_secs(3);
+const ASK_LEDGER_EVERY: Duration = Duration::from_secs(3_600);
+/// While the ledger does not answer, or the members do not.
+const ASK_LEDGER_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// The task that asks the ledger. It starts when the client first turns to a member.
+#[derive(Default)]
+pub(crate) struct LedgerWatch {
+    task: OnceLock<AbortOnDropHandle<()>>,
+    suspicion: Arc<Notify>,
+    has_asked: watch::Sender<bool>,
+}
+
+impl Client {
+    /// The pinned committee, and all that it has learnt since.
+    pub fn committees(&self) -> Committees {
+        self.network.certificates.committees()
+    }
+
+    /// Asks the ledger and every member for closing proofs now, and returns all that is then known.
+    /// It fails if none of them answers, or at [rival ones](Contradiction::RivalClosings).
+    pub async fn refresh_committees(&self) -> Result<Committees, Error> {
+        self.network.ask_everyone(u64::MAX).await.map(|()| self.committees())
+    }
+}
+
+impl Network {
+    /// Starts to ask the ledger for closing proofs: now, and then hourly.
+    pub fn watch_ledger(self: &Arc<Self>) {
+        self.ledger_watch.task.get_or_init(|| {
+            let watching = watch_ledger(Arc::downgrade(self), self.ledger_watch.suspicion.clone());
+            AbortOnDropHandle::new(self.runtime.spawn(watching))
+        });
+    }
+
+    /// Has the ledger asked soon, because the members may all have moved.
+    pub fn suspect_a_change(&self) {
+        self.ledger_watch.suspicion.notify_one();
+    }
+
+    /// Waits until the ledger has answered once, or has failed to.
+    pub async fn first_asking(&self) {
+        _ = self.ledger_watch.has_asked.subscribe().wait_for(|&has_asked| has_asked).await;
+    }
+
+    /// Fails once two closing proofs for one epoch have stopped this client.
+    pub fn check_running(&self) -> Result<(), Error> {
+        let rivals = self.certificates.read(|known| known.rivals().cloned().map(Box::new));
+        rivals.map_or(Ok(()), |evidence| Err(Contradiction::RivalClosings { evidence }.into()))
+    }
+
+    /// Asks whoever has shown a header of `epoch` for closing proofs, if that is not known yet.
+    pub async fn catch_up(&self, epoch: u64, source: Channel) {
+        let newest = self.certificates.newest().epoch();
+        if epoch > newest {
+            _ = self.ask(source, newest).await;
+        }
+    }
+
+    /// The same for a header that the caller has brought.
+    pub async fn catch_up_from_anyone(&self, epoch: u64) {
+        if epoch > self.certificates.newest().epoch() {
+            _ = self.ask_everyone(epoch).await;
+        }
+    }
+
+    /// Whether a server that names this fingerprint runs with the pinned committee or a later one.
+    pub async fn recognises(&self, fingerprint: &[u8], server: &Server) -> bool {
+        let Ok(fingerprint) = fingerprint.try_into().map(Digest) else { return false };
+        let is_known = || self.certificates.read(|known| known.has_fingerprint(&fingerprint));
+        if !is_known()
+            && let Ok(channel) = server.channel()
+        {
+            _ = self.ask(channel, self.certificates.newest().epoch()).await;
+        }
+        is_known()
+    }
+
+    /// Ends early once `epoch` is known. Each server is asked from the pinned epoch on, since only
+    /// that shows a rival of a closing proof that is already held.
+    async fn ask_everyone(&self, epoch: u64) -> Result<(), Error> {
+        let (roster, pinned) = (self.roster(), self.pinned.epoch());
+        let servers = roster.servers().flat_map(Server::channel);
+        let servers = servers.map(|it| self.ask(it, pinned).left_future());
+        let ledgers = self.ledger_urls().into_iter();
+        let ledgers = ledgers.map(|url| self.ask_ledger(url, pinned).right_future());
+        let mut answers: FuturesUnordered<_> = servers.chain(ledgers).collect();
+        let mut outcome = Err(Error::timed_out());
+        while self.certificates.newest().epoch() < epoch
+            && let Some(answer) = answers.next().await
+        {
+            outcome = outcome.or(answer);
+        }
+        self.check_running().and(outcome.map(drop))
+    }
+
+    /// Every address that the ledger has had, as a false closing proof may lead away from the true one.
+    fn ledger_urls(&self) -> BTreeSet<String> {
+        let given = self.options.ledger_url.as_ref();
+        let url = |it: &Arc<Committee>| given.unwrap_or(&it.file().ledger.url).clone();
+        self.certificates.read(|known| known.all().iter().map(url).collect())
+    }
+
+    /// Asks on a connection of its own, which is then closed: others need the ledger's for forcing.
+    async fn ask_ledger(&self, url: String, after: u64) -> Result<u64, Error> {
+        // For `https`, this reads the system's roots from disk.
+        let ledger = off_thread(move || larkspur_api::channel(&url)).await;
+        let ledger = ledger.map_err(|error| Refusal::new(Code::Unreachable, error.to_string()))?;
+        self.ask(ledger, after).await
+    }
+
+    /// Learns all that `source` has from epoch `after` on, and returns the epoch that this leads to.
+    async fn ask(&self, source: Channel, mut after: u64) -> Result<u64, Error> {
+        let mut source =
+            EpochsClient::new(source).max_decoding_message_size(2 * MAX_CLOSINGS_BYTES);
+        loop {
+            let page = match answer(TIMEOUT, source.closings(v1::ClosingsRequest { after })).await {
+                // A release that does not serve them knows of no later epoch.
+                Err(error) if error.code() == Some(Code::UnknownPath) => return Ok(after),
+                page => ClosingProof::all_from_bytes(page?.closing_proofs)?,
+            };
+            if page.is_empty() {
+                return Ok(after);
+            }
+            for proof in page {
+                // Otherwise a server could have us check old proofs without end.
+                if proof.header().epoch != after {
+                    return Err(Error::UNRELATED_PROOF);
+                }
+                self.certificates.learn(proof).await?;
+                after += 1;
+            }
+        }
+    }
+}
+
+async fn watch_ledger(network: Weak<Network>, suspicion: Arc<Notify>) {
+    // Up to this epoch, the ledger at each URL has shown the same closing proofs as we hold.
+    let mut agreed = BTreeMap::new();
+    while let Some(network) = network.upgrade() {
+        let ask = async |url: String| {
+            let after = agreed.get(&url).copied().unwrap_or(network.pinned.epoch());
+            Some((url.clone(), network.ask_ledger(url, after).await.ok()?))
+        };
+        let answers = join_all(network.ledger_urls().into_iter().map(ask)).await;
+        let has_answered = answers.iter().any(Option::is_some);
+        agreed.extend(answers.into_iter().flatten());
+        network.ledger_watch.has_asked.send_replace(true);
+        drop(network);
+        sleep(ASK_LEDGER_AGAIN_AFTER).await;
+        if has_answered {
+            _ = timeout(ASK_LEDGER_EVERY, suspicion.notified()).await;
+        }
+    }
+}

@@ -1,0 +1,119 @@
+"""Keeping up with changes of committee.
+
+A server that shows an unknown epoch or committee is itself asked for the closing proofs, so a false
+claim costs only its author. The ledger is asked unprompted, as retired members may stay silent
+about their successors, or be gone.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from ._epochs import ClosingProof, Committees
+from ._errors import Invalid, Refusal, SafetyViolation, require
+from ._evidence import Claim, Evidence
+from ._rpc import Server, as_refusal
+from .v1.epochs_pb2 import ClosingsRequest, ClosingsResponse
+
+T = TypeVar("T")
+
+# For one page of closing proofs.
+_TIMEOUT_S = 3.0
+_ASK_LEDGER_EVERY_S = 3600.0
+# While the ledger does not answer, or the members do not.
+_ASK_LEDGER_AGAIN_AFTER_S = 10.0
+
+
+class CatchUp:
+    def __init__(self, committees: Committees, ledgers: Callable[[], list[Server]]) -> None:
+        """`ledgers` has every address that the ledger has had: a false proof may lead away."""
+        self._committees = committees
+        self._ledgers = ledgers
+        self._suspicion = asyncio.Event()
+        self.has_asked_ledger = asyncio.Event()
+        self._watcher = asyncio.create_task(self._watch_ledger())
+
+    async def close(self) -> None:
+        self._watcher.cancel()
+        await asyncio.wait([self._watcher])
+
+    def check_running(self) -> None:
+        """Raises once two closing proofs for one epoch have stopped the verifier."""
+        if rivals := self._committees.rivals:
+            evidence = Evidence(Claim(rivals[0].certified), Claim(rivals[1].certified))
+            message = f"epoch {rivals[0].header.epoch} has two closing proofs"
+            raise SafetyViolation(message, evidence.encoded)
+
+    def suspect_a_change(self) -> None:
+        """Has the ledger asked soon, because the members may all have moved."""
+        self._suspicion.set()
+
+    async def verified(self, source: Server, verify: Callable[[bytes], T], data: bytes) -> T:
+        """Verifies what `source` has shown, with its closing proofs if the epoch is unknown."""
+        try:
+            return verify(data)
+        except Invalid as error:
+            if error.code != "wrong_epoch":
+                raise
+        await self.learn_from(source)
+        return verify(data)
+
+    async def learn_from(self, source: Server) -> None:
+        with suppress(Refusal):
+            await self._ask(source.call, self._committees.newest.epoch)
+
+    async def ask_everyone(self, members: list[Server]) -> None:
+        """Asks from the pinned epoch on, since only that shows a rival of a proof that is held."""
+
+        async def answers(server: Server) -> bool:
+            with suppress(Refusal):
+                await self._ask(server.call, self._committees.pinned.epoch)
+                return True
+            return False
+
+        answered = await asyncio.gather(*map(answers, [*self._ledgers(), *members]))
+        self.check_running()
+        if not any(answered):
+            raise Refusal("unreachable", "no server gave its closing proofs")
+
+    async def _watch_ledger(self) -> None:
+        # Up to this epoch, the ledger at each URL has shown the same closing proofs as we hold.
+        agreed: dict[str, int] = {}
+
+        async def answers(ledger: Server) -> bool:
+            after = agreed.get(ledger.url, self._committees.pinned.epoch)
+            with suppress(Refusal):
+                # Idle clients must not hold the connections that others need for forcing.
+                agreed[ledger.url] = await self._ask(ledger.call_once, after)
+                return True
+            return False
+
+        while True:
+            has_answered = any(await asyncio.gather(*map(answers, self._ledgers())))
+            self.has_asked_ledger.set()
+            await asyncio.sleep(_ASK_LEDGER_AGAIN_AFTER_S)
+            if has_answered:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._suspicion.wait(), _ASK_LEDGER_EVERY_S)
+            self._suspicion.clear()
+
+    async def _ask(self, call: Callable[..., Awaitable[ClosingsResponse]], after: int) -> int:
+        """Learns all that a server has from epoch `after` on, and returns the epoch reached."""
+        while True:
+            try:
+                request = ClosingsRequest(after=after)
+                page = await call("Epochs/Closings", request, ClosingsResponse, _TIMEOUT_S)
+            except Refusal as refusal:
+                # A release that does not serve them knows of no later epoch.
+                if refusal.code == "unknown_path":
+                    return after
+                raise
+            if not page.closing_proofs:
+                return after
+            with as_refusal():
+                for proof in ClosingProof.decode_all(page.closing_proofs):
+                    # Otherwise a server could have us check old proofs without end.
+                    require(proof.header.epoch == after, "mismatch", "it is of another epoch")
+                    self._committees.learn(proof.encoded)
+                    after += 1

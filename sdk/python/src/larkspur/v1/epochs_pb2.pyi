@@ -1,0 +1,17 @@
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Optional as _Optional
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class ClosingsRequest(_message.Message):
+    __slots__ = ("after",)
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    after: int
+    def __init__(self, after: _Optional[int] = ...) -> None: ...
+
+class ClosingsResponse(_message.Message):
+    __slots__ = ("closing_proofs",)
+    CLOSING_PROOFS_FIELD_NUMBER: _ClassVar[int]
+    closing_proofs: bytes
+    def __init__(self, closing_proofs: _Optional[bytes] = ...) -> None: ...

@@ -1,0 +1,184 @@
+"""A client that pinned the first committee file, while the committee changes."""
+
+import hmac
+import json
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, aclosing
+from dataclasses import dataclass
+from hashlib import sha256
+from typing import Any
+
+import grpc
+import pytest
+from py_arkworks_bls12381 import G1Point, Scalar
+from test_byzantine import confirms, feeds, finds, looks_up, refuses
+from test_epochs import EPOCHS, epoch_vector
+
+from larkspur import (
+    Client,
+    Committee,
+    Committees,
+    Confirmed,
+    Options,
+    Preconfirmation,
+    SafetyViolation,
+    SenderKey,
+    Unknown,
+    Verifier,
+)
+from larkspur._crypto import SIG, tagged_hash
+from larkspur.v1 import epochs_pb2, ledger_pb2
+
+# By epoch, the seeds of the members that certify.
+SIGNERS = {1: [0, 1, 2], 2: [2, 3, 4, 5, 6], 3: [9, 10, 11]}
+ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
+# Where fields begin in a header, and in a batch.
+PARENT, CHECKPOINT, OPENED_BY, END, SIGNATURE, DATA = 69, 229, 261, 325, 342, 390
+
+
+def secret(seed: int) -> int:
+    """The IETF draft's KeyGen."""
+    key = hmac.digest(sha256(b"BLS-SIG-KEYGEN-SALT-").digest(), bytes([seed] * 32 + [0]), "sha256")
+    first = hmac.digest(key, b"\0\x30\1", "sha256")
+    return int.from_bytes((first + hmac.digest(key, first + b"\0\x30\2", "sha256"))[:48])
+
+
+@dataclass
+class Story:
+    """The vectors' log of three epochs, signed again with other URLs. Heights 3 and 6 close."""
+
+    pinned: Committee
+    batches: dict[int, bytes]
+    closings: list[bytes]
+    proof: Preconfirmation
+
+
+def story(urls: list[str]) -> Story:
+    """`urls` has the ledger's, and then that of each epoch's members."""
+
+    def moved(file: Any) -> bytes:
+        members = [each | {"url": urls[file["epoch"]]} for each in file["members"]]
+        ledger = file["ledger"] | {"url": urls[0]}
+        return json.dumps(file | {"members": members, "ledger": ledger}).encode()
+
+    batches, closings, parent, opened_by = {}, [], bytes(32), bytes(32)
+    for height in range(1, 9):
+        old = epoch_vector("batches", f"height {height}")
+        certified, end = bytearray(old[:DATA]), DATA + 4 + int.from_bytes(old[DATA:][:4])
+        checkpoint = old[DATA + 4 : end]
+        if height % 3 == 0:
+            file = moved(json.loads(checkpoint[-4 - int.from_bytes(checkpoint[-4:]) : -4]))
+            checkpoint = file + len(file).to_bytes(4)
+        certified[PARENT : PARENT + 32], certified[OPENED_BY : OPENED_BY + 32] = parent, opened_by
+        certified[CHECKPOINT:OPENED_BY] = tagged_hash(b"checkpoint", checkpoint)
+        parent = tagged_hash(b"header", bytes(certified[:END]))
+        key = Scalar(sum(map(secret, SIGNERS[(height + 2) // 3])) % ORDER)
+        certified[SIGNATURE:] = (G1Point.hash_to_curve(parent, SIG) * key).to_compressed_bytes()
+        front = bytes(certified) + len(checkpoint).to_bytes(4) + checkpoint
+        batches[height] = front + old[end:]
+        if height % 3 == 0:
+            closings.append(b"LKCP\1" + front)
+            opened_by = parent
+    pinned = Committee.parse(moved(EPOCHS["verifiers"]["1"]["committee"]))
+    old = epoch_vector("preconfirmations", "of the third epoch")
+    verifier = Verifier(Committees(pinned, b"".join(closings)))
+    proof = verifier.preconfirmation(old[:5] + batches[8][:DATA] + old[5 + DATA :])
+    return Story(pinned, batches, closings, proof)
+
+
+def gives(closings: list[bytes]) -> dict[str, Any]:
+    """One at a time, so that the client has to ask again."""
+
+    async def page(request: bytes, _: object) -> bytes:
+        after = epochs_pb2.ClosingsRequest.FromString(request).after
+        proofs = b"".join(closings[after - 1 : after])
+        return epochs_pb2.ClosingsResponse(closing_proofs=proofs).SerializeToString()
+
+    return {"Closings": grpc.unary_unary_rpc_method_handler(page)}
+
+
+Start = Callable[[int, int], Awaitable[tuple[Story, list[str]]]]
+
+
+@pytest.fixture
+async def network() -> AsyncIterator[Start]:
+    """Starts the ledger, and one server for each epoch's members. Only the last confirms.
+
+    The arguments say how many closing proofs the ledger and the members have. With none, they are
+    of a release that does not serve them.
+    """
+    async with AsyncExitStack() as stack:
+
+        async def start(at_ledger: int, at_members: int) -> tuple[Story, list[str]]:
+            servers = [grpc.aio.server() for _ in range(4)]
+            urls = [f"http://127.0.0.1:{it.add_insecure_port('127.0.0.1:0')}" for it in servers]
+            world = story(urls)
+            for epoch, server in enumerate(servers):
+                held = {h: batch for h, batch in world.batches.items() if h <= 3 * epoch}
+                posted = ledger_pb2.Standing(preconfirmation=world.proof.encoded)
+                services = {
+                    0: {"Ledger": looks_up(posted)},
+                    3: {"Member": confirms(world.proof) | finds(world.proof) | feeds(held)},
+                }.get(epoch, {"Member": refuses("shutting_down") | feeds(held)})
+                if count := at_members if epoch else at_ledger:
+                    services["Epochs"] = gives(world.closings[:count])
+                for name, methods in services.items():
+                    handler = grpc.method_handlers_generic_handler(f"larkspur.v1.{name}", methods)
+                    server.add_generic_rpc_handlers([handler])
+                await server.start()
+                stack.push_async_callback(server.stop, None)
+            return world, urls
+
+        yield start
+
+
+def only(url: str, **options: Any) -> Options:
+    return Options(member_urls=dict.fromkeys(range(4), url), **options)
+
+
+async def test_the_ledger_leads_to_the_newest_members(network: Start) -> None:
+    world, _ = await network(2, 0)
+    async with Client(world.pinned) as client:
+        outcome = await client.submit(world.proof.transaction)
+        assert outcome == Confirmed(world.proof.transaction, world.proof)
+        assert client.committee.epoch == 3
+    async with Client(world.pinned) as client:
+        stream = client.stream(SenderKey.generate())
+        assert await (await stream.send(world.proof.transaction)) == outcome
+    for ask in (Client.lookup, Client.inclusion):
+        client = Client(world.pinned)
+        assert await ask(client, world.proof.id) == world.proof
+        await client.__aexit__()
+
+
+async def test_a_member_that_confirms_in_a_new_epoch_supplies_the_proofs(network: Start) -> None:
+    world, urls = await network(0, 2)
+    async with Client(world.pinned, only(urls[3])) as client:
+        assert isinstance(await client.submit(world.proof.transaction), Confirmed)
+
+
+async def test_an_epoch_that_nobody_can_prove_is_not_believed(network: Start) -> None:
+    world, urls = await network(0, 1)
+    async with Client(world.pinned, only(urls[3], deadline_s=1)) as client:
+        assert isinstance(await client.submit(world.proof.transaction), Unknown)
+        assert client.committee.epoch == 2
+
+
+async def test_a_feed_learns_from_its_batches_and_moves(network: Start) -> None:
+    world, _ = await network(0, 0)
+    async with Client(world.pinned) as client, aclosing(client.follow(1)) as feed:
+        assert [(await anext(feed)).header.epoch for _ in range(8)] == [1, 1, 1, 2, 2, 2, 3, 3]
+
+
+async def test_the_ledgers_closing_proof_stops_a_client_that_another_has_led_away(
+    network: Start,
+) -> None:
+    world, urls = await network(2, 0)
+    fooled = Committees(world.pinned, story([urls[1]] * 4).closings[0])
+    async with Client(fooled) as client:
+        for call in (client.lookup(world.proof.id), client.refresh_committees()):
+            with pytest.raises(SafetyViolation) as caught:
+                await call
+            assert client.verifier.evidence(caught.value.files[0]).culprits == (0, 1, 2)
+        with pytest.raises(SafetyViolation):
+            await client.submit(world.proof.transaction)

@@ -1,0 +1,137 @@
+// Keeping up with changes of committee. A server that shows an unknown epoch is itself asked for
+// the closing proofs, so a false claim costs only its author. The ledger is asked unprompted, as
+// retired members may stay silent about their successors, or be gone.
+
+import { binary, getAndClose, open, readJson } from "./http.js";
+import { type Committees, decodeClosingProofs } from "./proof/epochs.js";
+import { ensure } from "./proof/error.js";
+import { findEvidence } from "./proof/evidence.js";
+import { Refusal } from "./refusal.js";
+import { Verifier } from "./verifier.js";
+import { ForkError } from "./violation.js";
+
+/** For one page of closing proofs. */
+const TIMEOUT_MS = 3_000;
+const ASK_LEDGER_EVERY_MS = 3_600_000;
+/** While the ledger does not answer, or the members do not. */
+const ASK_AGAIN_AFTER_MS = 10_000;
+
+export class Epochs {
+  readonly verifier: Verifier;
+  /** Who is being asked because it showed an unknown epoch. */
+  readonly #catchingUp = new Map<string, Promise<void>>();
+  /** Up to this epoch, the ledger at each URL has shown the same closing proofs as we hold. */
+  readonly #agreed = new Map<string, bigint>();
+  #ledgerDueMs = 0;
+  #suspicionDueMs = 0;
+  #isWatching = false;
+
+  constructor(
+    readonly committees: Committees,
+    /** Where the ledger is, whatever the committee files say. */
+    readonly givenLedgerUrl: string | undefined,
+  ) {
+    this.verifier = new Verifier(committees);
+  }
+
+  ledgerUrl(): string {
+    return this.givenLedgerUrl ?? this.committees.newest.ledger.url;
+  }
+
+  /** Every address that it has had, as a false closing proof may have led away from the true one. */
+  #ledgerUrls(): string[] {
+    return [...new Set(this.committees.all.map(({ ledger }) => this.givenLedgerUrl ?? ledger.url))];
+  }
+
+  /** For what comes from `url`, which is asked for closing proofs when they are needed. */
+  verifierOf(url: string): Verifier {
+    return this.verifier.catchingUp(() => this.catchUp(url));
+  }
+
+  /** Throws once two closing proofs for one epoch have stopped the verifier. */
+  throwIfStopped(): void {
+    const { rivals } = this.committees;
+    if (rivals) throw new ForkError(findEvidence(...rivals)!);
+  }
+
+  /** Learns what `url` has beyond the newest known epoch. It never rejects. */
+  catchUp(url: string): Promise<void> {
+    if (!this.#catchingUp.has(url)) {
+      const forget = () => void this.#catchingUp.delete(url);
+      this.#catchingUp.set(url, this.#ask(url, this.committees.newest.epoch).then(forget, forget));
+    }
+    return this.#catchingUp.get(url)!;
+  }
+
+  /** Asks from the pinned epoch on, since only that shows a rival of a proof that is held. */
+  async askEveryone(memberUrls: readonly string[]): Promise<void> {
+    const urls = [...this.#ledgerUrls(), ...memberUrls];
+    const from = this.committees.pinned.epoch;
+    const answers = await Promise.allSettled(urls.map((url) => this.#ask(url, from)));
+    this.throwIfStopped();
+    if (answers.every(({ status }) => status === "rejected")) {
+      throw new Refusal("unreachable", "No server gave its closing proofs.");
+    }
+  }
+
+  /** Starts to ask the ledger: now, and then hourly for as long as the client lives. */
+  watchLedger(): void {
+    if (this.#isWatching) return;
+    this.#isWatching = true;
+    void this.#askLedgerIfDue();
+    Epochs.#poll(new WeakRef(this));
+  }
+
+  static #poll(held: WeakRef<Epochs>): void {
+    const timer = setInterval(() => {
+      const epochs = held.deref();
+      if (epochs) void epochs.#askLedgerIfDue();
+      else clearInterval(timer);
+    }, ASK_AGAIN_AFTER_MS);
+    // In Node, an idle client must not keep the process running.
+    timer.unref?.();
+  }
+
+  /** More than f members have failed a request, so they may have retired. */
+  suspectAChange(memberUrls: readonly string[]): void {
+    if (performance.now() < this.#suspicionDueMs) return;
+    this.#suspicionDueMs = performance.now() + ASK_AGAIN_AFTER_MS;
+    this.#ledgerDueMs = 0;
+    void this.#askLedgerIfDue();
+    for (const url of memberUrls) void this.catchUp(url);
+  }
+
+  async #askLedgerIfDue(): Promise<void> {
+    if (Date.now() < this.#ledgerDueMs) return;
+    this.#ledgerDueMs = Date.now() + ASK_LEDGER_EVERY_MS;
+    const answers = this.#ledgerUrls().map(async (url) => {
+      const agreed = this.#agreed.get(url) ?? this.committees.pinned.epoch;
+      this.#agreed.set(url, await this.#ask(url, agreed));
+    });
+    await Promise.any(answers).catch(() => (this.#ledgerDueMs = 0));
+  }
+
+  /** Learns all that `url` has from epoch `after` on, and returns the epoch that this leads to. */
+  async #ask(url: string, after: bigint): Promise<bigint> {
+    for (;;) {
+      const path = `/v1/epochs?after=${after}`;
+      const signal = AbortSignal.timeout(TIMEOUT_MS);
+      // Idle clients must not hold the connections that others need for forcing.
+      const answer = this.#ledgerUrls().includes(url)
+        ? getAndClose(url, path, signal)
+        : open(url, path, signal).then(readJson);
+      const body = await answer.catch((error) => {
+        // A release that does not serve them knows of no later epoch.
+        if (error instanceof Refusal && error.code === "unknown_path") return undefined;
+        throw error;
+      });
+      const page = body ? decodeClosingProofs(binary(body, "closing_proofs")) : [];
+      if (page.length === 0) return after;
+      for (const proof of page) {
+        // Otherwise a server could have us check old proofs without end.
+        ensure(proof.certified.header.epoch === after++, "mismatch", "it is of another epoch");
+        this.committees.learnOne(proof);
+      }
+    }
+  }
+}

@@ -1,0 +1,122 @@
+// A client that pinned the first committee file, while the committee changes.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import {
+  Client,
+  Committees,
+  ForkError,
+  Ledger,
+  Sender,
+  verifyEvidence,
+  verifyPreconfirmation,
+} from "@larkspur/sdk";
+
+import { story } from "./epoch-story.js";
+import { answers, base64, refuses, serve } from "./fakes.js";
+
+/**
+ * The ledger, and one server for all of each epoch's members. `knows` says how many closing proofs
+ * the ledger and the first members have, or `"old"` for a release that serves none.
+ */
+async function network(t, knows, first = refuses("shutting_down")) {
+  const closings = (count, otherwise) => (response, url) => {
+    if (url.pathname.endsWith("/v1/epochs")) {
+      if (count === "old") return refuses("unknown_path")(response);
+      // One at a time, so that the client has to ask again.
+      const page = world.closings.slice(0, count)[url.searchParams.get("after") - 1];
+      return answers({ closing_proofs: base64(page ?? []) })(response);
+    }
+    otherwise(response, url, world);
+  };
+  const { urls, calls } = await serve(
+    t,
+    closings(knows.ledger, (response) =>
+      answers({ stage: "posted", proof: base64(world.preconfirmation) })(response),
+    ),
+    closings(knows.members, first),
+    closings(knows.members, first),
+    closings(knows.members, confirmsOrFeeds(8)),
+  );
+  const world = story(urls[0], (epoch, seat) => `${urls[epoch]}/${seat}`);
+  const all = new Committees(world.pinned, Buffer.concat(world.closings));
+  return { ...world, urls, calls, proof: verifyPreconfirmation(all, world.preconfirmation) };
+}
+
+const confirmsOrFeeds = (last) => (response, url, world) => {
+  if (!url.pathname.endsWith("/v1/feed")) {
+    return answers({ preconfirmation: base64(world.preconfirmation) })(response);
+  }
+  for (const batch of world.batches.slice(url.searchParams.get("height") - 1, last)) {
+    const line = {
+      type: "batch",
+      batch: base64(batch),
+      certified_header: base64(batch.subarray(0, 390)),
+    };
+    response.write(`${JSON.stringify(line)}\n`);
+  }
+};
+
+async function epochsFed(client, options) {
+  const epochs = [];
+  for await (const { header } of client.follow({ fromHeight: 1n, ...options })) {
+    if (epochs.push(Number(header.epoch)) === 8) return epochs;
+  }
+}
+
+for (const [source, knows] of Object.entries({
+  "the ledger": { ledger: 2, members: "old" },
+  "retired members": { ledger: "old", members: 2 },
+})) {
+  test(`a submission finds the newest members through ${source}`, async (t) => {
+    const { pinned, proof, calls } = await network(t, knows);
+    const client = new Client(pinned);
+    const { preconfirmation } = await client.submit(proof.transaction);
+    assert.deepEqual([preconfirmation, client.committee.epoch], [proof, 3n]);
+    assert.ok(calls.includes(3));
+    const streamed = await new Client(pinned).stream(new Sender()).submit(proof.transaction);
+    assert.deepEqual(streamed.preconfirmation, proof);
+  });
+}
+
+test("a member that answers in a new epoch supplies the closing proofs", async (t) => {
+  const { pinned, proof, urls } = await network(t, { ledger: "old", members: 2 });
+  const client = new Client(pinned, { memberUrls: [urls[3]] });
+  assert.deepEqual(await client.lookup(proof.id), proof);
+  assert.deepEqual(
+    await epochsFed(new Client(pinned, { memberUrls: [urls[3]] }), { headersOnly: true }),
+    [1, 1, 1, 2, 2, 2, 3, 3],
+  );
+});
+
+test("an epoch that nobody can prove is not believed", async (t) => {
+  const { pinned, proof, urls } = await network(t, { ledger: "old", members: 1 });
+  const client = new Client(pinned, { memberUrls: [urls[3]], httpOnly: true });
+  const outcome = await client.submit(proof.transaction, { timeoutMs: 2_000 });
+  assert.equal(outcome.status, "unknown");
+  assert.match(outcome.refusal.message, /closing proofs from epoch 2 on are needed/);
+});
+
+test("a feed learns from its batches, and moves, though no server gives closing proofs", async (t) => {
+  const knows = { ledger: "old", members: "old" };
+  const { pinned, calls } = await network(t, knows, confirmsOrFeeds(6));
+  assert.deepEqual(await epochsFed(new Client(pinned)), [1, 1, 1, 2, 2, 2, 3, 3]);
+  assert.ok(calls.includes(3));
+});
+
+test("the ledger supplies the closing proofs for its own answers", async (t) => {
+  const { pinned, proof } = await network(t, { ledger: 2, members: "old" });
+  assert.deepEqual((await new Ledger(pinned).inclusion(proof.id)).position, proof.position);
+});
+
+test("the ledger's closing proof stops a client whose rival names another ledger", async (t) => {
+  const { pinned, proof, urls } = await network(t, { ledger: 2, members: "old" });
+  const fooled = new Committees(pinned, story(urls[1], () => urls[1]).closings[0]);
+  const client = new Client(fooled, { memberUrls: [urls[1]] });
+  const names = (error) =>
+    error instanceof ForkError && verifyEvidence(fooled, error.evidence).culprits.length === 3;
+  await assert.rejects(epochsFed(client), names);
+  await assert.rejects(client.submit(proof.transaction), names);
+  await assert.rejects(client.refreshCommittees(), names);
+});
