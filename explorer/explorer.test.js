@@ -232,6 +232,16 @@ test("a forced entry is listed, and fits a phone's screen", async (t) => {
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
 });
 
+test("an ordered transaction shows its own payload, and the id that it follows", async (t) => {
+  const first = sender.sign(committee, "buy");
+  const ordered = sender.sign(committee, "cancel", { after: first.id });
+  await client.submit(first);
+  const page = await open(t);
+  await drop(page, (await client.submit(ordered)).preconfirmation.bytes);
+  await shows(page, "dd", /^\W?cancel\W?$/);
+  await shows(page, "dt", "Follows");
+});
+
 test("it shows a member's death, a stalled committee, and what is settled ahead", async (t) => {
   const page = await open(t);
   network.kill(3);

@@ -30,6 +30,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [175](175-keep-early-certificates-out-of-the-log-by-type.md) Early certificates have a type that the log cannot take. Upgrading is a look-up, and the tools fetch the opening.
 - [176](176-derive-without-changing-the-log.md) Deriving a batch changes nothing, and the commit claims its ids, a shard at a time.
 - [177](177-sign-early-in-the-replica.md) How a member derives ahead and signs early. What that gains in the simulator, what it costs, and why verdicts limit it.
+- [610](610-a-transaction-names-the-one-that-it-follows.md) A transaction may name its predecessor, because an order that is not signed cannot be kept.
 
 ## Storage and recovery
 
@@ -115,6 +116,8 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [062](062-resend-less-into-a-backlog.md) A client is slower to resend while the whole committee has a backlog.
 - [105](105-sign-and-verify-in-worker-threads.md) In Node, the SDK streams over gRPC, and signs and verifies in worker threads.
 - [106](106-one-future-for-many-transactions.md) In Python, many transactions share one future.
+- [611](611-a-stream-goes-back-and-never-skips.md) A stream sends all that is unconfirmed again, and breaks rather than skip a transaction.
+- [612](612-pending-was-said-of-new-transactions.md) The SDKs said `pending` of transactions that no member had taken.
 
 ## Followers, applications and operators
 

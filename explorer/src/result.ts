@@ -49,6 +49,7 @@ export function ofPreconfirmation(committees: Committees, proof: Preconfirmation
       Payload: transaction ? preview(transaction.payload) : "Not in this file",
       Id: hex(id),
       ...(transaction && { Sender: hex(transaction.sender) }),
+      ...(transaction?.after && { Follows: hex(transaction.after) }),
       Batch: `${whole(header.height)} · ${time}${forced}`,
       Signers: `${signers.length} of ${committees.nearest(header.epoch).members.length} members`,
       Certificate: kind === "early" ? "Early: look its position up for the final one" : "Final",

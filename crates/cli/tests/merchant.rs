@@ -180,6 +180,17 @@ fn a_retention_of_zero_is_refused() {
 }
 
 #[test]
+fn the_id_of_a_predecessor_counts_toward_the_limit_before_anything_is_saved() {
+    let shop = Shop::new();
+    let command = format!("submit --sign-only --file large --after {}", "0".repeat(80));
+    shop.write("large", vec![b'x'; (64 << 10) - 40]);
+    assert_eq!(shop.run(&command).0, 0);
+    shop.write("large", vec![b'x'; (64 << 10) - 39]);
+    let (code, json) = shop.run(&command);
+    assert!(code != 0 && json["advice"].as_str().unwrap().contains("40 bytes"), "{json}");
+}
+
+#[test]
 fn commands_stop_reading_a_file_that_is_too_long() {
     let shop = Shop::new();
     // It stands for /dev/zero, with which a failure would use up the machine's memory.

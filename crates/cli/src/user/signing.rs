@@ -49,7 +49,10 @@ impl TransactionArgs {
         };
         let payload = self.input.read(client.committees().newest())?;
         let draft = client.draft(&payload, Duration::from_secs(self.lifetime.into()));
-        Ok(TransactionDraft { via, ..draft }.sign(&key))
+        let transaction = TransactionDraft { via, ..draft }.sign(&key);
+        (transaction.check_fits(client.committee()))
+            .advise("shorten the payload: the id of --after takes 40 bytes of the limit")?;
+        Ok(transaction)
     }
 
     /// Gives the transaction to send, once it is on disk. If the command is then interrupted, the
