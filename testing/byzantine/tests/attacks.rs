@@ -66,6 +66,7 @@ async fn withstand(attack: &str, members: u8, seconds: u64, faults: &str) -> Rep
         && [report.counts.confirmed, report.settled] == [offered; 2]
         && report.forced_settled == 20 * seconds
         && report.max_rss_mib.unwrap() < MAX_RSS_MIB
+        && cluster.faults.len() == faults.lines().count()
         && cluster.stuck.is_empty()
         && cluster.unexpected_exits.is_empty();
     assert!(holds, "{attack}:\n{report}");
@@ -73,10 +74,16 @@ async fn withstand(attack: &str, members: u8, seconds: u64, faults: &str) -> Rep
 }
 
 /// As many at once as there are cores for. A committee under this load keeps about 1.2 busy.
-async fn withstand_each(attacks: impl IntoIterator<Item = String>, seconds: u64) {
+async fn withstand_each(
+    attacks: impl IntoIterator<Item = String>,
+    seconds: u64,
+) -> Vec<(String, Report)> {
     let at_once = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(3);
-    let one = async |attack: String| drop(withstand(&attack, 4, seconds, "").await);
-    stream::iter(attacks).for_each_concurrent(at_once, one).await;
+    let one = async |attack: String| {
+        let report = withstand(&attack, 4, seconds, "").await;
+        (attack, report)
+    };
+    stream::iter(attacks).map(one).buffer_unordered(at_once).collect().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -92,7 +99,11 @@ async fn clients_get_past_a_member_that_refuses_falsely_or_never_answers() {
 #[tokio::test]
 async fn a_flood_from_a_member_stops_nobody_and_fills_no_memory() {
     let floods = ["chatter", "requests", "bundles", "junk"];
-    withstand_each(floods.map(|flood| format!("flood-{flood}")), FLOOD_SECONDS).await;
+    let floods = floods.map(|flood| format!("flood-{flood}"));
+    for (flood, report) in withstand_each(floods, FLOOD_SECONDS).await {
+        let defences = counted(&report, "peer_throttles") + counted(&report, "peer_violations");
+        assert!(defences > 0.0, "{flood} never arrived:\n{report}");
+    }
 }
 
 /// The load waits for the flood. On a busy machine it could otherwise end before the flood began.
