@@ -42,7 +42,21 @@ pub struct Summary {
 impl Campaign {
     /// Plays the [`Scenario::draw`] of each seed, and then of [`Scenario::STAGED_SEEDS`].
     pub fn run(&self) -> Summary {
-        let seeds = Mutex::new(self.seeds.clone().chain(Scenario::STAGED_SEEDS));
+        self.run_in_order(self.seeds.clone())
+    }
+
+    /// Plays the same seeds, but gets through those of small committees sooner. A run costs about
+    /// the cube of its size, so this finds a rare failure for less, unless it needs a large one.
+    pub fn run_cheapest_first(&self) -> Summary {
+        let mut seeds = Vec::from_iter(self.seeds.clone());
+        seeds.sort_by_cached_key(|&seed| {
+            (seed - self.seeds.start + 1) * (Scenario::draw(seed).size as u64).pow(3)
+        });
+        self.run_in_order(seeds.into_iter())
+    }
+
+    fn run_in_order(&self, seeds: impl Iterator<Item = u64> + Send) -> Summary {
+        let seeds = Mutex::new(seeds.chain(Scenario::STAGED_SEEDS));
         let summary = Mutex::new(Summary::default());
         let work = || {
             while summary.lock().failures.len() < self.max_failures {

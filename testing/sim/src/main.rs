@@ -38,6 +38,11 @@ enum Command {
         // entry.
         #[arg(long)]
         any_paths: bool,
+        /// Play the same seeds, but get through those of small committees sooner.
+        // Finds a rare failure with a fraction of the CPU time (journal 670). Off because it draws
+        // every seed before it plays one. Use it with `--max-failures 1`.
+        #[arg(long)]
+        cheapest_first: bool,
     },
     /// Plays one seed, and prints all that happens.
     Replay {
@@ -107,11 +112,21 @@ fn run_one(scenario: &Scenario, options: Options) -> bool {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Campaign { from, seeds, threads, max_failures, only, any_paths } => {
+        Command::Campaign {
+            from,
+            seeds,
+            threads,
+            max_failures,
+            only,
+            any_paths,
+            cheapest_first,
+        } => {
             let threads = or_one_for_each_core(threads);
             let (seeds, options) =
                 (from..from.saturating_add(seeds), Options { only, trace: false });
-            let summary = Campaign { seeds, threads, max_failures, options }.run();
+            let campaign = Campaign { seeds, threads, max_failures, options };
+            let summary =
+                if cheapest_first { campaign.run_cheapest_first() } else { campaign.run() };
             let missed = summary.coverage.missed();
             println!("{summary}; paths never taken: {missed:?}");
             summary.failures.is_empty() && (any_paths || missed.is_empty())
