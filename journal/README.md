@@ -182,6 +182,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [151](151-heartbeats-and-two-rules-for-hedging.md) Heartbeats show a frozen or cut-off member, and two rules replace the SDK's watchdog.
 - [156](156-fuzz-safety-with-a-hostile-caller.md) A hostile caller and a Byzantine quorum found six faults in `Safety`, and the rule that removes each.
 - [160](160-hold-the-simulator-to-the-proof.md) The simulator limits bandwidth, attacks acknowledgements and fetching, and holds each run to the proven bound.
+- [670](670-give-each-timed-check-its-own-cores.md) Each timed check has cores of its own, and the computing moves to the rest.
 
 ## The repository
 

@@ -39,7 +39,7 @@ enum Command {
         #[arg(long)]
         any_paths: bool,
         /// Play the same seeds, but get through those of small committees sooner.
-        // Finds a rare failure with a fraction of the CPU time (journal 670). Off because it draws
+        // Found a rare failure with a third less CPU time (journal 670). Off because it draws
         // every seed before it plays one. Use it with `--max-failures 1`.
         #[arg(long)]
         cheapest_first: bool,
