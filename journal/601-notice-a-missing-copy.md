@@ -30,6 +30,9 @@ The ledger also checks before each append, and restores first, so no receipt res
 - The writer first left a deleted newest file and had it copied without saying so. The data was safe, but the operator learnt nothing. A test that waited for the report found that.
 - A gauge that was a second stale seemed harmless. But a commit could come across an emptied mirror first, and have the log copied before the poll had seen that the manifests were gone. The gauge said 0, the test took every `data` away
   within that second, and the committee stopped for good. Each read of the gauge now checks the small files and the first and last log file itself.
+- The fault player's episodes took a gauge of 0 to mean that the ledger's other disk could go. But it counts only known damage. Bits flipped in two old batches, the other disk was wiped before the scrubber had reached them, and both batches were lost
+  (seed 744644416). No gauge says when a scrub is complete, so the episodes now keep to a damaged disk of the ledger until they have emptied it.
+- With that change the same seed lost nothing in 20 episodes, but the audit reported `posted_settles` 32 times: a running ledger that has lost one store's files settles nothing until it has copied the unsettled batches back (G17). That is open.
 
 ## Left alone
 

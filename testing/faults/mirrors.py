@@ -76,6 +76,21 @@ def lacking(cluster: Cluster, node: Node) -> float:
 
 
 class MirrorEpisodes(Episodes):
+    # A flipped bit in an old batch shows only when the scrubber gets there, and no gauge says when
+    # that is. Only the ledger has such a batch. So its disk that may still have one takes all of
+    # its faults, until that disk is emptied.
+    _unscrubbed: int | None = None
+    _ever_damaged: frozenset[int] = frozenset()
+
+    def _ledgers_side(self, fault: Fault, side: int) -> int:
+        side = side if self._unscrubbed is None else self._unscrubbed
+        if fault in (damage_one, damage_newest, damage_many):
+            self._ever_damaged |= {side}
+        # A snapshot can bring the damage back.
+        if fault is not spare:
+            self._unscrubbed = side if fault is not wipe and side in self._ever_damaged else None
+        return side
+
     def _await_both_copies(self) -> None:
         """As the runbook has an operator do before the next disk goes."""
         end = time.time() + REPAIR_SECONDS
@@ -107,6 +122,7 @@ class MirrorEpisodes(Episodes):
         c.slow_syncs(c.members, 0)
 
         plan = {node: pick.choice(faults) for node in nodes}
+        plan[c.ledger] = plan[c.ledger][0], self._ledgers_side(*plan[c.ledger])
 
         def strike(node: Node) -> list[str]:
             fault, side = plan[node]
@@ -162,7 +178,8 @@ class MirrorEpisodes(Episodes):
         self._await_both_copies()
         self.c.play("damage_disk", nodes)
         for node in nodes:
-            for path in node.disks[side].files():
+            emptied = self._ledgers_side(wipe, side) if node is self.c.ledger else side
+            for path in node.disks[emptied].files():
                 path.unlink(missing_ok=True)
         # The ledger's stores count their lost batches only at their next check.
         time.sleep(3)
