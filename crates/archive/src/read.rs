@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use larkspur_api::{Code, Refusal};
+use larkspur_base::Batches;
 use larkspur_proof::{Batch, ClosingProof, Height, Round, codec::Codec};
 use object_store::ObjectStoreExt;
 
@@ -122,5 +124,19 @@ impl Archive {
         }
         let (bytes, network) = (found.bytes().await.about(object)?, self.network());
         self.off_thread(move |_| object.unframe(network, &bytes)).await.about(object)
+    }
+}
+
+impl Batches for Archive {
+    fn read(&self, from: Height, count: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
+        let refusal = |error: Error| {
+            let code = match error.fault {
+                Fault::Unavailable(_) => Code::Unreachable,
+                Fault::Missing => Code::NotFound,
+                Fault::Damaged(_) | Fault::Foreign(_) | Fault::Rival(_) => Code::BadData,
+            };
+            Refusal::new(code, format!("the archive's {error}"))
+        };
+        self.batches(from, count).map_err(refusal).boxed()
     }
 }

@@ -40,7 +40,7 @@ struct Verify {
 }
 
 /// Opens the archive at `url`, with S3's settings from the environment. It makes no request.
-pub fn open(url: &str, access: Access, committee: Arc<Committee>) -> Result<Archive> {
+fn open(url: &str, access: Access, committee: Arc<Committee>) -> Result<Archive> {
     let variable = |name: &str| std::env::var(name).ok();
     match url.parse().and_then(|location: Location| location.open(access, variable)) {
         Ok(store) => Ok(Archive::new(store, committee)),
@@ -106,14 +106,20 @@ fn print(report: &Report, from: u64, seconds: f64, output: Output) -> Result {
 
 /// Fails if the archive is another network's. An archive that is down must not keep a follower from
 /// serving readers, so any other outcome passes, and the follower reports it as it runs.
-pub async fn check_is_ours(archive: &Archive) -> Result {
+pub async fn open_for_follower(
+    url: Option<String>,
+    access: Access,
+    committee: &Arc<Committee>,
+) -> Result<Option<Archive>> {
+    let Some(url) = url else { return Ok(None) };
+    let archive = open(&url, access, committee.clone())?;
     match tokio::time::timeout(std::time::Duration::from_secs(5), archive.head()).await {
         Ok(Err(error @ larkspur_archive::Error { fault: Fault::Foreign(_), .. })) => {
             Err(anyhow!("the archive's {error}")).advise(
-                "check --committee, or give each network an --archive of its own. Every \
+                "check --committee, or give each network an archive of its own. Every \
                  `larkspur dev` makes a new network",
             )
         }
-        _ => Ok(()),
+        _ => Ok(Some(archive)),
     }
 }

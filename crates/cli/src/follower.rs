@@ -58,6 +58,11 @@ pub struct Args {
     // much as the log does. Turn it on for one follower for each archive (journal 650).
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
+    /// Catch up from this archive before reading any member or source. It is named as --archive is
+    // Gains a history that no member or ledger has to serve. Off because it needs somebody's
+    // archive. Turn it on for a new follower of an old network (journal 650).
+    #[arg(long, value_name = "URL", conflicts_with_all = ["settled_only", "skip_history"])]
+    read_archive: Option<String>,
     /// The most feeds to serve at once
     #[arg(long, value_name = "N", default_value_t = Config::MAX_FEEDS)]
     max_feeds: usize,
@@ -102,13 +107,12 @@ pub async fn run(args: Args, output: Output) -> Result {
         ..server::Options::default()
     };
     let committee = args.committee.load()?;
-    let archive = args.archive.map(|url| archive::open(&url, Access::Write, committee.clone()));
-    let archive = archive.transpose()?;
-    if let Some(archive) = &archive {
-        archive::check_is_ours(archive).await?;
-    }
+    let archive = archive::open_for_follower(args.archive, Access::Write, &committee).await?;
+    let read_archive =
+        archive::open_for_follower(args.read_archive, Access::Read, &committee).await?;
     let config = Config {
         archive,
+        read_archive,
         upstream,
         begin: if args.skip_history { Begin::Settled } else { Begin::First },
         retention: args.retention_seconds.map(Duration::from_secs),

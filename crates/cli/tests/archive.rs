@@ -10,7 +10,7 @@ use std::{
 
 use larkspur_archive::{Access, Chunk, Location, Object};
 use larkspur_harness::cluster::{Cluster, Options};
-use larkspur_proof::{Round, SecretKey, TransactionDraft, Via, fixtures::Fixture};
+use larkspur_proof::{Committee, Round, SecretKey, TransactionDraft, Via, fixtures::Fixture};
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::Value;
 use tokio::{
@@ -80,8 +80,8 @@ async fn failure(mut command: Command) -> (i32, String) {
     (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
 }
 
-fn write_committee(dir: &Path) -> std::path::PathBuf {
-    let mut file = Fixture::new(4).committee.file().clone();
+fn write_committee(dir: &Path, committee: &Committee) -> std::path::PathBuf {
+    let mut file = committee.file().clone();
     // No test may dial a port that another program could have.
     file.ledger.url = "http://127.0.0.1:0".into();
     file.members.iter_mut().for_each(|member| member.url.clone_from(&file.ledger.url));
@@ -124,13 +124,34 @@ async fn from_submission_to_repair(place: &Place) {
     assert_eq!((code, Vec::from_iter(faults)), (3, expected.to_vec()));
     assert_eq!(place.verify(committee, "--from 100000000 --to 100000001").await.0, 3);
 
-    let (code, error) =
-        failure(place.follower(&write_committee(dir.path()), &dir.path().join("other"))).await;
+    let (code, error) = failure(place.follower(
+        &write_committee(dir.path(), &Fixture::new(4).committee),
+        &dir.path().join("other"),
+    ))
+    .await;
     assert!(code == 1 && error.contains("was written for network"), "{error}");
 
     store.delete(&Object::Head.path()).await.unwrap();
-    place.until_valid_beyond(committee, height, &mut start("second")).await;
+    let height = place.until_valid_beyond(committee, height, &mut start("second")).await;
     assert!(!load.is_finished());
+
+    // With the members and the ledger out of reach, an empty follower rebuilds the log, as its own
+    // archive shows.
+    let (alone, copy) = (write_committee(dir.path(), cluster.committee()), dir.path().join("copy"));
+    let mut follower =
+        place.command(&alone, "follower --listen 127.0.0.1:0 --max-connections 9 --read-archive");
+    follower.arg("--archive").arg(&copy).arg("--data").arg(dir.path().join("third"));
+    let (_follower, copy) = (
+        follower.spawn().unwrap(),
+        Place { url: copy.display().to_string(), variables: Vec::new() },
+    );
+    let range = format!("--to {height}");
+    let copied = async {
+        while copy.verify(&alone, &range).await.0 != 0 {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), copied).await.expect("the follower reads the archive");
 }
 
 #[tokio::test]
@@ -154,8 +175,10 @@ async fn s3_outlasts_killed_writers_and_is_repaired() {
     // The server is found by name too. Keys that it refuses say nothing of the archive.
     let dir = tempfile::tempdir().unwrap();
     place.variables[2].1 = "wrong".into();
-    let (code, error) =
-        failure(place.command(&write_committee(dir.path()), "archive verify")).await;
+    let (code, error) = failure(
+        place.command(&write_committee(dir.path(), &Fixture::new(4).committee), "archive verify"),
+    )
+    .await;
     assert!(code == 1 && error.contains("403"), "{error}");
 }
 
@@ -163,7 +186,8 @@ async fn s3_outlasts_killed_writers_and_is_repaired() {
 async fn without_keys_s3_is_refused_before_any_request() {
     let (dir, server) =
         (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let (committee, data) = (write_committee(dir.path()), dir.path().join("data"));
+    let (committee, data) =
+        (write_committee(dir.path(), &Fixture::new(4).committee), dir.path().join("data"));
     // Even a build that had lost the check could then reach only this listener.
     let url = format!("http://{}", server.local_addr().unwrap());
     let variables = ["AWS_ENDPOINT_URL", "AWS_METADATA_ENDPOINT", "ALL_PROXY"];
@@ -184,7 +208,8 @@ async fn without_keys_s3_is_refused_before_any_request() {
 #[tokio::test]
 async fn verify_names_a_missing_directory_or_a_wrong_range_and_makes_nothing() {
     let dir = tempfile::tempdir().unwrap();
-    let (committee, missing) = (write_committee(dir.path()), dir.path().join("missing"));
+    let (committee, missing) =
+        (write_committee(dir.path(), &Fixture::new(4).committee), dir.path().join("missing"));
     let place = Place { url: missing.display().to_string(), variables: Vec::new() };
     let (code, error) = failure(place.command(&committee, "archive verify")).await;
     assert!(code == 1 && error.contains(&place.url) && !missing.exists(), "{error}");

@@ -23,6 +23,9 @@ pub struct Config {
     pub retention: Option<Duration>,
     /// Where it writes the whole log. It then prunes only what it has read back from there.
     pub archive: Option<Archive>,
+    /// An archive that it reads before its upstream, and again whenever that has nothing for it.
+    /// Its batches need not be settled, so leave this out with [`Upstream::Ledger`].
+    pub read_archive: Option<Archive>,
     /// How often it asks each source, and the ledger, for its newest header.
     pub poll_interval: Duration,
     /// The most feeds that it serves at once.
@@ -48,6 +51,7 @@ impl Config {
             begin: Begin::First,
             retention: None,
             archive: None,
+            read_archive: None,
             poll_interval: Duration::from_secs(1),
             max_feeds: Self::MAX_FEEDS,
             server: server::Options::default(),

@@ -8,6 +8,7 @@
 
 mod alarms;
 mod archiving;
+mod catch_up;
 mod chain;
 mod claims;
 mod config;

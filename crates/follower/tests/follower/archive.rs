@@ -186,10 +186,8 @@ async fn an_archive_of_the_other_side_of_a_fork_raises_an_alarm_and_is_not_added
     let (mut stage, mut ours, store) = archiving().await;
     let mut theirs = grow(&mut ours, 10).fork();
     grow(theirs.add(1_000..1_002), 32);
-    let batches = theirs.batches.iter().map(|batch| batch.to_bytes().into()).collect();
-    let chunk = EncodedChunk::new(Chunk(0), batches).unwrap();
-    let head = Head { certified: chunk.last().clone(), round: Round(0) };
-    archive(&stage).write_chunk(&chunk).await.unwrap();
+    let head = Head { certified: theirs.batches[31].certified.clone(), round: Round(0) };
+    fill(archive(&stage), &theirs).await;
     archive(&stage).write_head(&head).await.unwrap();
 
     stage.serve(0..4, grow(&mut ours, 96));
@@ -199,4 +197,61 @@ async fn an_archive_of_the_other_side_of_a_fork_raises_an_alarm_and_is_not_added
     stage.stop();
     assert_eq!(until_whole(&stage, 32).await, head);
     assert_eq!(store.peek(Object::Batches(Chunk(1))).await, None);
+}
+
+/// Writes the whole chunks of `chain`, with no head and no round.
+async fn fill(archive: &Archive, chain: &Chain) {
+    for (number, batches) in (0..).zip(chain.batches.chunks_exact(Chunk::LEN as usize)) {
+        let batches = batches.iter().map(|batch| batch.to_bytes().into()).collect();
+        archive.write_chunk(&EncodedChunk::new(Chunk(number), batches).unwrap()).await.unwrap();
+    }
+}
+
+/// The ledger is silent, and no member has a batch yet.
+async fn reading() -> (Stage, Chain, Arc<FaultyStore>, Archive) {
+    let (mut stage, chain, store) = archiving().await;
+    let archive = stage.config.archive.take().unwrap();
+    stage.config.read_archive = Some(archive.clone());
+    stage.silence_ledger();
+    (stage, chain, store, archive)
+}
+
+#[tokio::test]
+async fn an_empty_follower_starts_from_the_archive_alone_and_returns_to_it_when_nobody_has_more() {
+    let (mut stage, mut chain, store, archive) = reading().await;
+    fill(&archive, grow(&mut chain, 70)).await;
+    stage.start();
+    stage.until_height(Height(64)).await;
+    fill(&archive, grow(&mut chain, 100)).await;
+    stage.until_height(Height(96)).await;
+
+    store.behave(Behaviour::Down);
+    stage.serve(0..4, &chain);
+    stage.start();
+    stage.until_height(Height(100)).await;
+    assert_eq!(stage.hand_in(&chain.confirmed(33)).await.1["finding"], "consistent");
+}
+
+#[tokio::test]
+async fn a_batch_of_the_archive_that_no_quorum_signed_is_not_taken() {
+    let (mut stage, mut ours, _, archive) = reading().await;
+    let mut forged = grow(&mut ours, 40).clone();
+    forged.log.signers = vec![0, 1];
+    fill(&archive, grow(forged.add(1_000..1_002), 64)).await;
+    stage.serve(0..4, grow(&mut ours, 70));
+    stage.start();
+    stage.until_height(Height(70)).await;
+    assert_eq!(stage.hand_in(&ours.confirmed(41)).await.1["finding"], "consistent");
+    assert_eq!(stage.alarms().await, []);
+}
+
+#[tokio::test]
+async fn an_archive_that_goes_on_with_another_side_of_a_fork_raises_an_alarm() {
+    let (mut stage, mut ours, _, archive) = reading().await;
+    let mut theirs = grow(&mut ours, 10).fork();
+    stage.serve(0..4, grow(&mut ours, 20));
+    stage.start();
+    stage.until_height(Height(20)).await;
+    fill(&archive, grow(theirs.add(1_000..1_002), 32)).await;
+    assert_eq!(stage.until_evidence("broken_chain").await, [1, 2]);
 }
