@@ -50,6 +50,10 @@ pub fn cases(rng: &mut ChaCha8Rng) -> Vec<Value> {
         run.force(&draft.sign(&run.fixture.sender));
     }
     assert_eq!(Vec::from_iter(run.rounds.iter().map(|it| it.round.header.forced)), [96, 96]);
+    // Those two closes have put the ledger's time 2 ms ahead of the block's.
+    for ahead_ms in 0..4 {
+        run.force(&run.fixture.transaction(0, run.now * 1_000 + ahead_ms));
+    }
     [cases, run.cases].concat()
 }
 
@@ -170,7 +174,7 @@ impl Run {
                 (slot, "")
             }
             Ok(Forced::Repeat(slot)) => (slot, ""),
-            Err(Rejection::Expired) => (Position::default(), "expired"),
+            Err(Rejection::Expired | Rejection::ClockAhead(_)) => (Position::default(), "expired"),
             Err(Rejection::ExpiryTooFar(_)) => (Position::default(), "lifetime_too_long"),
             Err(Rejection::CommitteeOnly) => (Position::default(), "committee_only"),
             other => panic!("the model does not expect {other:?}"),
