@@ -49,3 +49,9 @@ The library also does not sync a directory unless asked, hashes a signed payload
 stalls for 10 s while it makes a new bucket's volumes. A second run on the same server gave 218 MB/s where the first gave 34. Nothing in our code changed.
 
 `verify` checks every certificate, though the last of a chain would prove the headers. Readers pass those certificates on, so an archive with a bad one is not whole. That costs 2 ms of one core for each batch.
+
+With four members, the load, a follower and SeaweedFS all on three cores, in the dev profile, 4,000 transactions a second ran for 50 s. The archive was at most 1 s behind, also just after the follower was killed.
+It was 10 s behind after the server had been paused for 10 s, and level 2 s later. All 200,000 transactions verified.
+A new follower then took 3.6 s to read those 77 MB, which is 55,000 transactions a second, on a busy machine. We want 500,000, and have not looked for the limit. The reader alone gives 940,000 from that server.
+
+The first `--read-archive` stopped a few batches short of the archive's end, for good. `try_buffered` passes on a stream's failure, here the missing next chunk, ahead of the items still being checked.
