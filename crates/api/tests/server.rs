@@ -191,7 +191,7 @@ async fn reflection_lists_only_what_is_served_and_describes_it() {
     use MessageResponse::{FileDescriptorResponse as File, ListServicesResponse as List};
     let [List(list), File(_), File(_)] = &answers[..] else { panic!("{answers:?}") };
     let names = Vec::from_iter(list.service.iter().map(|service| &service.name));
-    assert_eq!(names, [SERVICE, "grpc.health.v1.Health"]);
+    assert_eq!(names, [SERVICE, "larkspur.v1.Epochs", "grpc.health.v1.Health"]);
 }
 
 async fn get_from(channel: Channel, path: &str) -> axum::response::Response<tonic::body::Body> {

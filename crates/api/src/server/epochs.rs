@@ -75,6 +75,7 @@ impl Epochs for Known {
 pub struct ClosingsQuery {
     /// The newest epoch whose committee you know. Without it, the answer starts at the first.
     #[serde(default)]
+    #[param(format = "uint64", maximum = 18446744073709551615u64)]
     after: u64,
 }
 

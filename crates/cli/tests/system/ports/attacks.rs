@@ -94,11 +94,12 @@ fn standard(server: Server) -> Vec<Attack> {
         reflection("v1alpha"),
         empty("/grpc.health.v1.Health/Check"),
         empty("/grpc.health.v1.Health/Watch"),
+        empty("/larkspur.v1.Epochs/Closings"),
         empty(&server.method("Status")),
         Attack::new(Kind::Garbage, "not protobuf", status(&[0xff; 16])),
         Attack::new(Kind::Garbage, "unknown fields", status(&[8, 0].repeat(200_000))),
     ];
-    [calls, fixed(&["/v1/status", "/v1/openapi.json"])].concat()
+    [calls, fixed(&["/v1/status", "/v1/epochs", "/v1/openapi.json"])].concat()
 }
 
 fn reads(server: Server, network: &Network) -> Vec<Attack> {
