@@ -31,6 +31,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [176](176-derive-without-changing-the-log.md) Deriving a batch changes nothing, and the commit claims its ids, a shard at a time.
 - [177](177-sign-early-in-the-replica.md) How a member derives ahead and signs early. What that gains in the simulator, what it costs, and why verdicts limit it.
 - [610](610-a-transaction-names-the-one-that-it-follows.md) A transaction may name its predecessor, because an order that is not signed cannot be kept.
+- [700](700-vote-without-the-payload.md) Not built yet: voting and signing without payloads. The model showed that acknowledgements need a lease, that reports must be relayed, and that lanes need no chains.
 
 ## Storage and recovery
 

@@ -2,13 +2,15 @@
 //!
 //! [`voting`] asks whether two conflicting blocks can commit, or be certified early. [`evidence`]
 //! asks whether an honest member can be blamed when they do. [`segments`] takes agreement as
-//! settled, and asks whether forcing can contradict a certificate. Each lists its rules and can
+//! settled, and asks whether forcing can contradict a certificate. [`lanes`] asks whether
+//! members can vote for bundles that they lack, which they do not do yet. Each lists its rules and can
 //! leave any out, so the tests show which rules safety needs, and that the checks can fail.
 //!
 //! The first two are checked against the production signer in every state that they visit. The
 //! segment model shares no code with the member, so whoever changes a rule there must change it here.
 
 pub mod evidence;
+pub mod lanes;
 pub mod segments;
 mod signer;
 pub mod voting;
@@ -34,8 +36,15 @@ where
     M::State: Clone + Hash + PartialEq + Send + Sync,
     M::Action: Clone + Debug + PartialEq,
 {
-    let checker = checker.threads(threads).finish_when(HasDiscoveries::AnyFailures);
-    let checker = checker.spawn_dfs().join();
+    findings(&checker.threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join())
+}
+
+fn findings<M>(checker: &impl Checker<M>) -> Findings
+where
+    M: Model,
+    M::State: Clone + Hash + PartialEq,
+    M::Action: Clone + Debug + PartialEq,
+{
     let mut paths = checker.discoveries();
     let (mut broken, mut unreached) = (BTreeMap::new(), Vec::new());
     for property in checker.model().properties() {

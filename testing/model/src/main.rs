@@ -5,6 +5,7 @@ use std::{process::ExitCode, time::Instant};
 use clap::{Parser, Subcommand};
 use larkspur_model::{
     evidence::Blame,
+    lanes::Lanes,
     segments::Segments,
     voting::{Starts, Voting},
 };
@@ -29,6 +30,8 @@ enum Model {
     Evidence(Blame),
     /// The segment rules, with forcing.
     Segments(Segments),
+    /// Planned rules for voting without payloads, with lost disks in turn.
+    Lanes(Lanes),
 }
 
 fn main() -> ExitCode {
@@ -38,6 +41,7 @@ fn main() -> ExitCode {
         Model::Starts(starts) => starts.explore(threads),
         Model::Evidence(blame) => blame.explore(threads),
         Model::Segments(segments) => segments.explore(threads),
+        Model::Lanes(lanes) => lanes.explore(threads),
     };
     println!("{} states in {:.1?}", findings.states, started.elapsed());
     for (promise, steps) in &findings.broken {
