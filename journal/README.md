@@ -95,6 +95,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [107](107-forbid-the-replacement-character.md) The committee file may not contain U+FFFD, so that all three verifiers agree on it.
 - [622](622-a-status-says-only-what-its-evidence-shows.md) `expired`, `pruned`, health and a played fault each say only what the server's own evidence shows.
 - [660](660-follow-the-committee-by-closing-proofs.md) Verifiers and clients follow a change of committee by closing proofs, and whom they ask for them.
+- [661](661-the-ledger-and-followers-take-several-epochs.md) The ledger and followers keep closing proofs in a file of their own.
 
 ## The base ledger
 

@@ -37,7 +37,7 @@ mod tls;
 use std::{io, net::SocketAddr, pin::pin, sync::Arc, thread, time::Duration};
 
 use axum::Router;
-use larkspur_proof::Committee;
+use larkspur_proof::Committees;
 use tokio::{
     net::TcpListener,
     runtime,
@@ -101,8 +101,8 @@ pub struct Options {
 /// Capacity that only requests with a [member's token](crate::member_token) can use.
 #[derive(Clone, Debug)]
 pub struct Reserved {
-    /// Whose tokens are accepted.
-    pub committee: Arc<Committee>,
+    /// Only the newest one's tokens are accepted.
+    pub committees: tokio::sync::watch::Receiver<Arc<Committees>>,
     /// For all members together.
     pub limits: Limits,
 }

@@ -138,7 +138,8 @@ async fn a_connection_beyond_the_limit_is_told_so_and_disturbs_no_other() {
 #[tokio::test]
 async fn a_member_is_admitted_when_the_public_holds_every_connection() {
     let committee = Fixture::new(4).committee;
-    let members = Some(Reserved { committee: committee.clone(), limits: TWO_CONNECTIONS });
+    let committees = tokio::sync::watch::channel(std::sync::Arc::new(committee.clone().into())).1;
+    let members = Some(Reserved { committees, limits: TWO_CONNECTIONS });
     let options = Options { limits: TWO_CONNECTIONS, members, ..Options::default() };
     let (server, address) = start(health_and_reflection(SERVICE, || true), options).await;
     let public = [connect(&address, 2), connect(&address, 3)];

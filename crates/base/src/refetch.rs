@@ -4,7 +4,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream};
-use larkspur_proof::{Batch, Committee, Height};
+use larkspur_proof::{Batch, Committees, Height};
 use larkspur_store::Repairer;
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -20,7 +20,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// Repairs the store until it is dropped. `ask_peer` asks some other holder of the log for `count`
 /// batches from a height, and should choose another from time to time. It need not be trusted.
 pub async fn run<S: Stream<Item = Batch>>(
-    committee: Arc<Committee>,
+    committees: impl Fn() -> Committees,
     ledger: Arc<dyn Batches>,
     repairer: Repairer,
     ask_peer: impl Fn(Height, u8) -> S,
@@ -32,7 +32,7 @@ pub async fn run<S: Stream<Item = Batch>>(
         while let Some((from, count)) = repairer.wanted(below, RUN_BATCHES) {
             let last = from.plus(u64::from(count) - 1);
             offer(
-                &committee,
+                committees(),
                 &repairer,
                 stream::iter(mirrored(&repairer, from, count).await),
                 count,
@@ -42,10 +42,10 @@ pub async fn run<S: Stream<Item = Batch>>(
             // rest are checked against, is then asked for alone.
             for (from, count) in [(from, count), (last, 1)] {
                 if repairer.wants(last) {
-                    offer(&committee, &repairer, ask_peer(from, count), count).await;
+                    offer(committees(), &repairer, ask_peer(from, count), count).await;
                 }
                 if repairer.wants(last) {
-                    offer(&committee, &repairer, ask_ledger(from, count), count).await;
+                    offer(committees(), &repairer, ask_ledger(from, count), count).await;
                 }
             }
             below = if repairer.wants(last) { from } else { last };
@@ -63,16 +63,16 @@ async fn mirrored(repairer: &Repairer, from: Height, count: u8) -> Vec<Batch> {
 
 /// Gives the store those of `batches` that it wants and that have a valid certificate.
 async fn offer(
-    committee: &Arc<Committee>,
+    known: Committees,
     repairer: &Repairer,
     batches: impl Stream<Item = Batch>,
     count: u8,
 ) {
     let batches: Vec<_> = batches.take(count.into()).take_until(sleep(ANSWER_TIME)).collect().await;
-    let (committee, repairer) = (committee.clone(), repairer.clone());
+    let repairer = repairer.clone();
     let store = move || {
         for batch in batches.iter().rev().filter(|batch| repairer.wants(batch.header().height)) {
-            if batch.certified.verify(&committee).is_ok()
+            if known.of(batch.header()).and_then(|it| batch.certified.verify(it)).is_ok()
                 && let Err(error) = repairer.repair(batch)
             {
                 tracing::error!(%error, "cannot store a repaired batch");

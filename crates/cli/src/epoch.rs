@@ -1,7 +1,7 @@
 use std::fmt;
 
 use larkspur_client::Options;
-use larkspur_proof::{Committees, Digest, Height, codec::Codec};
+use larkspur_proof::{Committees, Digest, Height};
 use serde::Serialize;
 
 use crate::{
@@ -40,8 +40,7 @@ pub async fn run(Args { command: Command::Fetch(args) }: Args, output: Output) -
     let client = user::connect(&args.committee, Options::default())?;
     let known = client.refresh_committees().await.map_err(user::explain)?;
     if args.out.is_given() {
-        let proofs = Vec::from_iter(known.closings_from(0).iter().flat_map(Codec::to_bytes));
-        args.out.write(None, "lkcp", &proofs)?;
+        args.out.write(None, "lkcp", &known.closing_proofs())?;
     }
     let listing = Listing::of(&known);
     output.print(&listing, &listing)

@@ -47,6 +47,11 @@ impl Client {
         self.network.certificates.committees()
     }
 
+    /// As [`Committees::learn`], for a closing proof that came some other way, such as from an archive.
+    pub async fn learn(&self, proof: ClosingProof) -> Result<bool, larkspur_proof::Error> {
+        self.network.certificates.learn(proof).await
+    }
+
     /// Asks the ledger and every member for closing proofs now, and returns all that is then known.
     /// It fails if none of them answers, or at [rival ones](Contradiction::RivalClosings).
     pub async fn refresh_committees(&self) -> Result<Committees, Error> {

@@ -13,8 +13,8 @@ use larkspur_api::{
     },
 };
 use larkspur_proof::{
-    Ancestor, Batch, CertificateKind, CertifiedHeader, Claim, Committee, Digest, Evidence,
-    FinalRound, Header, Height, Opening, Rival, Tc, View, codec::Codec,
+    Ancestor, Batch, CertificateKind, CertifiedHeader, Claim, Committee, Committees, Digest,
+    Evidence, FinalRound, Header, Height, Opening, Rival, Tc, View, codec::Codec,
 };
 use tokio::time::timeout;
 
@@ -58,6 +58,23 @@ impl Source {
         height: Height,
         committee: &Committee,
     ) -> Result<Arc<CertifiedHeader>, Refusal> {
+        let certified = self.claimed_at(height).await?;
+        certified.verify(committee)?;
+        Ok(certified)
+    }
+
+    /// The same, for a header of any known epoch. It may lie outside that epoch, as evidence does.
+    pub async fn certified_in(
+        &self,
+        height: Height,
+        known: &Committees,
+    ) -> Result<Arc<CertifiedHeader>, Refusal> {
+        let certified = self.claimed_at(height).await?;
+        certified.verify(known.nearest(certified.header.epoch))?;
+        Ok(certified)
+    }
+
+    async fn claimed_at(&self, height: Height) -> Result<Arc<CertifiedHeader>, Refusal> {
         let (bytes, lowest) = match self.clone() {
             Self::Member(mut member) => {
                 let request = HeaderRequest { height: height.0, with_checkpoint: false };
@@ -69,7 +86,6 @@ impl Source {
         if !(lowest..=height).contains(&certified.header.height) {
             return Err(Refusal::new(Code::BadData, "the source sent another height"));
         }
-        certified.verify(committee)?;
         Ok(certified)
     }
 

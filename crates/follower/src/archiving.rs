@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use larkspur_api::{Code, Refusal, uptime::Uptime};
 use larkspur_archive::{Archive, Chunk, EncodedChunk, Fault, Head, Object};
-use larkspur_proof::{Committee, Header, Height, Round, codec::Codec};
+use larkspur_proof::{Committees, Header, Height, Round, codec::Codec};
 use prometheus_client::{
     metrics::{
         counter::{ConstCounter, Counter},
@@ -277,12 +277,14 @@ impl Archiver {
             }
             fetched.extend(more);
         }
-        let encode = move |committee: &Committee| {
-            fetched.iter().try_for_each(|batch| batch.certified.verify(committee))?;
+        let encode = move |known: &Committees| {
+            fetched
+                .iter()
+                .try_for_each(|batch| batch.certified.verify(known.of(batch.header())?))?;
             let fetched = fetched.iter().map(|batch| Bytes::from(batch.to_bytes()));
             EncodedChunk::new(chunk, fetched.chain(own.into_iter().rev()).collect())
         };
-        Ok(self.shared.off_thread(move |shared| Ok(encode(&shared.config.committee))).await??)
+        Ok(self.shared.off_thread(move |shared| Ok(encode(&shared.known()))).await??)
     }
 
     /// Repeats `attempt` until it succeeds. After an alarm it waits for ever, as the follower's chain

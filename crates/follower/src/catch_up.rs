@@ -5,7 +5,7 @@ use std::{future, pin::pin, sync::Arc};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use larkspur_api::{Code, Refusal};
 use larkspur_base::Batches;
-use larkspur_proof::{Batch, Height};
+use larkspur_proof::{Batch, ClosingProof, Committee, Height};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::shared::Shared;
@@ -39,11 +39,20 @@ fn verified(
     from: Height,
     count: u32,
 ) -> impl Stream<Item = Result<Batch, Refusal>> + use<> {
-    let committee = shared.config.committee.clone();
-    let verify = move |read: Result<Batch, Refusal>| {
-        let committee = Arc::clone(&committee);
+    let client = shared.client.clone();
+    // One batch at a time, as those after a closing one need its committee.
+    let find_committee = move |batch: Batch| {
+        let client = client.clone();
+        async move {
+            if let Some(proof) = ClosingProof::of(&batch) {
+                client.learn(proof).await?;
+            }
+            Ok((client.committees().of(batch.header())?.clone(), batch))
+        }
+    };
+    let verify = |found: Result<(Arc<Committee>, Batch), Refusal>| {
         let check = spawn_blocking(move || {
-            let batch = read?;
+            let (committee, batch) = found?;
             batch.certified.verify(&committee)?;
             Ok(batch)
         });
@@ -51,5 +60,5 @@ fn verified(
     };
     let unverified = shared.config.read_archive.as_ref().map(|archive| archive.read(from, count));
     // `try_buffered` would pass a failure on ahead of the good batches before it.
-    stream::iter(unverified).flatten().map(verify).buffered(CHECKS_AT_ONCE)
+    stream::iter(unverified).flatten().and_then(find_committee).map(verify).buffered(CHECKS_AT_ONCE)
 }

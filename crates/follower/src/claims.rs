@@ -6,10 +6,13 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, Refusal};
 use larkspur_client::{ChainSource, Source, name_culprits};
-use larkspur_proof::{CertifiedHeader, Claim, Evidence, FinalRound, Height, Verdict};
+use larkspur_proof::{
+    CertifiedHeader, Claim, Committee, Evidence, FinalRound, Height, MemberSet, Verdict,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    epochs::Sources,
     error::Error,
     held::{Offered, signed_height},
     shared::Shared,
@@ -36,6 +39,14 @@ pub enum Finding {
 impl Shared {
     /// Compares a verified claim with the chain as it is now.
     pub(crate) async fn compare(self: &Arc<Self>, claim: Claim) -> Result<Finding, Error> {
+        // First, since evidence names culprits only if both claims are of one epoch.
+        let known = self.known();
+        if let Some(closing) = known.closings_from(claim.certified.header().epoch).first()
+            && let closing = Claim::from(closing.certified.clone())
+            && closing.conflict_with(&claim).is_some()
+        {
+            return self.report_conflict_off_thread(closing, claim).await;
+        }
         let (tip, mut finding) = (self.tip.borrow().height, Finding::Consistent);
         if tip == Height(0) {
             return Ok(Finding::Ahead);
@@ -86,7 +97,11 @@ impl Shared {
         }
         let Finding::Ahead = finding else { return Ok(finding) };
         let offered = claim.clone();
-        match self.off_thread(move |shared| shared.held.offer(&offered)).await? {
+        let offer = move |shared: &Self| {
+            shared.save_closing_proofs(offered.certified.header().epoch)?;
+            shared.held.offer(&offered)
+        };
+        match self.off_thread(offer).await? {
             Offered::Held => Ok(Finding::Ahead),
             Offered::Rival(rival) => self.report_conflict_off_thread(rival, claim).await,
             Offered::Full => Ok(Finding::Refused(Code::Overloaded.into())),
@@ -113,7 +128,7 @@ impl Shared {
         if height == Height(0) {
             return Ok(None);
         }
-        let Ok(settled) = self.archive.certified_at(height, &self.config.committee).await else {
+        let Ok(settled) = self.archive.certified_in(height, &self.known()).await else {
             return Ok(None);
         };
         if settled.header == *claim.certified.header() {
@@ -171,18 +186,23 @@ impl Shared {
             if below.is_none() && tip > Height(0) {
                 below = self.certified_at(tip).await?.ok().map(Claim::from);
             }
+            let (committee, sources) = (self.committee_of(&claim), self.sources.read().all());
             let claims = Vec::from_iter(below.into_iter().chain([claim]));
             // The next question does not wait for this one, which lasts until every member has
             // answered or timed out. Those timeouts bound how many are open.
             questions.push(async move {
-                Source::find_uncertified_rival(&self.sources, &claims, &self.config.committee).await
+                Source::find_uncertified_rival(&sources, &claims, &committee).await
             });
         }
     }
 
     /// An honest source never leaves its chain, so asking now and then misses no fork that it is on.
-    pub(crate) async fn poll_source(self: &Arc<Self>, source: usize) -> Result<Infallible, Error> {
-        let (url, mut has_warned) = (self.source_urls()[source], false);
+    pub(crate) async fn poll_source(
+        self: &Arc<Self>,
+        sources: &Sources,
+        source: usize,
+    ) -> Result<Infallible, Error> {
+        let (url, mut has_warned) = (&sources.urls[source], false);
         let mut asked = source;
         loop {
             match self.client.source_status(source).await {
@@ -190,7 +210,7 @@ impl Shared {
                     self.answering.lock().insert(source);
                     has_warned = false;
                     if let Some(newest) = status.certified {
-                        self.check_shown(source, newest.into(), &mut asked).await?;
+                        self.check_shown(sources, source, newest.into(), &mut asked).await?;
                     }
                     if let Some(round) = status.final_round {
                         self.compare_round(round).await?;
@@ -202,9 +222,8 @@ impl Shared {
                         tracing::warn!(url, %error, "a source gives no usable status");
                     }
                     // A member that a fork has halted serves only `Forensics`.
-                    let (any, committee) = (Height(u64::MAX), &self.config.committee);
-                    if let Ok(newest) = self.sources[source].certified_at(any, committee).await {
-                        self.check_shown(source, newest.into(), &mut asked).await?;
+                    if let Some(newest) = self.shown_by(sources, source, Height(u64::MAX)).await {
+                        self.check_shown(sources, source, newest, &mut asked).await?;
                     }
                 }
             }
@@ -217,6 +236,7 @@ impl Shared {
     /// its header at this height. Those take turns after the one last `asked`, as any may be faulty.
     async fn check_shown(
         self: &Arc<Self>,
+        sources: &Sources,
         source: usize,
         newest: Claim,
         asked: &mut usize,
@@ -232,13 +252,33 @@ impl Shared {
             && let Some(further) = self.next_source_above(height, *asked)
         {
             *asked = further;
-            let theirs = self.sources[further].certified_at(height, &self.config.committee).await;
-            rival = theirs.ok().map(Claim::from).filter(|it| it.conflict_with(&newest).is_some());
+            let theirs = self.shown_by(sources, further, height).await;
+            rival = theirs.filter(|it| it.conflict_with(&newest).is_some());
         }
         if let Some(rival) = rival {
             self.report_conflict_off_thread(rival, newest).await?;
         }
         Ok(())
+    }
+
+    /// A source's verified header at `height`, or its newest if that is lower.
+    async fn shown_by(&self, sources: &Sources, source: usize, height: Height) -> Option<Claim> {
+        let source = sources.forensics[source].as_ref()?;
+        source.certified_in(height, &self.known()).await.ok().map(Claim::from)
+    }
+
+    fn committee_of(&self, claim: &Claim) -> Arc<Committee> {
+        self.known().nearest(claim.certified.header().epoch).clone()
+    }
+
+    /// Claims of two epochs make no evidence that names anyone, but can conflict just the same.
+    fn judge(&self, evidence: &Evidence) -> Option<Verdict> {
+        let (first, epoch) = (&evidence.first, |it: &Claim| it.certified.header().epoch);
+        let Some(second) = evidence.second.claim().filter(|it| epoch(it) != epoch(first)) else {
+            return evidence.verify(&self.committee_of(first)).ok();
+        };
+        [first, second].iter().try_for_each(|it| it.verify(&self.committee_of(it))).ok()?;
+        Some(Verdict { conflict: first.conflict_with(second)?, culprits: MemberSet::default() })
     }
 
     /// The next source after `last`, going round, that has shown a header above `height`.
@@ -255,7 +295,7 @@ impl Shared {
     ) -> Result<Result<Arc<CertifiedHeader>, Refusal>, Error> {
         match self.off_thread(move |shared| Ok(shared.reader.certified_header(height))).await? {
             Ok(Some(certified)) => Ok(Ok(certified)),
-            Ok(None) => Ok(self.archive.certified_at(height, &self.config.committee).await),
+            Ok(None) => Ok(self.archive.certified_in(height, &self.known()).await),
             // It awaits repair (W6), and the claim can be judged then.
             Err(larkspur_store::Error::Damaged(_)) => Ok(Err(Code::Internal.into())),
             Err(error) => Err(error.into()),
@@ -264,7 +304,7 @@ impl Shared {
 
     /// Raises the alarm if this is evidence. It trusts nothing that was checked before.
     pub(crate) fn report_conflict(&self, evidence: Evidence) -> Result<Option<Finding>, Error> {
-        let Ok(verdict) = evidence.verify(&self.config.committee) else { return Ok(None) };
+        let Some(verdict) = self.judge(&evidence) else { return Ok(None) };
         self.alarms.accuse(&evidence, &verdict);
         Ok(Some(Finding::Conflict(Box::new(evidence), verdict)))
     }
@@ -278,13 +318,13 @@ impl Shared {
     }
 
     async fn complete_and_report(self: &Arc<Self>, evidence: Evidence) -> Result<Finding, Error> {
-        let committee = &self.config.committee;
+        let committee = &self.committee_of(&evidence.first);
         let mut evidence = name_culprits(evidence, committee, &OwnChain(self)).await;
         if evidence.lacks_opening().is_some() {
             // The alarm does not wait for the sources, and is raised even if the client hangs up.
             let nameless = evidence.clone();
             self.off_thread(|shared| shared.report_conflict(nameless)).await?;
-            let sources = [&self.sources[..], std::slice::from_ref(&self.archive)].concat();
+            let sources = [self.sources.read().all(), vec![self.archive.clone()]].concat();
             evidence = Source::name_culprits(&sources, evidence, committee).await;
         }
         let finding = self.off_thread(|shared| shared.report_conflict(evidence)).await?;

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, fs, io, path::PathBuf};
 
-use larkspur_proof::{CertificateKind, Claim, Committee, Height, codec::Codec};
+use larkspur_proof::{CertificateKind, Claim, Committees, Height, codec::Codec};
 use parking_lot::Mutex;
 
 use crate::{error::Error, files};
@@ -45,10 +45,12 @@ pub struct Held {
 
 impl Held {
     /// A damaged file is reported and left where it is. Its claim is lost, and no other.
-    pub fn open(dir: PathBuf, committee: &Committee, capacity: usize) -> Result<Self, Error> {
+    pub fn open(dir: PathBuf, known: &Committees, capacity: usize) -> Result<Self, Error> {
         let decode = |name: &str, bytes: Vec<u8>| {
             let claim = Claim::from_bytes(bytes).map_err(io::Error::other)?;
-            claim.verify(committee).map_err(io::Error::other)?;
+            claim
+                .verify(known.nearest(claim.certified.header().epoch))
+                .map_err(io::Error::other)?;
             let is_in_place = file_name(key(&claim)) == name;
             is_in_place.then_some(claim).ok_or_else(|| io::Error::other("it has the wrong name"))
         };
@@ -157,7 +159,7 @@ mod tests {
                 certificate: later.certificate,
             }))
         };
-        let open = || Held::open(dir.path().into(), &fixture.committee, 4).unwrap();
+        let open = || Held::open(dir.path().into(), &fixture.committee.clone().into(), 4).unwrap();
         let held = open();
         let is_held = |claim: Claim| matches!(held.offer(&claim).unwrap(), Offered::Held);
         (0..8).for_each(|at| _ = is_held(vouched(at)));

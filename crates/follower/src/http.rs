@@ -71,9 +71,21 @@ async fn check_submitted(
     let shared = api.shared.clone();
     let verify = move || {
         let proof = Preconfirmation::from_bytes(body)?;
-        match api.verifier.try_lock() {
-            Some(mut verifier) => verifier.verify(&proof)?,
-            None => proof.verify(&api.shared.config.committee)?,
+        let (known, epoch) = (api.shared.known(), proof.header().epoch);
+        if epoch > known.newest().epoch() {
+            let why = format!("This follower does not know the committee of epoch {epoch} yet.");
+            return Err(Refusal::new(Code::CatchingUp, why));
+        }
+        // Only the epoch's keys count here. A header that lies outside its epoch is evidence.
+        let committee = known.nearest(epoch);
+        match api.verifier.try_lock().filter(|_| epoch == known.newest().epoch()) {
+            Some(mut verifier) => {
+                if verifier.committees().pinned().epoch() != epoch {
+                    *verifier = Verifier::new(committee.clone());
+                }
+                verifier.verify(&proof)?
+            }
+            None => proof.verify(committee)?,
         };
         Ok(proof)
     };

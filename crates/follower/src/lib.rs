@@ -12,6 +12,7 @@ mod catch_up;
 mod chain;
 mod claims;
 mod config;
+mod epochs;
 mod error;
 mod files;
 mod held;
@@ -24,7 +25,7 @@ use std::{convert::Infallible, sync::Arc};
 
 use futures::future::{self, FutureExt};
 use larkspur_api::server;
-use larkspur_base::{Backend, Monitor, refetch};
+use larkspur_base::{Backend, refetch};
 use larkspur_chain::Validator;
 use larkspur_proof::Header;
 use larkspur_store::{DirectoryRole, Ids, Store, Writer};
@@ -52,10 +53,12 @@ impl Follower {
         let (dir, options) = (config.data.join("log"), larkspur_store::Options::default());
         let Store { writer, reader, ids, recovered } =
             Store::open(dir, config.committee.clone(), options)?;
-        let validator = Validator::after(&config.committee, recovered.certified.as_ref());
+        let known = epochs::load(&config.data, &config.committee)?;
+        let epoch = recovered.certified.as_ref().map_or(0, |last| last.header().epoch);
+        let validator = Validator::after(known.nearest(epoch), recovered.certified.as_ref());
         let tip = recovered.certified.map(|batch| batch.header().clone());
         let tip = tip.unwrap_or_else(|| Header::genesis(&config.committee));
-        let shared = Arc::new(Shared::new(config, backend, reader, ids.clone(), tip)?);
+        let shared = Arc::new(Shared::new(config, known, backend, reader, ids.clone(), tip)?);
         shared.note_stored_log()?;
         Ok(Self { shared, writer, ids, validator })
     }
@@ -76,17 +79,10 @@ impl Follower {
         let (router, options) = (http::router(&shared), shared.config.server.clone());
         let serve = server::serve(listener, router, options, future::pending());
         let ask_sources = |from, _| chain::batches_for_repair(&shared, from);
-        let (committee, batches) = (shared.config.committee.clone(), shared.batches.clone());
-        let repair = refetch::run(committee, batches, writer.repairer(), ask_sources);
-        let monitor = Monitor {
-            log: shared.reader.clone(),
-            peers: shared.source_urls().into_iter().map(String::from).collect(),
-            pause: shared.config.poll_interval,
-            finding: watch::Sender::default(),
-            posted: watch::Sender::default(),
-        };
+        let (known, batches) = (|| shared.known(), shared.batches.clone());
+        let repair = refetch::run(known, batches, writer.repairer(), ask_sources);
         let mut tasks = vec![
-            shared.ledger.run_monitor(monitor).map(Ok).boxed(),
+            shared.watch_sources().boxed(),
             repair.map(Ok).boxed(),
             chain::follow(&shared, writer, ids, validator).boxed(),
             shared.poll_ledger().boxed(),
@@ -95,7 +91,6 @@ impl Follower {
             shared.examine_held().boxed(),
             serve.then(|()| future::pending()).boxed(),
         ];
-        tasks.extend((0..shared.source_urls().len()).map(|it| shared.poll_source(it).boxed()));
         if let Some(archiving) = &shared.archiving {
             tasks.push(archiving::run(shared.clone(), archiving.clone()).boxed());
         }

@@ -68,7 +68,7 @@ pub fn router(shared: &Arc<Shared>) -> Router {
 
 impl Host for Shared {
     fn committees(&self) -> Arc<larkspur_proof::Committees> {
-        Arc::new(self.config.committee.clone().into())
+        Arc::new(self.known())
     }
 
     fn log(&self) -> &Arc<Log> {
@@ -177,11 +177,11 @@ struct FollowerStatus {
     (status = 200, description = "Its status.", body = FollowerStatus),
 ))]
 async fn status(State(shared): State<Arc<Shared>>) -> Json<FollowerStatus> {
-    let (tip, urls) = (shared.tip.borrow().clone(), shared.source_urls());
+    let (tip, sources) = (shared.tip.borrow().clone(), shared.sources.read().clone());
     let answering: Vec<_> = shared.answering.lock().iter().copied().collect();
     Json(FollowerStatus {
         role: shared.config.role.name(),
-        fingerprint: shared.config.committee.fingerprint().to_string(),
+        fingerprint: shared.known().newest().fingerprint().to_string(),
         refusing: shared.trouble().map(Into::into),
         certified: shared.log.newest().map(|newest| BatchSummary::new(&newest, None)),
         settled: shared.final_round().as_ref().map(Into::into),
@@ -190,7 +190,7 @@ async fn status(State(shared): State<Arc<Shared>>) -> Json<FollowerStatus> {
         log_time_ms: tip.log_time_ms,
         staleness_ms: shared.staleness().as_millis() as u64,
         checked_round: shared.checked_round.load(Relaxed),
-        sources_answering: answering.iter().map(|&source| urls[source].to_owned()).collect(),
+        sources_answering: answering.iter().flat_map(|&it| sources.urls.get(it)).cloned().collect(),
         members_answering: (shared.config.upstream == Upstream::Members).then_some(answering),
         feeds: shared.feeds.used(),
         held: shared.held.len(),
@@ -234,7 +234,7 @@ impl Member for Service {
         let shared = &self.0;
         let newest = shared.log.newest().map(|it| it.to_bytes());
         Ok(Response::new(v1::MemberStatus {
-            fingerprint: shared.config.committee.fingerprint().to_bytes().into(),
+            fingerprint: shared.known().newest().fingerprint().to_bytes().into(),
             refusing: shared.trouble().map(Into::into),
             certified_header: newest.unwrap_or_default().into(),
             final_round: shared.final_round().map(|it| it.to_bytes()).unwrap_or_default().into(),

@@ -25,7 +25,7 @@ impl Shared {
             *self.final_round.write() = Some(round.clone());
             let height = round.header.settled_height;
             if height != compared
-                && let Ok(settled) = self.archive.certified_at(height, &self.config.committee).await
+                && let Ok(settled) = self.archive.certified_in(height, &self.known()).await
                 && let Finding::Consistent | Finding::Conflict(..) =
                     self.compare_when_reached(settled.into()).await?
             {

@@ -10,9 +10,9 @@ use std::{
 
 use larkspur_api::{server::Feeds, uptime::Uptime};
 use larkspur_base::{Backend, Base, BaseLedger, Batches, Node};
-use larkspur_client::{Client, Source};
+use larkspur_client::{Certificates, Client, Source};
 use larkspur_logserver::log::Log;
-use larkspur_proof::{Claim, FinalRound, Header};
+use larkspur_proof::{Claim, Committees, FinalRound, Header};
 use larkspur_store::{Ids, Reader};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -21,6 +21,7 @@ use crate::{
     alarms::Alarms,
     archiving::Archiving,
     config::{Config, Upstream},
+    epochs::Sources,
     error::Error,
     held::{Held, MAX_HELD},
 };
@@ -32,8 +33,9 @@ pub struct Shared {
     pub batches: Arc<dyn Batches>,
     /// The ledger keeps every settled header, and so stands in for what has been pruned here.
     pub archive: Source,
-    /// The sources, in the order of [`Self::source_urls`].
-    pub sources: Vec<Source>,
+    pub sources: RwLock<Arc<Sources>>,
+    /// The directory has the closing proofs that lead to this epoch.
+    pub saved_epoch: Mutex<u64>,
     /// The log on disk.
     pub reader: Reader,
     /// The log that readers see, which may be a sync ahead of the disk.
@@ -52,9 +54,9 @@ pub struct Shared {
     pub archiving: Option<Arc<Archiving>>,
     pub alarms: Alarms,
     pub held: Held,
-    /// The newest header that each source has shown, by its index into [`Self::source_urls`].
+    /// The newest header that each source has shown, by its index into [`Sources::urls`].
     pub shown: Mutex<BTreeMap<usize, Claim>>,
-    /// The sources whose last answer came and verified, as indexes into [`Self::source_urls`].
+    /// The sources whose last answer came and verified, as indexes into [`Sources::urls`].
     pub answering: Mutex<BTreeSet<usize>>,
     /// The last round that the chain has absorbed and been checked against.
     pub checked_round: AtomicU64,
@@ -65,13 +67,16 @@ pub struct Shared {
 impl Shared {
     pub fn new(
         config: Config,
+        known: Committees,
         backend: &dyn Backend,
         reader: Reader,
         ids: Ids,
         tip: Header,
     ) -> Result<Self, Error> {
         let (committee, data) = (&config.committee, &config.data);
-        let mut options = larkspur_client::Options::default();
+        let (newest, certificates) =
+            (known.newest().clone(), Some(Certificates::new(known.clone())));
+        let mut options = larkspur_client::Options { certificates, ..Default::default() };
         if let Upstream::Servers(urls) = &config.upstream {
             options.follower_urls.clone_from(urls);
         }
@@ -82,10 +87,8 @@ impl Shared {
             ledger,
             batches,
             archive: Source::ledger(committee)?,
-            sources: source_urls(&config)
-                .into_iter()
-                .map(Source::member)
-                .collect::<Result<_, _>>()?,
+            sources: RwLock::new(Arc::new(Sources::new(&config.upstream, &newest))),
+            saved_epoch: Mutex::new(newest.epoch()),
             log: Arc::new(Log::new(reader.clone(), ids).map_err(Error::Read)?),
             reader,
             feeds: Feeds::new(config.max_feeds),
@@ -97,18 +100,13 @@ impl Shared {
             final_round: RwLock::default(),
             archiving: config.archive.clone().map(Archiving::new).map(Arc::new),
             alarms: Alarms::open(data.join("alarms"))?,
-            held: Held::open(data.join("held"), committee, MAX_HELD)?,
+            held: Held::open(data.join("held"), &known, MAX_HELD)?,
             shown: Mutex::default(),
             answering: Mutex::default(),
             checked_round: AtomicU64::default(),
             checked_closed_ms: AtomicU64::default(),
             config,
         })
-    }
-
-    /// The members or followers that it reads from.
-    pub fn source_urls(&self) -> Vec<&str> {
-        source_urls(&self.config)
     }
 
     /// Keeps a verified round, if it is the newest so far.
@@ -138,15 +136,5 @@ impl Shared {
     pub async fn tip_when(&self, far_enough: impl FnMut(&Header) -> bool) {
         // It fails only without a sender, and `self` has that.
         _ = self.tip.subscribe().wait_for(far_enough).await;
-    }
-}
-
-fn source_urls(config: &Config) -> Vec<&str> {
-    match &config.upstream {
-        Upstream::Members => {
-            config.committee.file().members.iter().map(|it| it.url.as_str()).collect()
-        }
-        Upstream::Servers(urls) => urls.iter().map(String::as_str).collect(),
-        Upstream::Ledger => Vec::new(),
     }
 }

@@ -53,7 +53,8 @@ fn history_of(log: &Log) -> Result<(Height, History), Refusal> {
         return Ok((height, History::default()));
     }
     let batch = log.batch(height)?;
-    let chain = Checkpoint::from_bytes(batch.checkpoint.clone())?.chain(batch.header().clone());
+    // A closing header's checkpoint goes on with the next committee file.
+    let chain = Checkpoint::read(&mut batch.checkpoint.clone())?.chain(batch.header().clone());
     Ok((height, chain.history().clone()))
 }
 

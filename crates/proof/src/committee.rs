@@ -152,6 +152,9 @@ pub struct Committee {
 }
 
 impl Committee {
+    /// No committee has more members.
+    pub const MAX_SIZE: usize = 100;
+
     /// Parses and checks a committee file.
     pub fn from_json(json: &str) -> Result<Self, Error> {
         if json.starts_with('\u{feff}') {
@@ -222,7 +225,7 @@ impl Committee {
         }
         let forced_limit = limits.max_segment_length.min(1 << 14);
         let rules = [
-            ((4..=100).contains(&members.len()), "it needs 4 to 100 members"),
+            ((4..=Self::MAX_SIZE).contains(&members.len()), "it needs 4 to 100 members"),
             (identities.len() == members.len(), "two members share an identity key"),
             (certifiers.len() == members.len(), "two members share a certifying key"),
             (limits.max_payload_bytes <= 128 << 10, "max_payload_bytes is over 131072"),

@@ -125,6 +125,11 @@ impl Committees {
         &self.closings[self.index(epoch)..]
     }
 
+    /// All that it has learnt, as a `.lkcp` file.
+    pub fn closing_proofs(&self) -> Vec<u8> {
+        self.closings.iter().flat_map(Codec::to_bytes).collect()
+    }
+
     /// The evidence that stopped this verifier, if it has seen two closing proofs for one epoch.
     pub fn rivals(&self) -> Option<&Evidence> {
         self.rivals.as_deref()

@@ -1,7 +1,7 @@
 //! A client that pinned the first committee file, while the committee changes.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
 };
 
@@ -193,6 +193,36 @@ async fn what_retired_members_still_hold_is_sent_to_their_successors() {
     }
     assert_eq!(Vec::from_iter(proofs.values().map(|it| it.header().epoch)), [2; 4]);
     assert!(proofs.values().skip(1).map(Preconfirmation::position).is_sorted());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn under_load_every_submission_gets_one_position_through_three_changes() {
+    const EACH: u64 = 5_000;
+    let mut network = Network::new(Behaviour::Honest).await;
+    let client = network.client(Options::default());
+    let ((submitter, mut answers), mut proofs) = (client.bulk(), Vec::new());
+    let told = [network.members_know.clone(), network.ledger_knows.clone()];
+    for epoch in 1..=4 {
+        let route =
+            |token| if token % 100 == 0 { Route::Stream(token % 7) } else { Route::Nearest };
+        let submission = |token| Submission {
+            transaction: network.transaction(token),
+            token,
+            route: route(token),
+        };
+        submitter.submit(((epoch - 1) * EACH..epoch * EACH).map(submission).collect()).await;
+        // The last change leaves nothing in flight, and the others about half.
+        while (proofs.len() as u64) < epoch * EACH - if epoch < 4 { EACH / 2 } else { 0 } {
+            proofs
+                .extend(answers.next().await.unwrap().into_iter().map(|it| confirmed(it.outcome)));
+        }
+        if epoch < 4 {
+            network.hand_over(4 + epoch as u8, &[&told[0], &told[1]]).await;
+        }
+    }
+    let positions = BTreeSet::from_iter(proofs.iter().map(Preconfirmation::position));
+    assert_eq!((positions.len() as u64, client.committees().newest().epoch()), (4 * EACH, 4));
+    assert!((2..=4).all(|epoch| network.received(epoch) > 0));
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ use crate::{member::Script, stage::Stage};
 
 /// An application whose only state is its cursor and its digests.
 #[derive(Clone, Default)]
-struct Bookmark(Arc<Mutex<Option<Cursor>>>, Arc<Mutex<BTreeMap<Height, Digest>>>);
+pub struct Bookmark(Arc<Mutex<Option<Cursor>>>, Arc<Mutex<BTreeMap<Height, Digest>>>);
 
 impl Application for Bookmark {
     fn cursor(&self) -> Result<Option<Cursor>, BoxError> {
@@ -39,7 +39,7 @@ impl Application for Bookmark {
 }
 
 /// Runs until it has executed `height`, or stops.
-async fn run(
+pub async fn run(
     stage: &Stage,
     finality: Finality,
     state: &Bookmark,

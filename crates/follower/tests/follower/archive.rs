@@ -233,6 +233,30 @@ async fn an_empty_follower_starts_from_the_archive_alone_and_returns_to_it_when_
 }
 
 #[tokio::test]
+async fn the_archive_alone_leads_a_follower_through_changes_of_committee() {
+    let (mut stage, mut chain, _, archive) = reading().await;
+    stage.hand_over(grow(&mut chain, 10), 4..8).await;
+    stage.hand_over(grow(&mut chain, 31), 8..12).await;
+    fill(&archive, grow(&mut chain, 64)).await;
+    stage.start();
+    stage.until_height(Height(64)).await;
+
+    stage.serve(8..12, grow(&mut chain, 70));
+    stage.until_height(Height(70)).await;
+    assert_eq!(stage.alarms().await, []);
+}
+
+#[tokio::test]
+async fn it_archives_a_log_of_several_epochs() {
+    let (mut stage, mut chain, _) = archiving().await;
+    stage.hand_over(grow(&mut chain, 10), 4..8).await;
+    stage.serve(0..8, grow(&mut chain, 70));
+    stage.start();
+    stage.until_height(Height(70)).await;
+    assert_eq!(until_whole(&stage, 64).await.certified.header.epoch, 2);
+}
+
+#[tokio::test]
 async fn a_batch_of_the_archive_that_no_quorum_signed_is_not_taken() {
     let (mut stage, mut ours, _, archive) = reading().await;
     let mut forged = grow(&mut ours, 40).clone();

@@ -3,6 +3,7 @@
 mod applications;
 mod archive;
 mod committee;
+mod epochs;
 mod ledger;
 mod member;
 mod merchants;

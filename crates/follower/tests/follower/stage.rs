@@ -84,6 +84,15 @@ async fn listen() -> (TcpListener, String) {
     (listener, url)
 }
 
+fn run_member(listener: TcpListener, committee: &Committee) -> watch::Sender<Script> {
+    let (sender, script) = watch::channel(Script::default());
+    let scripted = Scripted { fingerprint: committee.fingerprint(), script };
+    let routes = Routes::new(MemberServer::new(scripted.clone()));
+    let router = routes.add_service(ForensicsServer::new(scripted)).into_axum_router();
+    tokio::spawn(server::serve(listener, router, Default::default(), pending()));
+    sender
+}
+
 /// Runs a ledger on new directories, until the result is dropped.
 fn run_ledger(
     committee: &Arc<Committee>,
@@ -115,14 +124,9 @@ impl Stage {
         let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
         let (mut file, mut scripts) = (fixture.committee.file().clone(), Vec::new());
         for member in &mut file.members {
-            let ((listener, url), (sender, script)) =
-                (listen().await, watch::channel(Script::default()));
-            let scripted = Scripted { fingerprint: fixture.committee.fingerprint(), script };
-            let routes = Routes::new(MemberServer::new(scripted.clone()));
-            let router = routes.add_service(ForensicsServer::new(scripted)).into_axum_router();
-            tokio::spawn(server::serve(listener, router, Default::default(), pending()));
-            member.url = url;
-            scripts.push(sender);
+            let listener;
+            (listener, member.url) = listen().await;
+            scripts.push(run_member(listener, &fixture.committee));
         }
         let api;
         (api, file.ledger.url) = listen().await;
@@ -145,6 +149,18 @@ impl Stage {
             dir,
         };
         (stage, Chain { log: fixture.log(), fixture, batches: Vec::new() })
+    }
+
+    /// Closes the epoch of `chain`, and starts its successors, which must have the next numbers here.
+    pub async fn hand_over(&mut self, chain: &mut Chain, members: Range<u8>) {
+        let listeners = futures::future::join_all(members.clone().map(|_| listen())).await;
+        let next = chain.fixture.successor(members, |file| {
+            file.ledger = self.committee.file().ledger.clone();
+            file.members.iter_mut().zip(&listeners).for_each(|(it, (_, url))| it.url = url.clone());
+        });
+        self.scripts.extend(listeners.into_iter().map(|(it, _)| run_member(it, &next.committee)));
+        chain.batches.push(chain.log.close(chain.log.last.log_time_ms + 1_000, &next));
+        chain.fixture = next;
     }
 
     /// Starts the watcher, after stopping it if it runs.

@@ -4,7 +4,7 @@
 use std::{fs, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use bytes::Bytes;
-use larkspur_proof::{CertifiedHeader, Committee, codec::Codec};
+use larkspur_proof::{CertifiedHeader, Committees, codec::Codec};
 
 use super::{At, Disk, DiskError, open_file, sync_with_parent};
 
@@ -31,12 +31,12 @@ impl Disk {
     }
 
     /// The certificate of the last posted batch, or else the newest saved one of a posted header.
-    pub(crate) fn last_certificate(&self, committee: &Committee) -> Option<Arc<CertifiedHeader>> {
+    pub(crate) fn last_certificate(&self, known: &Committees) -> Option<Arc<CertifiedHeader>> {
         let batches = self.batches.reader();
         let saved = |dir: &Path| {
             let mut bytes = Bytes::from(fs::read(dir.join(FILE_NAME)).ok()?);
             let certified = Arc::<CertifiedHeader>::read(&mut bytes).ok()?;
-            certified.verify(committee).ok()?;
+            certified.verify(known.nearest(certified.header.epoch)).ok()?;
             let height = Some(certified.header.height).filter(|&it| it <= batches.posted())?;
             (batches.header(height).ok()? == certified.header).then_some(certified)
         };

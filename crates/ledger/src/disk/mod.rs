@@ -7,12 +7,14 @@
 //! | `rounds` | final rounds | the other directory has it |
 //! | `batches/` | posted batches, the index of their ids, and the commit point | the other directory has it, and posters have recent batches |
 //! | `last-certificate` | the certificate of the last posted batch, and is overwritten | the other directory has it, and so does `batches/` |
+//! | `closing-proofs` | those of the posted epochs, once there is one, and is replaced | the other directory has it, and so do members and followers |
 //! | `header-tree` | the Merkle tree of posted headers, in the first directory only | it is rebuilt from the headers |
 //!
 //! `docs/spec/ledger.md` has the argument that nothing acknowledged is lost. To audit it, read
 //! [`Disk::sync`], `mirror.rs`, `open.rs`, `interrupted.rs` and `restore.rs`.
 
 mod batches;
+mod closing_proofs;
 mod commit_point;
 mod directories;
 mod header_tree;

@@ -18,14 +18,15 @@ pub(super) fn state(disk: &Disk, committee: &Arc<Committee>) -> Result<LedgerSta
         Height(0) => Header::genesis(committee),
         height => batches.header(height)?,
     };
-    let mut state = LedgerState::with_batches(committee.clone(), posted, history);
+    let mut state = LedgerState::with_batches(disk.committees(committee)?, posted, history);
     if let Some(last) = &last {
         if settled.digest() != last.settled_digest {
             let what = format!("round {} settled another batch {settled_height}", last.round);
             return Err(DiskError::Damaged(what));
         }
         state.settle(settled, last.settled_root);
-        replay_rounds(&mut state, disk, last, committee.parameters().max_lifetime_ms.into())?;
+        let lifetime_ms = state.committee().parameters().max_lifetime_ms.into();
+        replay_rounds(&mut state, disk, last, lifetime_ms)?;
     }
     for transaction in disk.rounds.transactions(disk.open_start, disk.rounds.forced.end())? {
         state.add_forced(transaction);

@@ -20,7 +20,7 @@ use larkspur_api::{
     json::{BatchSummary, FeedLine, FeedQuery, malformed},
     server::{Connection, epochs, with_fallbacks},
 };
-use larkspur_proof::{Committees, Round};
+use larkspur_proof::Round;
 use utoipa::OpenApi;
 
 use super::{
@@ -43,7 +43,7 @@ struct Document;
 
 pub(super) fn router(ledger: Arc<Ledger>) -> Router {
     let document = Document::openapi().to_pretty_json().expect("the document is valid JSON") + "\n";
-    let committees = Arc::new(Committees::from(ledger.committee.clone()));
+    let known = ledger.clone();
     let routes = Router::new()
         .route("/v1/forced", post(force))
         .route("/v1/transactions/{id}", get(by_id))
@@ -52,7 +52,7 @@ pub(super) fn router(ledger: Arc<Ledger>) -> Router {
         .route("/v1/rounds/{round}", get(round))
         .route("/v1/feed", get(follow))
         .route("/v1/status", get(status))
-        .merge(epochs::router(move || committees.clone()))
+        .merge(epochs::router(move || known.committees()))
         .route(
             "/v1/openapi.json",
             get(([(CONTENT_TYPE, "application/json")], Bytes::from(document))),

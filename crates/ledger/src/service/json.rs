@@ -151,7 +151,7 @@ impl From<&Ledger> for LedgerStatus {
     fn from(ledger: &Ledger) -> Self {
         let tip = ledger.tip.borrow().clone();
         Self {
-            fingerprint: ledger.committee.fingerprint().to_string(),
+            fingerprint: ledger.committee().fingerprint().to_string(),
             posted_height: tip.posted.height.0,
             posted_head: tip.posted.end().to_string(),
             settled: tip.final_round.as_ref().map(Into::into),

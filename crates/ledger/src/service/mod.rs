@@ -23,7 +23,7 @@ use larkspur_api::{
     Code, Refusal,
     server::{self, Connection, Tls},
 };
-use larkspur_proof::{Committee, Height, Round, SecretKey};
+use larkspur_proof::{Committee, Committees, Height, Round, SecretKey};
 use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot, watch},
@@ -51,7 +51,7 @@ const LONGEST_CATCH_UP_WAIT: Duration = Duration::from_secs(20);
 
 /// How a ledger is set up.
 pub struct Config {
-    /// The committee whose batches it settles.
+    /// The network's first committee. The ledger learns the later ones from the batches that it takes.
     pub committee: Arc<Committee>,
     /// The secret of the committee file's ledger key.
     pub key: SecretKey,
@@ -120,6 +120,7 @@ impl Service {
         let (disk, state) = Disk::open(&dirs, &committee)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
         let queued = watch::Sender::new(batches.posted());
+        let committee = state.committees().newest().clone();
         let on_schedule_ms = rounds.last_on_schedule_ms(committee.parameters(), round_length)?;
         let witnesses = Witnesses::new(&committee, round_length, signing_delay);
         if let Some((slot, id)) = state.newest_slot() {
@@ -130,11 +131,11 @@ impl Service {
             witnesses.publish(receipt.position, receipt.id);
         }
         let (sender, commands) = mpsc::channel(writer::QUEUE_LEN);
-        let options = capacity::server_options(&committee, tls);
+        let options = capacity::server_options(writer.committees(), tls);
         let ledger = Ledger {
-            capacity: Capacity::new(&committee),
+            capacity: Capacity::new(),
             witnesses,
-            committee,
+            committees: writer.committees(),
             key,
             round_length,
             disowned_through,
@@ -205,7 +206,7 @@ impl Service {
 
 /// What all handlers share.
 struct Ledger {
-    committee: Arc<Committee>,
+    committees: watch::Receiver<Arc<Committees>>,
     key: SecretKey,
     round_length: Duration,
     witnesses: Witnesses,
@@ -223,6 +224,16 @@ struct Ledger {
 }
 
 impl Ledger {
+    /// Those of the posted log.
+    fn committees(&self) -> Arc<Committees> {
+        self.committees.borrow().clone()
+    }
+
+    /// The one whose members are its witnesses, and whose limits apply to forcing.
+    fn committee(&self) -> Arc<Committee> {
+        self.committees.borrow().newest().clone()
+    }
+
     /// Sends a command to the writer. The answer comes after its next sync.
     async fn ask<T>(
         &self,
@@ -288,8 +299,13 @@ impl Ledger {
     async fn adopt_after_wait(&self) {
         self.witnesses.until_started().await;
         _ = self.commands.send(Command::Adopt).await;
-        self.witnesses.until_quorum_has_called().await;
-        self.until_posted_again().await;
+        // What retired members have posted again may lead to their successors, who have seen more.
+        let mut heard = None;
+        while heard != Some(self.committee().epoch()) {
+            heard = Some(self.witnesses.until_quorum_has_called().await);
+            self.until_posted_again().await;
+            self.witnesses.seat(&self.committee());
+        }
         _ = self.commands.send(Command::QuorumHeard).await;
     }
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Height,
+    Batch, CertifiedHeader, ClosingProof, Height,
     codec::{Codec, length},
 };
 use tokio::{sync::oneshot, time::timeout};
@@ -39,7 +39,7 @@ impl Ledger {
     /// certificates and data checked.
     fn check(&self, encodings: Vec<Bytes>) -> Result<Vec<Batch>, Refusal> {
         let posted = self.tip.borrow().posted.height;
-        let (mut batches, mut expected) = (Vec::new(), None);
+        let (mut batches, mut expected, mut known) = (Vec::new(), None, self.committees());
         for encoding in encodings {
             let certified = CertifiedHeader::read(&mut encoding.clone())?;
             let height = certified.header.height;
@@ -53,8 +53,18 @@ impl Ledger {
             if is_posted && !self.batches.stores.wants(height) {
                 continue;
             }
-            certified.verify(&self.committee)?;
+            // Epochs (G26): it has overtaken the post that closes the epoch before.
+            let epoch = certified.header.epoch;
+            if epoch > known.newest().epoch() && height > posted.next() {
+                return Err(Rejection::Gap { found: height, posted }.into());
+            }
+            certified.verify(known.nearest(epoch))?;
             let batch = Batch::from_bytes(encoding)?;
+            if let Some(proof) =
+                ClosingProof::of(&batch).filter(|_| epoch == known.newest().epoch())
+            {
+                Arc::make_mut(&mut known).learn(&proof)?;
+            }
             if is_posted {
                 // Repair (G17): a damaged or lost batch is replaced by a copy from anyone.
                 self.batches.stores.repair(&batch)?;

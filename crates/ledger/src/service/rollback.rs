@@ -81,7 +81,7 @@ impl Ledger {
         let (number, seen) =
             (shown.header.round, Seen { round: Some(shown.clone()), ..Seen::default() });
         let judge = move |ledger: &Self| {
-            shown.verify(&ledger.committee)?;
+            shown.verify(&ledger.committee())?;
             let tip = ledger.tip.borrow().clone();
             if tip.is_final(number) && ledger.rounds.get(number)?.header == shown.header {
                 return Ok(Some(Shown::Known));
@@ -98,7 +98,7 @@ impl Ledger {
         shown: ForcedReceipt,
     ) -> Result<Shown, Refusal> {
         let (id, seen) = (shown.id, Seen { receipt: Some(shown.clone()), ..Seen::default() });
-        let verify = move |ledger: &Self| Ok(shown.verify(&ledger.committee)?);
+        let verify = move |ledger: &Self| Ok(shown.verify(&ledger.committee())?);
         let slot = self.blocking(connection, verify).await?;
         let judge_by_rounds = move |ledger: &Self| {
             let tip = ledger.tip.borrow().clone();
@@ -156,7 +156,7 @@ impl Ledger {
             return Ok(());
         }
         let check = move |ledger: &Self| {
-            let Excerpt { rounds, mut slots } = Excerpt::verified(offered, &ledger.committee)?;
+            let Excerpt { rounds, mut slots } = Excerpt::verified(offered, &ledger.committee())?;
             let (tip, mut kept) = (ledger.tip.borrow().clone(), Vec::new());
             for round in rounds {
                 if !ledger.is_abandoned(&tip, &round.header)? {

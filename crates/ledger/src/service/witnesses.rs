@@ -50,6 +50,9 @@ struct Heard {
 
 #[derive(Clone, Copy, Default)]
 struct Start {
+    /// The epoch whose members are counted, and their quorum (G26).
+    epoch: u64,
+    quorum: usize,
     /// The members that have called.
     calling: usize,
     /// The members whose first call showed a complete memory, and nothing that the directory lacks
@@ -63,7 +66,6 @@ struct Start {
 
 pub(super) struct Witnesses {
     pub(super) challenge: Challenge,
-    quorum: usize,
     earliest_start: Instant,
     latest_start: Instant,
     receipt_delay: Duration,
@@ -86,17 +88,37 @@ impl Witnesses {
         let now = Instant::now();
         Self {
             challenge: Challenge::random(),
-            quorum: committee.quorum(),
             earliest_start: now + SHORTEST_START_DELAY.min(round / 2).min(signing_delay),
             latest_start: now + signing_delay,
             receipt_delay: LONGEST_RECEIPT_DELAY.min(round / 8),
-            start: watch::Sender::default(),
+            start: watch::Sender::new(Start {
+                epoch: committee.epoch(),
+                quorum: committee.quorum(),
+                ..Start::default()
+            }),
             heard: Mutex::new(vec![None; committee.size()]),
             clock_leads_ms: Mutex::new(vec![None; committee.size()]),
             newest_slot: watch::Sender::default(),
             public_slot: watch::Sender::default(),
             witnessed: watch::Sender::default(),
         }
+    }
+
+    /// Counts only this committee's members from now on, unless a later one has taken over.
+    pub(super) fn seat(&self, committee: &Committee) {
+        let mut heard = self.heard.lock().expect(NO_PANIC);
+        let mut leads = self.clock_leads_ms.lock().expect(NO_PANIC);
+        if self.start.borrow().epoch < committee.epoch() {
+            (*heard, *leads) = (vec![None; committee.size()], vec![None; committee.size()]);
+            self.start.send_modify(|start| {
+                (start.epoch, start.quorum) = (committee.epoch(), committee.quorum());
+                (start.calling, start.vouching) = (0, 0);
+            });
+        }
+    }
+
+    fn quorum(&self) -> usize {
+        self.start.borrow().quorum
     }
 
     /// Resolves once the ledger may sign something new.
@@ -106,14 +128,16 @@ impl Witnesses {
                 sleep_until(self.earliest_start).await;
             }
             let mut start = self.start.subscribe();
-            let is_vouched = |start: &Start| start.vouching >= self.quorum && !start.is_doubted;
+            let is_vouched = |start: &Start| start.vouching >= start.quorum && !start.is_doubted;
             _ = timeout_at(self.latest_start, start.wait_for(is_vouched)).await;
         }
     }
 
-    /// Resolves once a quorum of members has called, however long that takes.
-    pub(super) async fn until_quorum_has_called(&self) {
-        _ = self.start.subscribe().wait_for(|start| start.calling >= self.quorum).await;
+    /// Resolves once a quorum of members has called, however long that takes. Returns their epoch.
+    pub(super) async fn until_quorum_has_called(&self) -> u64 {
+        let mut start = self.start.subscribe();
+        let called = start.wait_for(|start| start.calling >= start.quorum).await;
+        called.expect("`self` has the sender").epoch
     }
 
     /// Resolves once the receipt for a slot, which is on disk, may leave.
@@ -148,9 +172,13 @@ impl Witnesses {
         if matches!(party, Party::Member(_)) { &self.newest_slot } else { &self.public_slot }
     }
 
-    fn hear(&self, member: MemberId, next_slot: Position, vouches: bool) {
+    fn hear(&self, epoch: u64, member: MemberId, next_slot: Position, vouches: bool) {
+        let mut all = self.heard.lock().expect(NO_PANIC);
+        if epoch != self.start.borrow().epoch {
+            return;
+        }
         let heard = Heard { at: Instant::now(), next_slot, is_present: true };
-        let before = self.heard.lock().expect(NO_PANIC)[member.index()].replace(heard);
+        let before = all[member.index()].replace(heard);
         // A later call may show only what this directory has just told it.
         if before.is_none() {
             self.start.send_modify(|start| {
@@ -158,16 +186,20 @@ impl Witnesses {
                 start.vouching += usize::from(vouches);
             });
         }
+        drop(all);
         self.count();
     }
 
     /// Notes a member's clock. If that changes how far a quorum's are behind at least, it calls `report`.
-    fn note_clock(&self, member: MemberId, lead_ms: u64, report: impl FnOnce(u64)) {
+    fn note_clock(&self, epoch: u64, member: MemberId, lead_ms: u64, report: impl FnOnce(u64)) {
         let mut leads = self.clock_leads_ms.lock().expect(NO_PANIC);
+        if epoch != self.start.borrow().epoch {
+            return;
+        }
         let of_quorum = |leads: &[Option<u64>]| {
             let mut known = Vec::from_iter(leads.iter().flatten().copied());
             known.sort_unstable_by_key(|&lead_ms| Reverse(lead_ms));
-            known.get(self.quorum - 1).copied()
+            known.get(self.quorum() - 1).copied()
         };
         let (before, least) = (of_quorum(&leads), &mut leads[member.index()]);
         // The least, since a call can be delayed or replayed.
@@ -184,7 +216,7 @@ impl Witnesses {
         let present = heard.iter().flatten().filter(|it| it.is_present);
         let mut covered = Vec::from_iter(present.map(|heard| heard.next_slot));
         covered.sort_unstable_by_key(|&slot| Reverse(slot));
-        covered.truncate(self.quorum);
+        covered.truncate(self.quorum());
         let next = covered.pop().unwrap_or(EVERY_SLOT);
         self.witnessed.send_if_modified(|witnessed| std::mem::replace(witnessed, next) != next);
     }
@@ -211,11 +243,12 @@ impl Ledger {
     /// During the wait after a start, members' tokens tell the time (G25), however wrong the clock is.
     pub(super) async fn compare_clocks(&self, caller: Caller) {
         if self.witnesses.until_started().now_or_never().is_none()
-            && let Caller::Member { member, time_ms } = caller
+            && let Caller::Member { epoch, member, time_ms } = caller
             && let Ok(room) = self.commands.reserve().await
             && let lead_ms = Reading::now().wall_ms.saturating_sub(time_ms)
         {
-            self.witnesses.note_clock(member, lead_ms, |it| room.send(Command::MembersBehind(it)));
+            self.witnesses
+                .note_clock(epoch, member, lead_ms, |it| room.send(Command::MembersBehind(it)));
         }
     }
 
@@ -235,7 +268,8 @@ impl Ledger {
         if let Some(receipt) = seen.receipt.clone() {
             disowned |= self.check_receipt(connection, receipt).await? == Shown::Disowned;
         }
-        if let Some(header) = header {
+        // Epochs (G26): a header of an epoch that has not been opened here cannot be verified.
+        if let Some(header) = header.filter(|it| it.header.epoch <= self.committee().epoch()) {
             if caller != Caller::Unproven {
                 self.note_certified(connection, header.clone()).await?;
             }
@@ -244,10 +278,11 @@ impl Ledger {
             }
         }
         let seen = if disowned { Seen::default() } else { seen };
-        if let (Party::Member(member), Caller::Member { .. }) = (connection.party, caller) {
+        if let (Party::Member(_), Caller::Member { epoch, member, .. }) = (connection.party, caller)
+        {
             // A receipt is of no use to an old copy without its transaction (G22e).
             let backed_up = wanted.and_then(|wanted| wanted.slot).unwrap_or(EVERY_SLOT);
-            self.witnesses.hear(member, seen.next_slot().min(backed_up), seen.is_complete);
+            self.witnesses.hear(epoch, member, seen.next_slot().min(backed_up), seen.is_complete);
         }
         Ok((!disowned).then_some(seen))
     }
@@ -297,7 +332,7 @@ impl Ledger {
             // A damaged round must not keep a member from being a witness.
             let rounds = (first..=last).take(Excerpt::MAX_ROUNDS);
             let rounds = rounds.filter_map(|round| ledger.rounds.get(Round(round)).ok()).collect();
-            let (network, mut slots) = (ledger.committee.network(), Vec::<SignedSlots>::new());
+            let (network, mut slots) = (ledger.committee().network(), Vec::<SignedSlots>::new());
             for _ in 0..RUNS_IN_AN_ANSWER {
                 let Some(from) = slots.last().map(SignedSlots::end).or(from) else { break };
                 slots.extend(ledger.slots.sign((from, end), network, &ledger.key));
@@ -305,6 +340,10 @@ impl Ledger {
             Ok(Excerpt { rounds, slots })
         };
         self.blocking(connection, read).await
+    }
+
+    fn verify(&self, certified: &CertifiedHeader) -> Result<(), Refusal> {
+        Ok(certified.verify(self.committees().of(&certified.header)?)?)
     }
 
     async fn note_certified(
@@ -316,7 +355,7 @@ impl Ledger {
         let is_catching_up = self.tip.borrow().wanted.is_some();
         let is_member = matches!(connection.party, Party::Member(_));
         if is_catching_up && is_member && height > start.borrow().certified {
-            let verify = move |ledger: &Self| Ok(certified.verify(&ledger.committee)?);
+            let verify = move |ledger: &Self| ledger.verify(&certified);
             self.blocking(connection, verify).await?;
             start.send_modify(|start| start.certified = start.certified.max(height));
         }
@@ -346,7 +385,7 @@ impl Ledger {
         let (round, start) = (certified.header.round(), &self.witnesses.start);
         let is_starting = Instant::now() < self.witnesses.latest_start;
         if is_starting && round > self.tip.borrow().round() && !start.borrow().is_doubted {
-            let verify = move |ledger: &Self| Ok(certified.verify(&ledger.committee)?);
+            let verify = move |ledger: &Self| ledger.verify(&certified);
             self.blocking(connection, verify).await?;
             tracing::error!(%round, "the committee has absorbed a round that this directory lacks");
             start.send_modify(|start| start.is_doubted = true);
@@ -366,7 +405,7 @@ impl Ledger {
         // Until its own wait is over, this may be an old copy.
         let is_complete = matches!(self.wait_for_start_delay().now_or_never(), Some(Ok(())));
         let (newest, network) =
-            (*self.witnesses.slot_for(party).borrow(), self.committee.network());
+            (*self.witnesses.slot_for(party).borrow(), self.committee().network());
         let tip = self.tip.borrow().clone();
         let open = newest.filter(|(slot, _)| slot.round > tip.round());
         let receipt = open.map(|(slot, id)| ForcedReceipt::sign(network, id, slot, &self.key));

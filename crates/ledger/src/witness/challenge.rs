@@ -59,7 +59,11 @@ impl Challenge {
             committee.member(member).zip(signature).is_some_and(|(member, signature)| {
                 member.identity_key.verify(DOMAIN, &self.message(request, committee), &signature)
             });
-        if is_signed { Caller::Member { member, time_ms } } else { Caller::Unproven }
+        if is_signed {
+            Caller::Member { epoch: committee.epoch(), member, time_ms }
+        } else {
+            Caller::Unproven
+        }
     }
 
     /// It covers the token, and all that the ledger takes a member's word for.
@@ -86,8 +90,8 @@ pub(crate) enum Caller {
     Public,
     /// It has a member's token, which may be a copy.
     Unproven,
-    /// This member, whose clock said `time_ms`.
-    Member { member: MemberId, time_ms: u64 },
+    /// This member of that epoch's committee, whose clock said `time_ms`.
+    Member { epoch: u64, member: MemberId, time_ms: u64 },
 }
 
 fn encode(metadata: &mut MetadataMap, name: &'static str, bytes: &[u8]) {

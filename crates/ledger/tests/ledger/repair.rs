@@ -45,14 +45,14 @@ fn transaction(batch: &Batch) -> &Transaction {
     &batch.entries.transactions()[0]
 }
 
-fn flip_in(ledger: &TestLedger, part: &[u8]) {
+pub fn flip_in(ledger: &TestLedger, part: &[u8]) {
     edit_both(ledger, LOG_FILE, |bytes| {
         let at = bytes.windows(part.len()).position(|window| window == part).unwrap();
         bytes[at + part.len() - 1] ^= 1;
     });
 }
 
-async fn run_poster_until_repaired(ledger: &TestLedger, held: &[Batch]) {
+pub async fn run_poster_until_repaired(ledger: &TestLedger, held: &[Batch]) {
     let role = Role::Member(MemberId(0));
     let poster = tokio::spawn(poster::run(ledger.base(), Held(held.to_vec()), role));
     eventually("it is repaired", async || ledger.metric("damaged_batches").await == 0).await;

@@ -170,7 +170,7 @@ impl Writer {
             let has_inbox = is_inbox_of(header, open);
             self.disk.sync()?;
             let settled = match header.settled_height {
-                Height(0) => Header::genesis(self.state.committee()),
+                Height(0) => Header::genesis(self.state.committees().pinned()),
                 height => self.disk.batches.reader().header(height)?,
             };
             if !has_inbox || settled.digest() != header.settled_digest {
