@@ -5,7 +5,7 @@
 //! none can fall between the two.
 
 use std::{
-    iter,
+    iter, mem,
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -185,7 +185,7 @@ impl Waiters {
     pub(super) fn dropped(&self, log: &Log, ids: &[TxId], code: Code) {
         let unknown: Vec<_> = ids.iter().filter(|id| log.index_of(id) == Ok(None)).collect();
         let mut table = self.0.lock();
-        let take = |id: &TxId| Some((id.expiry_ms(), table.take_newest(id)?));
+        let take = |id: &TxId| Some((id.expiry_ms(), table.take_dropped(id, code)?));
         let tickets: Vec<_> = unknown.into_iter().filter_map(take).collect();
         drop(table);
         refuse_late(tickets, code, log.head());
@@ -223,8 +223,15 @@ impl Table {
         }
     }
 
-    fn take_newest(&mut self, id: &TxId) -> Option<Ticket> {
-        let other = self.by_id.get_mut(id)?.others.pop();
+    /// The ticket of the copy that was dropped. A batch leaves out the oldest copy in the lane, and
+    /// a later one may still get a position. A lane that takes nothing turns away the newest.
+    fn take_dropped(&mut self, id: &TxId, code: Code) -> Option<Ticket> {
+        let Waiter { first, others, .. } = self.by_id.get_mut(id)?;
+        let other = if matches!(code, Code::OutOfOrder | Code::SegmentFull) && !others.is_empty() {
+            Some(mem::replace(first, others.remove(0)))
+        } else {
+            others.pop()
+        };
         other.or_else(|| self.by_id.remove(id).map(|waiter| waiter.first))
     }
 
@@ -268,6 +275,25 @@ mod tests {
     use larkspur_proof::fixtures::Fixture;
 
     use super::*;
+
+    /// As when a stream sends a transaction again, now behind its predecessor.
+    #[test]
+    fn a_refusal_goes_to_the_submission_whose_copy_was_dropped() {
+        use CertificateKind::{Early as OLDER, Final as NEWER};
+        for (code, refused) in
+            [(Code::OutOfOrder, OLDER), (Code::SegmentFull, OLDER), (Code::Overloaded, NEWER)]
+        {
+            let (waiters, id) = (Waiters::new(Head::default()), TxId([1; _]));
+            let mut table = waiters.0.lock();
+            for kind in [OLDER, NEWER] {
+                let mut ticket = Submission::dummy().ticket;
+                ticket.kind = kind;
+                table.add(id, ticket, u64::MAX);
+            }
+            let kinds = Vec::from_iter(iter::from_fn(|| Some(table.take_dropped(&id, code)?.kind)));
+            assert_eq!((kinds[0], kinds.len()), (refused, 2), "{code:?}");
+        }
+    }
 
     #[test]
     fn a_batch_that_is_matched_during_a_look_up_is_not_missed() {
