@@ -93,9 +93,28 @@ impl Runner {
         }
     }
 
-    async fn execute(&self, mut application: impl Application) -> Result<Infallible, Error> {
+    async fn execute(&self, application: impl Application) -> Result<Infallible, Error> {
         let saved = application.cursor().map_err(Error::Application)?;
-        let (mut cursor, mut feed) = self.resume(saved, &application)?;
+        let (cursor, history) = self.restore(saved, &application)?;
+        let (oldest, last) = (cursor.oldest_digest_needed(), cursor.last.clone());
+        let lacks_digests = oldest.plus(history.earlier.len() as u64) < last.height;
+        let (feed, must_check) = match self.finality {
+            Finality::Certified => (self.client.resume(history), lacks_digests),
+            Finality::Settled => (self.client.resume_settled(history), false),
+        };
+        tokio::select! {
+            biased;
+            Err(fork) = self.check_unsaved(oldest, last), if must_check => Err(fork),
+            failed = self.execute_from(cursor, feed, application) => failed,
+        }
+    }
+
+    async fn execute_from(
+        &self,
+        mut cursor: Cursor,
+        mut feed: Feed<Batch>,
+        mut application: impl Application,
+    ) -> Result<Infallible, Error> {
         let resumed_at = cursor.last.height;
         loop {
             let first = feed.next().await;
@@ -116,12 +135,12 @@ impl Runner {
         }
     }
 
-    /// Returns a feed that follows the cursor, and compares the ledger's rounds with what was executed.
-    fn resume(
+    /// Returns the cursor, and what a feed needs to compare the ledger's rounds with what was executed.
+    fn restore(
         &self,
         saved: Option<Cursor>,
         application: &impl Application,
-    ) -> Result<(Cursor, Feed<Batch>), Error> {
+    ) -> Result<(Cursor, History), Error> {
         let committee = self.client.committee();
         let genesis = || Cursor { last: Header::genesis(committee), settled: Head::default() };
         let cursor = saved.unwrap_or_else(genesis);
@@ -132,11 +151,33 @@ impl Runner {
             self.publish(&cursor);
         }
         let history = history(&cursor, application).map_err(Error::Application)?;
-        let feed = match self.finality {
-            Finality::Certified => self.client.resume(history),
-            Finality::Settled => self.client.resume_settled(history),
-        };
-        Ok((cursor, feed))
+        Ok((cursor, history))
+    }
+
+    /// Reads the digests that the application did not save from the sources, and compares the ledger's
+    /// rounds with them until `last` is settled. The runner's own feed cannot judge a round that ends
+    /// before its oldest digest, and the winning side of a fork may never get further.
+    async fn check_unsaved(&self, oldest: Height, last: Header) -> Result<(), Error> {
+        let (mut headers, mut earlier) =
+            (self.client.follow_headers(Start::Height(oldest)), vec![]);
+        let height = last.height;
+        loop {
+            match headers.next().await? {
+                Update::Batch(it) if it.header.height < height => earlier.push(it.header.digest()),
+                Update::Batch(it) if it.header != last => return Err(Error::Diverged(height)),
+                Update::Batch(_) => break,
+                Update::Settled(_) => {}
+            }
+        }
+        drop(headers);
+        let mut feed = self.client.resume(History { last, earlier });
+        loop {
+            if let Update::Settled(round) = feed.next().await.map_err(|it| explain(it, height))?
+                && round.header.settled_height >= height
+            {
+                return Ok(());
+            }
+        }
     }
 
     fn publish(&self, cursor: &Cursor) {

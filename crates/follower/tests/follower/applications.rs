@@ -17,6 +17,18 @@ use crate::{member::Script, stage::Stage};
 #[derive(Clone, Default)]
 pub struct Bookmark(Arc<Mutex<Option<Cursor>>>, Arc<Mutex<BTreeMap<Height, Digest>>>);
 
+impl Bookmark {
+    /// As if a release that saved none had written it.
+    fn lose_digests(&self) {
+        self.1.lock().unwrap().clear();
+    }
+}
+
+/// Plays a story twice at once. What it is given before a restart keeps the digests, or loses them.
+async fn with_and_without_digests(story: impl AsyncFn(fn(&Bookmark))) {
+    tokio::join!(story(|_| {}), story(Bookmark::lose_digests));
+}
+
 impl Application for Bookmark {
     fn cursor(&self) -> Result<Option<Cursor>, BoxError> {
         Ok(self.0.lock().unwrap().clone())
@@ -60,46 +72,55 @@ pub async fn run(
 
 #[tokio::test]
 async fn a_runner_stops_if_what_it_executed_before_a_restart_has_lost() {
-    let (mut stage, mut losing) = Stage::new().await;
-    let relayed_round = Some(stage.settle_a_rival_of(&mut losing).await);
-    stage.silence_ledger();
-    stage.serve(0..4, &losing);
-    let state = Bookmark::default();
-    run(&stage, Finality::Certified, &state, 5).await.unwrap();
+    with_and_without_digests(async |before_restart| {
+        let (mut stage, mut losing) = Stage::new().await;
+        let relayed_round = Some(stage.settle_a_rival_of(&mut losing).await);
+        stage.silence_ledger();
+        stage.serve(0..4, &losing);
+        let state = Bookmark::default();
+        run(&stage, Finality::Certified, &state, 5).await.unwrap();
 
-    stage.script(0..4, Script { chain: losing.batches, relayed_round, ..Script::default() });
-    let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
-    let stopped = timeout(Duration::from_secs(9), restarted).await;
-    let stopped = stopped.expect("it does not wait for the silent ledger");
-    assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
+        stage.script(0..4, Script { chain: losing.batches, relayed_round, ..Script::default() });
+        before_restart(&state);
+        let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
+        let stopped = timeout(Duration::from_secs(9), restarted).await;
+        let stopped = stopped.expect("it does not wait for the silent ledger");
+        assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn a_runner_stops_if_its_log_has_lost_though_no_member_passes_the_round_on() {
-    let (stage, mut losing) = Stage::new().await;
-    stage.settle_a_rival_of(&mut losing).await;
-    let state = Bookmark::default();
-    let keep_certifying = async {
-        loop {
-            stage.serve(0..4, losing.add(0..0));
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-    };
-    let run_twice = async {
-        let first = run(&stage, Finality::Certified, &state, u64::MAX).await;
-        // A feed waits 10 s before it asks the ledger, and a supervisor would grant those again and again.
-        let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
-        [first, timeout(Duration::from_secs(9), restarted).await.expect("it stops at once")]
-    };
-    let stopped = tokio::select! {
-        stopped = run_twice => stopped,
-        never = keep_certifying => never,
-    };
-    assert!(stopped.iter().all(|it| matches!(it, Err(Error::Contradiction(_)))), "{stopped:?}");
+    with_and_without_digests(async |before_restart| {
+        let (stage, mut losing) = Stage::new().await;
+        stage.settle_a_rival_of(&mut losing).await;
+        let state = Bookmark::default();
+        let keep_certifying = async {
+            loop {
+                stage.serve(0..4, losing.add(0..0));
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        let run_twice = async {
+            let first = run(&stage, Finality::Certified, &state, u64::MAX).await;
+            before_restart(&state);
+            // A feed waits 10 s before it asks the ledger, and a supervisor would grant those again and again.
+            let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
+            [first, timeout(Duration::from_secs(9), restarted).await.expect("it stops at once")]
+        };
+        let stopped = tokio::select! {
+            stopped = run_twice => stopped,
+            never = keep_certifying => never,
+        };
+        assert!(stopped.iter().all(|it| matches!(it, Err(Error::Contradiction(_)))), "{stopped:?}");
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn a_runner_that_was_stopped_before_a_fork_asks_the_ledger_at_once_too() {
+    with_and_without_digests(async |before_restart| {
     let (stage, mut losing) = Stage::new().await;
     let (state, mut winning) = (Bookmark::default(), losing.add(0..2).fork());
     stage.serve(0..4, &losing);
@@ -113,12 +134,14 @@ async fn a_runner_that_was_stopped_before_a_fork_asks_the_ledger_at_once_too() {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
     };
-    let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
+    before_restart(&state);
+let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
     let stopped = tokio::select! {
         stopped = timeout(Duration::from_secs(9), restarted) => stopped.expect("it stops at once"),
         never = keep_certifying => never,
     };
     assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
+}).await;
 }
 
 #[tokio::test]
@@ -162,6 +185,33 @@ async fn a_restarted_runner_stops_wherever_the_fork_and_the_round_are() {
             }
         });
     futures::future::join_all(cases).await;
+}
+
+/// The round ends before the last header's parent, and the winning side never gets any further.
+#[tokio::test]
+async fn a_runner_with_no_saved_digests_stops_if_an_early_batch_of_its_has_lost() {
+    let (stage, mut losing) = Stage::new().await;
+    let (state, mut winning) = (Bookmark::default(), losing.fork());
+    (0..4).for_each(|salt| _ = losing.add(salt..salt + 1));
+    stage.serve(0..4, &losing);
+    run(&stage, Finality::Certified, &state, 4).await.unwrap();
+    state.lose_digests();
+    stage.settle(winning.add(10..11)).await;
+    let stopped = run(&stage, Finality::Certified, &state, 5).await;
+    assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
+}
+
+#[tokio::test]
+async fn a_runner_with_no_saved_digests_goes_on_if_its_batches_settle() {
+    let (stage, mut log) = Stage::new().await;
+    let state = Bookmark::default();
+    (0..4).for_each(|salt| _ = log.add(salt..salt + 1));
+    stage.serve(0..4, &log);
+    run(&stage, Finality::Certified, &state, 4).await.unwrap();
+    state.lose_digests();
+    stage.settle(&log).await;
+    stage.serve(0..4, log.add(4..5));
+    run(&stage, Finality::Certified, &state, 5).await.unwrap();
 }
 
 #[tokio::test]
