@@ -875,3 +875,26 @@ async def test_a_stream_outlasts_refusals_until_its_deadline(connect):
     assert (
         outcome.refusal if isinstance(outcome, Refused) else outcome.last_refusal
     ).code == "overloaded"
+
+
+async def test_a_stream_is_not_slowed_by_the_refusal_of_a_copy_that_it_has_left_behind(connect):
+    client = await connect(*[silent() for _ in range(4)], hedge_after_s=30)
+    asked = asyncio.Queue()
+    for member in range(4):
+        client._members.streams[member].send = asked.put_nowait
+
+    async def next_asked():
+        return [await asked.get(), *(asked.get_nowait() for _ in range(asked.qsize()))]
+
+    stream = client.stream(SenderKey.generate())
+    for _ in range(300):
+        await stream.send(stream.sign(b""))
+    first = window = await next_asked()
+    # Every member refuses the head in turn, so the first is then offered a smaller window.
+    while window is first or window[0].member != first[0].member:
+        window[0].answer(window[0], Refusal("overloaded", ""))
+        window = await next_asked()
+    first[-1].answer(first[-1], Refusal("out_of_order", ""))
+    for attempt in window:
+        attempt.answer(attempt, PROOF)
+    assert len(window) == 64 and len(await next_asked()) > 64

@@ -174,6 +174,8 @@ export class OrderedStream {
     if (this.#url && this.#sentCount > 0 && !head.open.has(this.#url)) this.#leave(this.#url, 0);
     const url = this.#url ?? this.#choose();
     if (!url) return;
+    // With nothing in flight there is no gap: the refusal was of a copy that was left behind.
+    this.#hasGap &&= this.#sentCount > 0;
     const window = Math.min(this.#window, this.#carrier.maxInFlight(url));
     for (let item; (item = this.#unsent) && this.#sentCount < window; this.#sentCount += 1) {
       if (item !== head && (this.#hasGap || !(item.namesPrevious || item.hasEnded))) break;
@@ -196,7 +198,6 @@ export class OrderedStream {
   /** A member that was left goes last, so a quick faulty one shuts out no other. */
   #choose(): string | undefined {
     const nowMs = performance.now();
-    this.#hasGap = false;
     this.#url = this.#carrier.members.urls.find((url) => (this.#askAgainMs.get(url) ?? 0) <= nowMs);
     return this.#url;
   }

@@ -2,9 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
-import { Client, Committee, Sender, verifyPreconfirmation } from "@larkspur/sdk";
+import { Client, Committee, Refusal, Sender, verifyPreconfirmation } from "@larkspur/sdk";
 
+import { OrderedStream } from "../dist/ordered.js";
 import { confirms, freezes, refuses, serve } from "./fakes-grpc.js";
 import { startNetwork } from "./network.js";
 import { committees, vector } from "./vectors.js";
@@ -113,4 +115,30 @@ test("silence ends at the timeout, and nobody is said to have taken anything", a
   ]);
   const unknown = "unknown unreachable";
   assert.deepEqual(outcomes.map(said), [unknown, unknown, "refused out_of_order", unknown]);
+});
+
+test("a stream is not slowed by the refusal of a copy that it has left behind", async () => {
+  const asked = [];
+  const call = () => ({
+    result: new Promise((confirm, refuse) => asked.push({ confirm, refuse })),
+    cancel() {},
+  });
+  const nextAsked = async () => {
+    while (asked.length === 0) await setImmediate();
+    return asked.splice(0);
+  };
+  const members = { urls: ["a"], all: ["a"], weakQuorum: 2, hedgeAfterMs: 30_000, demote() {} };
+  const slots = { tryAcquire: () => true, release() {} };
+  const carrier = { committee: committees.of_4, members, slots, call, maxInFlight: () => 1000 };
+  const stream = new OrderedStream(carrier, sender, 30_000);
+  const outcomes = Array.from({ length: 300 }, () => stream.submit(stream.sign("")));
+  const first = await nextAsked();
+  first[0].refuse(new Refusal("overloaded", ""));
+  const window = await nextAsked();
+  first.at(-1).refuse(new Refusal("out_of_order", ""));
+  for (const { confirm } of window) confirm(proof);
+  const next = await nextAsked();
+  assert.deepEqual([window.length, next.length], [150, 150]);
+  for (const { confirm } of next) confirm(proof);
+  await Promise.all(outcomes);
 });

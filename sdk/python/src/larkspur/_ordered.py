@@ -150,6 +150,8 @@ class OrderedStream:
             self._leave()
         if self._member is None:
             self._choose()
+        # With nothing in flight there is no gap: the refusal was of a copy that was left behind.
+        self._has_gap &= bool(self._sent)
         while self._member is not None and self._unsent and len(self._sent) < self._window:
             item = self._unsent[0]
             if self._sent and (self._has_gap or not (item.names_previous or item.has_ended)):
@@ -175,7 +177,7 @@ class OrderedStream:
         self._ask_again_at = {m: at for m, at in left.items() if now - at < _PATIENCE_LASTS_S}
         best = min(self._members.in_order(), key=lambda m: self._ask_again_at.get(m, 0))
         if self._ask_again_at.get(best, 0) <= now:
-            self._member, self._has_gap = best, False
+            self._member = best
 
     def _ask(self, member: int, item: Item, is_head: bool) -> None:
         if earlier := item.open.get(member):
