@@ -79,7 +79,11 @@ pub async fn run(args: Args, output: Output) -> Result {
         None => Via::Either,
     };
     if args.sign_only {
-        return save_unsent(&args.transaction.transaction(&client, via)?, &args.out, output);
+        return save_unsent(
+            &args.transaction.transaction(&client, via, output)?,
+            &args.out,
+            output,
+        );
     }
     let saved = args.transaction.saved(&client, via, &args.out, output).await?;
     match client.submit_by(saved.transaction.clone(), route).await {

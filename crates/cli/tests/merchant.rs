@@ -121,7 +121,7 @@ fn what_cannot_be_the_intended_payload_is_refused_unless_it_is_raw() {
 }
 
 #[test]
-fn one_line_of_text_is_signed_without_its_ending_and_all_else_as_it_is() {
+fn a_file_is_signed_exactly_as_it_is() {
     let shop = Shop::new();
     let signed = |bytes: &[u8], flags: &str| {
         shop.write("payload", bytes.to_vec());
@@ -130,12 +130,26 @@ fn one_line_of_text_is_signed_without_its_ending_and_all_else_as_it_is() {
         Transaction::from_bytes(file).unwrap().payload().to_vec()
     };
     for line in ["withdraw 5\n", "withdraw 5\r\n", "\u{feff}withdraw 5\r\n", "withdraw 5"] {
-        assert_eq!(signed(line.as_bytes(), ""), b"withdraw 5");
+        assert_eq!(signed(line.as_bytes(), ""), line.as_bytes());
         assert_eq!(signed(line.as_bytes(), " --raw"), line.as_bytes());
     }
     for other in [&b"two\nlines\n"[..], &10_u64.to_be_bytes(), b"\xff\n", b"LKPC is a word"] {
         assert_eq!(signed(other, ""), other);
     }
+}
+
+#[test]
+fn a_person_is_told_of_a_line_ending_or_a_byte_order_mark_in_the_payload() {
+    let shop = Shop::new();
+    let told = |text: &str| {
+        shop.write("payload", text.into());
+        let mut submit = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        submit.env_clear().current_dir(&shop.dir).args(["submit", "--sign-only", "-f", "payload"]);
+        let said = String::from_utf8(submit.output().unwrap().stderr).unwrap();
+        ["line ending", "byte order mark"].map(|cause| said.contains(cause))
+    };
+    assert_eq!(["a", "a\nb\n"].map(told), [[false; 2]; 2]);
+    assert_eq!(["a\n", "\u{feff}a\r\n"].map(told), [[true, false], [true; 2]]);
 }
 
 #[test]

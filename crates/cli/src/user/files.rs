@@ -170,8 +170,13 @@ pub fn kind_of(bytes: &[u8]) -> &'static str {
         _ if transaction_in(bytes).is_some() => "a signed transaction",
         // The base64 of "LK" and the top bits of a capital letter.
         _ if bytes.starts_with(b"TEt") => "a proof in base64, which must be decoded first",
-        _ if bytes.is_empty() => "empty",
+        _ if is_empty(bytes) => "empty",
         _ if str::from_utf8(bytes).is_ok() => "text",
         _ => "in no format of Larkspur's",
     }
+}
+
+/// Whether this is nothing, or what `echo` makes of nothing.
+pub fn is_empty(bytes: &[u8]) -> bool {
+    matches!(bytes, b"" | b"\n" | b"\r\n")
 }

@@ -10,18 +10,22 @@ use anyhow::{Context, anyhow};
 use larkspur_client::{Code, Refusal};
 use larkspur_proof::Committee;
 
-use super::{explain, files::proof_kind, kind_of, read, transaction_in};
-use crate::common::{Advise, Result};
+use super::{
+    explain,
+    files::{is_empty, proof_kind},
+    kind_of, read, transaction_in,
+};
+use crate::common::{Advise, Output, Result};
 
 #[derive(clap::Args)]
 pub struct PayloadArgs {
     /// The payload, as text. Without it or --file, it is read from stdin
     payload: Option<String>,
-    /// Read the payload from this file. One line of text is taken without its line ending
+    /// Read the payload from this file. Its exact bytes are signed, with any line ending
     #[arg(long, short, conflicts_with = "payload")]
     file: Option<PathBuf>,
-    /// Sign the payload's exact bytes, even if they are empty, end a line, or are a signed transaction
-    // Gains payloads that the checks would refuse or trim; there is no gain to measure. Off because
+    /// Sign the payload even if it is empty, a signed transaction or a proof
+    // Gains payloads that the checks would refuse; there is no gain to measure. Off because
     // those are nearly always mistakes, which would be reported as success. Turn it on in programs
     // that pass arbitrary bytes (journal 632).
     #[arg(long)]
@@ -31,23 +35,20 @@ pub struct PayloadArgs {
 const RAW: &str = "To sign these very bytes as a new payload, pass --raw";
 
 impl PayloadArgs {
-    pub fn read(&self, committee: &Committee) -> Result<Vec<u8>> {
+    pub fn read(&self, committee: &Committee, output: Output) -> Result<Vec<u8>> {
         let limit = committee.parameters().max_payload_bytes as usize;
         // No more is read than shows that it is too long, as its source may never end.
-        let (name, bytes) = self.read_at_most(limit + "\u{feff}\r\n".len() + 1)?;
-        let payload = match &self.payload {
-            _ if self.raw => &bytes,
-            Some(text) => refuse_file_name(text).map(|()| &bytes[..])?,
-            None => only_line(&bytes).map_or(&bytes[..], str::as_bytes),
-        };
+        let (name, payload) = self.read_at_most(limit + 1)?;
         if !self.raw {
-            refuse_mistake(&name, payload)?;
+            self.payload.as_deref().map(refuse_file_name).transpose()?;
+            refuse_mistake(&name, &payload)?;
+            mention_extras(&name, &payload, output);
         }
         if payload.len() > limit {
             let why = format!("the payload has more than this network's limit of {limit} bytes");
             return Err(explain(Refusal::new(Code::Oversized, why).into()));
         }
-        Ok(payload.to_vec())
+        Ok(payload)
     }
 
     /// The name of the payload's source, and its first bytes.
@@ -72,12 +73,16 @@ impl PayloadArgs {
     }
 }
 
-/// If `bytes` are one line of text, that line without what `echo` or an editor puts round it.
-fn only_line(bytes: &[u8]) -> Option<&str> {
-    let text = str::from_utf8(bytes).ok()?;
-    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-    let line = text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(text);
-    (!line.contains(|it: char| it.is_control() && it != '\t')).then_some(line)
+/// `echo` and editors add bytes that nobody sees. They are signed like any others, as a program
+/// that supplied them may depend on it.
+fn mention_extras(name: &str, payload: &[u8], output: Output) {
+    let Ok(text) = str::from_utf8(payload) else { return };
+    if text.starts_with('\u{feff}') {
+        output.progress(format_args!("{name} begins with a byte order mark, which is signed too"));
+    }
+    if text.ends_with('\n') && text.lines().count() == 1 {
+        output.progress(format_args!("{name} has a line ending, which is signed too"));
+    }
 }
 
 fn refuse_file_name(text: &str) -> Result {
@@ -93,7 +98,7 @@ fn refuse_file_name(text: &str) -> Result {
 }
 
 fn refuse_mistake(name: &str, payload: &[u8]) -> Result {
-    let advice = if payload.is_empty() {
+    let advice = if is_empty(payload) {
         "check the command or the file that it comes from"
     } else if transaction_in(payload).is_some() {
         "send that transaction with `--again FILE`"

@@ -32,7 +32,7 @@ pub struct TransactionArgs {
 }
 
 impl TransactionArgs {
-    pub fn transaction(&self, client: &Client, via: Via) -> Result<Transaction> {
+    pub fn transaction(&self, client: &Client, via: Via, output: Output) -> Result<Transaction> {
         if let Some(path) = &self.again {
             let bytes = read(path)?;
             let (name, kind) = (path.display(), kind_of(&bytes));
@@ -47,7 +47,7 @@ impl TransactionArgs {
                 .advise("make a key with `larkspur sender-key FILE`")?,
             None => SecretKey::from_seed(&rand::random()),
         };
-        let payload = self.input.read(client.committees().newest())?;
+        let payload = self.input.read(client.committees().newest(), output)?;
         let draft = client.draft(&payload, Duration::from_secs(self.lifetime.into()));
         let transaction = TransactionDraft { via, ..draft }.sign(&key);
         (transaction.check_fits(client.committee()))
@@ -65,7 +65,7 @@ impl TransactionArgs {
         output: Output,
     ) -> Result<Saved> {
         self.check_lifetime(client.committees().newest())?;
-        let transaction = self.transaction(client, via)?;
+        let transaction = self.transaction(client, via, output)?;
         if let Some(path) = self.again.clone() {
             let promise = Promise::in_file(&path, client).await;
             return Ok(Saved { transaction, path, is_ours: false, promise });
