@@ -239,7 +239,7 @@ test("an ordered transaction shows its own payload, and the id that it follows",
   const page = await open(t);
   await drop(page, (await client.submit(ordered)).preconfirmation.bytes);
   await shows(page, "dd", /^\W?cancel\W?$/);
-  await shows(page, "dt", "Follows");
+  await shows(page, 'dt:has-text("Follows") + dd', first.id);
 });
 
 test("it shows a member's death, a stalled committee, and what is settled ahead", async (t) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use larkspur_client::{Outcome, Route};
 use larkspur_harness::faults::Action;
 use larkspur_proof::{MemberId, TransactionDraft, Via};
+use rustix::process::{Signal, kill_process};
 
 use crate::stage::{Stage, committee_of, within};
 
@@ -12,6 +13,20 @@ const IN_FLIGHT: usize = 2_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_keeps_its_order_while_every_member_is_killed_in_turn() {
+    keeps_its_order(async |stage, member| stage.hit(Action::Kill, member).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_keeps_its_order_through_a_rolling_restart() {
+    keeps_its_order(async |stage, member| {
+        kill_process(stage.pid(member), Signal::TERM).unwrap();
+        let exit = stage.exit().await;
+        assert!(exit.contains("exit status: 0"), "{exit}");
+    })
+    .await;
+}
+
+async fn keeps_its_order(stop: impl AsyncFn(&mut Stage, MemberId)) {
     let mut stage = Stage::start(committee_of(4)).await;
     let (mut stream, mut answers) = stage.client.stream(Duration::from_secs(120));
     let key = stage.till.key.clone();
@@ -20,7 +35,7 @@ async fn a_stream_keeps_its_order_while_every_member_is_killed_in_turn() {
         let mut sign = || Vec::from_iter((0..IN_FLIGHT).map(|_| stream.sign(b"order", &key)));
         let (before, after) = (sign(), sign());
         stream.send(before).await;
-        stage.hit(Action::Kill, member).await;
+        stop(&mut stage, member).await;
         stream.send(after).await;
         while positions.len() < 2 * IN_FLIGHT * (member.index() + 1) {
             for answer in within("an answer", answers.next()).await.unwrap() {

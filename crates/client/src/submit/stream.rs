@@ -75,3 +75,33 @@ impl Stream {
         self.submitter.submit(transactions.into_iter().zip(tokens).map(submission).collect()).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    /// Of the transactions that a stream signs in a second, one a millisecond, how many are held back.
+    fn held_back(lifetime_ms: u64) -> usize {
+        let (fixture, lifetime) = (Fixture::new(4), Duration::from_millis(lifetime_ms));
+        let is_held_back = |&expiry_ms: &u64| {
+            let previous = *fixture.transaction(0, expiry_ms - 1).id();
+            let (network, via) = (fixture.committee.network(), Via::Committee);
+            let draft = TransactionDraft { network, via, expiry_ms, salt: 0, payload: b"" };
+            Stream::via(&fixture.committee, Some(previous), &draft, lifetime) == Via::Committee
+        };
+        (10_000..11_000).filter(is_held_back).count()
+    }
+
+    #[test]
+    fn a_busy_stream_holds_nothing_back_with_a_lifetime_of_two_seconds() {
+        assert_eq!(held_back(2_000), 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "each waits for the confirmation of the one before")]
+    fn known_issue_a_busy_stream_with_a_lifetime_under_two_seconds_breaks() {
+        assert_eq!(held_back(1_500), 0, "each waits for the confirmation of the one before");
+    }
+}
