@@ -134,6 +134,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [631](631-idle-connections-give-way-at-the-ledger.md) Web pages poll the ledger by default, and their idle connections give way to callers.
 - [632](632-success-for-what-did-not-happen.md) `submit` refuses input that cannot be the intended payload, and payments gives amounts as strings.
 - [633](633-defaults-that-lose-nothing.md) A follower keeps everything, a retention of 0 is refused, and a new network's segment has 2^31 positions.
+- [685](685-what-an-independent-test-of-streams-and-readers-found.md) An independent test of streams and readers: a refusal of the wrong copy, a missed fork, a stuck window, and why `submit` signs exact bytes.
 - [641](641-names-and-logs-get-threads-of-their-own.md) Name look-ups and logs share no thread with the protocol.
 - [642](642-reloading-and-a-key-that-runs-twice.md) What SIGHUP reloads, and how peers notice a key that runs twice.
 
