@@ -33,7 +33,7 @@ some are closed without that answer: 0.9% with 488 clients over the limit, and n
 
 The default is now 12,000, so that 10,000 idle connections leave room for busy ones. An idle HTTP connection
 costs about 24 KiB, and one with an open gRPC stream about 65 KiB
-([the measurements](../docs/performance.md#many-connections)). Three things had to change for that:
+([the measurements](725-one-table-for-one-commit.md#many-connections)). Three things had to change for that:
 
 - Choosing a victim scanned all connections. The pool now keeps them ordered.
 - Each open call counted 32 KiB against 256 MiB, which allowed only 8,192 idle streams. A connection's

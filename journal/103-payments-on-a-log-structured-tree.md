@@ -35,4 +35,4 @@ reads were simply slow, and cached the balances. That helped the median, but a r
 could barely gain on the log. Our explanation is that a table's Bloom filter is larger than one shard of fjall's block
 cache, so that it was read again for every look-up. The third build changed three things at once, so that is not proved.
 
-The published figures are in [the performance page](../docs/performance.md#a-follower-and-an-application).
+The published figures are in [journal 725](725-one-table-for-one-commit.md#a-follower-and-an-application).

@@ -44,7 +44,7 @@ The system test `ports` compares each server's routes with a table of attacks, s
 | 62,000 | 15.3, 14.9 | 15.5, 16.1 |
 | 400,000, on one connection, with most refused | 3.7, 3.6 | 3.7, 3.8 |
 
-[The performance page](../docs/performance.md#ports-under-attack) has three runs of the attacks. The first had its data on a shared disk, and the
+We made three runs of the attacks ([journal 725](725-one-table-for-one-commit.md#ports-under-attack) has a later one). The first had its data on a shared disk, and the
 others in memory. Before the second we changed the accepting of connections, charged the table of calls, and shortened a forger's turn. Before the
 third, honest transactions began to go ahead of a forger's ([journal 154](154-three-ways-past-fair-admission.md)). After it, a watcher stopped
 waiting for its verifier while another request has it. We have no run on a quiet machine.

@@ -4,6 +4,42 @@ Each entry records one decision: the problem, the options with their measurement
 An entry describes the code as it was when the entry was written, so its paths, rule numbers and figures may be out of date.
 [The documents](../docs/README.md) say what is true now. Entries up to 078 belong to version 0.1, and use [older words](#the-old-words).
 
+## Start here
+
+These twenty decisions still shape the design. The sections after this one list every entry.
+
+**Ordering**
+
+- [002](002-propose-a-bundle-at-once.md) Every member sends its own bundles, and a leader proposes one at once, with no proof of availability.
+- [001](001-a-leader-that-does-not-wait.md) A leader proposes a chain of blocks without waiting for their QCs.
+- [121](121-long-terms-and-complaints.md) Terms last 10 s, and end early by complaints that bind nobody.
+- [158](158-acknowledge-bundles-and-keep-one-deadline.md) Liveness rests on acknowledged bundles and one deadline, so a leader is blamed only for what it controls.
+- [004](004-check-signatures-while-the-block-commits.md) Only some members verify each client's signature, while the block commits.
+- [172](172-sign-early-with-the-order-vote.md) Members sign with their order vote, which gives clients a certificate one round sooner.
+- [610](610-a-transaction-names-the-one-that-it-follows.md) The order of two transactions is kept only if the sender signs it.
+
+**Proofs and the base ledger**
+
+- [174](174-one-header-for-early-certificates-epochs-and-ethereum.md) One header serves early certificates, epochs and Ethereum, and keeps a pre-confirmation under 1 KiB.
+- [080](080-prove-a-transaction-dead.md) Only the ledger's signature says that a transaction is dead.
+- [260](260-a-full-inbox-closes-early.md) A full inbox closes an early round, and forcing is bounded for each address.
+- [660](660-follow-the-committee-by-closing-proofs.md) Verifiers pin one committee, and follow its successors by closing proofs.
+- [640](640-the-seam-to-the-base-ledger.md) Members and followers see the base ledger only through three traits.
+
+**Disks and recovery**
+
+- [007](007-one-log-and-any-batch-is-a-checkpoint.md) There is one log, and any certified batch is a checkpoint.
+- [085](085-give-the-safety-state-its-own-files.md) The safety state has files of its own, so a truncated log cannot roll it back.
+- [313](313-abstain-after-a-start.md) A member abstains after each start, which makes old disks in turn safe.
+- [600](600-the-mirror-holds-the-logs-own-frames.md) A mirror holds the log's own frames, so either disk alone is enough.
+
+**Load, structure and testing**
+
+- [159](159-steer-the-window-by-the-queue.md) One window bounds the load of all lanes, and is steered by the queue at a quorum.
+- [090](090-one-fairness-policy.md) One policy shares every resource among addresses.
+- [120](120-split-the-core-by-who-owns-which-state.md) The keys and the safety rules are in a crate that cannot read a setting or a clock.
+- [095](095-bound-every-stall.md) The simulator runs the real replica, and holds every run to a liveness bound.
+
 ## Consensus and leaders
 
 - [001](001-a-leader-that-does-not-wait.md) A leader proposes a chain of blocks without waiting for their QCs. Its term was then one second.
@@ -156,6 +192,7 @@ An entry describes the code as it was when the entry was written, so its paths, 
 - [125](125-bulk-data-gets-its-own-connection.md) Bulk data has its own TCP connection, so that it never delays a vote. QUIC lost.
 - [126](126-fetching-can-collapse-full-links.md) On links that are nearly full, fetching late bundles can halve throughput. Fixed later (160 and 170), which only the simulator has shown.
 - [129](129-the-measurements-of-version-0.1.md) All of version 0.1's results: performance, the cost of attacks, and the audit.
+- [725](725-one-table-for-one-commit.md) What we took for the cost of the fixes was a queue for one machine's cores. It has the runs that the performance page had before `df182bc1`.
 - [180](180-read-the-log-over-several-connections.md) Distant readers were held to one TCP window, and now spread a feed over up to 16 connections.
 
 ## Testing
