@@ -94,6 +94,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [600](600-the-mirror-holds-the-logs-own-frames.md) A member's mirror holds the log's own frames, and an old one is imported. It replaces the formats and thresholds of 321 to 592.
 - [601](601-notice-a-missing-copy.md) A running node polls the name and length of its files, and restores a copy that is missing.
 - [620](620-one-bound-for-the-history-that-a-member-needs.md) One bound, by log time, says where an empty log starts and pruning stops. Damage to older batches holds nobody up.
+- [710](710-a-review-of-the-history-bound-and-the-changed-tests.md) A review: that bound held, but runs with a short retention had stopped pruning. A member that started midway can still be named.
 
 ## Admission, overload and fairness
 
