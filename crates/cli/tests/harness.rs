@@ -224,6 +224,23 @@ async fn a_check_waits_for_a_ledger_that_is_still_starting() {
     assert!(report["offered"] == 50 && report["settled"] == report["confirmed"], "{report}");
 }
 
+/// Neither fault lasts for the minute that a check waits, but together they do. The checker's own
+/// tests have its patience in simulated time. Here, real posters must also resume in what is left of it.
+#[tokio::test]
+async fn members_post_in_time_for_a_check_after_a_long_outage_of_the_ledger() {
+    let options = Options { cuttable: true, ..Options::new(BINARY, 4) };
+    let mut cluster = Cluster::start(&options).await.unwrap();
+    let dir = cluster.layout().dir().to_owned();
+    cluster.cut_from_ledger(MemberSet(0b1111)).unwrap();
+    finish(start(&dir, "load --committee committee.json --rate 50 --seconds 1 --history h"), 0);
+    let checking = start(&dir, "check --committee committee.json h");
+    tokio::time::sleep(Duration::from_secs(22)).await;
+    cluster.kill_ledger().await;
+    tokio::time::sleep(Duration::from_secs(43)).await;
+    cluster.heal_all().await.unwrap();
+    finish(checking, 0);
+}
+
 #[tokio::test]
 async fn a_committee_cut_off_from_the_ledger_confirms_and_settles_after_the_heal() {
     let options = Options { cuttable: true, ..Options::new(BINARY, 4) };
