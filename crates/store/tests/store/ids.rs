@@ -5,6 +5,7 @@ use std::fs;
 use larkspur_chain::{IdIndex, Record, Source};
 use larkspur_proof::{Batch, Entries, Height, Position, Round, Transaction, fixtures::Log};
 use larkspur_store::{Error, Options, Store};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::support::*;
 
@@ -281,6 +282,70 @@ fn a_damaged_run_does_not_wait_for_a_damaged_batch_whose_ids_may_be_forgotten() 
     wait_until(|| store.ids.is_complete_from(2_000));
     assert_known(&mut store, &batches[1..]);
     assert!(!store.ids.is_complete_from(1_999) && store.ids.claim(old.id(), 0).is_err());
+}
+
+/// Damages the ids and a transaction of one of these batches, or deletes its file. It does nothing if
+/// that batch is empty, pruned or damaged already.
+fn damage_a_batch(disk: &Disk, batches: &[Batch], rng: &mut StdRng) {
+    let Some(victim) = batches.choose(rng).unwrap().entries.transactions().first() else { return };
+    let hash = victim.id().hash();
+    let parts = [&hash.0[..16], victim.bytes()];
+    let is_in =
+        |file: &[u8]| parts.iter().all(|part| file.windows(part.len()).any(|it| it == *part));
+    match disk.files(".log").into_iter().find(|path| is_in(&fs::read(path).unwrap())) {
+        Some(path) if path != disk.newest_log() && rng.random_bool(0.3) => {
+            fs::remove_file(path).unwrap();
+        }
+        Some(_) => parts.iter().for_each(|part| disk.flip_in(part)),
+        None => {}
+    }
+}
+
+/// Damage is repaired only while the index asks for that (R9), so old damage stays until it is pruned.
+#[test]
+fn no_mix_of_damage_and_pruning_hides_an_id_that_can_still_be_claimed() {
+    let (mut went_on_despite_damage, mut has_pruned) = (false, false);
+    for seed in 0..20 {
+        let (disk, rng) = (Disk::with(&CHAIN[..8]), &mut StdRng::seed_from_u64(seed));
+        let mut closed_ms = 0;
+        for end in (8..CHAIN.len()).step_by(4) {
+            let written = &CHAIN[..end];
+            damage_a_batch(&disk, &written[end - 8..end - 1], rng);
+            if rng.random_bool(0.6) {
+                damage_runs(&disk);
+            }
+            let mut store = disk.open();
+            closed_ms = rng.random_range(closed_ms..=end as u64 * 1_000);
+            store.ids.may_forget_before(closed_ms);
+            if rng.random_bool(0.5) {
+                store.reader.prune(Height(end as u64), u64::MAX, closed_ms);
+            }
+            let oldest = || *store.reader.heights().unwrap().start();
+            for batch in written {
+                for (id, _) in ids_of(batch).filter(|(id, _)| matches!(store.ids.get(id), Ok(None)))
+                {
+                    let is_forgotten =
+                        id.expiry_ms() < closed_ms && batch.header().height < oldest();
+                    assert!(is_forgotten, "seed {seed} denies {id}");
+                }
+            }
+            wait_until(|| {
+                let may_grow = store.ids.is_complete_from(closed_ms);
+                if !may_grow {
+                    repair(&store, written);
+                }
+                may_grow
+            });
+            let ids = written.iter().flat_map(ids_of);
+            for (id, index) in ids.filter(|(id, _)| id.expiry_ms() >= closed_ms) {
+                assert_eq!(store.ids.get(id).ok(), Some(Some(index)), "seed {seed}, batch {end}");
+            }
+            went_on_despite_damage |= !store.ids.is_complete();
+            has_pruned |= oldest() > Height(1);
+            append(&mut store, &CHAIN[end..end + 4]);
+        }
+    }
+    assert!(went_on_despite_damage && has_pruned);
 }
 
 /// The list is recomputed from the transactions, so not even a repair is needed.
