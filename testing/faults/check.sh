@@ -21,6 +21,7 @@ fi
 
 brisk="--fault-seconds 8 --gap-seconds 2"
 dense="--fault-seconds 6 --gap-seconds 0.3 --round-seconds 1 --lifetime-ms 4000 --retention-seconds 1 --recorders 1
+       --init=--max-lifetime-ms=8000
        --episodes chaos,power_all,hunt_leaders,chaos,power_all_and_wipe,rollback,chaos,wipe_and_flap,stutter"
 # Time for one episode only.
 single="--members 4 --seconds 55 --rate 500 --recorders 1 --gap-seconds 10 --episodes"
