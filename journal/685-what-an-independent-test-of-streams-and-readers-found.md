@@ -49,6 +49,7 @@ a second of the lifetime, and what names none waits for a confirmation. The orde
 | A Rust stream through a rolling restart by SIGTERM, with 2,000 in flight. | In order. It is now a test. |
 | Payments on a directory that `df182bc1` left at a kill, with 15 batches unsettled. Then 20 kills at random times, some with `--settled-only`, under streamed and forced deposits. Also 45 kills on a new directory. | The exact supply, and the state hash of a fresh copy. |
 | The settled feed over 1,806 batches and 75 rounds with forcing, from heights 1, 255, 256, 257 and 1,803. | The heights, counts and first positions of the certified feed, in 3.2 s against 2.9 s. |
+| Over 30,000 ordered transactions for a network whose lifetimes end at 4 s, so that members soon prune. They named fresh, expired and forced ids, moved to either edge of their second, into the next and the last, or by 2^32 s, some with another second half of the hash. There were three restarts and two wipes. | No member stopped. All 6,671 that got a position kept S6, and with one member killed, the other three still confirmed. |
 | 43 re-saved forms of the committee file, and 10 of a sender's key. | None was misread. Those refused are invalid JSON, have other fields or types, or are empty. |
 
 We found no way, by reading, for a name to make honest members derive different headers. The store and a tentative batch compare the same second and 128 bits, with no truncation. A name whose second has not begun
