@@ -62,8 +62,9 @@ pub(super) struct Mirror {
     /// The records before this offset were synced. It is 0 until [`Self::resume_at`], and no
     /// read repairs anything until then.
     end: AtomicU64,
-    /// Held while records are appended, or a missing copy is restored.
-    writing: Mutex<()>,
+    /// Held while records are appended, or a missing copy is restored. It has the offset of the last
+    /// record that was appended since the start, or else 0.
+    writing: Mutex<u64>,
 }
 
 impl Mirror {
@@ -177,10 +178,11 @@ impl Mirror {
         if values.is_empty() {
             return Ok(());
         }
-        let writing = self.writing.lock().expect(NO_PANIC);
+        let mut writing = self.writing.lock().expect(NO_PANIC);
         self.restore_missing_while(&writing)?;
-        let (start, mut records) = (self.end(), Vec::new());
+        let (start, previous, mut records) = (self.end(), *writing, Vec::new());
         for value in values {
+            *writing = start + records.len() as u64;
             let record =
                 Record { payload: value.to_bytes().into(), continues: !records.is_empty() };
             records.extend(self.encode(start + records.len() as u64, &record));
@@ -193,7 +195,11 @@ impl Mirror {
             write(&self.copies[0]).and(second.join().expect("writing does not panic"))
         })?;
         self.end.store(start + records.len() as u64, SeqCst);
-        Ok(())
+        // A copy that was cut short just before the write has its length back, and a hole.
+        for copy in self.copies.iter().filter(|copy| copy.is_blank_at(previous)) {
+            copy.is_restoring.store(true, SeqCst);
+        }
+        self.restore_missing_while(&writing)
     }
 
     /// Presence (G24a): restores each copy that has been deleted, replaced or cut short.
@@ -207,7 +213,7 @@ impl Mirror {
         self.copies.iter().filter(|copy| !copy.is_whole(len).is_ok_and(|it| it)).count()
     }
 
-    fn restore_missing_while(&self, _writing: &MutexGuard<()>) -> Result<(), DiskError> {
+    fn restore_missing_while(&self, _writing: &MutexGuard<u64>) -> Result<(), DiskError> {
         let ([first, second], len) = (&self.copies, LABEL_BYTES as u64 + self.end());
         for (copy, other) in [(first, second), (second, first)] {
             if copy.is_whole(len)? {
@@ -401,8 +407,17 @@ impl CopyFile {
         Ok(())
     }
 
-    /// It is not synced: if a power loss undoes it, the next read repeats it.
+    fn is_blank_at(&self, offset: u64) -> bool {
+        let frame = self.read(LABEL_BYTES as u64 + offset, FRAME_BYTES as usize);
+        frame.is_ok_and(|frame| frame.iter().flatten().all(|&byte| byte == 0))
+    }
+
+    /// It is not synced: if a power loss undoes it, the next read repeats it. A file that is cut short
+    /// is left to be restored whole (G24a), as a write beyond its end would hide what it lacks.
     fn repair(&self, offset: u64, record: &[u8]) {
+        if self.len().is_ok_and(|len| len < LABEL_BYTES as u64 + offset + record.len() as u64) {
+            return;
+        }
         let (outcome, repairs) =
             (self.write(offset, record), self.repairs.fetch_add(1, SeqCst) + 1);
         // A lost file takes a repair for each record, which must not flood the log.
@@ -521,6 +536,34 @@ mod tests {
         let mirror = mirror(dir.path(), 0, Kind::Forced);
         mirror.resume_at(9, 18, 18).unwrap();
         assert_eq!(mirror.read_in(0, 0).unwrap().unwrap().payload, [1][..]);
+    }
+
+    /// Clients mostly read the newest records. To repair one would give the file its length back.
+    #[test]
+    fn a_read_does_not_hide_that_a_copy_is_cut_short() {
+        for short in [0, 1] {
+            let dir = tempfile::tempdir().unwrap();
+            let mirror = written(dir.path());
+            mirror.copies[short].file().set_len(LABEL_BYTES as u64).unwrap();
+            assert_eq!(mirror.read(9).unwrap(), [2][..]);
+            assert_eq!(mirror.missing_copies(), 1);
+            mirror.restore_missing().unwrap();
+            assert_eq!(mirror.read_in(short, 0).unwrap().unwrap().payload, [1][..]);
+        }
+    }
+
+    /// A copy that is cut short between an append's check and its write is left with zeros.
+    #[test]
+    fn an_append_does_not_hide_that_a_copy_was_cut_short() {
+        for short in [0, 1] {
+            let dir = tempfile::tempdir().unwrap();
+            let mirror = written(dir.path());
+            mirror.copies[short].write(0, &[0; 18]).unwrap();
+            mirror.append(&[3u8]).unwrap();
+            for offset in [0, 9, 18] {
+                assert!(mirror.read_in(short, offset).unwrap().is_some(), "{offset}");
+            }
+        }
     }
 
     #[test]

@@ -31,7 +31,8 @@ impl SmallFiles {
         for (name, bytes) in self.lock().iter() {
             for dir in self.dirs.both() {
                 let path = dir.join(name);
-                if !fs::metadata(&path).is_ok_and(|it| it.len() > 0) {
+                // Each is overwritten in place, so something of a longer one may follow.
+                if !fs::read(&path).is_ok_and(|found| found.starts_with(bytes)) {
                     tracing::warn!(path = %path.display(), "a copy is missing: writing it again");
                     fs::create_dir_all(dir).and_then(|()| replace_file(&path, bytes)).at(&path)?;
                 }

@@ -1,7 +1,7 @@
 //! Either directory restores the other (G23), and either store of batches repairs the other (G24).
 //! No test here has a poster or a witness to help.
 
-use std::{fs, path::Path, time::Duration};
+use std::{fs, os::unix::fs::FileExt, path::Path, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, v1};
@@ -133,6 +133,36 @@ async fn a_running_ledger_restores_any_copy_that_is_deleted_moved_or_emptied() {
             eventually(name, is_back).await;
         }
         eventually("it is whole", async || stage.ledger.metric("missing_copies").await == 0).await;
+        stage.remove(other);
+        stage.ledger.start().unwrap();
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+/// `cp` keeps each file's inode, and the length of a log file. Clients go on reading the newest round.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_running_ledger_restores_copies_that_are_overwritten_by_older_ones() {
+    for [dir, other] in PAIRS {
+        let mut stage = Stage::new().await;
+        let names = ["forced", "rounds", "headers", "last-certificate", LOG_FILE];
+        let paths = names.map(|name| stage.ledger.file(dir).join(name));
+        let old = paths.each_ref().map(|path| fs::read(path).unwrap());
+        for _ in 0..2 {
+            stage.play_round().await;
+        }
+        for (name, old) in names.into_iter().zip(old) {
+            let file = fs::File::options().write(true).open(stage.ledger.file(dir).join(name));
+            let file = file.unwrap();
+            file.write_all_at(&old, 0).and_then(|()| file.set_len(old.len() as u64)).unwrap();
+        }
+        stage.ledger.inbox(stage.rounds[2].round.header.round).await;
+        for height in 3..=6 {
+            stage.await_replacement(dir, height).await;
+        }
+        eventually("it is whole", async || stage.ledger.metric("missing_copies").await == 0).await;
+        let certificate = |dir| fs::read(stage.ledger.file(dir).join("last-certificate")).unwrap();
+        eventually("the certificate is back", async || certificate(dir) == certificate(other))
+            .await;
         stage.remove(other);
         stage.ledger.start().unwrap();
         stage.assert_nothing_is_lost().await;
