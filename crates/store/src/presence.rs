@@ -1,20 +1,27 @@
-//! Presence (W21): a running store notices that a file has been deleted, moved away or cut short.
+//! Presence (W21): a running store notices that a file has been deleted, moved away, cut short or
+//! overwritten by an older copy.
 //!
 //! Writes to an open file succeed after its name is gone, and a scrubber takes minutes to come round.
-//! So this looks at the name and length of every file, and reads none.
+//! So this looks at the name and length of every file. Log files are preallocated, so an older copy
+//! can have the right length. It lacks the newest frames, so those are looked for in files that change.
 
 use std::{
     collections::BTreeMap,
-    time::{Duration, Instant},
+    ops::Range,
+    path::PathBuf,
+    time::{Duration, Instant, SystemTime},
 };
 
 use larkspur_proof::Height;
 
 use crate::{
-    block_file::file_bytes,
+    block_file::{BlockFile, file_bytes, length_and_time},
     directory::{END_NOTE, Kind, MANIFESTS, OPENINGS, SAFETY_FILES},
     error::{Error, NO_PANIC, UnlessDamaged},
+    frame,
     log::Log,
+    mirror::ends_alike,
+    safety::LogPosition,
 };
 
 /// Each file lengthens the pause between two checks, so that a long log costs a bounded share of a
@@ -23,16 +30,37 @@ const LEAST_PAUSE: Duration = Duration::from_millis(900);
 const PAUSE_A_FILE: Duration = Duration::from_micros(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
-/// The checks of the finished log files and of the replacements.
+/// The checks of the log files and of the replacements.
 pub struct Presence {
-    /// The length of each log file's longer copy, at the last check.
-    lengths: BTreeMap<u64, u64>,
+    /// Each finished log file, at the last check.
+    finished: BTreeMap<u64, Stamp>,
+    /// The newest log file at the last check, and where its last frame was.
+    newest: (u64, Range<u64>),
     due: Instant,
+}
+
+/// What the file system says of a file's copies. One that is missing counts as empty.
+struct Stamp {
+    shortest: u64,
+    longest: u64,
+    modified: Vec<Option<SystemTime>>,
+}
+
+impl Stamp {
+    fn of(log: &Log, kind: Kind, number: u64) -> Result<Self, Error> {
+        let mut stamp = Self { shortest: u64::MAX, longest: 0, modified: Vec::new() };
+        for directory in log.directory.both() {
+            let (bytes, modified) = length_and_time(&directory.numbered(kind, number))?;
+            (stamp.shortest, stamp.longest) = (stamp.shortest.min(bytes), stamp.longest.max(bytes));
+            stamp.modified.push(modified);
+        }
+        Ok(stamp)
+    }
 }
 
 impl Presence {
     pub fn new() -> Self {
-        Self { lengths: BTreeMap::new(), due: Instant::now() + LEAST_PAUSE }
+        Self { finished: BTreeMap::new(), newest: (0, 0..0), due: Instant::now() + LEAST_PAUSE }
     }
 
     pub fn is_due(&self) -> bool {
@@ -45,25 +73,66 @@ impl Presence {
             let catalog = log.catalog();
             (catalog.finished_files(), Vec::from_iter(catalog.replaced.iter().map(|it| it.height)))
         };
-        let mut synced = log.synced.lock().expect(NO_PANIC);
-        self.lengths.extend(synced.extract_if(..files.end, |_, _| true));
-        drop(synced);
-        self.lengths = self.lengths.split_off(&files.start);
-        files.rev().try_for_each(|number| self.check_file(log, number))?;
+        let written = {
+            let mut last_frames = log.last_frames.lock().expect(NO_PANIC);
+            let rest = last_frames.split_off(&files.end);
+            let mut written = std::mem::replace(&mut *last_frames, rest.clone());
+            written.extend(rest.into_iter().take(1));
+            written.split_off(&files.start)
+        };
+        self.finished = self.finished.split_off(&files.start);
+        // The stamps come first, so that a change after the search for frames shows next time.
+        files.rev().try_for_each(|number| self.check_finished(log, number))?;
+        written.into_iter().try_for_each(|(number, last)| self.check_written(log, number, last))?;
         replaced.iter().rev().try_for_each(|&height| check_replacement(log, height))?;
-        let count = u32::try_from(self.lengths.len() + replaced.len()).unwrap_or(u32::MAX);
+        let count = u32::try_from(self.finished.len() + replaced.len()).unwrap_or(u32::MAX);
         self.due = Instant::now() + LONGEST_PAUSE.min(LEAST_PAUSE + PAUSE_A_FILE * count);
         Ok(())
     }
 
-    fn check_file(&mut self, log: &Log, number: u64) -> Result<(), Error> {
-        let (shortest, longest) = lengths(log, Kind::Log, number)?;
-        if shortest < longest && log.resync.as_ref().is_some_and(|it| it.suspect_file(number)) {
+    fn check_finished(&mut self, log: &Log, number: u64) -> Result<(), Error> {
+        let (now, before) = (Stamp::of(log, Kind::Log, number)?, self.finished.get(&number));
+        let suspect = || log.resync.as_ref().is_some_and(|it| it.suspect_file(number));
+        if now.shortest < now.longest && suspect() {
             report_one_copy(log, &format!("log file {number}"));
         }
-        if longest < self.lengths.insert(number, longest).unwrap_or(1) {
-            let heights = log.catalog().heights_that_need(number);
-            heights.into_iter().rev().try_for_each(|height| read(log, height))?;
+        let may_be_older =
+            before.is_some_and(|it| it.modified != now.modified) && !ends_alike(log, number)?;
+        // With a mirror, the resync reports what it finds.
+        if may_be_older {
+            suspect();
+        }
+        if now.longest < before.map_or(1, |it| it.longest) || (may_be_older && log.resync.is_none())
+        {
+            read_batches(log, number)?;
+        }
+        self.finished.insert(number, now);
+        Ok(())
+    }
+
+    /// Checks a file that is the newest, or has been since the last check. An older copy lacks a run
+    /// of frames, after which the writer may have added more. Unless that copy was taken since the
+    /// last check, the run has the frame that was then the last, or the one after it.
+    fn check_written(&mut self, log: &Log, number: u64, last: Range<u64>) -> Result<(), Error> {
+        let (file, before) = std::mem::replace(&mut self.newest, (number, last.clone()));
+        let before = if file == number { before } else { 0..0 };
+        let mut offsets = vec![before.start, before.end.min(last.start), last.start];
+        offsets.dedup();
+        for directory in log.directory.both() {
+            let has_frames = || {
+                let file = BlockFile::to_read(directory.numbered(Kind::Log, number))?;
+                let mut starts = offsets.iter().map(|&offset| LogPosition { file: number, offset });
+                starts.try_for_each(|start| frame::check_header(&file, &log.id, start))?;
+                file.check_length(last.end)
+            };
+            match has_frames() {
+                Err(Error::Damaged(_)) => {
+                    log.distrust_file(number);
+                    return read_batches(log, number);
+                }
+                // It is left to the scrubber (W15).
+                found => _ = found.unless_damaged_or_unread()?,
+            }
         }
         Ok(())
     }
@@ -74,33 +143,35 @@ impl Presence {
 pub fn has_main_files(log: &Log) -> bool {
     let files = log.catalog().finished_files();
     let has_openings = log.openings.lock().expect(NO_PANIC).strong_count() > 0;
+    let has = |path: PathBuf| file_bytes(&path).is_ok_and(|bytes| bytes > 0);
+    // If neither has the first file, there is nothing to copy. Its batches are repaired (W11).
+    let is_first_lost = !log.directory.both().any(|it| has(it.numbered(Kind::Log, files.start)));
     log.directory.both().zip(SAFETY_FILES).all(|(directory, safety)| {
-        let small = MANIFESTS.into_iter().chain([safety, END_NOTE]).map(|it| directory.named(it));
-        let logs = [files.start, files.end].map(|number| directory.numbered(Kind::Log, number));
-        small.chain(logs).all(|path| file_bytes(&path).is_ok_and(|bytes| bytes > 0))
+        let mut small = MANIFESTS.into_iter().chain([safety, END_NOTE]);
+        small.all(|name| has(directory.named(name)))
+            && (is_first_lost || has(directory.numbered(Kind::Log, files.start)))
+            && has(directory.numbered(Kind::Log, files.end))
             && (!has_openings || directory.named(OPENINGS).exists())
     })
 }
 
 fn check_replacement(log: &Log, height: Height) -> Result<(), Error> {
-    let (shortest, longest) = lengths(log, Kind::Replacement, height.0)?;
+    let Stamp { shortest, longest, .. } = Stamp::of(log, Kind::Replacement, height.0)?;
     if shortest < longest && log.resync.as_ref().is_some_and(|it| it.suspect_replacement(height)) {
         report_one_copy(log, &format!("the replacement of batch {height}"));
     }
     if longest == 0 { read(log, height) } else { Ok(()) }
 }
 
-/// Those of a file's shorter and longer copy. One that is missing counts as empty.
-fn lengths(log: &Log, kind: Kind, number: u64) -> Result<(u64, u64), Error> {
-    log.directory.both().try_fold((u64::MAX, 0), |(shortest, longest), directory| {
-        let bytes = file_bytes(&directory.numbered(kind, number))?;
-        Ok((shortest.min(bytes), longest.max(bytes)))
-    })
-}
-
 fn report_one_copy(log: &Log, file: &str) {
     let damage = log.damaged(format!("one copy of {file} is missing or too short"));
     log.directory.report(&damage, "copying it from the other directory");
+}
+
+/// Reads the batches that may have a part in a log file.
+fn read_batches(log: &Log, number: u64) -> Result<(), Error> {
+    let heights = log.catalog().heights_that_need(number);
+    heights.into_iter().rev().try_for_each(|height| read(log, height))
 }
 
 /// A read marks its batch for repair if that is damaged (W6).

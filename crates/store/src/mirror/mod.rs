@@ -10,4 +10,4 @@ mod resync;
 
 pub use import::OldMirror;
 pub use mend::mend_file;
-pub use resync::{Resync, check_room};
+pub use resync::{Resync, check_room, ends_alike};

@@ -141,7 +141,8 @@ impl Resync {
     /// Scrubbing (W13): begins to read every file in both directories, unless the last round is
     /// still going on. The writer leaves the newest file if its copies differ.
     pub fn begin_scrub(&self, log: &Log) -> Result<(), Error> {
-        let newest = log.synced.lock().expect(NO_PANIC).last_key_value().map(|(&a, &b)| (a, b));
+        let newest =
+            log.last_frames.lock().expect(NO_PANIC).last_key_value().map(|(&a, b)| (a, b.end));
         if let Some((number, bytes)) = newest
             && !are_alike(log, number, |file| file.read(0, bytes as usize))?
         {
@@ -178,7 +179,7 @@ impl Resync {
 }
 
 /// A copy that was taken before its file was finished ends sooner, or in zeros.
-fn ends_alike(log: &Log, number: u64) -> Result<bool, Error> {
+pub fn ends_alike(log: &Log, number: u64) -> Result<bool, Error> {
     are_alike(log, number, |file| {
         let bytes = file.bytes()?;
         let end = file.read_used(bytes.saturating_sub(BLOCK_BYTES as u64))?;
@@ -202,11 +203,18 @@ fn are_alike<T: PartialEq>(
 
 /// Refuses a start that would fill either directory with what it lacks of the log, and with
 /// `imported_bytes` more (W22). A disk that filled halfway would stop the member.
-pub fn check_room(log: &Log, imported_bytes: u64, new_file_bytes: u64) -> Result<(), OpenError> {
+pub fn check_room(
+    log: &Log,
+    last_file: u64,
+    imported_bytes: u64,
+    new_file_bytes: u64,
+) -> Result<(), OpenError> {
     let (directory, first_file) = (&log.directory, log.catalog().first_file);
     let mut needed = [imported_bytes; 2];
-    for (kind, first) in [(Kind::Log, first_file), (Kind::Replacement, 0)] {
-        for number in directory.numbers_in_either(kind)?.into_iter().filter(|&it| it >= first) {
+    // A spare beyond the last file is not copied.
+    for (kind, used) in [(Kind::Log, first_file..=last_file), (Kind::Replacement, 0..=u64::MAX)] {
+        for number in directory.numbers_in_either(kind)?.into_iter().filter(|it| used.contains(it))
+        {
             let sizes = directory.both().map(|it| file_bytes(&it.numbered(kind, number)));
             let sizes: Vec<_> = sizes.collect::<Result<_, _>>()?;
             let longest = sizes.iter().copied().max().unwrap_or(0);

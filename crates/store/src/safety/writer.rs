@@ -11,11 +11,13 @@ use std::{
 
 use bytes::Bytes;
 
-use super::slots::{Contents, FILE_BYTES, LogPosition, MAX_STATE_BYTES, SlotWrite};
+use super::slots::{
+    Contents, FILE_BYTES, LogPosition, MAX_STATE_BYTES, Slot, SlotWrite, read_slots,
+};
 use crate::{
     block_file::BlockFile,
     directory::{Directory, SAFETY_FILES},
-    error::{At, Error, NO_PANIC},
+    error::{At, Error, NO_PANIC, UnlessDamaged},
     identity::StoreId,
 };
 
@@ -34,7 +36,9 @@ struct Queue {
     store: StoreId,
     /// The number of the last write begun.
     sequence: u64,
-    /// What that write holds.
+    /// That number at the last check of presence.
+    checked: u64,
+    /// What the last write holds.
     contents: Contents,
     /// How far the log is synced now.
     log_end: LogPosition,
@@ -89,7 +93,15 @@ impl SafetyWriter {
             directory.move_aside([directory.named(SAFETY_FILES[1])])?;
         }
         let log_end = contents.log_end;
-        let mut queue = Queue { store, sequence, contents, log_end, version: 0, threads: vec![] };
+        let mut queue = Queue {
+            store,
+            sequence,
+            checked: sequence,
+            contents,
+            log_end,
+            version: 0,
+            threads: vec![],
+        };
         for copy in 0..SAFETY_FILES.len() {
             let (files, (writes, waiting)) = (files.clone(), sync_channel(WAITING_WRITES));
             let run = move || waiting.into_iter().for_each(|write| files.write(copy, &write));
@@ -112,17 +124,23 @@ impl SafetyWriter {
         Ok(self.queue.lock().expect(NO_PANIC).begin(version, state, 0)?.0)
     }
 
-    /// Presence (W21): if either file is gone, writes the newest state again, which replaces it.
+    /// Presence (W21): if either file is gone or has gone back, writes the newest state again.
     pub(crate) fn restore_missing(&self) -> Result<(), Error> {
-        // A file that is being written is checked by that write.
-        let is_in_place = |copy: &Mutex<BlockFile>| {
-            copy.try_lock().map_or(Ok(true), |file| file.is_in_place(FILE_BYTES as u64))
-        };
-        if self.files.copies.iter().try_fold(true, |all, it| is_in_place(it).map(|it| all && it))? {
+        let mut queue = self.queue.lock().expect(NO_PANIC);
+        let sequence = queue.sequence;
+        // Writes replace a file that is gone, and soon overwrite both slots of one that is old.
+        if std::mem::replace(&mut queue.checked, sequence) != sequence {
             return Ok(());
         }
-        let sequence = self.queue.lock().expect(NO_PANIC).send(0).sequence();
-        self.wait_for(sequence)
+        self.wait_for(sequence)?;
+        if self.files.copies.iter().try_fold(true, |all, copy| {
+            Ok::<_, Error>(all & self.files.holds(&copy.lock().expect(NO_PANIC), sequence)?)
+        })? {
+            return Ok(());
+        }
+        let [_, last] = [(); 2].map(|()| queue.send(0).sequence());
+        drop(queue);
+        self.wait_for(last)
     }
 
     /// Returns once write number `sequence` is synced in both files.
@@ -210,6 +228,24 @@ impl Files {
         if has_ended {
             self.advanced.notify_all();
         }
+    }
+
+    /// Whether `file` is in its place, with write number `sequence` and the one before it.
+    fn holds(&self, file: &BlockFile, sequence: u64) -> Result<bool, Error> {
+        if !file.is_in_place(FILE_BYTES as u64)? {
+            return Ok(false);
+        }
+        let read = BlockFile::to_read(file.path.clone()).and_then(|it| it.read(0, FILE_BYTES));
+        let Some(bytes) = read.unless_damaged_or_unread()? else { return Ok(true) };
+        let is_new = |slot: &Slot| {
+            slot[0].as_ref().is_some_and(|it| sequence.wrapping_sub(it.label.sequence) <= 1)
+        };
+        let is_current = read_slots(&bytes).iter().all(is_new);
+        if !is_current {
+            let damage = Error::damaged(&file.path, "it is not what was written");
+            self.directory.report(&damage, "writing it again");
+        }
+        Ok(is_current)
     }
 
     fn overwrite(&self, copy: usize, write: &SlotWrite) -> Result<(), Error> {

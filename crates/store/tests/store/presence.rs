@@ -60,6 +60,111 @@ fn either_directory_gets_back_every_file_that_it_loses() {
     }
 }
 
+/// Returns once a whole check has run. A check restores `log.end`, then the manifests, and then
+/// looks at the log.
+fn await_check(disk: &Disk) {
+    for name in ["manifest.copy", "log.end"] {
+        fs::remove_file(disk.file(name)).unwrap();
+        wait_until(|| disk.file(name).exists());
+    }
+}
+
+/// Puts old files back as `cp` does, so that each keeps its inode. Log files are preallocated, so they
+/// keep their length too. `edit` leaves out the moment at which `cp` has truncated a file.
+fn overwrite(disk: &Disk, old: &Disk, suffix: &str) {
+    for path in files_of(old).iter().filter(|it| it.to_str().unwrap().ends_with(suffix)) {
+        let target = disk.path().join(path.file_name().unwrap());
+        edit(&target, |bytes| *bytes = fs::read(path).unwrap());
+    }
+}
+
+/// The old copy is of the newest file, with or without later frames, or of one that is finished since.
+#[test]
+fn a_log_file_that_is_overwritten_by_an_older_copy_is_restored() {
+    let cases = [(1 << 20, false), (1 << 20, true), (20 << 10, false)];
+    for ((file_bytes, goes_on), side) in cases.into_iter().zip([1, 0, 1]) {
+        let disks = [Disk::new(), Disk::new()];
+        let (committee, options) = (FIXTURE.committee.clone(), Options { file_bytes, ..options() });
+        let mut store =
+            Store::open_with_mirror(disks[0].path(), Some(disks[1].path()), committee, options)
+                .unwrap();
+        write_bodies(&mut store, [1]);
+        await_check(&disks[side]);
+        let old = snapshot(&disks[side]);
+        (2..=9).for_each(|height| write_bodies(&mut store, [height]));
+        await_check(&disks[side]);
+        overwrite(&disks[side], &old, "1.log");
+        let last = if goes_on { 10 } else { 9 };
+        write_bodies(&mut store, 10..=last);
+        await_check(&disks[side]);
+        wait_until(|| store.reader.unmirrored_batches() == 0);
+
+        let mut left = [Disk::new(), Disk::new()];
+        left[side] = snapshot(&disks[side]);
+        let all = Vec::from_iter(1..=last);
+        assert_eq!(bodies_of(&left[0], &left[1]), all, "{file_bytes} {goes_on}");
+    }
+}
+
+/// The ledger's other store, or peers, then supply them.
+#[test]
+fn the_batches_that_an_older_copy_lacks_are_marked_for_repair_if_there_is_no_mirror() {
+    for file_bytes in [1 << 20, 20 << 10] {
+        let (disk, mut log) = (Disk::new(), FIXTURE.log());
+        let batches = Vec::from_iter((1..=12).map(|ms| log.append(ms, Vec::new())));
+        let options = Options { file_bytes, ..options() };
+        let mut store = Store::open(disk.path(), FIXTURE.committee.clone(), options).unwrap();
+        fetch(&mut store, &batches[..1]);
+        await_check(&disk);
+        let old = snapshot(&disk);
+        batches[1..].chunks(1).for_each(|batch| fetch(&mut store, batch));
+        await_check(&disk);
+        overwrite(&disk, &old, "1.log");
+        await_check(&disk);
+        let repairer = store.writer.repairer();
+        assert!(repairer.wants(Height(2)) && !repairer.wants(Height(1)), "{file_bytes}");
+    }
+}
+
+/// A member that has timed out of a view writes a state and no frame, and may then write nothing more.
+#[test]
+fn a_safety_file_and_manifests_that_are_overwritten_by_older_copies_are_restored() {
+    for side in 0..2 {
+        let disks = [Disk::new(), Disk::new()];
+        let store = try_open(&disks[0], &disks[1]).unwrap();
+        store.writer.safety().save(1, "older".into()).unwrap();
+        drop(store);
+        let before_the_start = snapshot(&disks[side]);
+        let store = try_open(&disks[0], &disks[1]).unwrap();
+        let old = snapshot(&disks[side]);
+        store.writer.safety().save(1, "newest".into()).unwrap();
+        overwrite(&disks[side], &old, &format!("safety.{side}"));
+        overwrite(&disks[side], &before_the_start, "manifest");
+        let manifest = |disk: &Disk| fs::read(disk.file("manifest")).unwrap();
+        wait_until(|| manifest(&disks[0]) == manifest(&disks[1]));
+        // A safety file is read only by a check that follows one with no write between.
+        await_check(&disks[1 - side]);
+        await_check(&disks[1 - side]);
+
+        let mut left = [Disk::new(), Disk::new()];
+        left[side] = snapshot(&disks[side]);
+        let state = try_open(&left[0], &left[1]).unwrap().recovered.safety_state;
+        assert_eq!(state, Some("newest".into()));
+    }
+}
+
+/// Its batches were fetched again, so both directories have all that there is to have.
+#[test]
+fn a_first_log_file_that_neither_directory_has_does_not_count_as_unmirrored() {
+    let (data, mirror) = (Disk::with(&CHAIN[..12]), Disk::new());
+    fs::remove_file(data.file("000000000001.log")).unwrap();
+    let store = try_open(&data, &mirror).unwrap();
+    store.reader.find_holes();
+    repair(&store, &CHAIN[..12]);
+    wait_until(|| store.reader.unmirrored_batches() == 0);
+    assert_eq!(copies_in(&snapshot(&mirror), 12), CHAIN[..12]);
+}
+
 /// A commit comes across the loss first, and has the log copied before the next check is due.
 #[test]
 fn an_emptied_mirror_is_never_reported_as_whole() {
