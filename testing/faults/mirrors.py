@@ -67,7 +67,7 @@ def mix_with_old(disk: Disk, random: Random) -> list[str]:
 def lacking(cluster: Cluster, node: Node) -> float:
     """How much the node says that it has in one copy only, or 1 if it does not answer."""
     names = (
-        "ledger_missing_copies|ledger_damaged_batches"
+        "ledger_missing_copies|ledger_damaged_batches|ledger_unscrubbed"
         if node is cluster.ledger
         else "unmirrored_batches"
     )
@@ -76,21 +76,6 @@ def lacking(cluster: Cluster, node: Node) -> float:
 
 
 class MirrorEpisodes(Episodes):
-    # A flipped bit in an old batch shows only when the scrubber gets there, and no gauge says when
-    # that is. Only the ledger has such a batch. So its disk that may still have one takes all of
-    # its faults, until that disk is emptied.
-    _unscrubbed: int | None = None
-    _ever_damaged: frozenset[int] = frozenset()
-
-    def _ledgers_side(self, fault: Fault, side: int) -> int:
-        side = side if self._unscrubbed is None else self._unscrubbed
-        if fault in (damage_one, damage_newest, damage_many):
-            self._ever_damaged |= {side}
-        # A snapshot can bring the damage back.
-        if fault is not spare:
-            self._unscrubbed = side if fault is not wipe and side in self._ever_damaged else None
-        return side
-
     def _await_both_copies(self) -> None:
         """As the runbook has an operator do before the next disk goes."""
         end = time.time() + REPAIR_SECONDS
@@ -122,7 +107,6 @@ class MirrorEpisodes(Episodes):
         c.slow_syncs(c.members, 0)
 
         plan = {node: pick.choice(faults) for node in nodes}
-        plan[c.ledger] = plan[c.ledger][0], self._ledgers_side(*plan[c.ledger])
 
         def strike(node: Node) -> list[str]:
             fault, side = plan[node]
@@ -178,8 +162,7 @@ class MirrorEpisodes(Episodes):
         self._await_both_copies()
         self.c.play("damage_disk", nodes)
         for node in nodes:
-            emptied = self._ledgers_side(wipe, side) if node is self.c.ledger else side
-            for path in node.disks[emptied].files():
+            for path in node.disks[side].files():
                 path.unlink(missing_ok=True)
         # The ledger's stores count their lost batches only at their next check.
         time.sleep(3)

@@ -6,6 +6,7 @@ use std::{
     ops::ControlFlow,
     sync::{
         Arc,
+        atomic::Ordering::SeqCst,
         mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel},
     },
     thread::{self, JoinHandle},
@@ -65,6 +66,7 @@ impl Scrubber {
             let began = Instant::now();
             self.scrub_runs()?;
             self.scrub_batches()?;
+            self.log.is_scrubbed.store(true, SeqCst);
             self.pause(period.saturating_sub(began.elapsed()))?;
         }
     }

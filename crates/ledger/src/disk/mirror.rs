@@ -65,18 +65,28 @@ pub(super) struct Mirror {
     /// Held while records are appended, or a missing copy is restored. It has the offset of the last
     /// record that was appended since the start, or else 0.
     writing: Mutex<u64>,
+    /// Whether the scrubber has read all of it since the start.
+    is_scrubbed: AtomicBool,
 }
 
 impl Mirror {
     /// Opens the files, or creates them empty.
     pub(super) fn open(dirs: &Directories, label: Label) -> Result<Self, DiskError> {
         let [first, second] = paths(dirs, label.kind).map(CopyFile::open);
-        let (end, writing) = Default::default();
-        Ok(Self { copies: [first?, second?], label: label.encode(), end, writing })
+        let (end, writing, is_scrubbed) = Default::default();
+        Ok(Self { copies: [first?, second?], label: label.encode(), end, writing, is_scrubbed })
     }
 
     pub(super) fn end(&self) -> u64 {
         self.end.load(SeqCst)
+    }
+
+    pub(super) fn is_scrubbed(&self) -> bool {
+        self.is_scrubbed.load(SeqCst)
+    }
+
+    pub(super) fn note_scrubbed(&self) {
+        self.is_scrubbed.store(true, SeqCst);
     }
 
     /// The payload of a record that was synced.

@@ -67,6 +67,11 @@ impl Rounds {
         self.rounds.missing_copies() + self.forced.missing_copies()
     }
 
+    /// Whether both copies of `rounds` and `forced` have been read since the start (G19).
+    pub(crate) fn is_scrubbed(&self) -> bool {
+        self.rounds.is_scrubbed() && self.forced.is_scrubbed()
+    }
+
     pub(super) fn new(rounds: Arc<Mirror>, forced: Arc<Mirror>) -> Self {
         Self {
             rounds,

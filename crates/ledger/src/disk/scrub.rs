@@ -99,7 +99,7 @@ fn scrub(mirror: &Mirror, stopped: &Receiver<()>) -> ControlFlow<()> {
             // Without this record's length, the next one cannot be found.
             Err(error) => {
                 tracing::error!(%error, "cannot scrub the rest of this file");
-                break;
+                return ControlFlow::Continue(());
             }
         }
         if offset - chunk_start >= CHUNK_BYTES {
@@ -107,6 +107,7 @@ fn scrub(mirror: &Mirror, stopped: &Receiver<()>) -> ControlFlow<()> {
             pause(CHUNK_PAUSE, stopped)?;
         }
     }
+    mirror.note_scrubbed();
     ControlFlow::Continue(())
 }
 

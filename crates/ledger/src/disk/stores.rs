@@ -65,6 +65,11 @@ impl Stores {
         self.0[0].repairer.missing_batches().max(self.0[1].repairer.missing_batches())
     }
 
+    /// Whether both have read every batch since the start. Does not block.
+    pub(super) fn are_scrubbed(&self) -> bool {
+        self.0.iter().all(|copy| copy.repairer.is_scrubbed())
+    }
+
     /// Gives `batch` to each store that wants it. Its header must be the one in `headers`.
     pub(crate) fn repair(&self, batch: &Batch) -> Result<(), DiskError> {
         let digest = batch.header().digest();

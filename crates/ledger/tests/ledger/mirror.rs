@@ -169,6 +169,33 @@ async fn a_running_ledger_restores_copies_that_are_overwritten_by_older_ones() {
     }
 }
 
+/// No start reads an old batch, and the scrubber comes to it last.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_gauges_are_not_0_while_damage_from_before_the_start_is_unknown() {
+    for [dir, other] in PAIRS {
+        let mut stage = Stage::new().await;
+        for _ in 0..3 {
+            stage.ledger.stop();
+            stage.ledger.start().unwrap();
+            stage.play_round().await;
+        }
+        for _ in 0..200 {
+            stage.post().await;
+        }
+        stage.rounds.push(stage.ledger.close().await);
+        stage.ledger.stop();
+        stage.flip(dir, 0);
+        stage.ledger.start().unwrap();
+        for gauge in ["unscrubbed", "damaged_batches"] {
+            eventually(gauge, async || stage.ledger.metric(gauge).await == 0).await;
+        }
+        assert!(stage.ledger.file(dir).join("batches/000000000001.batch").exists());
+        stage.remove(other);
+        stage.ledger.start().unwrap();
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn no_receipt_rests_on_one_copy() {
     for [dir, other] in PAIRS {
