@@ -1,11 +1,13 @@
 """A client that pinned the first committee file, while the committee changes."""
 
+import asyncio
 import hmac
 import json
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing
 from dataclasses import dataclass
 from hashlib import sha256
+from types import SimpleNamespace
 from typing import Any
 
 import grpc
@@ -21,10 +23,12 @@ from larkspur import (
     Confirmed,
     Options,
     Preconfirmation,
+    Refusal,
     SafetyViolation,
     SenderKey,
     Unknown,
     Verifier,
+    _catch_up,
 )
 from larkspur._crypto import SIG, tagged_hash
 from larkspur.v1 import epochs_pb2, ledger_pb2
@@ -182,3 +186,34 @@ async def test_the_ledgers_closing_proof_stops_a_client_that_another_has_led_awa
             assert client.verifier.evidence(caught.value.files[0]).culprits == (0, 1, 2)
         with pytest.raises(SafetyViolation):
             await client.submit(world.proof.transaction)
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True)
+async def test_known_issue_a_false_ledgers_answer_keeps_a_client_from_the_true_one(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(_catch_up, "_ASK_LEDGER_AGAIN_AFTER_S", 0)
+    true, false = (story([f"http://127.0.0.1:{port}"] * 4) for port in (1, 2))
+    fooled, calls = Committees(true.pinned, false.closings[0]), []
+
+    async def misses_one_call(*_: object) -> epochs_pb2.ClosingsResponse:
+        calls.append(None)
+        if len(calls) == 1:
+            raise Refusal("unreachable", "it is restarting")
+        return epochs_pb2.ClosingsResponse(closing_proofs=true.closings[0])
+
+    async def has_none(*_: object) -> epochs_pb2.ClosingsResponse:
+        return epochs_pb2.ClosingsResponse()
+
+    ledgers: list[Any] = [
+        SimpleNamespace(url=committee.ledger_url, call_once=call)
+        for committee, call in zip(fooled.all, (misses_one_call, has_none), strict=True)
+    ]
+    catch_up = _catch_up.CatchUp(fooled, lambda: ledgers)
+    # Nothing here takes time, but for the hour's wait.
+    for _ in range(100):
+        await asyncio.sleep(0)
+    await catch_up.close()
+    assert calls
+    if not fooled.rivals:
+        raise TimeoutError("the true ledger was not asked again")
