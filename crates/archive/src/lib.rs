@@ -30,15 +30,19 @@ pub use write::EncodedChunk;
 #[derive(Clone, Debug)]
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
-    /// The pinned committee, and those that the closing proofs read so far hand over to.
+    /// What the caller trusts.
+    given: Arc<Committees>,
+    /// Those, and the committees that the closing proofs read so far hand over to.
     committees: Arc<RwLock<Committees>>,
     repairs: Arc<AtomicU64>,
 }
 
 impl Archive {
     /// The archive that is in `store`. This makes no request.
-    pub fn new(store: Arc<dyn ObjectStore>, committee: Arc<Committee>) -> Self {
-        Self { store, committees: Arc::new(RwLock::new(committee.into())), repairs: Arc::default() }
+    pub fn new(store: Arc<dyn ObjectStore>, committees: impl Into<Committees>) -> Self {
+        let given = committees.into();
+        let committees = Arc::new(RwLock::new(given.clone()));
+        Self { store, given: Arc::new(given), committees, repairs: Arc::default() }
     }
 
     /// The committee of `epoch`, or the nearest that is known.

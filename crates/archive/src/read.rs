@@ -76,10 +76,15 @@ impl Archive {
             if known >= epoch {
                 return Ok(());
             }
-            let proof = self.closing_proof(known).await?;
-            let learn = move |archive: &Self| archive.committees.write().learn(&proof);
-            self.off_thread(learn).await.map_err(Fault::foreign).about(Object::Epoch(known))?;
+            self.learn_closing(known).await?;
         }
+    }
+
+    /// Verifies the archive's closing proof of `epoch`, whose committee must be known.
+    pub(crate) async fn learn_closing(&self, epoch: u64) -> Result<(), Error> {
+        let proof = self.closing_proof(epoch).await?;
+        let learn = move |archive: &Self| archive.committees.write().learn(&proof).map(drop);
+        self.off_thread(learn).await.map_err(Fault::foreign).about(Object::Epoch(epoch))
     }
 
     /// It is not verified.

@@ -1,10 +1,10 @@
-//! Checking a range of an archive against the committee file alone (X6).
+//! Checking a range of an archive against the committee file, and any closing proofs (X6).
 
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use larkspur_chain::Validator;
-use larkspur_proof::{Batch, Digest, Header, Height, Round, RoundHeader};
+use larkspur_proof::{Batch, Committees, Digest, Header, Height, Round, RoundHeader};
 
 use crate::{
     Archive, Chunk, Error, Fault, Object, error::About, layout::SettlingRound, read::CHUNKS_AHEAD,
@@ -39,7 +39,7 @@ impl Archive {
         found: impl FnMut(&Error),
     ) -> Result<Report, Error> {
         // It forgets the closing proofs that earlier calls have read, so that it checks them too.
-        let archive = &Self::new(self.store.clone(), self.committee(0));
+        let archive = &Self::new(self.store.clone(), Committees::clone(&self.given));
         let mut check = Check::new(archive, found);
         let head = check.note(archive.head().await)?;
         let head_height = head.as_ref().map_or(Height(0), |it| it.certified.header.height);
@@ -81,6 +81,10 @@ impl Archive {
         let (rows, object) = (self.rows(chunk).await?, Object::Batches(chunk));
         let epochs = rows.iter().filter_map(|row| row.certified.header.epoch_of_child());
         self.learn_committee(epochs.map(|(epoch, _)| epoch).max().unwrap_or(0)).await?;
+        // The caller's closing proofs must not hide that the archive lacks its own.
+        for row in rows.iter().filter(|row| row.certified.header.closes_epoch()) {
+            self.learn_closing(row.certified.header.epoch).await?;
+        }
         let mut bodies = self.contents(object).await?;
         let verify = move |archive: &Self| {
             let mut certified = rows.iter().map(|row| &row.certified);

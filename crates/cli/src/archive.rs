@@ -2,10 +2,10 @@ use std::{sync::Arc, time::Instant};
 
 use anyhow::anyhow;
 use larkspur_archive::{Access, Archive, Fault, Location, LocationError, Report};
-use larkspur_proof::{Committee, Height};
+use larkspur_proof::{Committee, Committees, Height};
 use serde_json::json;
 
-use crate::common::{Advise, CommitteeArg, Exit, Failure, Output, Result};
+use crate::common::{Advise, Exit, Failure, Output, Result, TrustArgs};
 
 /// Work with an archive of the log, which `larkspur follower --archive` writes
 #[derive(clap::Args)]
@@ -29,7 +29,7 @@ struct Verify {
     #[arg(value_name = "URL")]
     archive: String,
     #[command(flatten)]
-    committee: CommitteeArg,
+    trust: TrustArgs,
     /// The first height to check
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
@@ -40,10 +40,10 @@ struct Verify {
 }
 
 /// Opens the archive at `url`, with S3's settings from the environment. It makes no request.
-fn open(url: &str, access: Access, committee: Arc<Committee>) -> Result<Archive> {
+fn open(url: &str, access: Access, committees: Committees) -> Result<Archive> {
     let variable = |name: &str| std::env::var(name).ok();
     match url.parse().and_then(|location: Location| location.open(access, variable)) {
-        Ok(store) => Ok(Archive::new(store, committee)),
+        Ok(store) => Ok(Archive::new(store, committees)),
         Err(error @ LocationError::NoCredentials) => Err(error)
             .advise("set them in the environment. No profile or instance role is looked up"),
         Err(error) => Err(error).advise("see docs/operate/archive.md"),
@@ -56,7 +56,7 @@ pub async fn run(Args { command: Command::Verify(args) }: Args, output: Output) 
         let wrong = clap::error::ErrorKind::ValueValidation;
         clap::Error::raw(wrong, "--to must not be below --from\n").exit();
     }
-    let archive = open(&args.archive, Access::Read, args.committee.load()?)?;
+    let archive = open(&args.archive, Access::Read, args.trust.load()?)?;
     let found = |error: &larkspur_archive::Error| {
         let (object, message) = (error.object.to_string(), error.to_string());
         let fault = json!({ "object": object, "fault": error.fault.kind(), "message": message });
@@ -112,7 +112,7 @@ pub async fn open_for_follower(
     committee: &Arc<Committee>,
 ) -> Result<Option<Archive>> {
     let Some(url) = url else { return Ok(None) };
-    let archive = open(&url, access, committee.clone())?;
+    let archive = open(&url, access, committee.clone().into())?;
     match tokio::time::timeout(std::time::Duration::from_secs(5), archive.head()).await {
         Ok(Err(error @ larkspur_archive::Error { fault: Fault::Foreign(_), .. })) => {
             Err(anyhow!("the archive's {error}")).advise(

@@ -1,6 +1,7 @@
 //! An archive of three committees, read with the first one's file.
 
 use larkspur_archive::{Archive, Chunk, Object};
+use larkspur_proof::{ClosingProof, Committees};
 
 use crate::stage::{Chain, Stage};
 
@@ -55,4 +56,23 @@ async fn retired_keys_cannot_add_to_the_log() {
         stage.store.poke(object, forged.store.peek(object).await).await;
     }
     assert_eq!(stage.verify(97, None).await.1, [(Object::Headers(Chunk(3)), "foreign")]);
+}
+
+#[tokio::test]
+async fn the_readers_closing_proofs_expose_a_whole_archive_of_retired_keys() {
+    let (chain, retired) = three_epochs();
+    let mut known = Committees::from(chain.fixture.committee.clone());
+    for proof in chain.batches.iter().filter_map(ClosingProof::of) {
+        known.learn(&proof).unwrap();
+    }
+    let mut forged = Stage::with(&retired.grown_to(64)).await;
+    assert_eq!(forged.faults().await, [], "the first file alone cannot tell");
+    forged.archive = Archive::new(forged.store.clone(), known.clone());
+    assert!(forged.faults().await.contains(&(Object::Headers(Chunk(0)), "foreign")));
+
+    let mut honest = Stage::with(&chain).await;
+    honest.archive = Archive::new(honest.store.clone(), known);
+    assert_eq!(honest.faults().await, []);
+    honest.store.poke(Object::Epoch(2), None).await;
+    assert_eq!(honest.faults().await, [(Object::Epoch(2), "missing")]);
 }
