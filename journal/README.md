@@ -174,6 +174,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [685](685-what-an-independent-test-of-streams-and-readers-found.md) An independent test of streams and readers: a refusal of the wrong copy, a missed fork, a stuck window, and why `submit` signs exact bytes.
 - [641](641-names-and-logs-get-threads-of-their-own.md) Name look-ups and logs share no thread with the protocol.
 - [642](642-reloading-and-a-key-that-runs-twice.md) What SIGHUP reloads, and how peers notice a key that runs twice.
+- [715](715-an-operator-tried-names-signals-and-twins.md) A test from the guides: name servers are asked in order, and what else held or did not.
 
 ## Performance
 

@@ -537,3 +537,24 @@ async fn known_issue_many_addresses_that_connect_fast_keep_others_from_connectin
     let (_listening, _callers, address) = flooded_port(20..60).await;
     assert!(connects([127, 0, 0, 3].into(), address).await, "another address could not connect");
 }
+
+#[tokio::test]
+#[should_panic(expected = "a reader that has left still has its feed")]
+async fn known_issue_a_quiet_feed_outlives_its_http1_reader() {
+    let (held, mut dropped) = mpsc::channel::<()>(1);
+    let held = Arc::new(parking_lot::Mutex::new(Some(held)));
+    let router = Router::new().fallback(async move || {
+        let held = held.lock().take();
+        let quiet = stream::pending::<Result<Bytes, Infallible>>();
+        Body::from_stream(quiet.inspect(move |_| _ = held.is_some()))
+    });
+    let (_server, address) = start(router, Options::default()).await;
+    let (mut reader, mut head) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+    reader.write_all(b"GET / HTTP/1.1\r\nhost: x\r\n\r\n").await.unwrap();
+    while !head.ends_with(b"\r\n\r\n") {
+        assert_ne!(reader.read_buf(&mut head).await.unwrap(), 0);
+    }
+    drop(reader);
+    let ended = timeout(Duration::from_secs(3), dropped.recv()).await;
+    assert!(ended.is_ok(), "a reader that has left still has its feed");
+}

@@ -4,6 +4,7 @@ use std::{
     collections::HashMap,
     net::{IpAddr, SocketAddr},
     sync::Arc,
+    time::Duration,
 };
 
 use hickory_resolver::proto::{
@@ -11,7 +12,7 @@ use hickory_resolver::proto::{
     rr::{RData, Record},
 };
 use parking_lot::Mutex;
-use tokio::net::UdpSocket;
+use tokio::{net::UdpSocket, time::sleep};
 
 /// It serves until its runtime ends, and says "no such name" of any that it was not told about.
 #[derive(Clone)]
@@ -24,17 +25,24 @@ pub struct NameServer {
 enum Entry {
     Addresses(Vec<IpAddr>),
     Silent { ignored: usize },
+    Refused,
 }
 
 impl NameServer {
     /// A server that knows no name.
     pub async fn start() -> Self {
+        Self::taking(Duration::ZERO).await
+    }
+
+    /// The same, but it takes `time` over each answer.
+    pub async fn taking(time: Duration) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let server = Self { address: socket.local_addr().unwrap(), zone: Arc::default() };
         let (serving, mut packet) = (server.clone(), [0; 1_500]);
         tokio::spawn(async move {
             while let Ok((bytes, asker)) = socket.recv_from(&mut packet).await {
                 if let Some(answer) = serving.answer(&packet[..bytes]) {
+                    sleep(time).await;
                     _ = socket.send_to(&answer, asker).await;
                 }
             }
@@ -46,6 +54,11 @@ impl NameServer {
     pub fn set(&self, name: &str, addresses: &[&str]) {
         let addresses = addresses.iter().map(|it| it.parse().unwrap()).collect();
         self.zone.lock().insert(format!("{name}."), Entry::Addresses(addresses));
+    }
+
+    /// Refuses queries for `name`, as a server does that is not meant for this client.
+    pub fn refuse(&self, name: &str) {
+        self.zone.lock().insert(format!("{name}."), Entry::Refused);
     }
 
     /// Answers no more queries for `name`.
@@ -67,6 +80,7 @@ impl NameServer {
         let mut answer = Message::response(request.metadata.id, request.metadata.op_code);
         match self.zone.lock().get_mut(&query.name().to_ascii()) {
             None => answer.metadata.response_code = ResponseCode::NXDomain,
+            Some(Entry::Refused) => answer.metadata.response_code = ResponseCode::Refused,
             Some(Entry::Silent { ignored }) => {
                 *ignored += 1;
                 return None;

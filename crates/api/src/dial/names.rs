@@ -6,19 +6,20 @@
 
 use std::{
     collections::HashMap,
-    io,
+    fs, io,
     net::{IpAddr, SocketAddr},
     sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
 };
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use hickory_resolver::{
-    Hosts, Resolver,
+    Hosts, Resolver, TokioResolver,
     config::{LookupIpStrategy, NameServerConfig, ResolveHosts, ResolverConfig, ResolverOpts},
     net::{NetError, runtime::TokioRuntimeProvider},
     proto::{
         op::Query,
-        rr::{IntoName, RecordType},
+        rr::{Name, RecordType},
     },
     system_conf::read_system_conf,
 };
@@ -26,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::{self, Runtime},
     sync::watch,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 /// The least time between two look-ups of one name.
@@ -36,6 +37,9 @@ const REUSE: Duration = Duration::from_secs(1);
 const FIRST_ANSWER_TIME: Duration = Duration::from_secs(2);
 /// A look-up that has taken this long is no longer waited for, if there is an earlier answer.
 const NEWER_ANSWER_TIME: Duration = Duration::from_millis(250);
+/// Each name server is asked this long after the one before it. So a dead one costs little, and a
+/// private one that is listed first wins over a public one that is faster.
+const SERVER_DELAY: Duration = Duration::from_millis(200);
 /// Bounds the sockets that the owner of a name can make us open at once.
 const MAX_ADDRESSES: usize = 16;
 
@@ -112,23 +116,41 @@ impl Known {
 
 /// It reads the system's files each time, as the C library does, so a change needs no restart.
 async fn look_up(host: &str) -> Result<Vec<IpAddr>, NetError> {
+    // The strict form allows no underscore.
+    let name = Name::from_str_relaxed(host)?;
     // The resolver would wait for the name servers if the file lists only one family.
-    let (name, hosts) = (host.into_name()?, Hosts::from_system().unwrap_or_default());
-    let listed = [RecordType::A, RecordType::AAAA]
-        .map(|family| hosts.lookup_static_host(&Query::query(name.clone(), family)));
-    let listed = listed.iter().flatten().flat_map(|it| it.answers());
-    let listed = Vec::from_iter(listed.filter_map(|record| record.data.ip_addr()));
+    let listed = listed_in(&fs::read("/etc/hosts").unwrap_or_default(), &name)?;
     if !listed.is_empty() {
         return Ok(listed);
     }
-    let (config, options) = settings()?;
-    let builder = Resolver::builder_with_config(config, TokioRuntimeProvider::default());
-    Ok(builder.with_options(options).build()?.lookup_ip(name).await?.iter().collect())
+    let asking = (0..).zip(resolvers()?).map(async |(place, resolver)| {
+        sleep(SERVER_DELAY * place).await;
+        resolver.lookup_ip(name.clone()).await
+    });
+    let (mut asking, mut failure) = (FuturesUnordered::from_iter(asking), None);
+    while let Some(answer) = asking.next().await {
+        match answer {
+            Ok(found) => return Ok(found.iter().collect()),
+            Err(error) => _ = failure.get_or_insert(error),
+        }
+    }
+    Err(failure.unwrap_or(NetError::NoConnections))
 }
 
-/// All servers are asked at once, so a dead one costs nothing. One that knows only public names may
-/// then answer first, so its "no such name" does not end the look-up.
-fn settings() -> Result<(ResolverConfig, ResolverOpts), NetError> {
+/// The addresses that a hosts file gives `name`.
+fn listed_in(file: &[u8], name: &Name) -> io::Result<Vec<IpAddr>> {
+    let mut hosts = Hosts::default();
+    // The library gives up on the whole file for one comment that is not UTF-8.
+    hosts.read_hosts_conf(String::from_utf8_lossy(file).as_bytes())?;
+    let listed = [RecordType::A, RecordType::AAAA]
+        .map(|family| hosts.lookup_static_host(&Query::query(name.clone(), family)));
+    let listed = listed.iter().flatten().flat_map(|it| it.answers());
+    Ok(listed.filter_map(|record| record.data.ip_addr()).collect())
+}
+
+/// One for each server, in order. In a shared one, a server's refusal ends the look-up, and a dead
+/// server is waited for at each search domain.
+fn resolvers() -> Result<Vec<TokioResolver>, NetError> {
     let (config, mut options) = match NAME_SERVERS.get() {
         None => read_system_conf()?,
         Some(servers) => {
@@ -136,12 +158,15 @@ fn settings() -> Result<(ResolverConfig, ResolverOpts), NetError> {
             (ResolverConfig::from_name_servers(servers), ResolverOpts::default())
         }
     };
-    let (domain, search, mut servers) = config.into_parts();
-    servers.iter_mut().for_each(|server| server.trust_negative_responses = false);
-    options.num_concurrent_reqs = servers.len();
     options.ip_strategy = LookupIpStrategy::Ipv4AndIpv6;
     options.use_hosts_file = ResolveHosts::Never;
-    Ok((ResolverConfig::from_parts(domain, search, servers), options))
+    let (domain, search, servers) = config.into_parts();
+    let resolver = |server| {
+        let config = ResolverConfig::from_parts(domain.clone(), search.clone(), vec![server]);
+        let builder = Resolver::builder_with_config(config, TokioRuntimeProvider::default());
+        builder.with_options(options.clone()).build()
+    };
+    servers.into_iter().map(resolver).collect()
 }
 
 fn name_server(address: &SocketAddr) -> NameServerConfig {
@@ -160,4 +185,16 @@ fn alternating(mut addresses: Vec<IpAddr>) -> Vec<IpAddr> {
     });
     addresses.truncate(MAX_ADDRESSES);
     addresses
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hosts_file_may_have_a_comment_in_latin_1() {
+        let name = Name::from_str_relaxed("member_1").unwrap();
+        let listed = listed_in(b"# Z\xfcrich\r\n127.0.0.2 member_1\r\n", &name).unwrap();
+        assert_eq!(listed, [IpAddr::from([127, 0, 0, 2])]);
+    }
 }
