@@ -93,6 +93,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [096](096-charge-a-source-for-its-time.md) A member that catches up asks the peers that have kept it waiting least.
 - [600](600-the-mirror-holds-the-logs-own-frames.md) A member's mirror holds the log's own frames, and an old one is imported. It replaces the formats and thresholds of 321 to 592.
 - [601](601-notice-a-missing-copy.md) A running node polls the name and length of its files, and restores a copy that is missing.
+- [680](680-an-outside-test-of-the-mirror.md) An outside test of the mirror. An older copy that was put back under a running node went unnoticed.
 - [620](620-one-bound-for-the-history-that-a-member-needs.md) One bound, by log time, says where an empty log starts and pruning stops. Damage to older batches holds nobody up.
 - [710](710-a-review-of-the-history-bound-and-the-changed-tests.md) A review: that bound held, but runs with a short retention had stopped pruning. A member that started midway can still be named.
 

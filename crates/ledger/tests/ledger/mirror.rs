@@ -196,6 +196,19 @@ async fn the_gauges_are_not_0_while_damage_from_before_the_start_is_unknown() {
     }
 }
 
+/// A directory under the name of the temporary file holds up the repair until the round has closed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "a posted batch has missed its round")]
+async fn known_issue_a_round_settles_nothing_while_one_directory_lacks_an_unsettled_batch() {
+    let mut stage = Stage::new().await;
+    stage.post().await;
+    fs::create_dir(stage.ledger.file("data/batches/000000000003.batch.next")).unwrap();
+    fs::remove_file(stage.ledger.file("data").join(LOG_FILE)).unwrap();
+    eventually("it notices", async || stage.ledger.metric("damaged_batches").await > 0).await;
+    let settled = stage.ledger.close().await.round.header.settled_height;
+    assert_eq!(settled.0, 3, "a posted batch has missed its round");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn no_receipt_rests_on_one_copy() {
     for [dir, other] in PAIRS {
