@@ -1,6 +1,6 @@
-//! Order votes and timeouts do not wait for bulk writes to the log (rule D2).
+//! Messages wait for their syncs (rule D1), but order votes and timeouts not for bulk writes to the log (D2).
 
-use larkspur_sim::{Fault, LastWrite, Options, Scenario, run};
+use larkspur_sim::{Fault, LastWrite, Options, Promise, Scenario, run};
 
 const EVERYONE: &[u8] = &[0, 1, 2, 3];
 const LOG_SYNC_MS: u64 = 40;
@@ -39,5 +39,25 @@ fn a_power_loss_forgets_no_order_vote_that_overtook_a_write_to_the_log() {
         let scenario =
             slow_logs(seed).with(1_000 + 7 * seed, 20, EVERYONE, Fault::Crash(last_write));
         assert_eq!(run(&scenario, Options::default()).violation, None, "with seed {seed}");
+    }
+}
+
+/// Every disk hangs just before a handover, and then the power fails. Nobody remembers that the next
+/// view had begun, so nobody abstains in it (R12), and its leader proposes other blocks. A vote that
+/// had left before its sync would now be contradicted (D1).
+#[test]
+fn a_power_loss_while_disks_hang_at_a_handover_makes_nobody_vote_twice() {
+    for seed in 0..20 {
+        let mut scenario = Scenario::calm(seed, 4);
+        scenario.traffic.gap_ms = 10;
+        let hang_ms = scenario.tuning.term_ms - 100 + 10 * seed;
+        let scenario = scenario
+            .with(hang_ms, 150, EVERYONE, Fault::SlowDisk(60_000))
+            .with(hang_ms + 150, 20, EVERYONE, Fault::Crash(LastWrite::Lost));
+        // Harm is looked for first, as a run ends at the first rule that it sees broken.
+        for only in [vec![Promise::Blameless], Vec::new()] {
+            let outcome = run(&scenario, Options { only, trace: false });
+            assert_eq!(outcome.violation, None, "with seed {seed}");
+        }
     }
 }
