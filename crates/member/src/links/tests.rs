@@ -181,6 +181,25 @@ async fn a_handshake_takes_no_time_from_the_thread_of_the_links() {
     std::thread::spawn(dial).join().unwrap().unwrap();
 }
 
+/// An empty address fails without a socket, so time can be simulated.
+#[tokio::test(start_paused = true)]
+async fn a_peer_is_dialled_often_while_it_may_be_restarting_and_seldom_later() {
+    let keys = Keys::from_seeds(Fixture::seed(CALLER.0), Fixture::seed(CALLER.0));
+    let handshaker = Arc::new(Handshaker::new(Fixture::new(4).committee, &keys));
+    let (queue, metrics) = (Arc::new(Queue::new(0)), Metrics::new(&mut Registry::default()));
+    let (inputs, gate) = (mpsc::channel(1).0, Arc::default());
+    let link = Link { peer: ANSWERER, queue, gate, inputs, metrics: Arc::new(metrics) };
+    let (began, attempts) = (Instant::now(), std::cell::RefCell::new(Vec::new()));
+    let address = || {
+        attempts.borrow_mut().push(began.elapsed().as_secs());
+        String::new()
+    };
+    timeout(Duration::from_secs(100), dial(link, handshaker, address)).await.unwrap_err();
+    let count_in = |second| attempts.borrow().iter().filter(|&&it| it == second).count();
+    assert!((0..5).all(|second| (19..=40).contains(&count_in(second))), "{attempts:?}");
+    assert!((40..100).all(|second| (2..=3).contains(&count_in(second))), "{attempts:?}");
+}
+
 /// The answerer, and a caller that writes whatever it likes on the connections of its links.
 struct Hostile {
     answerer: End,
