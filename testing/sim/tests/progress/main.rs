@@ -9,6 +9,7 @@ mod idling;
 mod load;
 mod recovery;
 mod rejoining;
+mod restarts;
 mod skips;
 mod starving;
 mod streams;

@@ -1,0 +1,45 @@
+//! Members that restart together under load, and are needed soon after. Nobody attacks.
+
+use larkspur_sim::{Fault, Flood, LastWrite, Scenario};
+
+use crate::play;
+
+const CRASH: Fault = Fault::Crash(LastWrite::Lost);
+
+/// Of ten members, three are down from 1 to 2 s, and three others crash 2 s later. The load is 16 MB a
+/// second, on links of 1 Gbit/s.
+fn swapping(seed: u64) -> Scenario {
+    let mut calm = Scenario { bandwidth_mbit: Some(1_000), ..Scenario::continent(seed, 10, 7) };
+    calm.traffic.gap_ms = 5;
+    let members = calm.everyone();
+    let flood = Flood { at_ms: 500, for_ms: 6_500, members, per_ms: 2, payload_bytes: 8_000 };
+    let (returning, crashing) = (calm.leaders([3, 4, 5]), calm.leaders([6, 7, 8]));
+    Scenario { floods: vec![flood], ..calm }
+        .with(1_000, 1_000, &returning, CRASH)
+        .with(4_000, 3_000, &crashing, CRASH)
+}
+
+/// The longest time in which no client got a certificate, while the others were down.
+fn longest_gap_ms(scenario: &Scenario) -> u64 {
+    let (from_ms, to_ms) = (scenario.faults[1].at_ms, scenario.healed_ms);
+    let answers = play(scenario).answers;
+    let confirmed = answers.iter().filter_map(|it| it.confirmed_early_ms.or(it.confirmed_ms));
+    let during = confirmed.filter(|at_ms| (from_ms..to_ms).contains(at_ms));
+    let mut times_ms = Vec::from_iter(during.chain([from_ms, to_ms]));
+    times_ms.sort_unstable();
+    times_ms.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+}
+
+/// They ask each other for batches, and do not ask elsewhere while other runs keep arriving (R10).
+/// Had they caught up, needing them would cost at most one deadline and a view change.
+#[test]
+#[should_panic(expected = "clients waited for members that were still catching up")]
+fn known_issue_members_that_restart_together_under_load_have_not_caught_up_two_seconds_later() {
+    for seed in 0..4 {
+        let gap_ms = longest_gap_ms(&swapping(seed));
+        assert!(
+            gap_ms < 800,
+            "clients waited for members that were still catching up: {gap_ms} ms"
+        );
+    }
+}
