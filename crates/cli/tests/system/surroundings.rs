@@ -246,6 +246,28 @@ async fn one_key_that_runs_twice_raises_an_alarm_and_restarts_do_not() {
     stage.till.audit().await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "no member raised the alarm")]
+async fn known_issue_a_second_copy_of_the_last_member_raises_no_alarm() {
+    let (stage, last) = (Stage::start(committee_of(4)).await, MemberId(3));
+    let (dir, any) = (tempfile::tempdir().unwrap(), "127.0.0.1:0".parse().unwrap());
+    let (mut config, log) = (stage.config(last), dir.path().join("log"));
+    (config.peer_listen, config.api_listen, config.admin_listen) = (any, any, any);
+    (config.data, config.mirror) = (dir.path().join("data"), None);
+    fs::write(dir.path().join("member.toml"), config.to_toml().unwrap()).unwrap();
+    let mut twin = Command::new(BINARY);
+    twin.args(["member", "--config", "member.toml"]).current_dir(&dir);
+    let mut twin = twin.stderr(File::create(&log).unwrap()).kill_on_drop(true).spawn().unwrap();
+    until("it starts", async || fs::read_to_string(&log).unwrap().contains("no safety state"))
+        .await;
+    // A copy of any other member raises the alarm many times a second.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    stage.till.confirm(20).await;
+    assert!(twin.try_wait().unwrap().is_none());
+    let has_alarm = |member| stage.log(member).contains("runs in two processes at once");
+    assert!(stage.everyone().iter().any(has_alarm), "no member raised the alarm");
+}
+
 /// Sends a request and closes the sending half, as `nc -N` does.
 async fn ask(address: SocketAddr, request: &str) -> TcpStream {
     let mut socket = TcpStream::connect(address).await.unwrap();
