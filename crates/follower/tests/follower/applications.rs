@@ -121,27 +121,28 @@ async fn a_runner_stops_if_its_log_has_lost_though_no_member_passes_the_round_on
 #[tokio::test]
 async fn a_runner_that_was_stopped_before_a_fork_asks_the_ledger_at_once_too() {
     with_and_without_digests(async |before_restart| {
-    let (stage, mut losing) = Stage::new().await;
-    let (state, mut winning) = (Bookmark::default(), losing.add(0..2).fork());
-    stage.serve(0..4, &losing);
-    run(&stage, Finality::Certified, &state, 1).await.unwrap();
-    stage.settle(winning.add(10..12)).await;
+        let (stage, mut losing) = Stage::new().await;
+        let (state, mut winning) = (Bookmark::default(), losing.add(0..2).fork());
+        stage.serve(0..4, &losing);
+        run(&stage, Finality::Certified, &state, 1).await.unwrap();
+        stage.settle(winning.add(10..12)).await;
 
-    // The members go on certifying, so that no feed turns to the ledger.
-    let keep_certifying = async {
-        loop {
-            stage.serve(0..4, losing.add(0..0));
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-    };
-    before_restart(&state);
-let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
-    let stopped = tokio::select! {
-        stopped = timeout(Duration::from_secs(9), restarted) => stopped.expect("it stops at once"),
-        never = keep_certifying => never,
-    };
-    assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
-}).await;
+        // The members go on certifying, so that no feed turns to the ledger.
+        let keep_certifying = async {
+            loop {
+                stage.serve(0..4, losing.add(0..0));
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        };
+        before_restart(&state);
+        let restarted = run(&stage, Finality::Certified, &state, u64::MAX);
+        let stopped = tokio::select! {
+            stopped = timeout(Duration::from_secs(9), restarted) => stopped.expect("it stops at once"),
+            never = keep_certifying => never,
+        };
+        assert!(matches!(stopped, Err(Error::Contradiction(_))), "{stopped:?}");
+    })
+    .await;
 }
 
 #[tokio::test]
