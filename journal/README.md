@@ -96,6 +96,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [680](680-an-outside-test-of-the-mirror.md) An outside test of the mirror. An older copy that was put back under a running node went unnoticed.
 - [620](620-one-bound-for-the-history-that-a-member-needs.md) One bound, by log time, says where an empty log starts and pruning stops. Damage to older batches holds nobody up.
 - [710](710-a-review-of-the-history-bound-and-the-changed-tests.md) A review: that bound held, but runs with a short retention had stopped pruning. A member that started midway can still be named.
+- [730](730-runs-that-prune-again.md) With a short greatest lifetime, `damage` and `dense` prune again and hold. The runs of the ledger's clock never draw `clock_ahead`.
 
 ## Admission, overload and fairness
 
