@@ -19,6 +19,8 @@ if [[ ! -x $tools/audit ]]; then
   cp "$here/../../target/release/audit" "$tools"
 fi
 
+# Members keep one greatest lifetime whatever their retention (R18), so a run that needs them to prune shortens it.
+short_history="--init=--max-lifetime-ms=20000"
 brisk="--fault-seconds 8 --gap-seconds 2"
 dense="--fault-seconds 6 --gap-seconds 0.3 --round-seconds 1 --lifetime-ms 4000 --retention-seconds 1 --recorders 1
        --init=--max-lifetime-ms=8000
@@ -27,9 +29,10 @@ dense="--fault-seconds 6 --gap-seconds 0.3 --round-seconds 1 --lifetime-ms 4000 
 single="--members 4 --seconds 55 --rate 500 --recorders 1 --gap-seconds 10 --episodes"
 # Enough bytes that members soon prune.
 pruning="--members 4 --rate 2000 --payload-bytes 1500 --recorders 1 --flood 1"
-unaided="$pruning --seconds 200 --away-seconds 20 --gap-seconds 10 --episodes calm,long_wipe_without_ledger"
+unaided="$pruning $short_history --seconds 200 --away-seconds 20 --gap-seconds 10 --episodes calm,long_wipe_without_ledger"
 # As many bytes as 40,000 ordinary transactions a second cost the window, and little CPU.
 bulky="--topology loopback --rate 4000 --payload-bytes 8192 --flood 1 --away-seconds 25"
+upgrade="--members 4 --mirrors --seconds 250 --rate 4000 --recorders 1 --away-seconds 20 --released ${RELEASED_BIN:-unset}"
 byzantine="--rate 2000 --recorders 1 --term-ms 2000 --gap-seconds 0"
 declare -A runs=(
   # Disks that acknowledge syncs and do nothing. The check must find that confirmations were lost.
@@ -65,13 +68,20 @@ declare -A runs=(
                --episodes power_all_and_rollback,power_all_and_rollback,power_all_and_rollback,rollback_far,chaos"
   [wipe-without-ledger]="$unaided --retention-seconds 2"
   [wipe-without-ledger-control]="$unaided --retention-seconds 3600"
-  [bad-bit]="$pruning --seconds 90 --away-seconds 60 --gap-seconds 20 --episodes long_bad_bit"
+  [history]="$pruning $short_history --seconds 300 --term-ms 2000 --fault-seconds 4 --gap-seconds 0.5 --away-seconds 40
+             --archive --round-seconds 1 --lifetime-ms 14000 --retention-seconds 1 --episodes
+             away,wipe_all_in_turn,power_all_and_wipe,follower_wipe,wipe_and_flap,rolling_restart,wipe_without_ledger,chaos,rollback_far"
+  [bad-bit]="$pruning $short_history --seconds 90 --away-seconds 60 --gap-seconds 20 --episodes long_bad_bit"
   [damage]="$pruning --seconds 180 --fault-seconds 3 --gap-seconds 1 --episodes damage,ledger_damage,cold_cache,damage"
 
   # Members with mirrors. In the first, every node loses one of its two disks, again and again.
   [member-mirrors]="$pruning --mirrors --seconds 330 --round-seconds 1 --gap-seconds 0.5 --episodes
                     mirror_all_lose_data,mirror_deleted_while_running,mirror_mixed,mirror_damage,mirror_all_lose_mirrors,mirror_stale_files"
   [four-with-mirrors]="--members 4 --mirrors --seconds 800 --rate 12000 --term-ms 1000 --overload 100000 $brisk"
+
+  # The upgrade. $RELEASED_BIN is the released larkspur. Each build needs its larkspur-payments beside it.
+  [upgrade]="$upgrade --episodes long_upgrade,mirror_all_lose_data,wipe,rolling_restart"
+  [upgrade-without-data]="$upgrade --episodes long_upgrade_without_data,mirror_all_lose_data,wipe,rolling_restart"
 
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
   [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"

@@ -94,6 +94,7 @@ class Cluster:
 
     def _lay_out(self):
         args, net = self.args, Path(self.work, "net")
+        larkspur = args.released or args.larkspur
         settings = [
             f"admin_listen='0.0.0.0:{ADMIN_PORT}'",
             "min_free_disk_mib=256",
@@ -104,7 +105,7 @@ class Cluster:
         ]
         hosts = [f"--hosts={','.join(it.ip for it in self.members)}", f"--ledger-host={self.ledger.ip}"]
         shape = [f"--members={self.n}", f"--base-port={BASE_PORT}", f"--topology={args.topology}"]
-        init = ["env", "LARKSPUR_LOG=error", args.larkspur, "init"]  # It would warn that the mirror shares a disk.
+        init = ["env", "LARKSPUR_LOG=error", larkspur, "init"]  # It would warn that the mirror shares a disk.
         sh(*init, f"--dir={net}", *hosts, *shape, *(f"--set={it}" for it in settings), *args.init)
         self.committee = shutil.copy(net / "committee.json", self.out)
         # A binary from before the ledger had a mirror can be run too, as a control.
@@ -124,14 +125,16 @@ class Cluster:
             member.config = net / member.name / "member.toml"
             data = "\n".join(f'{key} = "{disk.data}"' for key, disk in zip(["data", "mirror"], member.disks))
             member.config.write_text(re.sub(r"(?m)^data = .*", data, member.config.read_text()))
-            member.command = [args.larkspur, "member", "--config", member.config]
+            member.command = [larkspur, "member", "--config", member.config]
 
         def server(role, node):
             ports = [f"--listen=0.0.0.0:{BASE_PORT}", f"--admin-listen=0.0.0.0:{ADMIN_PORT}"]
-            return [args.larkspur, role, *ports, f"--committee={self.committee}", f"--data={node.disks[0].data}"]
+            return [larkspur, role, *ports, f"--committee={self.committee}", f"--data={node.disks[0].data}"]
 
         self.follower.url = f"http://{self.follower.ip}:{BASE_PORT}"
         self.follower.command = [*server("follower", self.follower), f"--retention-seconds={args.retention_seconds}"]
+        self.archive = f"{self.work}/archive"
+        self.follower.command += [f"--archive={self.archive}"] * args.archive
         self.ledger.command = [
             "LARKSPUR_TEST_CONTROLS=true",
             *server("ledger", self.ledger),

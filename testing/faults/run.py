@@ -13,12 +13,13 @@ import time
 
 from cluster import Cluster
 from episodes import SHUFFLED
-from mirrors import MirrorEpisodes
 from summary import PROMISE_BROKEN, summarise
 from system import DIES_WITH_US, http, now_ms
+from upgrade import UpgradeEpisodes
 
 # No episode begins in the last seconds of the load, so that all nodes can return.
 CALM_END_SECONDS = 45
+ARCHIVE_CHUNK_BATCHES = 32
 
 
 def parse_arguments():
@@ -32,6 +33,7 @@ def parse_arguments():
     flag("--tools", required=True, type=path, help="holds audit, switch and shim.so")
     flag("--larkspur", required=True, type=path)
     flag("--byzantine", type=path, help="larkspur-byzantine, which --attacks needs")
+    flag("--released", type=path, help="the larkspur that starts the network, for the episodes `long_upgrade...`")
     flag("--seed", type=int, default=random.randrange(1 << 30), help="repeats the faults, though not the timing")
     flag("--seconds", type=int, default=600, help="of load")
 
@@ -52,6 +54,7 @@ def parse_arguments():
 
     flag("--members", type=int, default=4)
     flag("--mirrors", action="store_true", help="gives each member a mirror, for the episodes `mirror_...`")
+    flag("--archive", action="store_true", help="has the follower write an archive, which no fault touches")
     flag("--term-ms", type=int, default=10_000)
     flag("--retention-seconds", type=int, default=2)
     flag("--round-seconds", type=float, default=3)
@@ -86,6 +89,8 @@ def start_recorder(cluster, args, number, until):
         "flood": args.flood,
         "follower": cluster.follower.url,
     }
+    if args.released:  # It would refuse them, so they wait until the episodes are over.
+        flags["ordered_from"] = until - CALM_END_SECONDS
     return audit(cluster, "record", flags)
 
 
@@ -97,6 +102,8 @@ def play(cluster, args, episodes, until):
         name, began_ms = queue.pop(0), now_ms()
         is_long = name in ("away", "rollback_far", "wipe_all_in_turn")
         if is_long and time.time() > until - CALM_END_SECONDS - args.away_seconds:
+            name = "calm"
+        if name.startswith("long_upgrade") and played:
             name = "calm"
         cluster.write("faults.csv", f"# {name}")
         episodes.detail, episodes.failures = "", []
@@ -122,6 +129,18 @@ def idle_batches_a_second(cluster):
     time.sleep(seconds)
     after = cluster.status(first).get("certified")
     return (after["height"] - before["height"]) / seconds if before and after else None
+
+
+def archive_faults(cluster, args):
+    """What `archive verify` finds wrong, up to the newest chunk that the archive must have by now."""
+    if not args.archive:
+        return None
+    height = cluster.status(cluster.follower).get("certified", {}).get("height", 0)
+    flags = [f"--committee={cluster.committee}", f"--to={height - 2 * ARCHIVE_CHUNK_BATCHES}"]
+    command = [args.larkspur, "archive", "verify", cluster.archive, *flags]
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    say(cluster, f"archive: {done.stdout.strip()[-300:]}")
+    return done.stdout[-2000:] if done.returncode else None
 
 
 def check(cluster, args, histories):
@@ -152,7 +171,7 @@ def run(cluster, args):
     until = int(time.time()) + args.seconds
     clients = [start_recorder(cluster, args, number, until) for number in range(args.recorders)]
     time.sleep(6)
-    episodes = MirrorEpisodes(cluster, args, random.Random(args.seed))
+    episodes = UpgradeEpisodes(cluster, args, random.Random(args.seed))
     if args.sdk_rate:
         steady = episodes.start_load(f"--rate={args.sdk_rate}", f"--seconds={int(until - time.time()) - 20}")
     played = play(cluster, args, episodes, until)
@@ -166,6 +185,7 @@ def run(cluster, args):
         "episodes": played,
         "idle_batches_a_second": idle_batches_a_second(cluster),
         "follower": http(f"{cluster.follower.url}/v1/status")[1],
+        "archive_faults": archive_faults(cluster, args),
         "max_rss_mib": {it.name: it.max_rss_mib for it in honest},
         "counters": {it.name: it.earlier_counters + it.counters for it in honest},
     }

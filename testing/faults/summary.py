@@ -46,6 +46,8 @@ class Run:
             yield from (f"in {episode['name']} at {episode['began_ms']}: {it}" for it in episode["failures"])
         if '"alarms":[]' not in self.facts["follower"]:
             yield f"follower: {self.facts['follower']}"
+        if faults := self.facts.get("archive_faults"):
+            yield f"archive: {faults}"
         if (batches := self.facts["idle_batches_a_second"]) is not None and not 0.5 <= batches <= 3:
             yield f"the idle committee certified {batches:.1f} batches a second"
         yield from (f"{node} took {mib} MiB" for node, mib in self.facts["max_rss_mib"].items() if mib > MAX_RSS_MIB)
