@@ -18,5 +18,5 @@ Only members that are dialled by the copies see them, so the last member's copy 
 **The clock.** `After=time-sync.target` waits only if the time daemon's own wait service is enabled. Those differ by daemon, and systemd's waits for ever. `larkspur-clock.service` polls the kernel's flag for two minutes.
 Its command is tested with a false `timedatectl`, and the unit has not been run under systemd.
 
-**Smaller ones.** `hyper` drops a request whose sender has closed its half, unless `half_close` is set. The cost is that a client which has gone is noticed only at the next write. nginx buffers a feed unless told `X-Accel-Buffering: no`.
+**Smaller ones.** `hyper` drops a request whose sender has closed its half, unless `half_close` is set. The cost is that a client which has gone is noticed only at the next write. That cost was too high, and we took the setting out again: readers that had left kept their places in the ledger's quiet feed, which then refused 72 of 200 others (715). A fix must end a feed at the end of its input, and still answer a request that is bounded. nginx buffers a feed unless told `X-Accel-Buffering: no`.
 Python and TypeScript noticed a forgotten connection after up to 40 s, against a deadline of 30, and now ping every 5 s, as Rust does. In Python we first set only `keepalive_timeout_ms`. That passed with dropped packets, and failed behind a proxy that acknowledges them, where `ping_timeout_ms` decides. Python's guide advised a process pool, whose fork breaks gRPC. It now shows `spawn`, for which a `Committee` had to become picklable.

@@ -539,8 +539,7 @@ async fn known_issue_many_addresses_that_connect_fast_keep_others_from_connectin
 }
 
 #[tokio::test]
-#[should_panic(expected = "a reader that has left still has its feed")]
-async fn known_issue_a_quiet_feed_outlives_its_http1_reader() {
+async fn a_quiet_feed_ends_when_its_http1_reader_leaves() {
     let (held, mut dropped) = mpsc::channel::<()>(1);
     let held = Arc::new(parking_lot::Mutex::new(Some(held)));
     let router = Router::new().fallback(async move || {
