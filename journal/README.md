@@ -199,6 +199,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [725](725-one-table-for-one-commit.md) What we took for the cost of the fixes was a queue for one machine's cores. It has the runs that the performance page had before `df182bc1`.
 - [180](180-read-the-log-over-several-connections.md) Distant readers were held to one TCP window, and now spread a feed over up to 16 connections.
 - [690](690-a-run-earns-time-only-from-runs-ahead-of-it.md) Under load, a request for batches was never retried. A run now earns time only from the runs ahead of it.
+- [691](691-redial-by-the-length-of-the-outage.md) The pause before dialling again is a hundredth of the outage.
+- [692](692-give-up-a-view-without-voters.md) A view that needs members which abstain is given up at once, with no new message.
 
 ## Testing
 
