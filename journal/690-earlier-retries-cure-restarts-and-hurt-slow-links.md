@@ -48,3 +48,5 @@ The campaigns did not show it: 300 seeds of each of nine ranges passed, with the
 
 **What to try next.** Each earlier retry does the harm alone, so the endless credit seems to protect a full link. We have not traced why. Our guess is copies: a second attempt asks another peer, and a third asks the
 ledger too, whose batches share that link. Count the bytes of copies in those five runs first. A retry that is held back only while the link is really full might serve both cases.
+
+**The code** is in the commit "protocol: retry requests for batches under load", which a later one removes.

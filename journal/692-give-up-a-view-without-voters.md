@@ -1,15 +1,19 @@
 # 692: Give up a view without voters at once
 
+**This is an attempt, and is not in the protocol.**
+
 **Problem.** A restarted member abstains for the rest of the view (R12). If others then fail and the quorum needs it, that view cannot commit, and yet everyone waited for its deadline.
 
-**Options.** The runs are those of [690](690-a-run-earns-time-only-from-runs-ahead-of-it.md), with its fix.
+**The rule.** A member complains at once if a quorum is up, but none is left without the members that have timed out in this view or that it does not hear.
+
+**Options.** The runs are those of [690](690-earlier-retries-cure-restarts-and-hurt-slow-links.md), with its option 2.
 
 | p99 of the worst 5 s, in ms | swap | roll | heels |
 |---|---|---|---|
 | wait for the deadline | 703, 713, 684, 308 | 855, 689, 721, 849 | 981, 880, 884, 442 |
 | 1. count the timeouts that restarted members send anyway | 357, 379, 321, 307 | 767, 702, 747, 753 | 496, 631, 535, 443 |
 | 2. and a member that abstains counts itself, and times out | 357, 379, 321, 307 | 829, 702, 747, 677 | 496, 631, 535, 443 |
-| 3. and it need not have joined `silence_ms` ago (chosen) | 357, 379, 321, 307 | 577, 481, 603, 542 | 613, 625, 536, 443 |
+| 3. and it need not have joined `silence_ms` ago (best) | 357, 379, 321, 307 | 577, 481, 603, 542 | 613, 625, 536, 443 |
 
 We first thought that nobody says that the view is lost. But a member gives up the views in which it abstains once it has committed a fresh block, and repeats that timeout, so option 1 needs no new message.
 In *roll* the last member to return cannot commit a fresh block, as the view is lost by then. Option 2 was meant for that, and did nothing, because it had borrowed the wait after joining from T7.
@@ -26,5 +30,7 @@ The rule lapses once the same work has been due for n views, so Theorem 1 stands
 
 **Signing.** No signing rule changes. A member could always time out before its start was complete, and until then it counts toward f.
 
-**Tests.** `a_view_that_needs_members_which_abstain_is_given_up_at_once` and `members_that_are_needed_as_they_start_do_not_wait_for_the_deadline`. The second first measured the gap between certificates against a guessed 500 ms.
-That gap is 777 ms without the rule and 542 with it, as it includes joining, and the next view's first commit. The test now measures when that view begins.
+**Why it is not in.** It was checked only on top of 690, which failed, and under load it gains little while members have not caught up. Alone, one of the five seeds of the test that stopped 690 misses the bound.
+A quarter of other seeds do so without it, so that may be chance, but we have not shown it.
+
+**The code** is in the commit "protocol: give up a view without voters at once", which a later one removes.

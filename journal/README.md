@@ -198,9 +198,9 @@ These twenty decisions still shape the design. The sections after this one list 
 - [129](129-the-measurements-of-version-0.1.md) All of version 0.1's results: performance, the cost of attacks, and the audit.
 - [725](725-one-table-for-one-commit.md) What we took for the cost of the fixes was a queue for one machine's cores. It has the runs that the performance page had before `df182bc1`.
 - [180](180-read-the-log-over-several-connections.md) Distant readers were held to one TCP window, and now spread a feed over up to 16 connections.
-- [690](690-a-run-earns-time-only-from-runs-ahead-of-it.md) Under load, a request for batches was never retried. A run now earns time only from the runs ahead of it.
 - [691](691-redial-by-the-length-of-the-outage.md) The pause before dialling again is a hundredth of the outage.
-- [692](692-give-up-a-view-without-voters.md) A view that needs members which abstain is given up at once, with no new message.
+- [690](690-earlier-retries-cure-restarts-and-hurt-slow-links.md) Under load, a request for batches is never retried. Retrying sooner cures restarts, but hurts slow links, and is not in.
+- [692](692-give-up-a-view-without-voters.md) Giving up a view that lacks voters at once saves a deadline, with no new message. It is not in.
 
 ## Testing
 
