@@ -47,20 +47,20 @@ fn a_power_loss_forgets_no_order_vote_that_overtook_a_write_to_the_log() {
 /// had left before its sync would now be contradicted (D1).
 #[test]
 fn a_power_loss_while_disks_hang_at_a_handover_makes_nobody_vote_twice() {
-    for seed in 0..20 {
-        let mut scenario = Scenario::calm(seed, 4);
-        scenario.traffic.gap_ms = 10;
-        let hang_ms = scenario.tuning.term_ms - 100 + 10 * seed;
-        let scenario = scenario.with(hang_ms, 150, EVERYONE, Fault::SlowDisk(60_000)).with(
-            hang_ms + 150,
-            20,
-            EVERYONE,
-            Fault::Crash(LastWrite::Lost),
-        );
-        // Harm is looked for first, as a run ends at the first rule that it sees broken.
-        for only in [vec![Promise::Blameless], Vec::new()] {
-            let outcome = run(&scenario, Options { only, trace: false });
-            assert_eq!(outcome.violation, None, "with seed {seed}");
+    // Harm is looked for first, as a run ends at the first rule that it sees broken.
+    for only in [vec![Promise::Blameless], Vec::new()] {
+        for seed in 0..20 {
+            let mut scenario = Scenario::calm(seed, 4);
+            scenario.traffic.gap_ms = 10;
+            let hang_ms = scenario.tuning.term_ms - 100 + 10 * seed;
+            let scenario = scenario.with(hang_ms, 150, EVERYONE, Fault::SlowDisk(60_000)).with(
+                hang_ms + 150,
+                20,
+                EVERYONE,
+                Fault::Crash(LastWrite::Lost),
+            );
+            let outcome = run(&scenario, Options { only: only.clone(), trace: false });
+            assert_eq!(outcome.violation, None, "with seed {seed}, checking {only:?}");
         }
     }
 }
