@@ -28,8 +28,8 @@ dense="--fault-seconds 6 --gap-seconds 0.3 --round-seconds 1 --lifetime-ms 4000 
 # Time for one episode only.
 single="--members 4 --seconds 55 --rate 500 --recorders 1 --gap-seconds 10 --episodes"
 # Enough bytes that members soon prune.
-pruning="--members 4 --rate 2000 --payload-bytes 1500 --recorders 1 --flood 1"
-unaided="$pruning $short_history --seconds 200 --away-seconds 20 --gap-seconds 10 --episodes calm,long_wipe_without_ledger"
+pruning="--members 4 --rate 2000 --payload-bytes 1500 --recorders 1 --flood 1 $short_history"
+unaided="$pruning --seconds 200 --away-seconds 20 --gap-seconds 10 --episodes calm,long_wipe_without_ledger"
 # As many bytes as 40,000 ordinary transactions a second cost the window, and little CPU.
 bulky="--topology loopback --rate 4000 --payload-bytes 8192 --flood 1 --away-seconds 25"
 upgrade="--members 4 --mirrors --seconds 250 --rate 4000 --recorders 1 --away-seconds 20 --released ${RELEASED_BIN:-unset}"
@@ -68,10 +68,10 @@ declare -A runs=(
                --episodes power_all_and_rollback,power_all_and_rollback,power_all_and_rollback,rollback_far,chaos"
   [wipe-without-ledger]="$unaided --retention-seconds 2"
   [wipe-without-ledger-control]="$unaided --retention-seconds 3600"
-  [history]="$pruning $short_history --seconds 300 --term-ms 2000 --fault-seconds 4 --gap-seconds 0.5 --away-seconds 40
+  [history]="$pruning --seconds 300 --term-ms 2000 --fault-seconds 4 --gap-seconds 0.5 --away-seconds 40
              --archive --round-seconds 1 --lifetime-ms 14000 --retention-seconds 1 --episodes
              away,wipe_all_in_turn,power_all_and_wipe,follower_wipe,wipe_and_flap,rolling_restart,wipe_without_ledger,chaos,rollback_far"
-  [bad-bit]="$pruning $short_history --seconds 90 --away-seconds 60 --gap-seconds 20 --episodes long_bad_bit"
+  [bad-bit]="$pruning --seconds 90 --away-seconds 60 --gap-seconds 20 --episodes long_bad_bit"
   [damage]="$pruning --seconds 180 --fault-seconds 3 --gap-seconds 1 --episodes damage,ledger_damage,cold_cache,damage"
 
   # Members with mirrors. In the first, every node loses one of its two disks, again and again.
