@@ -24,7 +24,8 @@ Each was played once, with release builds. `four` and `seven` had ten cores to t
 No run lost or contradicted anything. Together they applied `p2_settles_there` 25.2 million times, `p4_answered` 29.5 million and `p4_true_refusal` 4.2 million, with no violation.
 
 The slow windows of `seven` held the start of a `cut` (p99 1,181 ms, cores 53% idle), of a `mute` (1,187 ms, 28%) and of `lossy` (1,057 ms, 33%), each on two members. **They are not explained.**
-Their medians were about 150 ms. The recorder tries another member after 350 ms and again after 700 ms more, so two faulty members in a row would cost just over a second. We did not confirm that.
+Their medians were about 150 ms. The recorder tries another member after 350 ms and again after 700 ms more, so two faulty members in a row would cost just over a second.
+Each also began 2 to 5 s after two members had come back, which [cast no vote for up to a term](../docs/known-issues.md#members-disks-and-recovery). We confirmed neither cause.
 
 **The old seeds do not repeat the old faults.** Those runs used a copy of the fault player that is not in the repository, and the order of episodes depends on their list. Their records are gone too.
 So these runs show how the present code behaves, and can only suggest what happened then.
