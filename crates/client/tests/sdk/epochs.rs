@@ -17,7 +17,10 @@ use larkspur_client::{
 use larkspur_proof::{
     ClosingProof, Committees, Height, MemberId, Preconfirmation, Transaction, fixtures::Fixture,
 };
-use tokio::{net::TcpListener, task::JoinHandle};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    task::JoinHandle,
+};
 use tonic::service::Routes;
 
 use crate::{
@@ -43,8 +46,14 @@ struct Network {
     ledger_knows: Known,
 }
 
+/// The port stays taken, and refuses connections, once its listener has gone. Clients go on calling
+/// retired members, and another test's server there would have closing proofs by the same keys.
 async fn listen() -> (TcpListener, String) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let reserved = TcpSocket::new_v4().unwrap();
+    reserved.set_reuseaddr(true).unwrap();
+    reserved.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = TcpListener::bind(reserved.local_addr().unwrap()).await.unwrap();
+    std::mem::forget(reserved);
     let url = format!("http://{}", listener.local_addr().unwrap());
     (listener, url)
 }
