@@ -41,3 +41,14 @@ The first shared build shared nothing: the copy had its own `.cargo/config.toml`
 
 **Still weak.** Chance finds `vote-before-sync` so seldom that any change to the protocol may move it beyond its campaign. The simulator should draw more crashes of a leader just after its vote.
 `a_hundred_members_confirm` fails on six cores, as its members stay stalled, so a small machine cannot pass every check.
+The first weakness is closed by [693](693-script-the-vote-before-its-sync.md).
+
+## The first whole runs
+
+| commit | machine | result |
+|---|---|---|
+| `7230b59c` | 32 cores, shared with other builds | 1,502 s. Four checks failed, all on the code: a new service that three kinds of test did not know, a repeated row in a document, and a refusal that the contract's cases did not expect. |
+| `73fad4f5` | 32 idle cores | One test failed, and we stopped the run after about 850 s, in the campaigns. The builds took 193 s, `system` 422 s and `logic` 580 s. |
+
+That test of epochs switches members off, and its clients go on calling them. A client then found a rival closing proof, at a height at which this test closes nothing. All tests use the same keys,
+so it came from another test's server on a port that had been freed. Of 3,000 binds to port 0, 92 got one of 200 freed ports, and none got one that a socket still held without listening. The test now holds its ports that way.
