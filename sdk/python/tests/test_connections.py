@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 from urllib.parse import urlsplit
 
+import grpc
 import pytest
 from conftest import Dev
 
@@ -36,8 +37,11 @@ async def test_a_forgotten_connection_is_replaced_in_time_for_a_submission(dev: 
     server = Server(f"http://127.0.0.1:{nat.sockets[0].getsockname()[1]}", "Member", None)
     await server.call("Status", StatusRequest(), MemberStatus, 60)
     known.clear()
-    with pytest.raises(Refusal) as broken:
-        await server.call("Status", StatusRequest(), MemberStatus, NOTICE_S)
+    async with asyncio.timeout(NOTICE_S):
+        with pytest.raises(Refusal) as broken:
+            await server.call("Status", StatusRequest(), MemberStatus, NOTICE_S)
+        # gRPC fails the call first, and only then stops giving the connection to new calls.
+        await server.channel.wait_for_state_change(grpc.ChannelConnectivity.READY)
     assert "Deadline" not in str(broken.value)
     await server.call("Status", StatusRequest(), MemberStatus, 60)
     await server.channel.close()
