@@ -29,7 +29,7 @@
 //! | `roll_call.rs` | how it does so when more than f have lost theirs | R15 |
 //! | `own_start.rs` | in which views a member abstains after it starts, and when it is ready | R12 |
 //! | `starts.rs` | which early shares are withheld after a peer's start | R13 |
-//! | `safety.rs` | the order in which the above are applied | R2, R14 |
+//! | `safety.rs`, `safety/` | the order in which the above are applied, one file for each job | R2, R14 |
 //!
 //! Only this crate can make a [`Durable`], and a replica sends votes, order votes, timeouts and
 //! shares in no other form:

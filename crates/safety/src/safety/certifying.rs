@@ -1,0 +1,107 @@
+//! From shares to certificates, and taking a certified batch from elsewhere.
+
+use std::sync::Arc;
+
+use larkspur_chain::{ChainLink, Halt, Record, Source, UncertifiedBatch};
+use larkspur_proof::{Batch, Digest, Height, MemberId, Share};
+
+use super::{Appended, Safety};
+use crate::{EarlyBatch, Misbehaviour, Verified};
+
+/// How many certified blocks are kept for peers that are a little behind.
+const KEPT_BLOCKS: u64 = 16;
+
+impl Safety {
+    /// Signs every uncertified header again, for peers that may have missed the shares (C6).
+    pub fn repeat_shares(&mut self) {
+        let headers = self.log.uncertified().iter().rev().map(|batch| &batch.header);
+        self.writes.hold(self.signer.shares(headers));
+    }
+
+    /// Counts a member's final share.
+    pub fn on_share(&mut self, from: MemberId, height: Height, header: Digest, share: Share) {
+        assert!(self.committee.member(from).is_some(), "only a member has a share");
+        self.certifier.add_share(from, height, header, share);
+    }
+
+    /// Counts a member's early share.
+    pub fn on_early_share(&mut self, from: MemberId, height: Height, header: Digest, share: Share) {
+        assert!(self.committee.member(from).is_some(), "only a member has a share");
+        self.certifier.add_early_share(from, height, header, share);
+    }
+
+    /// A batch that has just got an early certificate and has no final one (C10). Only batches that
+    /// take from this member's own lane are looked at, and each is returned once at most.
+    pub fn certify_early(&mut self) -> Option<EarlyBatch> {
+        self.halt.is_none().then(|| self.certifier.certify_early(&mut self.authenticator))?
+    }
+
+    /// Certifies the oldest uncertified batch if it can. If only a later batch has a quorum,
+    /// `may_vouch` is given that height, and says whether to use its certificate yet (C4).
+    pub fn certify(
+        &mut self,
+        may_vouch: impl FnOnce(Height) -> bool,
+    ) -> Result<Option<Batch>, Halt> {
+        let batch = self.unless_halted(|Self { certifier, authenticator, log, .. }| {
+            let certified = certifier.certify_oldest(authenticator, log, may_vouch)?;
+            certified.map(|it| log.certify(Arc::new(it))).transpose()
+        })?;
+        Ok(batch.inspect(|batch| self.on_certified(batch)))
+    }
+
+    /// The members that have been caught sending a bad share since the last call.
+    pub fn take_bad_signers(&mut self) -> Misbehaviour {
+        Misbehaviour { members: self.certifier.take_bad_signers(), what: "a bad share" }
+    }
+
+    /// The height of the next certified batch that the log needs.
+    pub fn next_height(&self) -> Height {
+        self.log.certified_height().next().max(self.recovery.start())
+    }
+
+    /// Whether the log can take that batch now. It cannot while the duplicate check is damaged (R9),
+    /// or the next write is full.
+    pub fn may_adopt(&self) -> bool {
+        self.wanted_probe().is_none()
+            && self.has_room_to_write()
+            && (self.log.knows_all_ids() || !self.log.uncertified().is_empty())
+    }
+
+    /// Takes that batch from elsewhere (C5). It returns the batch as this member now holds it, and
+    /// what was appended unless the member had already derived the batch itself.
+    /// It panics unless the batch has [`Self::next_height`], and [`Self::may_adopt`] is true.
+    pub fn adopt(&mut self, batch: Verified<Batch>) -> Result<(Batch, Option<Appended>), Halt> {
+        assert!(self.may_adopt() && batch.header().height == self.next_height());
+        self.unless_halted(|safety| safety.adopt_next(&batch))
+    }
+
+    fn adopt_next(&mut self, batch: &Batch) -> Result<(Batch, Option<Appended>), Halt> {
+        if !self.log.uncertified().is_empty() {
+            let own = self.log.certify(batch.certified.clone())?;
+            self.on_certified(&own);
+            return Ok((own, None));
+        }
+        // An early share for a later header does not wait for this batch to reach the log (A4, D2).
+        let adopted = UncertifiedBatch::of(batch);
+        if self.log.last().height.next() == adopted.header.height {
+            self.writes.keep(ChainLink::new(&adopted, self.log.last()));
+        }
+        let is_first = self.log.last().height == Height(0);
+        let checkpoint = self.log.adopt(batch)?;
+        if is_first {
+            self.signer.note_first_batch(batch.header());
+        }
+        self.signer.lower_floor(&checkpoint, self.index_floor);
+        self.extend_chain(batch.header(), &checkpoint)?;
+        let appended = self.append(adopted, Source::Inline, checkpoint)?;
+        self.on_certified(batch);
+        Ok((batch.clone(), Some(appended)))
+    }
+
+    fn on_certified(&mut self, batch: &Batch) {
+        let height = batch.header().height;
+        self.certifier.forget_up_to(height);
+        self.tree.forget_below(Height(height.0.saturating_sub(KEPT_BLOCKS)));
+        self.writes.write(Record::Certificate(batch.certified.clone()));
+    }
+}

@@ -1,0 +1,190 @@
+//! From a block to its batch, and the shares that this member gives it.
+
+use larkspur_chain::{
+    BlockId, ChainLink, Checkpoint, Derived, Halt, Record, Source, UncertifiedBatch,
+};
+use larkspur_proof::{Header, Height, MemberId, MemberSet};
+
+use super::{Appended, Safety};
+use crate::{Checked, Gap, Signer};
+
+impl Safety {
+    /// Notes which lanes of a block a member says that it found good (K2).
+    pub fn on_claim(&mut self, from: MemberId, block: BlockId, lanes: MemberSet) {
+        assert!(self.committee.member(from).is_some(), "only a member can be a witness");
+        self.verdicts.add_claim(from, block, lanes);
+    }
+
+    /// Notes the result of this member's own check.
+    pub fn on_checked(&mut self, checked: &Checked) {
+        self.tree.get_mut(&checked.block()).into_iter().for_each(|node| checked.record_in(node));
+    }
+
+    /// Counts this member's own lane as checked, since it verified those transactions when it took
+    /// them in (L1). A leader can make up bundles for that lane, so the block must be authentic.
+    pub fn accept_own_lane(&mut self, id: BlockId) {
+        let node = self.tree.get_mut(&id).filter(|node| node.is_authentic());
+        if let Some(node) = node.filter(|node| node.block().lanes().contains(self.me)) {
+            node.good_lanes.insert(self.me);
+        }
+    }
+
+    /// The lanes of a linked block whose clients' signatures are not known to be good or bad.
+    /// It may panic for any other block.
+    pub fn undecided_lanes(&self, id: BlockId) -> MemberSet {
+        self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is linked"))
+    }
+
+    /// Derives the batches of blocks that are not committed yet, as far as their contents are here
+    /// and checked, and gives an early share to each that may have one (C7, C8).
+    pub fn sign_early(&mut self) -> Result<(), Halt> {
+        self.unless_halted(|safety| {
+            let (high, voted) = (safety.signer.high_qc().ballot, *safety.signer.voted());
+            let under_qc = match safety.tree.link(high.block) {
+                Err(Gap::Missing(_)) => return Ok(()),
+                linked => linked.unwrap_or_default(),
+            };
+            // The blocks that it has voted for will probably get QCs too. The caller cannot choose
+            // the chain, so a leader cannot make it derive rivals without end.
+            let voted = safety.tree.link(voted.block).ok().filter(|it| it.starts_with(&under_qc));
+            safety.derive_along(voted.as_ref().unwrap_or(&under_qc))?;
+            safety.sign_tentatively(under_qc.len());
+            Ok(())
+        })
+    }
+
+    /// Gives early shares to the first `count` batches ahead of the log, which must be those of the
+    /// highest QC's block and its ancestors.
+    fn sign_tentatively(&mut self, count: usize) {
+        let mut allowed = Vec::from_iter(
+            (0..count.min(self.ahead.batches().len()))
+                .map(|nth| self.starts_allow_early_share(nth)),
+        );
+        // The newest that must go without are looked at again, as an order vote may yet come (R13).
+        while allowed.pop_if(|is_allowed| !*is_allowed).is_some() {}
+        let Self { ahead, signer, writes, signed_early, log, .. } = self;
+        let mut last = log.last();
+        for (derived, is_allowed) in ahead.batches().iter().zip(allowed) {
+            let header = &derived.batch().header;
+            let parent = std::mem::replace(&mut last, header);
+            if header.rank() > *signed_early {
+                if !signer.extend_tentatively(header, derived.checkpoint().tc.is_some()) {
+                    return;
+                }
+                *signed_early = header.rank();
+                writes.keep(ChainLink::new(derived.batch(), parent));
+                if is_allowed {
+                    writes.hold(signer.early_share(header));
+                }
+            }
+        }
+    }
+
+    /// Whether R13 allows an early share for the `nth` batch ahead of the log, from 0.
+    fn starts_allow_early_share(&self, nth: usize) -> bool {
+        let chain = &self.ahead.batches()[..=nth];
+        let rank = chain[nth].batch().header.rank();
+        let has_order_voted = |member| self.commits.has_order_voted(member, rank);
+        self.starts.allow_early_share(rank, chain.iter().map(Derived::checkpoint), has_order_voted)
+    }
+
+    /// Derives the batches of `path`, which begins at the end of the log, as far as it can. It keeps
+    /// those that it has derived before.
+    fn derive_along(&mut self, path: &[BlockId]) -> Result<(), Halt> {
+        self.ahead.follow(path);
+        for &id in path.iter().take(Signer::MAX_TENTATIVE).skip(self.ahead.batches().len()) {
+            let node = self.tree.get(&id).expect("a linked or committed block is kept");
+            let good = self.verdicts.good_lanes(id, node);
+            let Some(good) = good.filter(|_| self.may_derive(id.height)) else { break };
+            let parent = self.ahead.state().unwrap_or(self.tree.root());
+            let Some(state) = self.tree.state_after(parent, &id).cloned() else {
+                let rival = self.log.certified().cloned();
+                return Err(Halt::Forked { height: self.tree.height(), rival });
+            };
+            let derived = self.log.derive(self.ahead.batches(), node.contents(), state, good)?;
+            // A certificate takes a millisecond to verify, and only this member's clients want one.
+            if node.block().lanes().contains(self.me) {
+                self.certifier.want_early(derived.batch());
+            }
+            self.ahead.push(derived);
+        }
+        Ok(())
+    }
+
+    /// A member that started midway derives nothing up to its floor (R4), and none derives while
+    /// its duplicate check is damaged (R9). A Byzantine quorum can answer the search from one chain and
+    /// then serve another, so the member's own log must also show that it lacks no live id (R18).
+    pub(super) fn may_derive(&self, height: Height) -> bool {
+        let is_ready = self.has_joined && !self.signer.lacks_live_ids();
+        is_ready && height > self.signer.floor() && self.log.may_derive(height)
+    }
+
+    /// Appends the batch of the oldest committed block and signs its header, if all its contents
+    /// are here and checked. It derives the batch unless [`Self::sign_early`] has.
+    pub fn sequence(&mut self) -> Result<Option<Appended>, Halt> {
+        self.unless_halted(Self::sequence_oldest)
+    }
+
+    fn sequence_oldest(&mut self) -> Result<Option<Appended>, Halt> {
+        let Some(&id) = self.committed().front() else { return Ok(None) };
+        self.derive_along(&[id])?;
+        // The body is written with the batch, and may have been forgotten since that was derived.
+        let is_whole = self.tree.get(&id).is_some_and(|node| node.contents().is_complete());
+        let may_append = is_whole && self.may_derive(id.height) && self.has_room_to_write();
+        let oldest = self.ahead.batches().first().filter(|_| may_append);
+        let Some(derived) = oldest else { return Ok(None) };
+        self.writes.keep(ChainLink::new(derived.batch(), self.log.last()));
+        self.log.append(derived)?;
+        let (batch, source) = (derived.batch().clone(), derived.source().clone());
+        let checkpoint = derived.checkpoint().clone();
+        self.extend_chain(&batch.header, &checkpoint)?;
+        self.write_body(id);
+        // Others may have lacked only this early share, which does not wait for the log (C8).
+        if batch.header.rank() > self.signed_early {
+            self.signed_early = batch.header.rank();
+            if self.starts_allow_early_share(0) {
+                self.writes.hold(self.signer.early_share(&batch.header));
+            }
+        }
+        self.writes.hold(self.signer.shares([&batch.header].into_iter()));
+        self.append(batch, source, checkpoint).map(Some)
+    }
+
+    /// Gives the signer a committed header (C1), and the TC for which it may abandon a rival (C9).
+    pub(super) fn extend_chain(
+        &mut self,
+        header: &Header,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), Halt> {
+        let tc = checkpoint.tc.clone().and_then(|tc| self.authenticator.tc(tc));
+        self.signer.extend(header, tc.as_ref())
+    }
+
+    pub(super) fn append(
+        &mut self,
+        batch: UncertifiedBatch,
+        source: Source,
+        checkpoint: Checkpoint,
+    ) -> Result<Appended, Halt> {
+        let (block, entries) = (checkpoint.state.ballot.block, batch.entries.clone());
+        assert!(block.height == batch.header.height, "a batch has its block's height");
+        assert!(block.height <= self.signer.tip_height(), "the signer has taken the header (C1)");
+        if !self.commits.pass(block) {
+            return Err(Halt::Forked {
+                height: block.height,
+                rival: self.log.certified().cloned(),
+            });
+        }
+        self.ahead.pass(&batch.header);
+        self.writes.write(Record::Batch(batch, source));
+        if self.starts.has_own_nonce(&checkpoint) || self.recovery.has_new_lane(&checkpoint) {
+            self.own_start.note_fresh_block(checkpoint.state.ballot.rank());
+        }
+        self.recovery.on_appended(&checkpoint);
+        self.starts.on_appended(&self.committee, &checkpoint);
+        self.views.forget_qcs_below(block.height);
+        self.verdicts.forget_up_to(block.height);
+        self.tree.set_root(checkpoint.state.clone());
+        Ok(Appended { checkpoint, entries })
+    }
+}
