@@ -9,6 +9,7 @@ use crate::{
     PublicKey,
     codec::{self, Codec},
     codec_of_fields,
+    epochs::LastSuccessor,
     keys::ProvenKey,
 };
 
@@ -149,6 +150,7 @@ pub struct Committee {
     file: CommitteeFile,
     keys: Vec<ProvenKey>,
     fingerprint: Digest,
+    last_successor: LastSuccessor,
 }
 
 impl Committee {
@@ -181,6 +183,10 @@ impl Committee {
 
     /// Checks the committee file of the next epoch, and that it may take over from this one.
     pub fn successor(&self, json: &[u8]) -> Result<Self, Error> {
+        self.last_successor.or_check(json, || self.check_successor(json))
+    }
+
+    fn check_successor(&self, json: &[u8]) -> Result<Self, Error> {
         let refused = |why: &str| Error::Committee(why.to_owned());
         if json.len() > CommitteeFile::MAX_SUCCESSOR_BYTES {
             return Err(refused("a successor's file has at most 96000 bytes"));
@@ -244,7 +250,7 @@ impl Committee {
             })
         };
         let keys = members.iter().map(prove).collect::<Result<_, _>>()?;
-        Ok(Self { keys, fingerprint: file.fingerprint(), file })
+        Ok(Self { keys, fingerprint: file.fingerprint(), file, last_successor: Default::default() })
     }
 
     /// The file as written.

@@ -3,7 +3,7 @@
 //! Each epoch ends with a *closing header*, whose checkpoint holds the next committee file. The
 //! rules are in `docs/spec/epochs.md`.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 
@@ -67,6 +67,25 @@ impl ClosingProof {
     }
 }
 
+/// The last file that was found to be a committee's successor. A member checks it with the plan, so
+/// it need not verify the proofs of possession again, at over 1 ms each, while confirmations wait.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LastSuccessor(Arc<Mutex<Option<(Bytes, Committee)>>>);
+
+impl LastSuccessor {
+    pub(crate) fn or_check(
+        &self,
+        json: &[u8],
+        check: impl FnOnce() -> Result<Committee, Error>,
+    ) -> Result<Committee, Error> {
+        let last = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, next)) = last().as_ref().filter(|(file, _)| file == json) {
+            return Ok(next.clone());
+        }
+        check().inspect(|next| *last() = Some((Bytes::copy_from_slice(json), next.clone())))
+    }
+}
+
 /// All that a verifier trusts: the committee file that it pinned, and the closing proofs after it.
 ///
 /// Verify what has a certificate against [`Self::of`] its header. Verify evidence and settlement
@@ -125,6 +144,11 @@ impl Committees {
         &self.closings[self.index(epoch)..]
     }
 
+    /// The closing proof that began the newest epoch, unless that is the pinned one.
+    pub fn last_closing(&self) -> Option<&ClosingProof> {
+        self.closings.last()
+    }
+
     /// All that it has learnt, as a `.lkcp` file.
     pub fn closing_proofs(&self) -> Vec<u8> {
         self.closings.iter().flat_map(Codec::to_bytes).collect()
@@ -177,6 +201,13 @@ impl Committees {
         self.closings.push(ClosingProof { certified: proof.certified.clone(), checkpoint });
         self.committees.push(Arc::new(next));
         Ok(true)
+    }
+
+    /// Takes a closing proof on trust, for a simulation whose signatures are not real.
+    #[cfg(feature = "fixtures")]
+    pub fn assume(&mut self, proof: ClosingProof, next: Arc<Committee>) {
+        self.closings.push(proof);
+        self.committees.push(next);
     }
 
     /// [`Self::learn`]s from each closing proof of a `.lkcp` file.

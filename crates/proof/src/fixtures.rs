@@ -60,6 +60,17 @@ impl Fixture {
         serde_json::to_string(self.committee.file()).expect("a committee file is JSON")
     }
 
+    /// The plan to hand over to `next`, signed by every member of both committees.
+    pub fn plan(&self, next: &Self, expiry_ms: u64) -> Plan {
+        let current = &self.committee;
+        let signed = Plan::new(current, next.json().into(), expiry_ms).and_then(|mut plan| {
+            self.identities.iter().try_for_each(|key| plan.approve(current, key))?;
+            next.identities.iter().try_for_each(|key| plan.accept(current, key, 0))?;
+            Ok(plan)
+        });
+        signed.expect("`next` is a successor")
+    }
+
     fn of_members(members: Range<u8>, edit: impl FnOnce(&mut CommitteeFile)) -> Self {
         let seeds = || members.clone().map(Self::seed);
         let identities: Vec<_> = seeds().map(|seed| SecretKey::from_seed(&seed)).collect();

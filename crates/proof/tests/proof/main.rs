@@ -8,5 +8,6 @@ mod evidence;
 mod exposure;
 mod forgeries;
 mod merkle;
+mod plans;
 mod support;
 mod vectors;
