@@ -59,6 +59,7 @@ impl From<Error> for Refusal {
             | Error::Version { .. }
             | Error::Committee(_)
             | Error::Premature
+            | Error::NeedsChain
             | Error::NoConflict => Code::Malformed,
             Error::WrongNetwork { .. } | Error::WrongEpoch { .. } => Code::WrongNetwork,
             Error::Oversized { .. } => Code::Oversized,
@@ -66,6 +67,7 @@ impl From<Error> for Refusal {
             Error::BadSignature(_)
             | Error::TooFewSigners { .. }
             | Error::NotFinal
+            | Error::NotOnChain
             | Error::OutsideEpoch { .. }
             | Error::RivalClosing { .. } => Code::BadCertificate,
             Error::Mismatch(_) | Error::OutsideLifetime { .. } | Error::FutureTime { .. } => {

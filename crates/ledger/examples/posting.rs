@@ -75,7 +75,9 @@ impl Certified {
             // The ledger takes the certificate's word for senders' signatures.
             let unsigned = |salt: u32| {
                 TransactionDraft { salt: salt.into(), ..draft }
-                    .sign_with(fixture.committee.file().ledger.key, |_| Signature([0; 64]))
+                    .sign_with(fixture.committee.file().ledger.key().unwrap(), |_| {
+                        Signature([0; 64])
+                    })
             };
             log.append(time_ms, (0..args.rate / BATCHES_PER_S).map(unsigned).collect())
                 .to_bytes()

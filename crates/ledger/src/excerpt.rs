@@ -46,7 +46,8 @@ impl SignedSlots {
     fn verify(&self, committee: &Committee) -> Result<(), Error> {
         let message =
             Self::message(committee.network(), self.first, self.before, &self.transactions);
-        let good = committee.file().ledger.key.verify(SLOTS_DOMAIN, &message, &self.signature);
+        let key = committee.file().ledger.key();
+        let good = key.is_some_and(|key| key.verify(SLOTS_DOMAIN, &message, &self.signature));
         if good { Ok(()) } else { Err(Error::BadSignature("slots")) }
     }
 

@@ -36,7 +36,7 @@ impl AbsenceProof {
         self.round.verify(committee)?;
         self.transaction.verify(committee)?;
         let message = Self::message(&self.round, self.transaction.id());
-        if !committee.file().ledger.key.verify(DOMAIN, &message, &self.signature) {
+        if !committee.ledger_key()?.verify(DOMAIN, &message, &self.signature) {
             return Err(Error::BadSignature("absence proof"));
         }
         if self.round.header.decides(&self.transaction) { Ok(()) } else { Err(Error::Premature) }

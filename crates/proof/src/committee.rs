@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, CertifyingKey, Digest, Domain, Error, MemberId, MemberSet, MultiSignature, NetworkId,
-    PublicKey,
+    Batch, CertifyingKey, Digest, Domain, Error, LedgerEntry, MemberId, MemberSet, MultiSignature,
+    NetworkId, PublicKey,
     codec::{self, Codec},
     codec_of_fields,
     epochs::LastSuccessor,
@@ -17,9 +17,6 @@ use crate::{
 const FLAT_FINGERPRINT_DOMAIN: Domain = Domain::new("larkspur/committee/v2");
 const FINGERPRINT_DOMAIN: Domain = Domain::new("larkspur/committee/v3");
 const DETAILS_DOMAIN: Domain = Domain::new("larkspur/committee-details/v1");
-
-/// In a fingerprint, says that the ledger is identified by an Ed25519 key.
-const LEDGER_WITH_KEY: u8 = 0;
 
 /// The committee file as written, in JSON. [`Committee::new`] checks it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,24 +50,29 @@ impl CommitteeFile {
     /// checkpoint, behind any state.
     pub const MAX_SUCCESSOR_BYTES: usize = 96_000;
 
+    /// The part of a fingerprint of version 2 that a contract does not act on. It takes that as one
+    /// digest, so later files may add to it.
+    pub fn details(&self) -> Option<Digest> {
+        let mut details = self.protocol?.to_bytes();
+        self.ledger.id.kind().write(&mut details);
+        self.ledger.id.write(&mut details);
+        self.members.iter().for_each(|member| member.write_identity(&mut details));
+        Some(DETAILS_DOMAIN.hash(&details))
+    }
+
     fn fingerprint(&self) -> Digest {
         let mut bytes = self.network.to_bytes();
         self.epoch.write(&mut bytes);
         self.parameters.write(&mut bytes);
-        let Some(protocol) = self.protocol else {
-            self.ledger.key.write(&mut bytes);
+        let Some(details) = self.details() else {
+            self.ledger.id.write(&mut bytes);
             for member in &self.members {
                 member.write_identity(&mut bytes);
                 member.certifying_key.write(&mut bytes);
             }
             return FLAT_FINGERPRINT_DOMAIN.hash(&bytes);
         };
-        // A contract takes what it does not act on as one digest, so that may change in later files.
-        let mut details = protocol.to_bytes();
-        LEDGER_WITH_KEY.write(&mut details);
-        self.ledger.key.write(&mut details);
-        self.members.iter().for_each(|member| member.write_identity(&mut details));
-        DETAILS_DOMAIN.hash(&details).write(&mut bytes);
+        details.write(&mut bytes);
         self.members.iter().for_each(|member| member.certifying_key.write(&mut bytes));
         FINGERPRINT_DOMAIN.hash(&bytes)
     }
@@ -106,16 +108,6 @@ impl Default for Parameters {
             max_forced_per_round: 1 << 14,
         }
     }
-}
-
-/// The base ledger's entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LedgerEntry {
-    /// Signs final rounds and forced receipts.
-    pub key: PublicKey,
-    /// Where its API is.
-    pub url: String,
 }
 
 /// What one operator publishes.
@@ -198,7 +190,7 @@ impl Committee {
             (new.protocol.is_some(), "a successor must name its protocol"),
             (new.network == old.network, "a successor must keep the network's id"),
             (Some(new.epoch) == old.epoch.checked_add(1), "a successor must have the next epoch"),
-            (new.ledger.key == old.ledger.key, "a successor must keep the ledger's key"),
+            (new.ledger.id == old.ledger.id, "a successor must keep the ledger's key or contract"),
             (kept(|it| it.max_payload_bytes), "max_payload_bytes may not fall"),
             (kept(|it| it.max_lifetime_ms), "max_lifetime_ms may not fall"),
             (kept(|it| it.max_segment_length), "max_segment_length may not fall"),
@@ -230,7 +222,14 @@ impl Committee {
             return Err(Error::Committee(format!("two members are named {:?}", second.name)));
         }
         let forced_limit = limits.max_segment_length.min(1 << 14);
+        let has_key = file.ledger.key().is_some();
         let rules = [
+            (has_key || file.protocol.is_some(), "a file with a contract must have version 2"),
+            // Ethereum's nodes relay no transaction of 128 KiB, so a larger one could not be forced.
+            (
+                has_key || limits.max_payload_bytes <= 64 << 10,
+                "with a contract, max_payload_bytes may be at most 65536",
+            ),
             ((4..=Self::MAX_SIZE).contains(&members.len()), "it needs 4 to 100 members"),
             (identities.len() == members.len(), "two members share an identity key"),
             (certifiers.len() == members.len(), "two members share a certifying key"),
@@ -314,6 +313,11 @@ impl Committee {
     pub(crate) fn check_quorum(&self, signers: MemberSet) -> Result<(), Error> {
         let (signers, quorum) = (signers.len(), self.quorum());
         if signers < quorum { Err(Error::TooFewSigners { signers, quorum }) } else { Ok(()) }
+    }
+
+    /// Fails on Ethereum, where nothing that claims the ledger's signature can be checked offline.
+    pub(crate) fn ledger_key(&self) -> Result<PublicKey, Error> {
+        self.file.ledger.key().ok_or(Error::NeedsChain)
     }
 
     pub(crate) fn check_network(&self, found: NetworkId) -> Result<(), Error> {

@@ -92,6 +92,12 @@ pub enum Error {
     /// An absence proof is genuine, but its transaction may still settle in a later round.
     #[error("the transaction may still settle after this round")]
     Premature,
+    /// The ledger is a contract, which signs nothing. Only an Ethereum node can say what is final.
+    #[error("this network settles on Ethereum, so checking a round takes an Ethereum node")]
+    NeedsChain,
+    /// The contract has another digest for a round of this number.
+    #[error("the round is not the one that the contract on Ethereum has closed")]
+    NotOnChain,
     /// What was offered as evidence shows no contradiction.
     #[error("the two claims show no conflict")]
     NoConflict,

@@ -55,6 +55,31 @@ impl Fixture {
         })
     }
 
+    /// The same committee, with a contract for its ledger. No chain has that contract.
+    pub fn on_chain(&self) -> Self {
+        let [chain_id, round_seconds] =
+            [31_337_u32, 720].map(|it| it.try_into().expect("it is not 0"));
+        let contract = Contract { chain_id, address: Address([0xab; 20]), round_seconds };
+        self.with_contract(contract)
+    }
+
+    /// The same committee, with this contract for its ledger.
+    pub fn with_contract(&self, contract: Contract) -> Self {
+        let mut file = self.committee.file().clone();
+        (file.version, file.protocol) = (CommitteeFile::VERSION_WITH_PROTOCOL, Some(10));
+        file.ledger.id = LedgerId::Contract(contract);
+        let committee = Arc::new(Committee::new(file).expect("the fixture is valid"));
+        Self { committee, ..self.clone() }
+    }
+
+    /// The round as this committee's ledger would make it final.
+    pub fn finalize(&self, round: RoundHeader) -> FinalRound {
+        match self.committee.file().ledger.id {
+            LedgerId::Key(_) => round.sign(&self.ledger),
+            LedgerId::Contract(_) => round.unsigned(),
+        }
+    }
+
     /// The committee file's text.
     pub fn json(&self) -> String {
         serde_json::to_string(self.committee.file()).expect("a committee file is JSON")
@@ -90,7 +115,10 @@ impl Fixture {
             epoch: 1,
             protocol: None,
             parameters: Parameters::default(),
-            ledger: LedgerEntry { key: ledger.public(), url: "http://127.0.0.1:7000".into() },
+            ledger: LedgerEntry {
+                id: LedgerId::Key(ledger.public()),
+                url: "http://127.0.0.1:7000".into(),
+            },
             members: members.map(usize::from).enumerate().map(entry).collect(),
         };
         edit(&mut file);
@@ -219,7 +247,7 @@ impl Log {
             settled_digest: self.last.digest(),
             settled_log_time_ms: self.last.log_time_ms,
         };
-        Inbox { round: header.sign(&self.fixture.ledger), entries: Arc::new(entries) }
+        Inbox { round: self.fixture.finalize(header), entries: Arc::new(entries) }
     }
 
     /// The first batch of the segment that `inbox` opens.

@@ -141,7 +141,19 @@ impl ProvenKey {
     }
 }
 
+impl CertifyingKey {
+    /// Both coordinates, as a contract takes them. `None` if it is not a point of the curve.
+    pub fn uncompressed(&self) -> Option<[u8; 192]> {
+        Some(bls::PublicKey::uncompress(&self.0).ok()?.serialize())
+    }
+}
+
 impl MultiSignature {
+    /// Both coordinates, x first. `None` if it is not a point of the curve.
+    pub fn uncompressed(&self) -> Option<[u8; 96]> {
+        Some(bls::Signature::uncompress(&self.0).ok()?.serialize())
+    }
+
     /// Adds shares up without checking them. `None` if one is not a point of the curve.
     pub fn sum<'a>(shares: impl IntoIterator<Item = &'a Share>) -> Option<Self> {
         let mut points = shares.into_iter().map(|share| bls::Signature::deserialize(&share.0).ok());

@@ -89,6 +89,11 @@ impl RoundHeader {
     pub fn sign(self, ledger: &SecretKey) -> FinalRound {
         FinalRound { signature: ledger.sign(ROUND_DOMAIN, &self.digest().0), header: self }
     }
+
+    /// The round as a contract closes it. The caller has found its digest in a finalized block.
+    pub fn unsigned(self) -> FinalRound {
+        FinalRound { header: self, signature: FinalRound::NO_SIGNATURE }
+    }
 }
 
 /// A round with the ledger's proof of finality.
@@ -96,17 +101,30 @@ impl RoundHeader {
 pub struct FinalRound {
     /// The round.
     pub header: RoundHeader,
-    /// The ledger's signature.
+    /// The stand-in's signature, or on Ethereum [`Self::NO_SIGNATURE`].
     pub signature: Signature,
 }
 
 codec_of_fields!(FinalRound { header, signature });
 
 impl FinalRound {
-    /// Checks that the committee's ledger finalized this round.
+    /// What a contract's rounds have in the place of a signature.
+    pub const NO_SIGNATURE: Signature = Signature([0; 64]);
+
+    /// Checks that this is a contract's round. `trusted` is the digest that the contract has for its
+    /// number in a finalized block, by a node that the caller trusts.
+    pub fn verify_on_chain(&self, committee: &Committee, trusted: &Digest) -> Result<(), Error> {
+        committee.check_network(self.header.network)?;
+        if self.signature != Self::NO_SIGNATURE {
+            return Err(Error::Malformed("a contract's round has no signature"));
+        }
+        if self.header.digest() == *trusted { Ok(()) } else { Err(Error::NotOnChain) }
+    }
+
+    /// Checks that the stand-in finalized this round. On Ethereum it fails with [`Error::NeedsChain`].
     pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
         committee.check_network(self.header.network)?;
-        let ledger = committee.file().ledger.key;
+        let ledger = committee.ledger_key()?;
         let good = ledger.verify(ROUND_DOMAIN, &self.header.digest().0, &self.signature);
         if good { Ok(()) } else { Err(Error::BadSignature("round")) }
     }
@@ -172,7 +190,7 @@ impl ForcedReceipt {
     /// Checks that the committee's ledger issued it, and returns the forced slot.
     pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
         let message = Self::message(committee.network(), &self.id, self.position);
-        let good = committee.file().ledger.key.verify(RECEIPT_DOMAIN, &message, &self.signature);
+        let good = committee.ledger_key()?.verify(RECEIPT_DOMAIN, &message, &self.signature);
         if good { Ok(self.position) } else { Err(Error::BadSignature("receipt")) }
     }
 
@@ -203,6 +221,20 @@ impl ForcedProof {
     /// Checks everything, and returns the forced slot.
     pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
         self.round.verify(committee)?;
+        self.check_path()
+    }
+
+    /// The same on Ethereum, where the round is [checked by its digest](FinalRound::verify_on_chain).
+    pub fn verify_on_chain(
+        &self,
+        committee: &Committee,
+        trusted: &Digest,
+    ) -> Result<Position, Error> {
+        self.round.verify_on_chain(committee, trusted)?;
+        self.check_path()
+    }
+
+    fn check_path(&self) -> Result<Position, Error> {
         let (round, leaf) = (&self.round.header, merkle::entry_leaf(&self.id));
         if !self.path.proves(leaf, self.entry.into(), round.forced.into(), &round.forced_root) {
             return Err(Error::Mismatch("the transaction's place in its round"));
@@ -237,6 +269,20 @@ impl SettlementProof {
     /// Checks everything, and returns the settled position.
     pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
         self.round.verify(committee)?;
+        self.check_paths(committee)
+    }
+
+    /// The same on Ethereum, where the round is [checked by its digest](FinalRound::verify_on_chain).
+    pub fn verify_on_chain(
+        &self,
+        committee: &Committee,
+        trusted: &Digest,
+    ) -> Result<Position, Error> {
+        self.round.verify_on_chain(committee, trusted)?;
+        self.check_paths(committee)
+    }
+
+    fn check_paths(&self, committee: &Committee) -> Result<Position, Error> {
         let (round, header) = (&self.round.header, &self.header);
         header.check(committee)?;
         if !header.is_in_history(&self.header_path, round.settled_height.0, &round.settled_root) {

@@ -12,7 +12,9 @@ use std::{
 
 use larkspur_api::token::Issuer;
 use larkspur_member::{Clients, Config, Keys};
-use larkspur_proof::{Committee, CommitteeFile, LedgerEntry, MemberId, NetworkId, Parameters};
+use larkspur_proof::{
+    Committee, CommitteeFile, LedgerEntry, LedgerId, MemberId, NetworkId, Parameters,
+};
 
 use crate::{
     Error,
@@ -190,7 +192,7 @@ impl Layout {
             epoch: 1,
             protocol: None,
             parameters: plan.parameters,
-            ledger: LedgerEntry { key, url: plan.ledger_url.clone() },
+            ledger: LedgerEntry { id: LedgerId::Key(key), url: plan.ledger_url.clone() },
             members: keys.iter().zip(&plan.members).enumerate().map(entry).collect(),
         };
         let json = serde_json::to_string_pretty(&file).map_err(failed)? + "\n";

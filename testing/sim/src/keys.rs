@@ -4,11 +4,13 @@
 use std::sync::Arc;
 
 use larkspur_proof::{
-    Digest, MemberId, MemberSet, MultiSignature, NetworkId, Parameters, PublicKey, Share,
-    Signature, Transaction, TransactionDraft, fixtures::Fixture,
+    Digest, MemberId, MemberSet, MultiSignature, NetworkId, PublicKey, Share, Signature,
+    Transaction, TransactionDraft, fixtures::Fixture,
 };
 use larkspur_protocol::{Keys, Sign, Verifier, Verify};
 use parking_lot::Mutex;
+
+use crate::Scenario;
 
 /// A committee and its members' keys.
 #[derive(Clone)]
@@ -18,15 +20,18 @@ pub struct Keyring {
 }
 
 impl Keyring {
-    pub fn new(size: usize, parameters: Parameters, is_real: bool) -> Self {
+    pub fn of(scenario: &Scenario) -> Self {
+        let &Scenario { size, parameters, real_keys: is_real, on_chain, .. } = scenario;
         // Proofs of possession take longer than most runs, so each committee is made once.
         static MADE: Mutex<Vec<Arc<Fixture>>> = Mutex::new(Vec::new());
         let mut made = MADE.lock();
         let known = made.iter().find(|fixture| {
             (fixture.committee.size(), *fixture.committee.parameters()) == (size, parameters)
+                && fixture.committee.file().ledger.contract().is_some() == on_chain
         });
         let fixture = known.cloned().unwrap_or_else(|| {
-            let fixture = Arc::new(Fixture::with(size, NetworkId(*b"simulate"), parameters));
+            let fixture = Fixture::with(size, NetworkId(*b"simulate"), parameters);
+            let fixture = Arc::new(if on_chain { fixture.on_chain() } else { fixture });
             made.push(fixture.clone());
             fixture
         });

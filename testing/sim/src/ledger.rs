@@ -43,7 +43,8 @@ impl Ledger {
     }
 
     pub fn close(&mut self, unix_ms: u64) {
-        let inbox = self.state.close(unix_ms, &self.fixture.ledger);
+        let mut inbox = self.state.close(unix_ms, &self.fixture.ledger);
+        inbox.round = self.fixture.finalize(inbox.round.header);
         self.archive.add_round(&inbox.round.header);
         self.rounds.push(inbox);
     }
@@ -54,6 +55,12 @@ impl Ledger {
 
     pub fn round(&self, round: Round) -> Option<&Inbox> {
         self.rounds.get(round.0.checked_sub(1)? as usize)
+    }
+
+    /// A valid child of the true round before it, which the ledger has not closed and never will.
+    pub fn false_round(&self, round: Round) -> Option<Inbox> {
+        let parent = &self.round(Round(round.0 - 1))?.round.header;
+        Some(self.fixture.log().round(round, parent.closed_ms + 1, parent.digest(), Vec::new()))
     }
 
     pub fn settled_height(&self) -> Height {

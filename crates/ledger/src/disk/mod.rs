@@ -53,6 +53,9 @@ const STORE: &str = "batches";
 /// Why the ledger cannot start, or has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum DiskError {
+    /// The committee file names a contract.
+    #[error("this network settles on Ethereum, and has no stand-in ledger")]
+    NotTheLedger,
     /// A file cannot be read, written or synced.
     #[error("cannot use {0}: {1}")]
     Io(PathBuf, io::Error),

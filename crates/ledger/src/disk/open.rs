@@ -27,7 +27,8 @@ impl Disk {
         dirs: &Directories,
         committee: &Arc<Committee>,
     ) -> Result<(Self, LedgerState), DiskError> {
-        let ledger = validity::check(dirs, &committee.file().ledger.key)?;
+        let key = committee.file().ledger.key().ok_or(DiskError::NotTheLedger)?;
+        let ledger = validity::check(dirs, &key)?;
         let stores = find_stores(dirs, committee)?;
         let points = [commit_point(&stores[0], ledger)?, commit_point(&stores[1], ledger)?];
         let open = |kind| Mirror::open(dirs, Label { ledger, kind }).map(Arc::new);

@@ -111,7 +111,7 @@ impl Service {
             min_free_disk_bytes,
             tls,
         } = config;
-        if key.public() != committee.file().ledger.key {
+        if Some(key.public()) != committee.file().ledger.key() {
             return Err(ServiceError::WrongKey);
         }
         if !(1..=86_400_000).contains(&round_length.as_millis()) {

@@ -8,6 +8,7 @@ mod evidence;
 mod exposure;
 mod forgeries;
 mod merkle;
+mod on_chain;
 mod plans;
 mod support;
 mod vectors;

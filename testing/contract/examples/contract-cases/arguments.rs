@@ -22,7 +22,7 @@ pub fn join(mut first: Value, second: Value) -> Value {
 pub fn committee(file: &CommitteeFile) -> Value {
     let (mut keys, mut details) = (Vec::new(), file.protocol.unwrap_or(0).to_bytes());
     details.push(0);
-    file.ledger.key.write(&mut details);
+    file.ledger.key().unwrap().write(&mut details);
     for member in &file.members {
         keys.extend(PublicKey::uncompress(&member.certifying_key.0).unwrap().serialize());
         length(member.name.len()).write(&mut details);

@@ -169,7 +169,7 @@ struct World<'a> {
 impl<'a> World<'a> {
     fn new(scenario: &'a Scenario, options: Options) -> Self {
         let mut rng = Rng::new(scenario.seed);
-        let keyring = Keyring::new(scenario.size, scenario.parameters, scenario.real_keys);
+        let keyring = Keyring::of(scenario);
         let committee = &keyring.fixture.committee;
         let members = scenario.everyone().iter().chain(scenario.twins.iter());
         let addresses = members.enumerate().map(|(host, member)| Address { host, member });

@@ -231,7 +231,14 @@ fn successors(story: &Epochs) -> Vec<(&'static str, Case)> {
         with("another network", |it| it.network = NetworkId([7; 8]), BAD),
         with("the same epoch", |it| it.epoch = 1, BAD),
         with("an epoch skipped", |it| it.epoch = 3, BAD),
-        with("another ledger", |it| it.ledger.key = SecretKey::from_seed(&[7; 32]).public(), BAD),
+        with(
+            "another ledger",
+            |it| {
+                it.ledger.id =
+                    larkspur_proof::LedgerId::Key(SecretKey::from_seed(&[7; 32]).public())
+            },
+            BAD,
+        ),
         with("smaller payloads", |it| it.parameters.max_payload_bytes -= 1, BAD),
         with("a shorter lifetime", |it| it.parameters.max_lifetime_ms -= 1, BAD),
         with("a shorter segment", |it| it.parameters.max_segment_length -= 1, BAD),

@@ -151,6 +151,8 @@ fn name(error: Error) -> &'static str {
         Error::Mismatch(_) => "mismatch",
         Error::OutsideLifetime { .. } => "outside_lifetime",
         Error::FutureTime { .. } => "future_time",
+        Error::NeedsChain => "needs_chain",
+        Error::NotOnChain => "not_on_chain",
         Error::Premature => "premature",
         Error::NoConflict => "no_conflict",
         Error::Committee(_) => "bad_committee",
