@@ -4,24 +4,23 @@
 //! false claim costs only its author. The ledger is asked unprompted, as retired members may stay
 //! silent about their successors, or be gone.
 
+mod schedule;
+
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{
     Channel, Code, MAX_CLOSINGS_BYTES, Refusal,
     v1::{self, epochs_client::EpochsClient},
 };
 use larkspur_proof::{ClosingProof, Committee, Committees, Digest};
-use tokio::{
-    sync::{Notify, watch},
-    time::{sleep, timeout},
-};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::schedule::Schedule;
 use crate::{
     Client, Contradiction, Error, certificates::off_thread, error::answer, network::Network,
     roster::Server,
@@ -29,16 +28,12 @@ use crate::{
 
 /// For one page of closing proofs.
 const TIMEOUT: Duration = Duration::from_secs(3);
-const ASK_LEDGER_EVERY: Duration = Duration::from_secs(3_600);
-/// While the ledger does not answer, or the members do not.
-const ASK_LEDGER_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 /// The task that asks the ledger. It starts when the client first turns to a member.
 #[derive(Default)]
 pub(crate) struct LedgerWatch {
     task: OnceLock<AbortOnDropHandle<()>>,
-    suspicion: Arc<Notify>,
-    has_asked: watch::Sender<bool>,
+    schedule: Schedule,
 }
 
 impl Client {
@@ -63,19 +58,20 @@ impl Network {
     /// Starts to ask the ledger for closing proofs: now, and then hourly.
     pub fn watch_ledger(self: &Arc<Self>) {
         self.ledger_watch.task.get_or_init(|| {
-            let watching = watch_ledger(Arc::downgrade(self), self.ledger_watch.suspicion.clone());
+            let schedule = self.ledger_watch.schedule.clone();
+            let watching = watch_ledger(Arc::downgrade(self), schedule, self.pinned.epoch());
             AbortOnDropHandle::new(self.runtime.spawn(watching))
         });
     }
 
     /// Has the ledger asked soon, because the members may all have moved.
     pub fn suspect_a_change(&self) {
-        self.ledger_watch.suspicion.notify_one();
+        self.ledger_watch.schedule.ask_soon();
     }
 
     /// Waits until the ledger has answered once, or has failed to.
     pub async fn first_asking(&self) {
-        _ = self.ledger_watch.has_asked.subscribe().wait_for(|&has_asked| has_asked).await;
+        self.ledger_watch.schedule.first_asking().await;
     }
 
     /// Fails once two closing proofs for one epoch have stopped this client.
@@ -169,22 +165,11 @@ impl Network {
     }
 }
 
-async fn watch_ledger(network: Weak<Network>, suspicion: Arc<Notify>) {
-    // Up to this epoch, the ledger at each URL has shown the same closing proofs as we hold.
-    let mut agreed = BTreeMap::new();
-    while let Some(network) = network.upgrade() {
-        let ask = async |url: String| {
-            let after = agreed.get(&url).copied().unwrap_or(network.pinned.epoch());
-            Some((url.clone(), network.ask_ledger(url, after).await.ok()?))
-        };
-        let answers = join_all(network.ledger_urls().into_iter().map(ask)).await;
-        let has_answered = answers.iter().any(Option::is_some);
-        agreed.extend(answers.into_iter().flatten());
-        network.ledger_watch.has_asked.send_replace(true);
-        drop(network);
-        sleep(ASK_LEDGER_AGAIN_AFTER).await;
-        if has_answered {
-            _ = timeout(ASK_LEDGER_EVERY, suspicion.notified()).await;
-        }
-    }
+async fn watch_ledger(network: Weak<Network>, schedule: Schedule, pinned: u64) {
+    let urls = || network.upgrade().map(|it| it.ledger_urls()).unwrap_or_default();
+    let ask = |url, after| {
+        let network = network.upgrade();
+        async move { network?.ask_ledger(url, after).await.ok() }
+    };
+    schedule.run(pinned, urls, ask).await;
 }

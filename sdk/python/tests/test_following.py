@@ -188,8 +188,7 @@ async def test_the_ledgers_closing_proof_stops_a_client_that_another_has_led_awa
             await client.submit(world.proof.transaction)
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True)
-async def test_known_issue_a_false_ledgers_answer_keeps_a_client_from_the_true_one(
+async def test_a_false_ledgers_answer_does_not_keep_a_client_from_the_true_one(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr(_catch_up, "_ASK_LEDGER_AGAIN_AFTER_S", 0)
@@ -215,5 +214,4 @@ async def test_known_issue_a_false_ledgers_answer_keeps_a_client_from_the_true_o
         await asyncio.sleep(0)
     await catch_up.close()
     assert calls
-    if not fooled.rivals:
-        raise TimeoutError("the true ledger was not asked again")
+    assert fooled.rivals, "the true ledger was not asked again"

@@ -15,14 +15,23 @@ const TIMEOUT_MS = 3_000;
 const ASK_LEDGER_EVERY_MS = 3_600_000;
 /** While the ledger does not answer, or the members do not. */
 const ASK_AGAIN_AFTER_MS = 10_000;
+/** That pause doubles with each failure up to this, as an old address may be gone for good. */
+const LONGEST_BACKOFF_MS = 160_000;
+
+/** Each of the ledger's addresses has its own, so that a false ledger cannot delay the true one. */
+interface Schedule {
+  /** Up to this epoch, it has shown the same closing proofs as we hold. */
+  agreed: bigint;
+  dueMs: number;
+  backoffMs: number;
+  isAsked: boolean;
+}
 
 export class Epochs {
   readonly verifier: Verifier;
   /** Who is being asked because it showed an unknown epoch. */
   readonly #catchingUp = new Map<string, Promise<void>>();
-  /** Up to this epoch, the ledger at each URL has shown the same closing proofs as we hold. */
-  readonly #agreed = new Map<string, bigint>();
-  #ledgerDueMs = 0;
+  readonly #ledgers = new Map<string, Schedule>();
   #suspicionDueMs = 0;
   #isWatching = false;
 
@@ -78,14 +87,14 @@ export class Epochs {
   watchLedger(): void {
     if (this.#isWatching) return;
     this.#isWatching = true;
-    void this.#askLedgerIfDue();
+    this.#askLedgerIfDue();
     Epochs.#poll(new WeakRef(this));
   }
 
   static #poll(held: WeakRef<Epochs>): void {
     const timer = setInterval(() => {
       const epochs = held.deref();
-      if (epochs) void epochs.#askLedgerIfDue();
+      if (epochs) epochs.#askLedgerIfDue();
       else clearInterval(timer);
     }, ASK_AGAIN_AFTER_MS);
     // In Node, an idle client must not keep the process running.
@@ -96,19 +105,35 @@ export class Epochs {
   suspectAChange(memberUrls: readonly string[]): void {
     if (performance.now() < this.#suspicionDueMs) return;
     this.#suspicionDueMs = performance.now() + ASK_AGAIN_AFTER_MS;
-    this.#ledgerDueMs = 0;
-    void this.#askLedgerIfDue();
+    for (const ledger of this.#ledgers.values()) ledger.dueMs = 0;
+    this.#askLedgerIfDue();
     for (const url of memberUrls) void this.catchUp(url);
   }
 
-  async #askLedgerIfDue(): Promise<void> {
-    if (Date.now() < this.#ledgerDueMs) return;
-    this.#ledgerDueMs = Date.now() + ASK_LEDGER_EVERY_MS;
-    const answers = this.#ledgerUrls().map(async (url) => {
-      const agreed = this.#agreed.get(url) ?? this.committees.pinned.epoch;
-      this.#agreed.set(url, await this.#ask(url, agreed));
-    });
-    await Promise.any(answers).catch(() => (this.#ledgerDueMs = 0));
+  #askLedgerIfDue(): void {
+    for (const url of this.#ledgerUrls()) {
+      const agreed = this.committees.pinned.epoch;
+      const ledger = this.#ledgers.get(url) ?? { agreed, dueMs: 0, backoffMs: 0, isAsked: false };
+      this.#ledgers.set(url, ledger);
+      if (!ledger.isAsked && Date.now() >= ledger.dueMs) void this.#askLedger(url, ledger);
+    }
+  }
+
+  async #askLedger(url: string, ledger: Schedule): Promise<void> {
+    // Half a poll early, so that a pause does not end just after the poll that it was meant for.
+    const fromMs = Date.now() - ASK_AGAIN_AFTER_MS / 2;
+    ledger.isAsked = true;
+    ledger.dueMs = fromMs + ASK_LEDGER_EVERY_MS;
+    try {
+      ledger.agreed = await this.#ask(url, ledger.agreed);
+      ledger.backoffMs = 0;
+    } catch {
+      ledger.backoffMs = Math.min(2 * ledger.backoffMs || ASK_AGAIN_AFTER_MS, LONGEST_BACKOFF_MS);
+      ledger.dueMs = Math.min(ledger.dueMs, fromMs + ledger.backoffMs);
+    }
+    ledger.isAsked = false;
+    // A suspicion that arose during the call.
+    if (ledger.dueMs === 0) void this.#askLedger(url, ledger);
   }
 
   /** Learns all that `url` has from epoch `after` on, and returns the epoch that this leads to. */

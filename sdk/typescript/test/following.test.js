@@ -13,6 +13,7 @@ import {
   verifyPreconfirmation,
 } from "@larkspur/sdk";
 
+import { Epochs } from "../dist/epochs.js";
 import { story } from "./epoch-story.js";
 import { answers, base64, refuses, serve } from "./fakes.js";
 
@@ -119,4 +120,26 @@ test("the ledger's closing proof stops a client whose rival names another ledger
   await assert.rejects(epochsFed(client), names);
   await assert.rejects(client.submit(proof.transaction), names);
   await assert.rejects(client.refreshCommittees(), names);
+});
+
+test("a false ledger's answer does not keep a client from the true one", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval", "Date"], now: Date.now() });
+  const { urls, calls } = await serve(
+    t,
+    (response) =>
+      calls.filter((server) => server === 0).length === 1
+        ? refuses("shutting_down")(response)
+        : answers({ closing_proofs: base64(world.closings[0]) })(response),
+    answers({ closing_proofs: "" }),
+  );
+  const world = story(urls[0], () => urls[1]);
+  const fooled = new Committees(world.pinned, story(urls[1], () => urls[1]).closings[0]);
+  const epochs = new Epochs(fooled, undefined);
+  epochs.watchLedger();
+  // Half an hour in all, and an answer is good for a whole one.
+  for (let polls = 0; polls < 180 && !fooled.rivals; polls++) {
+    await (await fetch(urls[1])).text();
+    t.mock.timers.tick(10_000);
+  }
+  assert.throws(() => epochs.throwIfStopped(), ForkError);
 });

@@ -23,6 +23,8 @@ _TIMEOUT_S = 3.0
 _ASK_LEDGER_EVERY_S = 3600.0
 # While the ledger does not answer, or the members do not.
 _ASK_LEDGER_AGAIN_AFTER_S = 10.0
+# That pause doubles with each failure up to this, as an old address may be gone for good.
+_LONGEST_BACKOFF_S = 160.0
 
 
 class CatchUp:
@@ -30,7 +32,7 @@ class CatchUp:
         """`ledgers` has every address that the ledger has had: a false proof may lead away."""
         self._committees = committees
         self._ledgers = ledgers
-        self._suspicion = asyncio.Event()
+        self._suspicions: dict[str, asyncio.Event] = {}
         self.has_asked_ledger = asyncio.Event()
         self._watcher = asyncio.create_task(self._watch_ledger())
 
@@ -47,7 +49,8 @@ class CatchUp:
 
     def suspect_a_change(self) -> None:
         """Has the ledger asked soon, because the members may all have moved."""
-        self._suspicion.set()
+        for suspicion in self._suspicions.values():
+            suspicion.set()
 
     async def verified(self, source: Server, verify: Callable[[bytes], T], data: bytes) -> T:
         """Verifies what `source` has shown, with its closing proofs if the epoch is unknown."""
@@ -78,25 +81,40 @@ class CatchUp:
             raise Refusal("unreachable", "no server gave its closing proofs")
 
     async def _watch_ledger(self) -> None:
-        # Up to this epoch, the ledger at each URL has shown the same closing proofs as we hold.
-        agreed: dict[str, int] = {}
+        """Each address is on its own schedule, so that a false ledger cannot delay the true one."""
+        watchers: list[asyncio.Task[None]] = []
+        unasked = {ledger.url for ledger in self._ledgers()}
+        try:
+            while True:
+                for ledger in self._ledgers():
+                    if ledger.url not in self._suspicions:
+                        self._suspicions[ledger.url] = asyncio.Event()
+                        watchers.append(asyncio.create_task(self._watch(ledger, unasked)))
+                await asyncio.sleep(_ASK_LEDGER_AGAIN_AFTER_S)
+        finally:
+            for watcher in watchers:
+                watcher.cancel()
+            await asyncio.gather(*watchers, return_exceptions=True)
 
-        async def answers(ledger: Server) -> bool:
-            after = agreed.get(ledger.url, self._committees.pinned.epoch)
-            with suppress(Refusal):
-                # Idle clients must not hold the connections that others need for forcing.
-                agreed[ledger.url] = await self._ask(ledger.call_once, after)
-                return True
-            return False
-
+    async def _watch(self, ledger: Server, unasked: set[str]) -> None:
+        # Up to this epoch, it has shown the same closing proofs as we hold.
+        agreed = self._committees.pinned.epoch
+        suspicion, backoff_s = self._suspicions[ledger.url], 0.0
         while True:
-            has_answered = any(await asyncio.gather(*map(answers, self._ledgers())))
-            self.has_asked_ledger.set()
+            try:
+                # Idle clients must not hold the connections that others need for forcing.
+                agreed = await self._ask(ledger.call_once, agreed)
+                pause_s, backoff_s = _ASK_LEDGER_EVERY_S, 0.0
+            except Refusal:
+                backoff_s = min(max(2 * backoff_s, _ASK_LEDGER_AGAIN_AFTER_S), _LONGEST_BACKOFF_S)
+                pause_s = backoff_s
+            unasked.discard(ledger.url)
+            if not unasked:
+                self.has_asked_ledger.set()
             await asyncio.sleep(_ASK_LEDGER_AGAIN_AFTER_S)
-            if has_answered:
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(self._suspicion.wait(), _ASK_LEDGER_EVERY_S)
-            self._suspicion.clear()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(suspicion.wait(), pause_s - _ASK_LEDGER_AGAIN_AFTER_S)
+            suspicion.clear()
 
     async def _ask(self, call: Callable[..., Awaitable[ClosingsResponse]], after: int) -> int:
         """Learns all that a server has from epoch `after` on, and returns the epoch reached."""
