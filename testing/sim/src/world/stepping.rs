@@ -310,6 +310,10 @@ impl World<'_> {
     pub(super) fn transfer(&mut self) {
         let Some(bandwidth) = &mut self.bandwidth else { return };
         for (connection, message) in bandwidth.advance() {
+            if self.options.trace && connection.is_bulk {
+                let (Connection { from, to, .. }, bytes) = (connection, wire_bytes(&message));
+                self.trace(format_args!("{from} has sent {to} {bytes} bytes: {}", Brief(&message)));
+            }
             match message {
                 Message::Batch(batch) if connection.from == self.hosts.len() => {
                     self.send_event(1, connection.to, Event::Settled(batch));
