@@ -1,6 +1,6 @@
 # 690: Earlier retries cure restarts, and hurt slow links
 
-**This is an attempt, and the problem is still open.**
+**This is an attempt. [780](780-quick-refusals-filled-slow-links-with-copies.md) found why it failed, and has the fix.**
 
 **Problem.** When the quorum needed members that had just restarted, p99 reached 2.5 s on 31 machines. Since [232](232-runs-of-batches-share-a-link.md), each MiB that arrived gave
 every open run 100 ms more. Above 10 MiB a second no run ever became late, not even one that its peer had declined. Members that restart together ask each other, so each then lacked one batch for

@@ -199,7 +199,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [725](725-one-table-for-one-commit.md) What we took for the cost of the fixes was a queue for one machine's cores. It has the runs that the performance page had before `df182bc1`.
 - [180](180-read-the-log-over-several-connections.md) Distant readers were held to one TCP window, and now spread a feed over up to 16 connections.
 - [691](691-redial-by-the-length-of-the-outage.md) The pause before dialling again is a hundredth of the outage.
-- [690](690-earlier-retries-cure-restarts-and-hurt-slow-links.md) Under load, a request for batches is never retried. Retrying sooner cures restarts, but hurts slow links, and is not in.
+- [690](690-earlier-retries-cure-restarts-and-hurt-slow-links.md) Under load, a request for batches is never retried. Retrying sooner cures restarts, but hurts slow links.
+- [780](780-quick-refusals-filled-slow-links-with-copies.md) Quick refusals attracted most requests, and copies filled the link. A retry now waits for as long as runs queue.
 - [692](692-give-up-a-view-without-voters.md) Giving up a view that lacks voters at once saves a deadline, with no new message. It is not in.
 
 ## Testing

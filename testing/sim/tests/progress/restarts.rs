@@ -30,16 +30,10 @@ fn longest_gap_ms(scenario: &Scenario) -> u64 {
     times_ms.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
 }
 
-/// They ask each other for batches, and do not ask elsewhere while other runs keep arriving (R10).
-/// Had they caught up, needing them would cost at most one deadline and a view change.
+/// They ask each other for batches, and must ask elsewhere while other runs keep arriving (R10).
+/// They have then caught up when they are needed, and cost at most one deadline and a view change.
 #[test]
-#[should_panic(expected = "clients waited for members that were still catching up")]
-fn known_issue_members_that_restart_together_under_load_have_not_caught_up_two_seconds_later() {
-    for seed in 0..4 {
-        let gap_ms = longest_gap_ms(&swapping(seed));
-        assert!(
-            gap_ms < 800,
-            "clients waited for members that were still catching up: {gap_ms} ms"
-        );
-    }
+fn members_that_restart_together_under_load_have_caught_up_two_seconds_later() {
+    let gaps_ms = Vec::from_iter((0..4).map(|seed| longest_gap_ms(&swapping(seed))));
+    assert!(gaps_ms.iter().all(|&ms| ms < 800), "{gaps_ms:?}");
 }
