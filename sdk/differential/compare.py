@@ -20,6 +20,7 @@ ROOT = HERE.parents[1]
 VECTORS = json.loads((ROOT / "docs/spec/vectors.json").read_text())
 EPOCH_VECTORS = json.loads((ROOT / "docs/spec/epoch-vectors.json").read_text())
 NOT_INPUTS = {"version", "committees", "verifiers", "signing", "small_order_points"}
+BODY_FRONT = (390, 440)
 
 VERIFIERS = {
     "rust": [ROOT / "target/release/examples/verdicts"],
@@ -68,6 +69,10 @@ def draw_input(vectors, rng):
     elif section == "transactions" and rng.random() < 0.25:
         # Chance rarely hits the flags, which decide how the rest is read.
         data = bytes.fromhex(item["hex"][:2] + f"{rng.randrange(16):02x}" + item["hex"][4:])
+    elif section == "batches" and rng.random() < 0.5:
+        # The same goes for the version and the parts, which follow the certified header.
+        data = bytearray.fromhex(item["hex"])
+        data[min(rng.randrange(*BODY_FRONT), len(data) - 1)] ^= 1 << rng.randrange(8)
     else:
         data = change_bytes(bytes.fromhex(item["hex"]), rng)
     return f"{section} {item.get('committee', '-')} {data.hex()}\n"

@@ -43,7 +43,7 @@ pub(crate) struct Cached {
 
 impl Cached {
     pub fn new(batch: Batch) -> Self {
-        let bytes = batch.entries.transactions().iter().map(|tx| tx.bytes().len()).sum();
+        let bytes = batch.data_bytes();
         Self { batch, bytes, encodings: Default::default(), encoder: Arc::default() }
     }
 

@@ -147,9 +147,9 @@ impl Stages {
         entries: &Entries,
         answered: impl Iterator<Item = (u32, Instant)>,
     ) {
-        let (transactions, now) = (entries.transactions(), Instant::now());
+        let now = Instant::now();
         let answered =
-            answered.map(|(entry, arrived)| (transactions[entry as usize].id(), arrived));
+            answered.filter_map(|(entry, arrived)| Some((entries.slot(entry)?.id(), arrived)));
         for (id, arrived) in answered.filter(|(id, _)| is_sampled(id)) {
             let trace = self.state.lock().traces.remove(id);
             let durations = trace.into_iter().flat_map(|it| it.durations(kind, (arrived, now)));

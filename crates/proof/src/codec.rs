@@ -100,8 +100,7 @@ impl<T: Codec> Codec for Option<T> {
 /// A `u32` count, then the items. Memory grows with the items read, never with the count claimed.
 impl<T: Codec> Codec for Vec<T> {
     fn write(&self, out: &mut Vec<u8>) {
-        length(self.len()).write(out);
-        self.iter().for_each(|item| item.write(out));
+        write_list(self, out);
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
@@ -112,6 +111,12 @@ impl<T: Codec> Codec for Vec<T> {
         }
         Ok(items)
     }
+}
+
+/// Appends the encoding of a `Vec` with these items.
+pub fn write_list<T: Codec>(items: &[T], out: &mut Vec<u8>) {
+    length(items.len()).write(out);
+    items.iter().for_each(|item| item.write(out));
 }
 
 /// A `u32` length, then the bytes.

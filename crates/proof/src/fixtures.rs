@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::{merkle::History, *};
+use crate::{Part, Signature, merkle::History, *};
 
 /// A committee, with every secret.
 #[derive(Clone)]
@@ -174,6 +174,14 @@ impl Fixture {
             fixture: self.clone(),
         }
     }
+}
+
+/// The same entries in a batch of version 3. Each of `bundles` has a `1` for a transaction that has
+/// the next slot, and a `0` for one that was dropped.
+pub fn in_bundles(entries: Entries, bundles: &[&str]) -> Entries {
+    let dropped = |(index, bit)| (bit == b'0').then_some(Signature([index as u8; _]));
+    let parts = bundles.iter().map(|bits| Part::new(bits.bytes().enumerate().map(dropped)));
+    entries.with_parts(Some(parts.collect()))
 }
 
 /// Certifies whatever it is given, one batch after another. Clone it to fork.

@@ -169,7 +169,7 @@ impl Authenticator {
     pub fn batch(&mut self, batch: Batch) -> Option<Verified<Batch>> {
         let header = batch.header();
         let is_whole = batch.entries.tree().root() == header.entries_root
-            && batch.entries.transactions().len() == header.count as usize
+            && batch.entries.count() == header.count
             && Batch::checkpoint_digest(&batch.checkpoint) == header.checkpoint;
         (is_whole && self.certified(&batch.certified)).then(|| Verified(Arc::new(batch)))
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use larkspur_chain::UncertifiedBatch;
 use larkspur_proof::{
-    Digest, Entries, Error, Header, Height, Position, TxId,
+    Digest, Entries, Error, Header, Height, Part, Position, TxId,
     codec::{self, Codec},
     codec_of_fields,
 };
@@ -70,8 +70,7 @@ codec_of_fields!(BatchInfo { height, log_time_ms, first, first_index, count, las
 impl BatchInfo {
     pub fn new(header: &Header, entries: &Entries) -> Self {
         let Header { height, log_time_ms, first, first_index, count, .. } = *header;
-        let expiries = entries.transactions().iter().map(|tx| tx.id().expiry_ms());
-        let last_expiry_ms = expiries.max().unwrap_or(0);
+        let last_expiry_ms = entries.last_expiry_ms();
         Self { height, log_time_ms, first, first_index, count, last_expiry_ms }
     }
 
@@ -154,19 +153,33 @@ pub struct BatchMetadata {
     pub spans: Vec<Span>,
     /// One for each slot, so that a restart need not read and hash the transactions.
     pub ids: Vec<ShortId>,
+    /// A batch of version 2 has none.
+    pub parts: Trailing<Vec<Part>>,
 }
 
-codec_of_fields!(BatchMetadata { header, checkpoint, voids, spans, ids });
+codec_of_fields!(BatchMetadata { header, checkpoint, voids, spans, ids, parts });
+
+/// A last field that takes no bytes if it is absent, so that what was written before it is still read.
+#[derive(Default)]
+pub struct Trailing<T>(pub Option<T>);
+
+impl<T: Codec> Codec for Trailing<T> {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.0.iter().for_each(|value| value.write(out));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        (!input.is_empty()).then(|| T::read(input)).transpose().map(Self)
+    }
+}
 
 impl BatchMetadata {
     /// `None` unless `ranges` lie within `data`, and are as long as the batch's transactions.
     pub fn new(batch: &UncertifiedBatch, ranges: &[Range<usize>], data: Extent) -> Option<Self> {
-        let transactions = batch.entries.transactions();
         let within =
             |range: &Range<usize>| range.start <= range.end && range.end <= data.len as usize;
         let fits = ranges.iter().all(within)
-            && ranges.iter().map(Range::len).sum::<usize>()
-                == transactions.iter().map(|tx| tx.bytes().len()).sum::<usize>();
+            && ranges.iter().map(Range::len).sum::<usize>() == batch.entries.bytes();
         let span = |range: &Range<usize>| Span {
             start: codec::length(range.start),
             end: codec::length(range.end),
@@ -176,7 +189,8 @@ impl BatchMetadata {
             checkpoint: batch.checkpoint.clone(),
             voids: batch.entries.voids().to_vec(),
             spans: ranges.iter().map(span).collect(),
-            ids: transactions.iter().map(|tx| ShortId::of(tx.id())).collect(),
+            ids: batch.entries.slots().map(|tx| ShortId::of(tx.id())).collect(),
+            parts: Trailing(batch.entries.parts().map(<[_]>::to_vec)),
         })
     }
 

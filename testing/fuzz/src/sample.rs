@@ -5,9 +5,9 @@ use std::sync::{Arc, LazyLock};
 
 use larkspur_ledger::{LedgerState, MemoryArchive};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, FinalRound, ForcedProof, ForcedReceipt, Header, Inbox,
-    Position, Preconfirmation, SettlementProof, Transaction, TxId, Voucher,
-    fixtures::Fixture,
+    Batch, CertifiedHeader, Committee, Entries, FinalRound, ForcedProof, ForcedReceipt, Header,
+    Inbox, Position, Preconfirmation, SettlementProof, Transaction, TxId, Voucher,
+    fixtures::{Fixture, in_bundles},
     merkle::{self, Tree},
 };
 
@@ -38,7 +38,8 @@ impl Sample {
         let (mut log, mut archive) = (fixture.log(), MemoryArchive::default());
         let mut state = LedgerState::new(fixture.committee.clone());
 
-        let first = log.append(START_MS + 1, transactions[..3].to_vec());
+        let entries = Entries::new(transactions[..3].to_vec(), Vec::new());
+        let first = log.append_with(START_MS + 1, in_bundles(entries, &["101", "1"]), |_| ());
         let mut rival = log.clone();
         rival.signers = vec![1, 2, 3];
         let fork = rival.append(START_MS + 2, vec![transactions[4].clone()]);

@@ -129,7 +129,7 @@ fn append_from(
             && batches.len() < COMMIT_BATCHES
             && let Some(batch) = intact(source, height.next())?
         {
-            bytes += batch.entries.transactions().iter().map(|it| it.bytes().len()).sum::<usize>();
+            bytes += batch.data_bytes();
             store.ids.add(batch.header(), &batch.entries);
             batches.push(batch);
             height = height.next();

@@ -3,6 +3,7 @@
 mod attacks;
 mod early;
 mod encodings;
+mod entries;
 mod epochs;
 mod evidence;
 mod exposure;

@@ -202,9 +202,8 @@ impl Buckets {
 }
 
 fn batch_bytes(batch: &Batch) -> usize {
-    let entries = batch.entries.transactions().iter().map(|tx| tx.bytes().len());
     let head_bytes = batch.certified.to_bytes().len() + batch.checkpoint.len();
-    head_bytes + size_of_val(batch.entries.voids()) + entries.sum::<usize>()
+    head_bytes + size_of_val(batch.entries.voids()) + batch.data_bytes()
 }
 
 #[cfg(test)]

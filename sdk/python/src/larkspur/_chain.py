@@ -23,10 +23,12 @@ from ._crypto import (
 )
 from ._encoding import U64_MAX, ZERO, Path, Position, Reader, encode_file, encode_optional
 from ._errors import Invalid, require
+from ._signatures import hash_signatures, read_parts
 from ._transaction import Transaction
 
 MAX_BATCH_BYTES = 16 << 20
 _MAX_CHECKPOINT_BYTES, _MAX_CLOSING_CHECKPOINT_BYTES = 32 << 10, 128 << 10
+_BATCH_VERSION = 3
 _HEADER_BYTES = 325
 # A certified header without a voucher.
 _PLAIN_CERTIFIED_BYTES = 390
@@ -322,18 +324,23 @@ class Batch:
     def read(cls, reader: Reader) -> Self:
         require(reader.left() <= MAX_BATCH_BYTES, "malformed", "the batch is over 16 MiB")
         certified = CertifiedHeader.read(reader)
+        # A body of version 2 has no version, and begins with the top byte of a small length.
+        has_parts = reader.peek(1) != b"\0"
+        if has_parts:
+            reader.version(_BATCH_VERSION)
         header, checkpoint = certified.header, reader.take(reader.u32())
         header.check_checkpoint_size(checkpoint)
         voids = [reader.u32() for _ in range(reader.u32())]
         in_order = all(a < b for a, b in pairwise([*voids, header.forced]))
         require(in_order, "malformed", "void slots must rise, and be forced ones")
+        parts = read_parts(reader, header.count - header.forced) if has_parts else None
         slots = [Transaction.read(reader) for _ in range(header.count)]
 
         void = set(voids)
         leaves = [(void_leaf if k in void else entry_leaf)(tx.id) for k, tx in enumerate(slots)]
         require(
             header.entries_root == root(leaves)
-            and header.signatures == hash_signatures(slots, header.forced)
+            and header.signatures == hash_signatures(slots, header.forced, parts)
             and header.checkpoint == tagged_hash(b"checkpoint", checkpoint),
             "mismatch",
             "the batch is not what its header commits to",
@@ -344,11 +351,3 @@ class Batch:
     @property
     def header(self) -> Header:
         return self.certified.header
-
-
-def hash_signatures(transactions: list[Transaction], forced: int) -> bytes:
-    running = ZERO
-    for tx in transactions[:forced]:
-        running = tagged_hash(b"forced-signature", running + tx.signature)
-    others = b"".join(tx.signature for tx in transactions[forced:])
-    return tagged_hash(b"signatures", running + others)

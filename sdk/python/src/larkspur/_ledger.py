@@ -3,11 +3,12 @@
 from dataclasses import dataclass, field
 from typing import Self
 
-from ._chain import Header, Preconfirmation, hash_signatures
+from ._chain import Header, Preconfirmation
 from ._committee import Committee
 from ._crypto import EntryProof, entry_leaf, require_ed25519, root, tagged, tagged_hash
 from ._encoding import Path, Position, Reader
 from ._errors import require
+from ._signatures import hash_signatures
 from ._transaction import Transaction
 
 _MAX_INBOX_BYTES = 6 << 20

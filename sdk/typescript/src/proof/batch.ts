@@ -12,8 +12,10 @@ import {
 } from "./header.js";
 import { entryLeaf, root, voidLeaf } from "./merkle.js";
 import type { Position } from "./position.js";
-import { readTransaction, signaturesHash, type Transaction } from "./transaction.js";
+import { readParts, signaturesHash } from "./signatures.js";
+import { readTransaction, type Transaction } from "./transaction.js";
 
+const VERSION = 3;
 const MAX_BATCH_BYTES = 16 << 20;
 
 export interface Entry {
@@ -33,21 +35,27 @@ export interface Batch {
 export function readBatchFront(reader: Reader) {
   ensure(reader.left <= MAX_BATCH_BYTES, "malformed", "the batch is too long");
   const certified = readCertifiedHeader(reader);
+  // A body of version 2 has no version, and begins with the top byte of a small length.
+  const hasParts = reader.all[reader.at] !== 0;
+  if (hasParts) reader.version(VERSION);
   const checkpoint = reader.bytes();
   checkCheckpointSize(certified.header, checkpoint);
-  return { certified, checkpoint, voids: readVoids(reader, certified.header.forced) };
+  const { count, forced } = certified.header;
+  const voids = readVoids(reader, forced);
+  const parts = hasParts ? readParts(reader, count - forced) : undefined;
+  return { certified, checkpoint, voids, parts };
 }
 
 /** Checks the data against the header, but not yet the certificate. */
 export function readBatch(reader: Reader): Batch {
-  const { certified, checkpoint, voids } = readBatchFront(reader);
+  const { certified, checkpoint, voids, parts } = readBatchFront(reader);
   const { header } = certified;
   const slots = reader.repeat(header.count, readTransaction);
 
   const leaves = slots.map(({ id }, slot) => (voids.has(slot) ? voidLeaf(id) : entryLeaf(id)));
   const committed =
     root(leaves) === header.entriesRoot &&
-    signaturesHash(slots, header.forced) === header.signatures &&
+    signaturesHash(slots, header.forced, parts) === header.signatures &&
     hash("checkpoint", checkpoint) === header.checkpoint;
   ensure(committed, "mismatch", "the batch is not what its header commits to");
 

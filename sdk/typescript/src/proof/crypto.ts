@@ -12,6 +12,8 @@ type Kind =
   | "tx"
   | "header"
   | "signatures"
+  | "signatures/v3"
+  | "bundle-signatures"
   | "forced-signature"
   | "checkpoint"
   | "early"

@@ -11,13 +11,8 @@ import { checkHeader, checkInHistory, end, type Header, readHeader } from "./hea
 import { entryLeaf, root } from "./merkle.js";
 import { Position } from "./position.js";
 import { checkInclusion, provedPosition, readInclusion } from "./preconfirmation.js";
-import {
-  checkSlot,
-  checkTransaction,
-  readTransaction,
-  signaturesHash,
-  type Transaction,
-} from "./transaction.js";
+import { signaturesHash } from "./signatures.js";
+import { checkSlot, checkTransaction, readTransaction, type Transaction } from "./transaction.js";
 
 const MAX_INBOX_BYTES = 6 << 20;
 

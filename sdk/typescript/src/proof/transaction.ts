@@ -1,10 +1,8 @@
 // Section 4: transactions.
 
-import { concatBytes } from "@noble/hashes/utils.js";
-
 import { fromHex, toHex } from "#primitives";
 
-import { decode, type Hex, type Reader, ZERO } from "./codec.js";
+import { decode, type Hex, type Reader } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { ed25519Holds, hash, tagged } from "./crypto.js";
 import { Committees, type Trusted } from "./epochs.js";
@@ -96,19 +94,6 @@ export function verifyTransaction(trusted: Trusted, bytes: Uint8Array): Transact
   const transaction = decode(bytes, readTransaction);
   checkTransaction(committee, transaction);
   return transaction;
-}
-
-/** What a header or a round holds for its transactions' signatures. */
-export function signaturesHash(transactions: readonly Transaction[], forced: number): Hex {
-  let running = ZERO;
-  for (const { signature } of transactions.slice(0, forced)) {
-    running = hash("forced-signature", concatBytes(fromHex(running), signature));
-  }
-  const others = transactions.slice(forced);
-  const message = new Uint8Array(32 + 64 * others.length);
-  message.set(fromHex(running));
-  others.forEach(({ signature }, index) => message.set(signature, 32 + 64 * index));
-  return hash("signatures", message);
 }
 
 /** The id that an ordered transaction names counts toward the limit. */

@@ -65,33 +65,79 @@ fn read_many<'a>(input: &mut Input<'a>, count: u32) -> Result<Vec<Transaction<'a
     (0..count).map(|_| Transaction::read(input)).collect()
 }
 
-fn hash_signatures(transactions: &[Transaction], forced: u32) -> Digest {
-    let mut message = vec![0; 32];
-    for (transaction, slot) in transactions.iter().zip(0..) {
-        message.extend(transaction.signature);
-        if slot < forced {
-            message = hash("larkspur/forced-signature/v1", &message).to_vec();
-        }
+/// Which transactions of one bundle have slots, and the signatures of the others.
+struct Part<'a> {
+    count: u32,
+    kept: &'a [u8],
+    /// One for each transaction: `None` if it is kept.
+    signatures: Vec<Option<&'a [u8]>>,
+}
+
+impl<'a> Part<'a> {
+    fn read(input: &mut Input<'a>) -> Result<Self> {
+        let count = input.u32()?;
+        ensure!(count <= 1024, "a part of over 1,024");
+        let kept = input.take(count.div_ceil(8) as usize)?;
+        let is_set = |k: u32| kept[k as usize / 8] & (0x80 >> (k % 8)) != 0;
+        ensure!((0..count).any(is_set), "a part that keeps nothing");
+        ensure!(!(count..count.next_multiple_of(8)).any(is_set), "a bit beyond a part's count");
+        let signatures = (0..count).map(|k| (!is_set(k)).then(|| input.take(64)).transpose());
+        Ok(Self { count, kept, signatures: signatures.collect::<Result<_>>()? })
     }
-    hash("larkspur/signatures/v2", &message)
+
+    fn read_all(input: &mut Input<'a>, slots: Option<u32>) -> Result<Vec<Self>> {
+        let count = input.u32()?;
+        ensure!(count <= 16_384, "over 16,384 parts");
+        let parts = (0..count).map(|_| Self::read(input)).collect::<Result<Vec<_>>>()?;
+        let bits = parts.iter().flat_map(|part| part.kept).map(|byte| byte.count_ones()).sum();
+        ensure!(Some(bits) == slots, "the parts do not account for the slots");
+        Ok(parts)
+    }
+}
+
+fn hash_signatures(transactions: &[Transaction], forced: u32, parts: Option<&[Part]>) -> Digest {
+    let mut slots = transactions.iter().map(|transaction| &transaction.signature[..]);
+    let mut message = vec![0; 32];
+    for signature in slots.by_ref().take(forced as usize) {
+        message = hash("larkspur/forced-signature/v1", &[&message, signature].concat()).to_vec();
+    }
+    let Some(parts) = parts else {
+        slots.for_each(|signature| message.extend(signature));
+        return hash("larkspur/signatures/v2", &message);
+    };
+    for Part { count, kept, signatures } in parts {
+        let all = Vec::from_iter(signatures.iter().filter_map(|it| it.or_else(|| slots.next())));
+        message.extend(count.to_be_bytes());
+        message.extend(*kept);
+        message.extend(hash("larkspur/bundle-signatures/v1", &all.concat()));
+    }
+    hash("larkspur/signatures/v3", &message)
 }
 
 pub struct Batch<'a> {
     pub certified: Certified<'a>,
     checkpoint: &'a [u8],
     voids: Vec<u32>,
+    /// Version 2 has none.
+    parts: Option<Vec<Part<'a>>>,
     pub transactions: Vec<Transaction<'a>>,
 }
 
 impl<'a> Batch<'a> {
     pub fn read(input: &mut Input<'a>) -> Result<Self> {
         ensure!(input.0.len() <= 16 << 20, "over 16 MiB");
-        let (certified, checkpoint) = (Certified::read(input)?, input.bytes()?);
+        let (certified, has_parts) = (Certified::read(input)?, !input.0.starts_with(&[0]));
+        if has_parts {
+            input.expect(&[3])?;
+        }
+        let checkpoint = input.bytes()?;
         let most_kib = if certified.header.closes() { 128 } else { 32 };
         ensure!(checkpoint.len() <= most_kib << 10, "a checkpoint of over {most_kib} KiB");
         let voids = (0..input.u32()?).map(|_| input.u32()).collect::<Result<_>>()?;
+        let slots = certified.header.count.checked_sub(certified.header.forced);
+        let parts = has_parts.then(|| Part::read_all(input, slots)).transpose()?;
         let transactions = read_many(input, certified.header.count)?;
-        Ok(Self { certified, checkpoint, voids, transactions })
+        Ok(Self { certified, checkpoint, voids, parts, transactions })
     }
 
     pub fn is_void(&self, slot: u32) -> bool {
@@ -108,7 +154,7 @@ impl<'a> Batch<'a> {
         });
         ensure!(merkle::root(leaves) == header.entries_root, "wrong entries");
         ensure!(
-            hash_signatures(&self.transactions, header.forced) == header.signatures,
+            hash_signatures(&self.transactions, header.forced, self.parts.as_deref()) == header.signatures,
             "wrong signatures"
         );
         ensure!(
@@ -180,7 +226,7 @@ impl<'a> Inbox<'a> {
         let leaves = self.forced.iter().map(|transaction| merkle::entry_leaf(&transaction.id));
         ensure!(merkle::root(leaves) == self.round.forced_root, "wrong entries");
         ensure!(
-            hash_signatures(&self.forced, self.round.forced) == self.round.forced_signatures,
+            hash_signatures(&self.forced, self.round.forced, None) == self.round.forced_signatures,
             "wrong signatures"
         );
         ensure!(!self.forced.iter().any(|it| it.committee_only), "committee-only, and forced");

@@ -7,6 +7,7 @@ mod committees;
 mod epochs;
 mod ledger;
 mod outcome;
+mod parts;
 mod transactions;
 
 use std::{collections::BTreeMap, env, fs};
@@ -88,7 +89,14 @@ fn generate() -> Value {
         ("transactions", transactions::cases(&four.fixture)),
         ("certified_headers", headers.collect()),
         ("preconfirmations", preconfirmations.collect()),
-        ("batches", certified::batches(&four).into_iter().chain(rival).collect()),
+        (
+            "batches",
+            certified::batches(&four)
+                .into_iter()
+                .chain(rival)
+                .chain(parts::batches(&four))
+                .collect(),
+        ),
         ("evidence", certified::evidence(&four)),
         ("final_rounds", ledger::final_rounds(&four).into_iter().chain([round]).collect()),
         ("inboxes", ledger::inboxes(&four)),
