@@ -8,7 +8,7 @@ use larkspur_proof::{Error, FinalRound, Inbox, codec::Codec};
 use crate::{Block, BlockId, Body, Bundle};
 
 /// A block, and as much of what it names as has arrived. Nothing else can be put in.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Contents {
     block: Arc<Block>,
     /// One place for each bundle that the block names.

@@ -26,6 +26,7 @@ mod derive;
 mod durable;
 mod halt;
 mod header_chain;
+mod jobs;
 mod leaders;
 mod load;
 mod log;
@@ -48,6 +49,7 @@ pub use durable::{
 };
 pub use halt::Halt;
 pub use header_chain::{Discontinuity, HeaderChain};
+pub use jobs::{Deriver, Indexed, Indexer};
 pub use larkspur_proof::{Rank, View};
 pub use leaders::{interleave, leader};
 pub use load::Load;

@@ -18,6 +18,7 @@ mod serving;
 mod stages;
 mod status;
 mod witnessing;
+mod workers;
 
 pub use config::{Clients, Config, ConfigError, Limits, TlsFiles};
 pub use engine::Engine;

@@ -4,7 +4,7 @@
 use std::ops::Deref;
 
 use larkspur_proof::{Batch, Height, MemberId, TxId};
-use larkspur_safety::{Check, Durable, EarlyBatch, PendingSync};
+use larkspur_safety::{Check, Durable, EarlyBatch, Job, PendingSync};
 
 use crate::{Action, Message, Reason, Recipient, message::NonVoting};
 
@@ -61,6 +61,10 @@ impl Outbox {
 
     pub fn check(&mut self, check: Check) {
         self.actions.push(Action::Check(check));
+    }
+
+    pub fn run(&mut self, job: Job) {
+        self.actions.push(Action::Run(job));
     }
 
     pub fn serve(&mut self, to: MemberId, from: Height, count: u8) {

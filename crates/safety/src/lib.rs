@@ -23,7 +23,7 @@
 //! | `views.rs` | how votes and timeouts add up, and which view may be given up | T1 to T3 |
 //! | `commits.rs` | when a block is committed | V8 |
 //! | `verdicts.rs` | which clients' signatures count as valid | K2 |
-//! | `ahead.rs` | which batches are kept from before their commit | C7 |
+//! | `ahead.rs`, `jobs.rs` | which batches, derived on other threads and before their commit, still count | C7 |
 //! | `certifier.rs` | how signature shares become a certificate | C3, C4, C10 |
 //! | `recovery.rs` | how a member with a lost disk comes back | R3, R4 |
 //! | `roll_call.rs` | how it does so when more than f have lost theirs | R15 |
@@ -44,6 +44,7 @@ pub mod batch_check;
 mod certifier;
 mod commits;
 mod crypto;
+mod jobs;
 mod own_start;
 mod recovery;
 mod roll_call;
@@ -59,6 +60,7 @@ mod write_buffer;
 
 pub use certifier::EarlyBatch;
 pub use crypto::{Authenticator, Keys, Misbehaviour, Sign, Verified, Verifier, Verify};
+pub use jobs::{Finished, Job, JobKind};
 pub use larkspur_proof::{Tc, Timeout};
 pub use roll_call::Standing;
 pub use safety::{Advance, Appended, Safety, SafetySetup};

@@ -78,6 +78,11 @@ impl Node {
         self.good_lanes
     }
 
+    /// The lanes in which it found an invalid one.
+    pub fn bad_lanes(&self) -> MemberSet {
+        self.bad_lanes
+    }
+
     /// The block's TC, unless it has none or a quorum did not sign it.
     pub(crate) fn verified_tc(&self, authenticator: &mut Authenticator) -> Option<&Verified<Tc>> {
         self.tc.get_or_init(|| authenticator.tc(self.block().tc.clone()?)).as_ref()

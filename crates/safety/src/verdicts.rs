@@ -77,6 +77,11 @@ impl Checked {
     }
 }
 
+/// The lanes of a block in which no bad signature has been found so far.
+pub fn unrefuted_lanes(node: &Node) -> MemberSet {
+    MemberSet(node.block().lanes().0 & !node.bad_lanes.0)
+}
+
 /// What other members say that they have checked.
 pub struct Verdicts {
     max_faulty: usize,
@@ -113,7 +118,7 @@ impl Verdicts {
     /// The good lanes of a block, once it is complete and every lane in it is decided.
     pub fn good_lanes(&self, id: BlockId, node: &Node) -> Option<MemberSet> {
         let is_decided = node.contents().is_complete() && self.undecided_lanes(id, node).is_empty();
-        is_decided.then(|| MemberSet(node.block().lanes().0 & !node.bad_lanes.0))
+        is_decided.then(|| unrefuted_lanes(node))
     }
 
     pub fn forget_up_to(&mut self, sequenced: Height) {

@@ -38,11 +38,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         let contents = next_block(&committee, &state, per_block);
         state = Arc::new(state.after(&committee, contents.block()).ok_or("an invalid block")?);
         let started = Instant::now();
-        ahead.push(log.derive(&ahead, &contents, state.clone(), MemberSet(1))?);
+        ahead.push(log.deriver(ahead.clone()).derive(&contents, state.clone(), MemberSet(1))?);
         deriving += started.elapsed();
         if ahead.len() > most_ahead {
             let started = Instant::now();
-            log.append(&ahead[0])?;
+            log.append(&log.indexer().index(ahead[0].clone())?);
             let header = ahead.remove(0).batch().header.clone();
             appending += started.elapsed();
             let certificate =

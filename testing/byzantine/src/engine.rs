@@ -202,11 +202,11 @@ mod tests {
             Ok(vec![false; ids.len()])
         }
 
-        fn claim(&mut self, _: &TxId, _: u64) -> Result<bool, IndexFailure> {
+        fn claim(&self, _: &TxId, _: u64) -> Result<bool, IndexFailure> {
             Ok(true)
         }
 
-        fn may_forget_before(&mut self, _: u64) {}
+        fn may_forget_before(&self, _: u64) {}
     }
 
     fn running(attack: Attack) -> ByzantineEngine {

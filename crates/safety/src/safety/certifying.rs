@@ -60,11 +60,12 @@ impl Safety {
     }
 
     /// Whether the log can take that batch now. It cannot while the duplicate check is damaged (R9),
-    /// or the next write is full.
+    /// or has the ids of a batch that is about to be appended, or while the next write is full.
     pub fn may_adopt(&self) -> bool {
+        let may_claim_ids = self.log.knows_all_ids() && self.ahead.given_to_index() == 0;
         self.wanted_probe().is_none()
             && self.has_room_to_write()
-            && (self.log.knows_all_ids() || !self.log.uncertified().is_empty())
+            && (may_claim_ids || !self.log.uncertified().is_empty())
     }
 
     /// Takes that batch from elsewhere (C5). It returns the batch as this member now holds it, and

@@ -1,12 +1,13 @@
 //! From a block to its batch, and the shares that this member gives it.
 
-use larkspur_chain::{
-    BlockId, ChainLink, Checkpoint, Derived, Halt, Record, Source, UncertifiedBatch,
-};
+use larkspur_chain::{BlockId, ChainLink, Checkpoint, Halt, Record, Source, UncertifiedBatch};
 use larkspur_proof::{Header, Height, MemberId, MemberSet};
 
 use super::{Appended, Safety};
-use crate::{Checked, Gap, Signer};
+use crate::{Checked, Finished, Gap, Job, Signer, jobs::Underived, verdicts::unrefuted_lanes};
+
+/// The most blocks in one job. With a backlog, the first are indexed while the next are derived.
+const JOB_BLOCKS: usize = Signer::MAX_TENTATIVE / 4;
 
 impl Safety {
     /// Notes which lanes of a block a member says that it found good (K2).
@@ -35,22 +36,52 @@ impl Safety {
         self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is linked"))
     }
 
-    /// Derives the batches of blocks that are not committed yet, as far as their contents are here
-    /// and checked, and gives an early share to each that may have one (C7, C8).
+    /// Gives an early share to each batch ahead of the log that may have one (C7, C8).
     pub fn sign_early(&mut self) -> Result<(), Halt> {
         self.unless_halted(|safety| {
-            let (high, voted) = (safety.signer.high_qc().ballot, *safety.signer.voted());
-            let under_qc = match safety.tree.link(high.block) {
-                Err(Gap::Missing(_)) => return Ok(()),
-                linked => linked.unwrap_or_default(),
-            };
-            // The blocks that it has voted for will probably get QCs too. The caller cannot choose
-            // the chain, so a leader cannot make it derive rivals without end.
-            let voted = safety.tree.link(voted.block).ok().filter(|it| it.starts_with(&under_qc));
-            safety.derive_along(voted.as_ref().unwrap_or(&under_qc))?;
-            safety.sign_tentatively(under_qc.len());
+            let (_, under_qc) = safety.follow_chain();
+            safety.sign_tentatively(under_qc);
             Ok(())
         })
+    }
+
+    /// The blocks after the log that are worth deriving, and how many of them are the highest QC's
+    /// block and its ancestors. It drops the batches of all other blocks, and decides the drafts that
+    /// have their verdicts. The caller cannot choose the chain, so a leader cannot make the member
+    /// derive rivals without end.
+    fn follow_chain(&mut self) -> (Vec<BlockId>, usize) {
+        let committed = Vec::from(self.committed().clone());
+        let likely = self.likely_chain().filter(|(path, _)| path.starts_with(&committed));
+        let (path, under_qc) = likely.unwrap_or((committed, 0));
+        self.ahead.follow(&path);
+        self.decide_drafts();
+        (path, under_qc)
+    }
+
+    fn likely_chain(&mut self) -> Option<(Vec<BlockId>, usize)> {
+        let (high, voted) = (self.signer.high_qc().ballot, *self.signer.voted());
+        let under_qc = match self.tree.link(high.block) {
+            Err(Gap::Missing(_)) => return None,
+            linked => linked.unwrap_or_default(),
+        };
+        // The blocks that it has voted for will probably get QCs too.
+        let voted = self.tree.link(voted.block).ok().filter(|it| it.starts_with(&under_qc));
+        let count = under_qc.len();
+        Some((voted.unwrap_or(under_qc), count))
+    }
+
+    fn decide_drafts(&mut self) {
+        // Pruning may have raised the floor while the draft was derived (W5).
+        while let Some(id) = self.ahead.undecided().filter(|id| self.may_derive(id.height))
+            && let Some(node) = self.tree.get(&id)
+            && let Some(good) = self.verdicts.good_lanes(id, node)
+            && let Some(derived) = self.ahead.decide(good)
+        {
+            // A certificate takes a millisecond to verify, and only this member's clients want one.
+            if node.block().lanes().contains(self.me) {
+                self.certifier.want_early(derived.batch());
+            }
+        }
     }
 
     /// Gives early shares to the first `count` batches ahead of the log, which must be those of the
@@ -85,30 +116,61 @@ impl Safety {
         let chain = &self.ahead.batches()[..=nth];
         let rank = chain[nth].batch().header.rank();
         let has_order_voted = |member| self.commits.has_order_voted(member, rank);
-        self.starts.allow_early_share(rank, chain.iter().map(Derived::checkpoint), has_order_voted)
+        let checkpoints = chain.iter().map(|derived| derived.checkpoint());
+        self.starts.allow_early_share(rank, checkpoints, has_order_voted)
     }
 
-    /// Derives the batches of `path`, which begins at the end of the log, as far as it can. It keeps
-    /// those that it has derived before.
-    fn derive_along(&mut self, path: &[BlockId]) -> Result<(), Halt> {
-        self.ahead.follow(path);
-        for &id in path.iter().take(Signer::MAX_TENTATIVE).skip(self.ahead.batches().len()) {
-            let node = self.tree.get(&id).expect("a linked or committed block is kept");
-            let good = self.verdicts.good_lanes(id, node);
-            let Some(good) = good.filter(|_| self.may_derive(id.height)) else { break };
-            let parent = self.ahead.state().unwrap_or(self.tree.root());
-            let Some(state) = self.tree.state_after(parent, &id).cloned() else {
+    /// The jobs that can begin now. Each result must come back through [`Self::on_finished`].
+    pub fn begin_jobs(&mut self) -> Result<Vec<Job>, Halt> {
+        self.unless_halted(|safety| {
+            let (path, _) = safety.follow_chain();
+            let deriving = safety.begin_deriving(&path)?;
+            Ok(deriving.into_iter().chain(safety.begin_indexing()).collect())
+        })
+    }
+
+    /// Takes the result of a job. If that failed, the member halts.
+    pub fn on_finished(&mut self, finished: Finished) {
+        _ = self.unless_halted(|Self { ahead, log, .. }| ahead.finish(log, finished));
+    }
+
+    /// The last batch whose ids the index may have. Only a new index lets the log end below it.
+    pub fn indexed_height(&self) -> Height {
+        self.log.last().height.plus(self.ahead.given_to_index() as u64)
+    }
+
+    /// Derives the next complete blocks of `path`. It does not wait for their verdicts, which nearly
+    /// always find every lane good, so a batch is usually ready before its QC.
+    fn begin_deriving(&mut self, path: &[BlockId]) -> Result<Option<Job>, Halt> {
+        if self.ahead.is_deriving() {
+            return Ok(None);
+        }
+        let mut blocks = Vec::<Underived>::new();
+        let underived = path.iter().take(Signer::MAX_TENTATIVE).skip(self.ahead.derived_blocks());
+        for id in underived.take(JOB_BLOCKS) {
+            let node = self.tree.get(id).expect("a linked or committed block is kept");
+            if !(node.contents().is_complete() && self.may_derive(id.height)) {
+                break;
+            }
+            let parent = blocks.last().map(|last| &last.state).or(self.ahead.state());
+            let Some(state) = self.tree.state_after(parent.unwrap_or(self.tree.root()), id) else {
                 let rival = self.log.certified().cloned();
                 return Err(Halt::Forked { height: self.tree.height(), rival });
             };
-            let derived = self.log.derive(self.ahead.batches(), node.contents(), state, good)?;
-            // A certificate takes a millisecond to verify, and only this member's clients want one.
-            if node.block().lanes().contains(self.me) {
-                self.certifier.want_early(derived.batch());
-            }
-            self.ahead.push(derived);
+            let (contents, state) = (node.contents().clone(), state.clone());
+            blocks.push(Underived { contents, state, good: unrefuted_lanes(node) });
         }
-        Ok(())
+        Ok((!blocks.is_empty()).then(|| self.ahead.begin_deriving(&self.log, blocks)))
+    }
+
+    /// Indexes the next committed blocks that have decided batches.
+    fn begin_indexing(&mut self) -> Option<Job> {
+        // The body is written with the batch, and may have been forgotten since that was derived.
+        let is_whole = |id| self.tree.get(id).is_some_and(|node| node.contents().is_complete());
+        let decided = self.committed().iter().take(self.ahead.batches().len());
+        let next = decided.skip(self.ahead.given_to_index()).take(JOB_BLOCKS);
+        let count = next.take_while(|id| is_whole(id) && self.may_derive(id.height)).count();
+        self.ahead.begin_indexing(&self.log, count)
     }
 
     /// A member that started midway derives nothing up to its floor (R4), and none derives while
@@ -119,22 +181,19 @@ impl Safety {
         is_ready && height > self.signer.floor() && self.log.may_derive(height)
     }
 
-    /// Appends the batch of the oldest committed block and signs its header, if all its contents
-    /// are here and checked. It derives the batch unless [`Self::sign_early`] has.
+    /// Appends the batch of the oldest committed block and signs its header, if its ids are indexed.
     pub fn sequence(&mut self) -> Result<Option<Appended>, Halt> {
         self.unless_halted(Self::sequence_oldest)
     }
 
     fn sequence_oldest(&mut self) -> Result<Option<Appended>, Halt> {
-        let Some(&id) = self.committed().front() else { return Ok(None) };
-        self.derive_along(&[id])?;
-        // The body is written with the batch, and may have been forgotten since that was derived.
-        let is_whole = self.tree.get(&id).is_some_and(|node| node.contents().is_complete());
-        let may_append = is_whole && self.may_derive(id.height) && self.has_room_to_write();
-        let oldest = self.ahead.batches().first().filter(|_| may_append);
-        let Some(derived) = oldest else { return Ok(None) };
+        let indexed = self.has_room_to_write().then(|| self.ahead.take_indexed());
+        let Some(indexed) = indexed.flatten() else { return Ok(None) };
+        let derived = indexed.derived();
+        let id = derived.checkpoint().state.ballot.block;
+        assert!(self.committed().front() == Some(&id), "only a committed block is indexed (C2)");
         self.writes.keep(ChainLink::new(derived.batch(), self.log.last()));
-        self.log.append(derived)?;
+        self.log.append(&indexed);
         let (batch, source) = (derived.batch().clone(), derived.source().clone());
         let checkpoint = derived.checkpoint().clone();
         self.extend_chain(&batch.header, &checkpoint)?;

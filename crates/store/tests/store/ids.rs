@@ -63,7 +63,7 @@ fn a_run_has_its_ids_and_no_others() {
 #[test]
 fn many_ids_at_once_are_found_in_memory_and_in_runs_and_looking_claims_none() {
     let (disk, log, _) = flushed();
-    let (mut store, first_index) = (disk.open(), log.last.end_index());
+    let (store, first_index) = (disk.open(), log.last.end_index());
     let (in_run, late, live) =
         (transaction(5, 1005), transaction(9999, 1005), transaction(0, 99_000));
     let ids = [in_run.id(), late.id(), live.id()];
@@ -122,7 +122,7 @@ fn ids_go_only_when_permission_to_forget_is_durable_and_their_batches_are_pruned
     drop(store);
     assert_known(&mut disk.open(), &batches);
 
-    let mut store = disk.open();
+    let store = disk.open();
     store.reader.prune(Height(11), u64::MAX, u64::MAX);
     store.ids.may_forget_before(10_000);
     drop(store);
@@ -246,7 +246,7 @@ fn a_member_does_not_wait_for_a_damaged_batch_whose_ids_may_be_forgotten() {
     store.ids.may_forget_before(20_000);
     append(&mut store, &[log.append(30_000, vec![transaction(2, 99_000)])]);
     drop(store);
-    let mut store = disk.open();
+    let store = disk.open();
     store.ids.may_forget_before(20_000);
     assert!(store.ids.is_complete_from(20_000), "it waits for ids that it may forget");
     assert_eq!([5_999, 6_000].map(|ms| store.ids.is_complete_from(ms)), [false, true]);

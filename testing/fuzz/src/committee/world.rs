@@ -22,19 +22,19 @@ pub const BYZANTINE: MemberId = MemberId(3);
 const TICK_MS: u64 = 20;
 
 #[derive(Default)]
-struct Ids(BTreeSet<TxId>);
+struct Ids(parking_lot::Mutex<BTreeSet<TxId>>);
 
 impl IdIndex for Ids {
     fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
-        Ok(ids.iter().map(|id| self.0.contains(id)).collect())
+        Ok(ids.iter().map(|id| self.0.lock().contains(id)).collect())
     }
 
-    fn claim(&mut self, id: &TxId, _: u64) -> Result<bool, IndexFailure> {
-        Ok(self.0.insert(*id))
+    fn claim(&self, id: &TxId, _: u64) -> Result<bool, IndexFailure> {
+        Ok(self.0.lock().insert(*id))
     }
 
-    fn may_forget_before(&mut self, expiry_ms: u64) {
-        self.0.retain(|id| id.expiry_ms() >= expiry_ms);
+    fn may_forget_before(&self, expiry_ms: u64) {
+        self.0.lock().retain(|id| id.expiry_ms() >= expiry_ms);
     }
 }
 
@@ -194,6 +194,7 @@ impl World {
                     check.run(|all| all.iter().all(|tx| tx.signature() == Signature([0; _])));
                 return Some(Event::Checked(checked));
             }
+            Action::Run(job) => return Some(Event::Finished(job.run())),
             Action::Serve { to, from, count } => {
                 for height in (0..count).map(|later| from.plus(later.into())) {
                     let batch = self.certified.get(&height).cloned();

@@ -6,8 +6,8 @@ use std::{convert::Infallible, sync::Arc};
 use larkspur_chain::{Ballot, BlockId, Cursor, Halt, Rank, UncertifiedBatch, View};
 use larkspur_proof::{EarlyHeader, Height, MemberId, MemberSet, Share, Signature};
 use larkspur_safety::{
-    Authenticator, Check, EarlyShare, PendingSync, Safety, SafetySetup, Signer, SyncKind, Synced,
-    Timeout, Vote, VotingMessage, initial_safety_state,
+    Authenticator, Check, EarlyShare, Finished, Job, PendingSync, Safety, SafetySetup, Signer,
+    SyncKind, Synced, Timeout, Vote, VotingMessage, initial_safety_state,
 };
 use parking_lot::Mutex;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
@@ -36,6 +36,9 @@ const CALLS: &[(u8, Call)] = &[
     (2, Caller::commit),
     (4, Caller::sign_early),
     (1, Caller::certify_early),
+    (3, Caller::begin_jobs),
+    (2, Caller::run_job),
+    (2, Caller::finish_job),
     (3, Caller::sequence),
     (3, Caller::certify),
     (4, Caller::adopt),
@@ -64,6 +67,9 @@ pub struct Caller {
     pending: Vec<PendingSync>,
     /// These outlive a crash, as they would if a replica were restarted within its process.
     synced: Vec<Synced>,
+    /// So do these. Each job has the faults of its index, and whether that was complete when it began.
+    jobs: Vec<(Job, Arc<Mutex<IndexFaults>>, bool)>,
+    finished: Vec<Finished>,
     released: Vec<VotingMessage>,
 }
 
@@ -87,6 +93,8 @@ impl Caller {
             batches,
             pending,
             synced,
+            jobs: Vec::new(),
+            finished: Vec::new(),
             released,
         }
     }
@@ -207,7 +215,8 @@ impl Caller {
 
     fn break_index(&mut self, choices: &mut Choices) -> Option<()> {
         let fails_after = choices.one_in(2).then(|| choices.below(4));
-        *self.index_faults.lock() = IndexFaults { fails_after, is_incomplete: choices.one_in(4) };
+        let is_incomplete = choices.one_in(4);
+        *self.index_faults.lock() = IndexFaults { fails_after, is_incomplete, is_job_older: false };
         Some(())
     }
 
@@ -376,15 +385,64 @@ impl Caller {
             self.fill(&proposal);
             OTHERS.iter().for_each(|from| self.safety.on_claim(from, proposal.id(), MemberSet(15)));
         }
-        let known = self.safety.derived_ahead().len();
-        let result = self.safety.sign_early();
-        for (nth, derived) in self.safety.derived_ahead().iter().enumerate() {
-            if nth >= known {
+        self.work(choices);
+        self.watching_batches(Safety::sign_early).ok()
+    }
+
+    /// Makes a call that may decide batches, and judges those.
+    fn watching_batches<T>(&mut self, call: impl FnOnce(&mut Safety) -> T) -> T {
+        let known = self.safety.derived_ahead().to_vec();
+        let result = call(&mut self.safety);
+        let (log, ahead) = (self.safety.log(), self.safety.derived_ahead());
+        for (nth, derived) in ahead.iter().enumerate() {
+            if known.get(nth).is_none_or(|known| !Arc::ptr_eq(known, derived)) {
                 self.oracle.judge_derived(derived.batch().header.height, &self.disk);
+                self.batches.note_derived(derived.batch());
+                // Deriving it again, with no other thread and with the verdict, must give the same.
+                let state = derived.checkpoint().state.clone();
+                let id = state.ballot.block;
+                assert!(self.safety.undecided_lanes(id).is_empty(), "K2: a batch has no verdict");
+                let node = self.safety.tree().get(&id).expect("it has just been decided");
+                let good = MemberSet(!node.bad_lanes().0);
+                let faults = std::mem::take(&mut *self.index_faults.lock());
+                let again = log.deriver(ahead[..nth].to_vec()).derive(node.contents(), state, good);
+                *self.index_faults.lock() = faults;
+                let is_same = again.is_ok_and(|it| it.batch() == derived.batch());
+                assert!(is_same, "S2: a batch is not what its block becomes");
             }
-            self.batches.note_derived(derived.batch());
         }
-        result.ok()
+        result
+    }
+
+    fn begin_jobs(&mut self, _: &mut Choices) -> Option<()> {
+        let jobs = self.watching_batches(Safety::begin_jobs).ok()?;
+        let is_complete = !self.index_faults.lock().is_incomplete;
+        self.jobs.extend(jobs.into_iter().map(|job| (job, self.index_faults.clone(), is_complete)));
+        Some(())
+    }
+
+    fn run_job(&mut self, choices: &mut Choices) -> Option<()> {
+        let (job, faults, was_complete) = choices.take(&mut self.jobs)?;
+        faults.lock().is_job_older = was_complete;
+        self.finished.push(job.run());
+        faults.lock().is_job_older = false;
+        Some(())
+    }
+
+    fn finish_job(&mut self, choices: &mut Choices) -> Option<()> {
+        self.safety.on_finished(choices.take(&mut self.finished)?);
+        Some(())
+    }
+
+    /// Usually does every job at once, until there are no more. Otherwise it leaves some under way.
+    fn work(&mut self, choices: &mut Choices) {
+        let (is_prompt, in_order) = (!choices.one_in(16), &mut Choices(&[]));
+        self.begin_jobs(in_order);
+        while is_prompt && !(self.jobs.is_empty() && self.finished.is_empty()) {
+            while self.run_job(in_order).is_some() {}
+            while self.finish_job(in_order).is_some() {}
+            self.begin_jobs(in_order);
+        }
     }
 
     /// Shares of one kind must not make a certificate of the other (C10).
@@ -415,6 +473,7 @@ impl Caller {
             }
             let lanes = self.safety.undecided_lanes(id);
             OTHERS.iter().for_each(|from| self.safety.on_claim(from, id, lanes));
+            self.work(choices);
             let appended = self.safety.sequence().ok()??;
             self.batches.note_committed(self.safety.log().uncertified().back()?);
             self.oracle.judge_derived(id.height, &self.disk);

@@ -87,31 +87,36 @@ pub struct IndexFaults {
     /// One look-up or claim fails, after this many more have worked.
     pub fails_after: Option<u8>,
     pub is_incomplete: bool,
+    /// Whether a job is running that began while the index was complete.
+    pub is_job_older: bool,
 }
 
 /// An index that forgets an id the moment that it may.
 #[derive(Default)]
 pub struct Ids {
-    known: BTreeSet<TxId>,
+    known: Mutex<BTreeSet<TxId>>,
     pub faults: Arc<Mutex<IndexFaults>>,
 }
 
 impl Ids {
     pub fn of<'a>(batches: impl IntoIterator<Item = &'a UncertifiedBatch>) -> Self {
         let live = batches.into_iter().flat_map(|batch| batch.entries.live());
-        Self { known: live.map(|(_, tx)| *tx.id()).collect(), ..Self::default() }
+        Self { known: Mutex::new(live.map(|(_, tx)| *tx.id()).collect()), ..Self::default() }
     }
 }
 
 impl Ids {
     fn contains(&self, id: &TxId) -> Result<bool, IndexFailure> {
         let mut faults = self.faults.lock();
-        assert!(!faults.is_incomplete, "R9: an id was claimed while some were unknown");
+        if faults.is_incomplete {
+            assert!(faults.is_job_older, "R9: an id was claimed while some were unknown");
+            return Err(IndexFailure("some ids are unknown".into()));
+        }
         match faults.fails_after.take() {
             Some(0) => return Err(IndexFailure("a read failed".into())),
             more => faults.fails_after = more.map(|claims| claims - 1),
         }
-        Ok(self.known.contains(id))
+        Ok(self.known.lock().contains(id))
     }
 }
 
@@ -120,12 +125,12 @@ impl IdIndex for Ids {
         ids.iter().map(|id| self.contains(id)).collect()
     }
 
-    fn claim(&mut self, id: &TxId, _: u64) -> Result<bool, IndexFailure> {
-        Ok(!self.contains(id)? && self.known.insert(*id))
+    fn claim(&self, id: &TxId, _: u64) -> Result<bool, IndexFailure> {
+        Ok(!self.contains(id)? && self.known.lock().insert(*id))
     }
 
-    fn may_forget_before(&mut self, expiry_ms: u64) {
-        self.known.retain(|id| id.expiry_ms() >= expiry_ms);
+    fn may_forget_before(&self, expiry_ms: u64) {
+        self.known.lock().retain(|id| id.expiry_ms() >= expiry_ms);
     }
 
     fn is_complete_from(&self, _: u64) -> bool {

@@ -142,7 +142,8 @@ impl Proposal {
         self.inbox.iter().for_each(|inbox| contents.fill_inbox(inbox));
         let last = log.last().cloned().into_iter().collect();
         let (end, _) = Log::new(committee().clone(), Box::new(ids), None, last).ok()?;
-        log.push(end.derive(&[], &contents, state, MemberSet(u128::MAX)).ok()?.batch().clone());
+        let derived = end.deriver(Vec::new()).derive(&contents, state, MemberSet(u128::MAX));
+        log.push(derived.ok()?.batch().clone());
         Some(log)
     }
 }

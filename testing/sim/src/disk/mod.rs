@@ -16,6 +16,7 @@ use larkspur_protocol::{
     Body, HistoryBound, IdIndex, IndexFailure, Record, Recovered, Source, UncertifiedBatch, Write,
     initial_safety_state, newest_headers,
 };
+use parking_lot::Mutex;
 
 use crate::oracle::{Promise, Verdict, ensure};
 
@@ -210,7 +211,9 @@ impl Disk {
         let mut ids = Ids { unknown_before_ms: self.unknown_before_ms.clone(), ..Ids::default() };
         for (header, entries) in certified.chain(uncertified) {
             let index = |entry| header.first_index + u64::from(entry);
-            ids.indexes.extend(entries.live().map(|(entry, tx)| (*tx.id(), index(entry))));
+            ids.indexes
+                .get_mut()
+                .extend(entries.live().map(|(entry, tx)| (*tx.id(), index(entry))));
         }
         let recovered = Recovered {
             safety_state: self.safety_state.clone(),
@@ -226,14 +229,14 @@ impl Disk {
 /// An index that forgets an id the moment that it may.
 #[derive(Default)]
 pub struct Ids {
-    indexes: BTreeMap<TxId, u64>,
-    forgotten_before_ms: u64,
+    indexes: Mutex<BTreeMap<TxId, u64>>,
+    forgotten_before_ms: AtomicU64,
     unknown_before_ms: Arc<AtomicU64>,
 }
 
 impl Ids {
     fn contains(&self, id: &TxId) -> Result<bool, IndexFailure> {
-        if id.expiry_ms() < self.forgotten_before_ms {
+        if id.expiry_ms() < self.forgotten_before_ms.load(Relaxed) {
             return Err(IndexFailure(format!("{id} was claimed after it could be forgotten")));
         }
         if !self.is_complete_from(id.expiry_ms()) {
@@ -241,7 +244,7 @@ impl Ids {
                 "{id} was claimed, and may be in an unreadable batch"
             )));
         }
-        Ok(self.indexes.contains_key(id))
+        Ok(self.indexes.lock().contains_key(id))
     }
 }
 
@@ -250,9 +253,9 @@ impl IdIndex for Ids {
         ids.iter().map(|id| self.contains(id)).collect()
     }
 
-    fn claim(&mut self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
+    fn claim(&self, id: &TxId, index: u64) -> Result<bool, IndexFailure> {
         let is_new = !self.contains(id)?;
-        self.indexes.entry(*id).or_insert(index);
+        self.indexes.lock().entry(*id).or_insert(index);
         Ok(is_new)
     }
 
@@ -260,8 +263,8 @@ impl IdIndex for Ids {
         expiry_ms >= self.unknown_before_ms.load(Relaxed)
     }
 
-    fn may_forget_before(&mut self, expiry_ms: u64) {
-        self.forgotten_before_ms = self.forgotten_before_ms.max(expiry_ms);
-        self.indexes.retain(|id, _| id.expiry_ms() >= expiry_ms);
+    fn may_forget_before(&self, expiry_ms: u64) {
+        self.forgotten_before_ms.fetch_max(expiry_ms, Relaxed);
+        self.indexes.lock().retain(|id, _| id.expiry_ms() >= expiry_ms);
     }
 }

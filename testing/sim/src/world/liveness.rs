@@ -46,6 +46,7 @@ fn linger_ms(fault: Fault) -> u64 {
         | Fault::Reordering(ms)
         | Fault::SlowDisk(ms)
         | Fault::SlowLog(ms)
+        | Fault::SlowJobs(ms)
         | Fault::SlowChecks(ms) => ms.min(MAX_LINGER_MS),
         Fault::WrongClock(by_ms) => by_ms.unsigned_abs().min(MAX_LINGER_MS),
         _ => 0,

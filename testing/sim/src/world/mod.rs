@@ -5,6 +5,7 @@ mod entry;
 mod faults;
 mod healing;
 mod host;
+mod jobs;
 mod liveness;
 mod outside;
 mod stepping;
@@ -18,7 +19,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_proof::{CertifiedHeader, Digest, EarlyHeader, Height, MemberId, MemberSet};
-use larkspur_protocol::{Event, Message, Rank, SyncKind, Verify, View};
+use larkspur_protocol::{Event, Job, Message, Rank, SyncKind, Verify, View};
 
 use self::{healing::Goal, host::Host, liveness::Timely};
 use crate::{
@@ -122,6 +123,7 @@ enum Scheduled {
     Message { from: Address, to: usize, life: u32, generation: u32, message: Message },
     Event { host: usize, life: u32, event: Box<Event> },
     Synced { host: usize, life: u32, kind: SyncKind },
+    Job { host: usize, life: u32, job: Job, left_ms: u64 },
     Step { host: usize },
     Transfer,
     FaultBegins(usize),
@@ -136,6 +138,8 @@ struct World<'a> {
     scenario: &'a Scenario,
     options: Options,
     rng: Rng,
+    /// Times the jobs of all members.
+    job_rng: Rng,
     now_ms: u64,
     queue: BTreeMap<u64, VecDeque<Scheduled>>,
     conditions: Vec<Condition>,
@@ -178,6 +182,7 @@ impl<'a> World<'a> {
         Self {
             scenario,
             options,
+            job_rng: Rng::new(mix(&[scenario.seed])),
             now_ms: 0,
             queue: BTreeMap::new(),
             conditions: Vec::new(),
@@ -236,6 +241,7 @@ impl<'a> World<'a> {
             }
             Scheduled::Event { host, life, event } => self.deliver(host, life, *event),
             Scheduled::Synced { host, life, kind } => self.finish_sync(host, life, kind),
+            Scheduled::Job { host, life, job, left_ms } => self.run_job(host, life, job, left_ms),
             Scheduled::Step { host } => self.step(host),
             Scheduled::Transfer => self.transfer(),
             Scheduled::FaultBegins(number) => self.begin_fault(number),

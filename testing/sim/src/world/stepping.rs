@@ -103,6 +103,7 @@ impl World<'_> {
                 self.after(wait_ms, Scheduled::Synced { host, life, kind });
             }
             Action::Check(check) => self.check_signatures(host, check),
+            Action::Run(job) => self.begin_job(host, job),
             Action::Serve { to, from, count } => self.serve(host, to, from, count),
             Action::ReadLedger { from, count } => self.read_ledger(host, from, count),
             Action::Publish(batch) if is_honest => {

@@ -1,0 +1,71 @@
+//! The two slow steps by which the log grows: deriving batches, and indexing their ids. Each owns
+//! all that it reads, so it can run on another thread while the [`crate::Log`] moves on.
+
+use std::sync::Arc;
+
+use larkspur_proof::{Committee, Header, MemberSet};
+
+use crate::{
+    ChainState, Contents, Derived, Halt, IdIndex, IndexFailure, UncertifiedBatch,
+    derive::{Derivation, End},
+};
+
+/// Derives one chain of batches on top of a log as it was.
+///
+/// The index of ids is shared with that log. So a result is right only if, when it is finished,
+/// the index has taken no batch but its ancestors.
+pub struct Deriver {
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) ids: Arc<dyn IdIndex>,
+    pub(crate) log_end: End,
+    /// The batches after `log_end`, oldest first. The index may have some of their ids.
+    pub(crate) ahead: Vec<Arc<Derived>>,
+}
+
+impl Deriver {
+    /// The header that the next batch will follow.
+    pub fn last(&self) -> &Header {
+        self.ahead.last().map_or(self.log_end.chain.last(), |last| &last.batch.header)
+    }
+
+    /// Sequencing (S1 to S6): the batch of the next block, whose contents are complete. `state` is the
+    /// chain's state after the block, and `good` is the lanes whose clients' signatures in it are all
+    /// valid.
+    pub fn derive(
+        &mut self,
+        contents: &Contents,
+        state: Arc<ChainState>,
+        good: MemberSet,
+    ) -> Result<Arc<Derived>, Halt> {
+        let derivation = Derivation::new(&self.committee, (&self.log_end, &*self.ids), &self.ahead);
+        let derived = Arc::new(derivation.run(contents, state, good)?);
+        self.ahead.push(derived.clone());
+        Ok(derived)
+    }
+}
+
+/// Records the ids of committed batches.
+pub struct Indexer {
+    pub(crate) ids: Arc<dyn IdIndex>,
+}
+
+/// A batch whose ids the index has. Only a restart takes them back, so it must join the log.
+pub struct Indexed(pub(crate) Arc<Derived>);
+
+impl Indexer {
+    /// Records the ids of the next committed batch.
+    pub fn index(&self, derived: Arc<Derived>) -> Result<Indexed, Halt> {
+        let UncertifiedBatch { header, entries, .. } = &derived.batch;
+        if !self.ids.claim_all(header.first_index, entries)? {
+            return Err(IndexFailure("it has an id that it did not have before".into()).into());
+        }
+        Ok(Indexed(derived))
+    }
+}
+
+impl Indexed {
+    /// The batch.
+    pub fn derived(&self) -> &Derived {
+        &self.0
+    }
+}
