@@ -84,6 +84,7 @@ def check(ledger, member):
     member.succeed("GET", "/v1/committee")
     ledger.look_up(ledger.succeed("POST", "/v1/forced", body=signed("forced")))
     ledger.succeed("GET", "/v1/rounds/{round}", path_parameters={"round": 1})
+    ledger.succeed("GET", "/v1/settlements", query={"heights": "1,2"})
     ledger.succeed("POST", "/v1/absences", body=signed("unsent", "--lifetime=1"))
     for api in (member, ledger):
         api.follow()

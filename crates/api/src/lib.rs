@@ -37,6 +37,9 @@ pub const MAX_MESSAGE_BYTES: usize = Batch::MAX_BYTES + (1 << 20);
 /// The most bytes of closing proofs in one answer.
 pub const MAX_CLOSINGS_BYTES: usize = 256 << 10;
 
+/// The most heights in one `SettleRequest`.
+pub const MAX_SETTLE_HEIGHTS: usize = 256;
+
 /// A `Submit` call with this key in its metadata gets heartbeats while it is owed an answer.
 // Lets a client tell a frozen member from a stalled committee, and so leave it sooner (journal 151
 // has the runs, which show only a direction). Off unless asked for, because a client must expect

@@ -195,6 +195,7 @@ codec_of_fields!(Head { certified, round });
 /// The contents of [`Object::Round`]: all that it takes to prove that a header is settled.
 #[derive(Clone, Debug)]
 pub struct SettlingRound {
+    /// The round.
     pub inbox: Inbox,
     /// The tree of the headers that earlier rounds settled.
     pub before: History,
@@ -208,6 +209,7 @@ impl SettlingRound {
     /// About six hours of batches. Only the first round after an outage of the ledger has more.
     pub const MAX_DIGESTS: u64 = 1 << 20;
 
+    /// The round's header.
     pub fn header(&self) -> &RoundHeader {
         &self.inbox.round.header
     }

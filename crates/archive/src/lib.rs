@@ -21,7 +21,7 @@ use object_store::ObjectStore;
 use parking_lot::RwLock;
 
 pub use error::{Error, Fault};
-pub use layout::{Chunk, Head, Object};
+pub use layout::{Chunk, Head, Object, SettlingRound};
 pub use location::{Access, Location, LocationError};
 pub use verify::Report;
 pub use write::EncodedChunk;

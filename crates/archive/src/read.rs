@@ -1,12 +1,12 @@
 //! Reading objects. Nothing that the store says is believed, not even a length.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use larkspur_api::{Code, Refusal};
 use larkspur_base::Batches;
-use larkspur_proof::{Batch, ClosingProof, Height, Round, codec::Codec};
+use larkspur_proof::{Batch, CertifiedHeader, ClosingProof, Height, Round, codec::Codec};
 use object_store::ObjectStoreExt;
 
 use crate::{
@@ -51,6 +51,12 @@ impl Archive {
                 std::future::ready(!std::mem::replace(&mut has_failed, read.is_err()))
             })
             .boxed()
+    }
+
+    /// The header at `height`, which is above 0. **Its certificate is not checked.**
+    pub async fn header(&self, height: Height) -> Result<Arc<CertifiedHeader>, Error> {
+        let chunk = Chunk::of(height);
+        Ok(self.rows(chunk).await?.swap_remove((height.0 - chunk.first().0) as usize).certified)
     }
 
     /// It fetches only the selected bodies, so damage to one batch costs no other.
@@ -105,11 +111,17 @@ impl Archive {
     }
 
     /// A round that the ledger signed, with the digests that it commits to.
-    pub(crate) async fn round(&self, round: Round) -> Result<SettlingRound, Error> {
+    pub async fn round(&self, round: Round) -> Result<SettlingRound, Error> {
+        let stored = self.unverified_round(round).await?;
+        let verified = stored.inbox.round.verify(&self.committee(u64::MAX));
+        verified.map(|()| stored).map_err(Fault::foreign).about(Object::Round(round))
+    }
+
+    /// A round with the digests that it commits to. **Nothing shows that the ledger closed it.**
+    pub async fn unverified_round(&self, round: Round) -> Result<SettlingRound, Error> {
         let contents = self.contents(Object::Round(round)).await?;
-        let decode = move |archive: &Self| {
+        let decode = move |_: &Self| {
             let stored = SettlingRound::from_bytes(contents).map_err(Fault::foreign)?;
-            stored.inbox.round.verify(&archive.committee(u64::MAX)).map_err(Fault::foreign)?;
             if stored.header().round != round {
                 return Err(Fault::foreign("it is another round"));
             }
@@ -134,14 +146,21 @@ impl Archive {
 
 impl Batches for Archive {
     fn read(&self, from: Height, count: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
-        let refusal = |error: Error| {
-            let code = match error.fault {
-                Fault::Unavailable(_) => Code::Unreachable,
-                Fault::Missing => Code::NotFound,
-                Fault::Damaged(_) | Fault::Foreign(_) | Fault::Rival(_) => Code::BadData,
-            };
-            Refusal::new(code, format!("the archive's {error}"))
+        self.batches(from, count).err_into().boxed()
+    }
+}
+
+/// What an unreachable store says may name its address, so only the operator is told that.
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        let code = match error.fault {
+            Fault::Unavailable(_) => {
+                tracing::warn!(%error, "cannot read an archive");
+                return Self::new(Code::Internal, "the archive cannot be reached");
+            }
+            Fault::Missing => Code::NotFound,
+            Fault::Damaged(_) | Fault::Foreign(_) | Fault::Rival(_) => Code::BadData,
         };
-        self.batches(from, count).map_err(refusal).boxed()
+        Self::new(code, format!("the archive's {error}"))
     }
 }

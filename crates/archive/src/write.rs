@@ -158,6 +158,18 @@ impl Archive {
         Ok((round, History::default()))
     }
 
+    /// Overwrites a round. It is for a node's private copy: a shared archive takes [`Self::write_round`].
+    pub async fn replace_round(&self, round: &SettlingRound) -> Result<(), Error> {
+        let object = Object::Round(round.header().round);
+        let framed = Framed::new(object, self.network(), vec![round.to_bytes().into()]);
+        self.put(&framed, PutMode::Overwrite).await.about(object)
+    }
+
+    /// Deletes a round from such a copy.
+    pub async fn remove_round(&self, round: Round) -> Result<(), Error> {
+        self.store.delete(&Object::Round(round).path()).await.about(Object::Round(round))
+    }
+
     /// Overwrites the head. Read it first, to learn that the archive is not another network's.
     pub async fn write_head(&self, head: &Head) -> Result<(), Error> {
         let contents = vec![head.to_bytes().into()];

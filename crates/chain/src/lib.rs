@@ -10,6 +10,7 @@
 //! | `state.rs`, `contents.rs` | which blocks are valid | B1 to B7, L2 |
 //! | `leaders.rs` | who leads a view, and the order of lanes in a block | E1, B2 |
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
+//! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
 //! | `derive.rs` | what a block becomes | S1 to S6 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `bound.rs` | which batches a member needs | R18 |
@@ -32,6 +33,7 @@ mod load;
 mod log;
 mod openings;
 pub mod rules;
+pub mod slots;
 mod start;
 mod state;
 mod statement;

@@ -1,6 +1,7 @@
 use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
 
 use anyhow::{anyhow, ensure};
+use futures::{FutureExt, future::select_all};
 use larkspur_api::server::{self, Tls};
 use larkspur_archive::Access;
 use larkspur_follower::{Begin, Config, Error, Follower, OpenError, Upstream};
@@ -31,6 +32,11 @@ pub struct Args {
     /// Also serve /livez, /readyz and /metrics here, on a thread that no client shares
     #[arg(long, value_name = "ADDR")]
     admin_listen: Option<SocketAddr>,
+    /// Also serve settlement proofs, rounds and the settled log here, as the ledger does
+    // Takes those reads off the ledger, and checks them against the log. Off because it needs a second
+    // port, and keeps a copy of each round. Turn it on where clients fetch proofs (journal 860).
+    #[arg(long, value_name = "ADDR")]
+    ledger_listen: Option<SocketAddr>,
     /// Read from this follower or member. Repeat it to name more [default: any member]
     #[arg(long, value_name = "URL")]
     source: Vec<String>,
@@ -120,7 +126,8 @@ pub async fn run(args: Args, output: Output) -> Result {
         server,
         ..Config::new(committee, args.data)
     };
-    serve(config, args.listen, args.admin_listen, args.exit_on_alarm, output).await
+    serve(config, args.listen, args.admin_listen, args.ledger_listen, args.exit_on_alarm, output)
+        .await
 }
 
 /// Runs a follower or a watcher until a signal stops it.
@@ -128,6 +135,7 @@ pub async fn serve(
     config: Config,
     listen: SocketAddr,
     admin_listen: Option<SocketAddr>,
+    ledger_listen: Option<SocketAddr>,
     exit_on_alarm: bool,
     output: Output,
 ) -> Result {
@@ -151,11 +159,20 @@ pub async fn serve(
         tokio::spawn(follower.serve_admin(bind(address).await?));
     }
     let url = format!("{scheme}://{}", listener.local_addr()?);
-    output
-        .print(&json!({ "url": url }), format!("The {role} serves at {url}/. Ctrl-C stops it."))?;
+    let (mut urls, mut text) = (json!({ "url": url }), format!("The {role} serves at {url}/"));
+    let mut tasks = Vec::new();
+    if let Some(address) = ledger_listen {
+        let listener = bind(address).await?;
+        let url = format!("{scheme}://{}", listener.local_addr()?);
+        text = format!("{text}, and what is settled at {url}/");
+        urls["ledger_url"] = url.into();
+        tasks.push(follower.serve_ledger(listener).boxed());
+    }
+    tasks.push(follower.run(listener).boxed());
+    output.print(&urls, format!("{text}. Ctrl-C stops it."))?;
     tokio::select! {
         () = stop => Ok(()),
-        Err(error) = follower.run(listener) => {
+        (Err(error), ..) = select_all(tasks) => {
             Err(error).advise(format!("make room or repair the disk, then start the {role} again"))
         }
         Ok(alarms) = alarms.wait_for(|alarms| !alarms.is_empty()), if exit_on_alarm => {

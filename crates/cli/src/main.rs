@@ -20,6 +20,7 @@ mod load;
 mod member;
 mod run_args;
 mod sender_key;
+mod settle;
 mod setup;
 mod status;
 mod submit;
@@ -66,6 +67,7 @@ enum Command {
     Submit(submit::Args),
     Verify(verify::Args),
     Upgrade(upgrade::Args),
+    Settle(settle::Args),
     Status(status::Args),
     Fate(fate::Args),
     Follow(follow::Args),
@@ -114,6 +116,7 @@ fn run(command: Command, output: Output) -> Result {
         Command::Submit(args) => submit::run(args, output),
         Command::Verify(args) => verify::run(args, output),
         Command::Upgrade(args) => upgrade::run(args, output),
+        Command::Settle(args) => settle::run(args, output),
         Command::Status(args) => status::run(args, output),
         Command::Fate(args) => fate::run(args, output),
         Command::Follow(args) => follow::run(args, output),

@@ -24,6 +24,11 @@ pub struct Args {
     /// Also serve /livez, /readyz and /metrics here, on a thread that no client shares
     #[arg(long, value_name = "ADDR")]
     admin_listen: Option<SocketAddr>,
+    /// Also serve settlement proofs, rounds and the settled log here, as the ledger does
+    // Takes those reads off the ledger, and checks them against the log. Off because it needs a second
+    // port, and keeps a copy of each round. Turn it on where clients fetch proofs (journal 860).
+    #[arg(long, value_name = "ADDR")]
+    ledger_listen: Option<SocketAddr>,
     /// How long to keep batches. Those that are not settled are kept regardless
     #[arg(long, value_name = "SECONDS", default_value_t = Config::WATCHER_RETENTION.as_secs())]
     #[arg(value_parser = follower::parse_retention)]
@@ -42,5 +47,13 @@ pub async fn run(args: Args, output: Output) -> Result {
         retention: Some(Duration::from_secs(args.retention_seconds)),
         ..Config::watcher(args.committee.load()?, args.data)
     };
-    follower::serve(config, args.listen, args.admin_listen, args.exit_on_alarm, output).await
+    follower::serve(
+        config,
+        args.listen,
+        args.admin_listen,
+        args.ledger_listen,
+        args.exit_on_alarm,
+        output,
+    )
+    .await
 }

@@ -12,6 +12,7 @@ mod ledger;
 mod members;
 mod network;
 mod roster;
+mod settle;
 mod source;
 mod submit;
 mod token;

@@ -14,12 +14,12 @@ use crate::{error::Error, files};
 /// A safety violation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Alarm {
-    /// The kind of a [`larkspur_proof::Conflict`], or `false_history`, `ledger_settlement`, `ledger_inbox`
-    /// or `unreadable`.
+    /// The kind of a [`larkspur_proof::Conflict`], or `false_history`, `bad_slot`,
+    /// `ledger_settlement`, `ledger_inbox` or `unreadable`.
     pub kind: String,
     /// What happened, for people.
     pub summary: String,
-    /// The members that the evidence names. Empty for the other four kinds.
+    /// The members that the evidence names. Empty for the other five kinds.
     #[schema(value_type = Vec<u32>)]
     pub culprits: Vec<MemberId>,
     /// The proof, in the follower's `alarms` directory.

@@ -26,6 +26,12 @@ pub enum Error {
     /// An alarm or a held pre-confirmation cannot be read or written.
     #[error("cannot use {0}")]
     File(PathBuf, #[source] io::Error),
+    /// The directory for its copy of the ledger's rounds cannot be made.
+    #[error(transparent)]
+    RoundsDirectory(#[from] larkspur_archive::LocationError),
+    /// That copy cannot be written.
+    #[error("cannot keep the ledger's rounds")]
+    Rounds(#[from] larkspur_archive::Error),
     /// Work off the runtime's threads was lost.
     #[error(transparent)]
     Thread(#[from] tokio::task::JoinError),

@@ -4,7 +4,8 @@
 //! It keeps one chain, the first that it is shown (`chain.rs`), and serves that through the same
 //! read API as a member (`reads.rs`). It compares the chain with whatever else was signed, by the
 //! committee (`claims.rs`) and by the ledger (`rounds.rs`). A header commits to all before it, so a
-//! fork at any height shows in the newest header of the other side.
+//! fork at any height shows in the newest header of the other side. It can also serve what is settled,
+//! as the ledger does (`settled/`).
 
 mod alarms;
 mod archiving;
@@ -19,7 +20,9 @@ mod held;
 mod http;
 mod reads;
 mod rounds;
+mod settled;
 mod shared;
+mod slots;
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -71,6 +74,15 @@ impl Follower {
     /// Serves health checks and metrics on a thread that no client shares, until it is dropped.
     pub fn serve_admin(&self, listener: TcpListener) -> impl Future<Output = ()> + use<> {
         server::serve_admin(listener, http::admin_router(&self.shared), future::pending())
+    }
+
+    /// Serves the half of the ledger's API that only reads, until it is dropped or its disk fails.
+    /// Poll it beside [`Self::run`].
+    pub fn serve_ledger(
+        &self,
+        listener: TcpListener,
+    ) -> impl Future<Output = Result<Infallible, Error>> + use<> {
+        settled::run(self.shared.clone(), listener)
     }
 
     /// Runs until it is dropped, or its disk fails. No member, ledger or client can stop it.

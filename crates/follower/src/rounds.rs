@@ -7,9 +7,8 @@ use std::{
 };
 
 use futures::StreamExt;
-use larkspur_proof::{
-    Batch, CertifiedHeader, FinalRound, Height, Inbox, Round, Transaction, codec::Codec,
-};
+use larkspur_chain::slots;
+use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Inbox, Round, codec::Codec};
 use tokio::time::sleep;
 
 use crate::{archiving::Unneeded, claims::Finding, error::Error, shared::Shared};
@@ -75,7 +74,7 @@ impl Shared {
 
     /// Runs a check that reads the log. A damaged batch is fetched again meanwhile (W6), so the
     /// check is repeated until it meets none.
-    async fn until_repaired<T: Send + 'static>(
+    pub(crate) async fn until_repaired<T: Send + 'static>(
         self: &Arc<Self>,
         check: impl Fn(&Self) -> Result<T, Error> + Clone + Send + 'static,
     ) -> Result<T, Error> {
@@ -114,16 +113,13 @@ impl Shared {
     }
 
     /// A segment must name the round that opened it, and begin with just what that round forced.
-    fn check_inbox(&self, inbox: &Inbox) -> Result<(), Error> {
+    pub(crate) fn check_inbox(&self, inbox: &Inbox) -> Result<(), Error> {
         let round_header = &inbox.round.header;
         let Some(batch) = self.first_batch_of(round_header.round)? else { return Ok(()) };
-        let (header, slots) = (batch.header(), batch.entries.transactions().iter());
-        let certified = slots.take(header.forced as usize).map(Transaction::id);
-        let forced = inbox.entries.transactions().iter().map(Transaction::id);
-        if header.inbox == round_header.digest() && certified.eq(forced) {
+        if slots::absorbs(&batch, round_header) {
             return Ok(());
         }
-        let (number, height) = (round_header.round, header.height);
+        let (number, height) = (round_header.round, batch.header().height);
         let summary = format!("height {height} does not absorb the ledger's round {number}");
         let proof = [("inbox", inbox.to_bytes()), ("batch", batch.to_bytes())];
         self.alarms.raise("ledger_inbox", summary, Vec::new(), &proof);

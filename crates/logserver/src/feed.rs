@@ -20,6 +20,7 @@ const STATUS_PERIOD: Duration = Duration::from_millis(250);
 /// The next batch to send.
 #[derive(Clone, Copy)]
 pub enum Cursor {
+    /// The one at this height.
     Height(Height),
     /// The one that holds this position, or else the first after it.
     Position(Position),

@@ -20,13 +20,7 @@ pub async fn lookup(
     request: Request<v1::LookupRequest>,
 ) -> Result<Response<v1::LookupResponse>, Status> {
     let connection = Connection::of(&request)?;
-    let key = match request.into_inner().by {
-        Some(v1::lookup_request::By::Id(id)) => {
-            Key::Id(TxId::from_bytes(id).map_err(Refusal::from)?)
-        }
-        Some(v1::lookup_request::By::Position(position)) => Key::Position(position.into()),
-        None => return Err(Refusal::new(Code::Malformed, "Give an id or a position.").into()),
-    };
+    let key = request.into_inner().try_into()?;
     let preconfirmation = lookup::lookup(host, &connection, key).await?.to_bytes().into();
     Ok(Response::new(v1::LookupResponse { preconfirmation }))
 }
@@ -38,10 +32,7 @@ pub async fn follow(
 ) -> Result<Response<BoxStream<'static, Result<v1::FollowResponse, Status>>>, Status> {
     let connection = Connection::of(&request)?;
     let v1::FollowRequest { from, headers_only, stride } = request.into_inner();
-    let from = from.map(|from| match from {
-        v1::follow_request::From::Height(height) => Cursor::Height(Height(height)),
-        v1::follow_request::From::Position(position) => Cursor::Position(position.into()),
-    });
+    let from = from.map(Cursor::from);
     let feed =
         feed::open(host, connection, from, stride, Encoding { json: false, headers_only }).await?;
     let feed = feed.map_ok(move |item| follow_response(item, headers_only));
@@ -56,4 +47,25 @@ fn follow_response(item: Item, headers_only: bool) -> v1::FollowResponse {
         Item::Round(round) => Wire::FinalRound(round.to_bytes().into()),
     };
     v1::FollowResponse { item: Some(item) }
+}
+
+impl TryFrom<v1::LookupRequest> for Key {
+    type Error = Refusal;
+
+    fn try_from(request: v1::LookupRequest) -> Result<Self, Refusal> {
+        match request.by {
+            Some(v1::lookup_request::By::Id(id)) => Ok(Self::Id(TxId::from_bytes(id)?)),
+            Some(v1::lookup_request::By::Position(position)) => Ok(Self::Position(position.into())),
+            None => Err(Refusal::new(Code::Malformed, "Give an id or a position.")),
+        }
+    }
+}
+
+impl From<v1::follow_request::From> for Cursor {
+    fn from(from: v1::follow_request::From) -> Self {
+        match from {
+            v1::follow_request::From::Height(height) => Self::Height(Height(height)),
+            v1::follow_request::From::Position(position) => Self::Position(position.into()),
+        }
+    }
 }

@@ -2,6 +2,7 @@
 //! both use it, so a reader gets the same API from either.
 //!
 //! [`log`] holds what has been published. [`grpc`] and [`http`] are the two forms of the API.
+//! [`ledger`] does the same for the settled log.
 
 mod encoding;
 mod explorer;
@@ -11,6 +12,7 @@ pub mod grpc;
 mod host;
 pub mod http;
 pub mod json;
+pub mod ledger;
 pub mod log;
 pub mod lookup;
 

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+from dataclasses import replace
 from contextlib import aclosing
 
 import pytest
@@ -15,6 +16,7 @@ from larkspur import (
     Dead,
     ForcedProof,
     ForcedReceipt,
+    Invalid,
     NotYetKnown,
     Options,
     Position,
@@ -66,6 +68,24 @@ async def test_a_payment_is_confirmed_found_and_settled_at_one_position(dev):
         assert isinstance(await client.force(transaction), SettlementProof)
     (dev.dir / "python.lkpc").write_bytes(preconfirmation.encoded)
     subprocess.run([os.environ["LARKSPUR_BIN"], "verify", "python.lkpc"], cwd=dev.dir, check=True)
+
+
+async def test_pre_confirmations_of_several_batches_are_joined_to_their_settlement(dev):
+    async with asyncio.timeout(TIMEOUT_S), Client(dev.committee) as client:
+        held = []
+        for _ in range(3):
+            pair = [client.submit(KEY.sign(dev.committee, payload)) for payload in (b"a", b"b")]
+            held[:0] = [outcome.preconfirmation for outcome in await asyncio.gather(*pair)]
+        for each in held[:2]:
+            await client.wait_settled(each)
+        header = replace(held[0].certified.header, height=2**60)
+        far = replace(held[0], certified=replace(held[0].certified, header=header))
+        unsettled, *proofs = await client.settle([far, *held])
+        assert unsettled is None
+        assert proofs == [client.verifier.settlement_proof(proof.encoded) for proof in proofs]
+        assert [(it.id, it.position) for it in proofs] == [(it.id, it.position) for it in held]
+        with pytest.raises(Invalid, match="not in that slot"):
+            await client.settle([replace(held[0], slot=held[5].slot)])
 
 
 async def test_refusals_carry_their_codes(dev):

@@ -21,6 +21,7 @@ import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
 import {
   type AbsenceProof,
   type FinalRound,
+  joinSettlement,
   type LedgerProof,
   rulesOut,
   verifyAbsenceProof,
@@ -37,6 +38,7 @@ import { Verifier } from "./verifier.js";
 import { SafetyViolation } from "./violation.js";
 
 const POLL_MS = 1_000;
+const MAX_SETTLE_HEIGHTS = 256;
 
 /** The ledger names a stage, and the stage names the proof that must come with it. */
 /** A request that is unanswered for this long is made again. The ledger may wait for 20 s after a start. */
@@ -143,6 +145,63 @@ export class Ledger {
       const height = round.settledHeight < header.height ? round.settledHeight : header.height;
       await this.#refute(preconfirmation, await this.#settledHeader(height, options), signal);
     }
+  }
+
+  /**
+   * The verified settlement proof of each pre-confirmation, or `undefined` if it is not settled yet.
+   * The server sends one path for each batch. A false pre-confirmation throws `SafetyViolation`.
+   */
+  async settle(
+    held: readonly Preconfirmation[],
+    options: CallOptions = {},
+  ): Promise<(LedgerProof | undefined)[]> {
+    const byHeight = new Map<bigint, Preconfirmation[]>();
+    for (const each of held) {
+      const { height } = each.certified.header;
+      if (!byHeight.get(height)?.push(each)) byHeight.set(height, [each]);
+    }
+    const heights = BigUint64Array.from(byHeight.keys()).sort();
+    const proofs = new Map<Preconfirmation, LedgerProof>();
+    for (let done = 0; done < heights.length;) {
+      const asked = [...heights.subarray(done, done + MAX_SETTLE_HEIGHTS)];
+      const answer = await this.#call("not_found", options, async (url, signal) => {
+        const body = await readJson(await open(url, `/v1/settlements?heights=${asked}`, signal));
+        return this.#catchingUp(url, async () =>
+          this.#join(
+            body,
+            asked.map((height) => byHeight.get(height)!),
+          ),
+        );
+      });
+      if (answer.status !== "answered") {
+        if (answer.refusal.code === "not_found") break;
+        throw answer.refusal;
+      }
+      for (const [each, proof] of answer.value.flat()) {
+        if (!proof) {
+          // Either the server has lied, or the committee has.
+          const settled = await this.#settledHeader(each.certified.header.height, options);
+          await this.#refute(each, settled, options.signal);
+          throw new Refusal("mismatch", "The server's path does not lead to its round.");
+        }
+        proofs.set(each, proof);
+      }
+      done += answer.value.length;
+    }
+    return held.map((each) => proofs.get(each));
+  }
+
+  /** For each of the first `batches` that `body` has a path for, its pre-confirmations and their proofs. */
+  #join(body: Json, batches: readonly Preconfirmation[][]) {
+    const [encodedRound, paths] = [binary(body, "final_round"), body.header_paths];
+    const round = verifyFinalRound(this.committee, encodedRound);
+    const fits = Array.isArray(paths) && paths.length >= 1 && paths.length <= batches.length;
+    ensure(fits, "malformed", "the answer has no path, or too many");
+    return (paths as unknown[]).map((path, number) => {
+      const encoded = { round: encodedRound, headerPath: binary({ path }, "path") };
+      const proofs = joinSettlement(this.committees, round, encoded, batches[number]!);
+      return batches[number]!.map((each, at) => [each, proofs[at]] as const);
+    });
   }
 
   /** `waitHonoured`, which then gives the pre-confirmation its final certificate. */

@@ -13,6 +13,7 @@ import {
   Sender,
   verifyForcedReceipt,
   verifyPreconfirmation,
+  verifySettlementProof,
 } from "@larkspur/sdk";
 
 import { GrpcSubmitter } from "../dist/node/stream.js";
@@ -150,6 +151,26 @@ test("an expired transaction is proved dead, and a confirmed one settled", async
   assert.equal((await ledger.waitFate(live)).status, "settled");
   assert.equal((await ledger.fate(unsent)).status, "unknown");
   assert.equal((await ledger.waitHonoured(preconfirmation)).id, live.id);
+});
+
+test("pre-confirmations of several batches are joined to their settlement", async () => {
+  const [client, held] = [newClient(), []];
+  for (let batch = 0; batch < 3; batch++) {
+    const pair = ["a", "b"].map((payload) => confirm(client, sender.sign(committee, payload)));
+    held.unshift(...(await Promise.all(pair)));
+  }
+  for (const each of held.slice(0, 2)) await ledger.waitHonoured(each);
+  const header = { ...held[0].certified.header, height: 1n << 60n };
+  const [unsettled, ...proofs] = await ledger.settle([
+    { ...held[0], certified: { header } },
+    ...held,
+  ]);
+  assert.equal(unsettled, undefined);
+  const place = ({ id, position }) => [id, position];
+  const verified = proofs.map(({ bytes }) => verifySettlementProof(committee, bytes));
+  assert.deepEqual(verified.map(place), held.map(place));
+  const moved = { ...held[0], inclusion: held[5].inclusion };
+  await assert.rejects(ledger.settle([moved], { timeoutMs: 2_000 }), { code: "mismatch" });
 });
 
 test("a forced transaction settles where its receipt says", async () => {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use larkspur_ledger::{Forced, LedgerState, MemoryArchive};
+use larkspur_ledger::{Forced, LedgerState, MemoryLog};
 use larkspur_proof::{
     Batch, CertifiedHeader, Entries, Header, Inbox, Position, Transaction, TxId, codec::Codec,
     codec_of_fields, merkle::History,
@@ -50,7 +50,7 @@ pub const LEDGER_STATE: Target = Target {
 
 struct Ledger {
     state: LedgerState,
-    archive: MemoryArchive,
+    archive: MemoryLog,
     history: History,
     inboxes: Vec<Inbox>,
     receipts: Vec<(Position, TxId)>,

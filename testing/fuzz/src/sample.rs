@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use larkspur_ledger::{LedgerState, MemoryArchive};
+use larkspur_ledger::{LedgerState, MemoryLog};
 use larkspur_proof::{
     Batch, CertifiedHeader, Committee, Entries, FinalRound, ForcedProof, ForcedReceipt, Header,
     Inbox, Position, Preconfirmation, SettlementProof, Transaction, TxId, Voucher,
@@ -35,7 +35,7 @@ impl Sample {
         let fixture = Fixture::new(4);
         let transactions: Vec<_> =
             (0..5).map(|salt| fixture.transaction(salt, START_MS + 60_000)).collect();
-        let (mut log, mut archive) = (fixture.log(), MemoryArchive::default());
+        let (mut log, mut archive) = (fixture.log(), MemoryLog::default());
         let mut state = LedgerState::new(fixture.committee.clone());
 
         let entries = Entries::new(transactions[..3].to_vec(), Vec::new());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_ledger::{Forced, LedgerState, MemoryArchive};
+use larkspur_ledger::{Forced, LedgerState, MemoryLog};
 use larkspur_proof::{Batch, Height, Inbox, Round, Transaction, fixtures::Fixture};
 
 use crate::oracle::{Promise, Verdict};
@@ -10,14 +10,14 @@ use crate::oracle::{Promise, Verdict};
 pub struct Ledger {
     fixture: Arc<Fixture>,
     state: LedgerState,
-    archive: MemoryArchive,
+    archive: MemoryLog,
     rounds: Vec<Inbox>,
 }
 
 impl Ledger {
     pub fn new(fixture: Arc<Fixture>) -> Self {
         let state = LedgerState::new(fixture.committee.clone());
-        Self { fixture, state, archive: MemoryArchive::default(), rounds: Vec::new() }
+        Self { fixture, state, archive: MemoryLog::default(), rounds: Vec::new() }
     }
 
     pub fn posted(&self) -> Height {

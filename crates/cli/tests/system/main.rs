@@ -9,6 +9,7 @@ mod committees;
 mod damage;
 mod disks;
 mod flood;
+mod followers;
 mod old_ledger;
 mod ports;
 mod schedules;

@@ -157,3 +157,17 @@ async fn rounds_go_on_when_the_ledger_hangs_up() {
     let rounds = stage.client().await.rounds(Round(0)).map(|inbox| inbox.round.header.round.0);
     assert_eq!(eventually(rounds.take(3).collect::<Vec<_>>()).await, [1, 2, 3]);
 }
+
+#[tokio::test]
+async fn proofs_in_bulk_are_given_only_if_every_path_holds() {
+    let stage = Stage::new(&[Mute; 4]).await;
+    let (client, chain) = (stage.client().await, &stage.ledger.chain);
+    (0..2).for_each(|salt| _ = chain.certify(&[stage.transaction(salt)]));
+    let held = Vec::from_iter(chain.batches.borrow().iter().flat_map(|it| it.preconfirmation(0)));
+    assert!(client.settle(&held[..1]).await.unwrap()[0].is_some());
+    let moved = larkspur_proof::Preconfirmation { id: held[1].id, ..held[0].clone() };
+    for held in [&held[..], &[moved]] {
+        let proofs = client.settle(held).await;
+        assert!(matches!(proofs, Err(Error::FalseProof(_))), "{proofs:?}");
+    }
+}

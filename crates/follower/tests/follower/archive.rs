@@ -14,7 +14,7 @@ use serde_json::json;
 use crate::stage::{Chain, Stage, eventually};
 
 /// The watcher keeps nothing for longer than it must.
-async fn archiving() -> (Stage, Chain, Arc<FaultyStore>) {
+pub async fn archiving() -> (Stage, Chain, Arc<FaultyStore>) {
     let ((mut stage, chain), store) = (Stage::new().await, FaultyStore::new());
     stage.config.archive = Some(Archive::new(store.clone(), stage.committee.clone()));
     (stage.config.begin, stage.config.retention) = (Begin::First, Some(Duration::ZERO));
@@ -30,7 +30,7 @@ fn grow(chain: &mut Chain, to: u64) -> &mut Chain {
 }
 
 /// Batches of 1 MiB, whose transactions expire at once. The store prunes files of 32 MiB.
-fn grow_large(chain: &mut Chain, to: u64) -> &mut Chain {
+pub fn grow_large(chain: &mut Chain, to: u64) -> &mut Chain {
     let (network, payload) = (chain.fixture.committee.network(), &[7; 64 << 10]);
     for _ in chain.log.last.height.0..to {
         let expiry_ms = chain.log.last.log_time_ms + 1_000;
@@ -42,7 +42,7 @@ fn grow_large(chain: &mut Chain, to: u64) -> &mut Chain {
 }
 
 /// Settles `chain`, and has it absorb the round that did, which is when a follower prunes.
-async fn settle_and_absorb(stage: &Stage, chain: &mut Chain) {
+pub async fn settle_and_absorb(stage: &Stage, chain: &mut Chain) {
     stage.serve(0..4, chain);
     stage.until_settled(chain).await;
     let (height, mut rounds) =
@@ -70,7 +70,7 @@ async fn until_more_failures(stage: &Stage) {
     until_metric(stage, name, stage.metric(name).await + 4).await;
 }
 
-async fn until_whole(stage: &Stage, height: u64) -> Head {
+pub async fn until_whole(stage: &Stage, height: u64) -> Head {
     let reached = async || {
         archive(stage).head().await.ok().filter(|it| {
             it.certified.header.height.0 >= height && it.round == it.certified.header.round()
@@ -86,7 +86,7 @@ fn has_first_file(stage: &Stage) -> bool {
     stage.watcher_file("log/000000000001.log").exists()
 }
 
-async fn until_pruned(stage: &Stage) {
+pub async fn until_pruned(stage: &Stage) {
     eventually("it prunes", async || (!has_first_file(stage)).then_some(())).await;
 }
 

@@ -8,4 +8,5 @@ mod ledger;
 mod member;
 mod merchants;
 mod readers;
+mod settled;
 mod stage;

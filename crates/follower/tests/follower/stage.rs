@@ -71,6 +71,8 @@ pub struct Stage {
     scripts: Vec<watch::Sender<Script>>,
     /// Kept across restarts, so that nobody else can take the port.
     listener: std::net::TcpListener,
+    /// For the watcher's own copy of the ledger's API.
+    settled_listener: Option<std::net::TcpListener>,
     ledger_listener: std::net::TcpListener,
     /// Dropping it stops the ledger.
     stop_ledger: oneshot::Sender<()>,
@@ -143,6 +145,7 @@ impl Stage {
             config,
             scripts,
             listener,
+            settled_listener: None,
             ledger_listener,
             stop_ledger,
             running: None,
@@ -173,10 +176,14 @@ impl Stage {
         self.stop();
         let config = Config { poll_interval: Duration::from_millis(50), ..self.config.clone() };
         let (listener, (stop, stopped)) = (self.listener.try_clone().unwrap(), oneshot::channel());
+        let settled = self.settled_listener.as_ref().map(|it| it.try_clone().unwrap());
         let run = async move {
             let watcher = Follower::open(config, &larkspur_ledger::StandInBackend).unwrap();
             opened();
+            let settled =
+                settled.map(|it| watcher.serve_ledger(TcpListener::from_std(it).unwrap()));
             tokio::select! {
+                Some(Err(error)) = futures::future::OptionFuture::from(settled) => panic!("{error}"),
                 _ = stopped => {}
                 Err(error) = watcher.run(TcpListener::from_std(listener).unwrap()) => panic!("{error}"),
             }
@@ -184,6 +191,15 @@ impl Stage {
         let runtime =
             || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         self.running = Some((stop, thread::spawn(move || runtime().block_on(run))));
+    }
+
+    /// From its next start, the watcher serves the ledger's API. Gives a client that asks it.
+    pub async fn serve_settled(&mut self) -> (larkspur_client::Client, String) {
+        let (listener, url) = listen().await;
+        self.settled_listener = Some(listener.into_std().unwrap());
+        let options =
+            larkspur_client::Options { ledger_url: Some(url.clone()), ..Default::default() };
+        (larkspur_client::Client::new(self.committee.clone(), options).unwrap(), url)
     }
 
     /// Abandons the ledger for another, which signs every round anew and disowns those of the first.

@@ -10,7 +10,8 @@ use larkspur_api::{
     fair_share::Party,
     server::{Buffered, Connection},
 };
-use larkspur_proof::{CertifiedHeader, FinalRound, Height, Inbox, Position, Round};
+use larkspur_logserver::ledger::{Item, Start};
+use larkspur_proof::{CertifiedHeader, FinalRound, Height, Inbox, Round};
 
 use super::{Ledger, writer::Tip};
 
@@ -18,21 +19,6 @@ use super::{Ledger, writer::Tip};
 const CHUNK_BYTES: usize = 1 << 20;
 /// Each batch takes a read of the disk however small it is, and other callers wait for the thread.
 const CHUNK_BATCHES: usize = 16;
-
-/// Where the settled feed starts.
-#[derive(Clone, Copy)]
-pub(super) enum Start {
-    Height(Height),
-    /// The batch that holds this position, or else the first one after it.
-    Position(Position),
-}
-
-/// An item of the settled feed.
-pub(super) enum Item<'a> {
-    Round(&'a FinalRound),
-    /// With the batch's encoding, unless only headers were asked for.
-    Batch(&'a CertifiedHeader, Option<Bytes>),
-}
 
 struct Cursor<T> {
     next: Start,

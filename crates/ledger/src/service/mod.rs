@@ -10,6 +10,7 @@ mod inbox_shares;
 mod inclusion;
 mod json;
 mod posting;
+mod reads;
 mod recent_slots;
 mod rollback;
 mod witnesses;

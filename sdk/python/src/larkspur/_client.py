@@ -12,7 +12,7 @@ from ._bulk import BulkSubmission
 from ._catch_up import CatchUp
 from ._chain import Batch, CertificateKind, CertifiedHeader, Preconfirmation
 from ._committee import Committee
-from ._encoding import Position
+from ._encoding import Path, Position, decode_path
 from ._epochs import Committees
 from ._errors import Invalid, Refusal, SafetyViolation, require
 from ._evidence import Claim, Evidence, Opening
@@ -40,6 +40,7 @@ from .v1 import common_pb2, ledger_pb2, member_pb2
 T = TypeVar("T")
 
 _POLL_S = 0.25
+_MAX_SETTLE_HEIGHTS = 256
 # It doubles with each look-up that finds nothing.
 _FIRST_UPGRADE_PAUSE_S = 0.025
 # How long a loop that only calls `send` may keep the event loop to itself.
@@ -384,6 +385,64 @@ class Client:
             return proof if isinstance(proof, SettlementProof) else None
 
         return await _poll(settled)
+
+    async def settle(self, held: Sequence[Preconfirmation]) -> list[SettlementProof | None]:
+        """The verified settlement proof of each pre-confirmation, or None if it is not settled yet.
+
+        The server sends one path for each batch. A false pre-confirmation raises `SafetyViolation`.
+        """
+        by_height: dict[int, list[int]] = {}
+        for number, each in enumerate(held):
+            by_height.setdefault(each.certified.header.height, []).append(number)
+        heights, done = sorted(by_height), 0
+        proofs: list[SettlementProof | None] = [None] * len(held)
+        while done < len(heights):
+            answer = await self._header_paths(heights[done : done + _MAX_SETTLE_HEIGHTS])
+            if answer is None:
+                break
+            final, paths = answer
+            for path in paths:
+                proved = None
+                for number in by_height[heights[done]]:
+                    if (digest := held[number].certified.header.digest) != proved:
+                        await self._check_header_path(held[number], final, path)
+                        proved = digest
+                    proofs[number] = SettlementProof.join(final, path, held[number])
+                done += 1
+                await asyncio.sleep(0)
+        return proofs
+
+    async def _header_paths(self, heights: list[int]) -> tuple[FinalRound, list[Path]] | None:
+        """A verified round, and paths that are not. None if the first height is not settled."""
+        request = ledger_pb2.SettleRequest(heights=heights)
+        try:
+            response = await self._ledger.call(
+                "Settle", request, ledger_pb2.SettleResponse, self.options.deadline_s
+            )
+        except Refusal as refusal:
+            if refusal.code == "not_found":
+                return None
+            raise
+        with as_refusal():
+            fits = 1 <= len(response.header_paths) <= len(heights)
+            require(fits, "malformed", "the answer has no path, or too many")
+            final = self.verifier.final_round(response.final_round)
+            return final, [decode_path(path) for path in response.header_paths]
+
+    async def _check_header_path(
+        self, held: Preconfirmation, final: FinalRound, path: Path
+    ) -> None:
+        header = held.certified.header
+        with as_refusal():
+            try:
+                header.check_among(path, final.settled_height, final.settled_root)
+            except Invalid:
+                # Either the server has lied, or the committee has.
+                await self._refute(held, Claim(await self._settled_header(header.height)))
+                raise
+            if header.epoch > self.committees.newest.epoch:
+                await self._catch_up.learn_from(self._ledger)
+            header.check(self.committees.nearest(header.epoch))
 
     async def _honoured(self, held: Preconfirmation) -> SettlementProof | None:
         # Asked first, so that the look-up sees at least what this round settled.

@@ -6,7 +6,7 @@ from typing import Self
 from ._chain import Header, Preconfirmation
 from ._committee import Committee
 from ._crypto import EntryProof, entry_leaf, require_ed25519, root, tagged, tagged_hash
-from ._encoding import Path, Position, Reader
+from ._encoding import Path, Position, Reader, encode_file, encode_path
 from ._errors import require
 from ._signatures import hash_signatures
 from ._transaction import Transaction
@@ -159,6 +159,14 @@ class SettlementProof:
         reader.file(b"LKSP", version=2)
         round_, header = FinalRound.read(reader), Header.read(reader)
         return cls(round_, header, reader.path(), EntryProof.read(reader), reader.since(0))
+
+    @classmethod
+    def join(cls, round_: FinalRound, header_path: Path, held: Preconfirmation) -> Self:
+        """Checks only the slot. The caller has verified the round, and the header's path to it."""
+        header, slot = held.certified.header, held.slot
+        slot.check(header.count, header.entries_root)
+        fields = round_.encoded, header.encoded, encode_path(header_path), slot.encode()
+        return cls(round_, header, header_path, slot, encode_file(b"LKSP", 2, *fields))
 
     @property
     def id(self) -> bytes:

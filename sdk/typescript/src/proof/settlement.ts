@@ -2,15 +2,20 @@
 
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 
-import { decode, decodeFile, type Hex, type Reader, u32, u64 } from "./codec.js";
+import { decode, decodeFile, encodeFile, type Hex, type Reader, u32, u64 } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { ed25519Holds, hash, tagged } from "./crypto.js";
 import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 import { checkHeader, checkInHistory, end, type Header, readHeader } from "./header.js";
-import { entryLeaf, root } from "./merkle.js";
+import { entryLeaf, headerLeaf, proves, root } from "./merkle.js";
 import { Position } from "./position.js";
-import { checkInclusion, provedPosition, readInclusion } from "./preconfirmation.js";
+import {
+  checkInclusion,
+  type Preconfirmation,
+  provedPosition,
+  readInclusion,
+} from "./preconfirmation.js";
 import { signaturesHash } from "./signatures.js";
 import { checkSlot, checkTransaction, readTransaction, type Transaction } from "./transaction.js";
 
@@ -160,6 +165,37 @@ export function verifySettlementProof(trusted: Trusted, bytes: Uint8Array): Ledg
   checkHeader(committee, header);
   checkInHistory(header, headerPath, round.settledHeight, round.settledRoot);
   return { id: inclusion.id, position: provedPosition(header, inclusion), bytes };
+}
+
+/**
+ * Joins pre-confirmations of one height to a verified round and that height's path, each as encoded.
+ * Gives `undefined` for one whose header the path does not prove.
+ */
+export function joinSettlement(
+  committees: Committees,
+  round: FinalRound,
+  encoded: { round: Uint8Array; headerPath: Uint8Array },
+  held: readonly Preconfirmation[],
+): (LedgerProof | undefined)[] {
+  const headerPath = decode(encoded.headerPath, (reader) => reader.path());
+  let proved: Hex | undefined;
+  return held.map(({ certified: { header }, inclusion }) => {
+    if (header.digest !== proved) {
+      const [leaf, index] = [headerLeaf(header.digest), header.height - 1n];
+      if (!proves(headerPath, leaf, index, round.settledHeight, round.settledRoot))
+        return undefined;
+      checkHeader(committees.nearest(header.epoch), header);
+      proved = header.digest;
+    }
+    const bytes = encodeFile(
+      "LKSP",
+      encoded.round,
+      header.bytes,
+      encoded.headerPath,
+      inclusion.bytes,
+    );
+    return { id: inclusion.id, position: provedPosition(header, inclusion), bytes };
+  });
 }
 
 /** The ledger's proof that a transaction has no position, and can never get one. */

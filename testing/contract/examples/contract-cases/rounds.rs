@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use larkspur_ledger::{Forced, LedgerState, MemoryArchive, Rejection};
+use larkspur_ledger::{Forced, LedgerState, MemoryLog, Rejection};
 use larkspur_proof::{
     Batch, Digest, Inbox, NetworkId, Parameters, Position, Transaction, TransactionDraft, TxId,
     Via,
@@ -63,7 +63,7 @@ struct Run {
     now: u64,
     open_since: u64,
     ledger: LedgerState,
-    archive: MemoryArchive,
+    archive: MemoryLog,
     rounds: Vec<Inbox>,
     slots: HashMap<TxId, Position>,
     /// The committee's side: its batches, and the ids that have a position.
@@ -83,7 +83,7 @@ impl Run {
             now,
             open_since: now,
             ledger: LedgerState::new(fixture.committee.clone()),
-            archive: MemoryArchive::default(),
+            archive: MemoryLog::default(),
             rounds: Vec::new(),
             slots: HashMap::new(),
             log: fixture.log(),
@@ -142,7 +142,7 @@ impl Run {
     }
 
     fn force(&mut self, transaction: &Transaction) {
-        let (id, now_ms, no_log) = (transaction.id(), self.now * 1_000, MemoryArchive::default());
+        let (id, now_ms, no_log) = (transaction.id(), self.now * 1_000, MemoryLog::default());
         let mut outcome = self.slots.get(id).map(|&slot| Ok(Forced::Repeat(slot)));
         // It first tries on a copy, as a call that fails closes no round.
         let mut trial = self.ledger.clone();

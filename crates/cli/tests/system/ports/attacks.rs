@@ -225,6 +225,8 @@ fn of_the_ledger(network: &Network) -> Vec<Attack> {
     let absent = absent.sign(&SecretKey::from_seed(&[1; 32]));
     let absence = v1::AbsenceRequest { transaction: absent.bytes().clone() };
     let settled = network.large.transaction.as_ref().unwrap();
+    let settle =
+        v1::SettleRequest { heights: (1..).take(larkspur_api::MAX_SETTLE_HEIGHTS).collect() };
     let witness = |request| Request::grpc(&method("Witness"), &request);
     let waiting = v1::WitnessRequest { wait: true, ..Default::default() };
     let (id, slot) = (*settled.id(), header.first);
@@ -252,6 +254,8 @@ fn of_the_ledger(network: &Network) -> Vec<Attack> {
         Attack::new(Kind::Served, "from a large round", rounds.clone()),
         Attack::new(Kind::Unread, "from a large round", rounds),
         Attack::get(Kind::Served, "a large round", "/v1/rounds/{round}", header.round()),
+        Attack::new(Kind::Served, "the most heights", Request::grpc(&method("Settle"), &settle)),
+        Attack::new(Kind::Served, "plain", Request::get("/v1/settlements?heights=1,2,3")),
         Attack::new(Kind::Served, "plain", Request::grpc(&method("ProveAbsence"), &absence)),
         Attack::new(Kind::Served, "plain", in_json("/v1/absences", &absent)),
     ]

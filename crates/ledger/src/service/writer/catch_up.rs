@@ -5,13 +5,13 @@
 
 use std::{collections::BTreeMap, time::Instant};
 
+use larkspur_chain::slots::is_inbox_of;
 use larkspur_proof::{Batch, FinalRound, Header, Height, Round, Transaction};
 
 use super::{InboxShares, Writer};
 use crate::{
     disk::DiskError,
     excerpt::{Excerpt, SignedSlots, Wanted},
-    state::is_inbox_of,
     witness::Seen,
 };
 

@@ -75,6 +75,20 @@ class Standing(_message.Message):
     preconfirmation: bytes
     def __init__(self, settlement_proof: _Optional[bytes] = ..., forced_proof: _Optional[bytes] = ..., receipt: _Optional[bytes] = ..., preconfirmation: _Optional[bytes] = ...) -> None: ...
 
+class SettleRequest(_message.Message):
+    __slots__ = ("heights",)
+    HEIGHTS_FIELD_NUMBER: _ClassVar[int]
+    heights: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, heights: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class SettleResponse(_message.Message):
+    __slots__ = ("final_round", "header_paths")
+    FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
+    HEADER_PATHS_FIELD_NUMBER: _ClassVar[int]
+    final_round: bytes
+    header_paths: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, final_round: _Optional[bytes] = ..., header_paths: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
 class AbsenceRequest(_message.Message):
     __slots__ = ("transaction",)
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]

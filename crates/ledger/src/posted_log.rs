@@ -6,7 +6,7 @@ use larkspur_chain::IndexFailure;
 use larkspur_proof::{Batch, Digest, Height, Round, RoundHeader, TxId};
 
 /// The batches that a [`LedgerState`](crate::LedgerState) has accepted, and the rounds that it has closed. It forgets nothing.
-pub trait Archive {
+pub trait PostedLog {
     /// The running index of the entry that gives `id` its position, if there is one.
     fn index_of(&self, id: &TxId) -> Result<Option<u64>, IndexFailure>;
 
@@ -20,15 +20,15 @@ pub trait Archive {
     fn append(&mut self, batch: &Batch) -> Result<(), IndexFailure>;
 }
 
-/// An archive for simulations and tests.
+/// A posted log for simulations and tests.
 #[derive(Clone, Debug, Default)]
-pub struct MemoryArchive {
+pub struct MemoryLog {
     batches: Vec<Batch>,
     indexes: BTreeMap<TxId, u64>,
     rounds: BTreeMap<Round, RoundHeader>,
 }
 
-impl MemoryArchive {
+impl MemoryLog {
     /// Every batch, from height 1.
     pub fn batches(&self) -> &[Batch] {
         &self.batches
@@ -40,7 +40,7 @@ impl MemoryArchive {
     }
 }
 
-impl Archive for MemoryArchive {
+impl PostedLog for MemoryLog {
     fn index_of(&self, id: &TxId) -> Result<Option<u64>, IndexFailure> {
         Ok(self.indexes.get(id).copied())
     }

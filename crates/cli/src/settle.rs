@@ -1,0 +1,140 @@
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow};
+use larkspur_client::Options;
+use larkspur_proof::{Committees, Preconfirmation, SettlementProof, codec::Codec};
+use serde_json::json;
+
+use crate::{
+    common::{Advise, Exit, Failure, Output, Result, TrustArgs},
+    user,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Turn many pre-confirmations into settlement proofs
+///
+/// It writes NAME.lksp beside each NAME.lkpc whose batch is settled, and exits with 5 if some are not
+/// yet. It is safe to run again.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  larkspur settle --wait payments/")]
+pub struct Args {
+    /// Pre-confirmations, or directories whose .lkpc files are meant
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+    /// Ask the follower that has this --ledger-listen [default: the ledger in the committee file]
+    #[arg(long, value_name = "URL")]
+    ledger: Option<String>,
+    /// Wait until all are settled
+    // Spares a script its own loop; there is no gain to measure. Off because it has no time limit.
+    // Use it when the ledger is known to run (journal 860).
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    committee: TrustArgs,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args, output: Output) -> Result {
+    if let Some(url) = &args.ledger {
+        larkspur_api::channel(url).advise("write --ledger like http://127.0.0.1:7801")?;
+    }
+    let options = Options { ledger_url: args.ledger, ..Options::default() };
+    let client = user::connect(&args.committee, options)?;
+    let mut files = list(args.paths)?;
+    let known = client.committees();
+    let mut held = files.iter().map(|it| read(it, &known)).collect::<Result<Vec<_>>>()?;
+    let total = files.len();
+    loop {
+        let proofs = match client.settle(&held).await {
+            Err(error) if args.wait && error.code().is_some_and(is_transient) => {
+                vec![None; held.len()]
+            }
+            proofs => proofs.map_err(user::explain)?,
+        };
+        let known = client.committees();
+        for (file, proof) in files.iter().zip(&proofs) {
+            proof
+                .iter()
+                .try_for_each(|proof| write(&file.with_extension("lksp"), proof, &known))?;
+        }
+        let all = files.into_iter().zip(held).zip(proofs);
+        (files, held) = all.filter_map(|(it, proof)| proof.is_none().then_some(it)).unzip();
+        if files.is_empty() || !args.wait {
+            break;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let settled = total - files.len();
+    let names = Vec::from_iter(files.iter().map(|file| file.to_string_lossy()));
+    let summary = json!({ "settled": settled, "unsettled": names });
+    output.print(&summary, format!("settled: {settled} of {total}"))?;
+    let Some(first) = names.first() else { return Ok(()) };
+    Err(Failure::new(Exit::Unknown, anyhow!("not settled yet: {}, such as {first}", names.len()))
+        .advise("run it again after the ledger's next round, or pass --wait"))
+}
+
+fn is_transient(code: larkspur_api::Code) -> bool {
+    !code.retry().is_final() && code != larkspur_api::Code::Pruned
+}
+
+fn list(paths: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
+    let (directories, mut files): (Vec<_>, Vec<_>) = paths.into_iter().partition(|it| it.is_dir());
+    for directory in directories {
+        let unreadable = || format!("cannot read {}", directory.display());
+        for entry in fs::read_dir(&directory).with_context(unreadable)? {
+            let path = entry.with_context(unreadable)?.path();
+            if path.extension().is_some_and(|it| it == "lkpc") {
+                files.push(path);
+            }
+        }
+    }
+    if files.is_empty() {
+        return Err(anyhow!("there is no .lkpc file there")).advise("check the directory's name");
+    }
+    files.sort();
+    files.dedup();
+    Ok(files)
+}
+
+/// The certificate is not checked, as a settlement proof does not rest on it.
+fn read(path: &Path, known: &Committees) -> Result<Preconfirmation> {
+    let bytes = user::read(path)?;
+    if !bytes.starts_with(b"LKPC") {
+        let error = anyhow!(
+            "{} is not a pre-confirmation: it is {}",
+            path.display(),
+            user::kind_of(&bytes)
+        );
+        return Err(Failure::new(Exit::Invalid, error).advise("give .lkpc files"));
+    }
+    let decoded = Preconfirmation::from_bytes(bytes).and_then(|held| {
+        // The committee of a later epoch is learnt along with the proof.
+        if held.header().network != known.pinned().network() {
+            held.header().check(known.pinned())?;
+        }
+        held.header().check_entry(&held.id, held.entry, &held.path).map(|()| held)
+    });
+    decoded.map_err(|error| user::invalid(path, &error))
+}
+
+/// It replaces nothing. Nor does it sync, as the pre-confirmation stays and gives the proof again.
+fn write(path: &Path, proof: &SettlementProof, known: &Committees) -> Result {
+    match File::create_new(path).and_then(|mut file| file.write_all(&proof.to_bytes())) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+        written => return Ok(written.with_context(|| format!("cannot write {}", path.display()))?),
+    }
+    let is_as_good = |old: SettlementProof| {
+        old == *proof || (old.id == proof.id && old.verify(known.nearest(old.header.epoch)).is_ok())
+    };
+    if SettlementProof::from_bytes(user::read(path)?).is_ok_and(is_as_good) {
+        return Ok(());
+    }
+    Err(anyhow!("{} exists, and is not that transaction's settlement proof", path.display()))
+        .advise("move it away, and run this again")
+}

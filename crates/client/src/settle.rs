@@ -1,0 +1,84 @@
+//! Settlement proofs in bulk. The server sends one path for each batch, and the client joins that to
+//! the batch's pre-confirmations.
+
+use std::collections::BTreeMap;
+
+use larkspur_api::{Code, MAX_SETTLE_HEIGHTS, v1};
+use larkspur_proof::{
+    FinalRound, Header, Height, Preconfirmation, SettlementProof, codec::Codec, merkle::Path,
+};
+
+use crate::{Client, Error, error::answer, ledger::LEDGER_TIMEOUT, members::verified_round};
+
+impl Client {
+    /// The verified settlement proof of each pre-confirmation, or `None` if it is not settled yet.
+    ///
+    /// It asks the ledger, or the follower at [`Options::ledger_url`](crate::Options::ledger_url). If
+    /// another header is settled at the height of one of them, it fails as [`Self::check`] does.
+    pub async fn settle(
+        &self,
+        held: &[Preconfirmation],
+    ) -> Result<Vec<Option<SettlementProof>>, Error> {
+        let mut by_height = BTreeMap::<Height, Vec<usize>>::new();
+        for (number, preconfirmation) in held.iter().enumerate() {
+            by_height.entry(preconfirmation.header().height).or_default().push(number);
+        }
+        let mut proofs = vec![None; held.len()];
+        while !by_height.is_empty() {
+            let heights = by_height.keys().take(MAX_SETTLE_HEIGHTS).map(|it| it.0).collect();
+            let Some((round, paths)) = self.header_paths(heights).await? else { break };
+            for header_path in paths {
+                let (_, numbers) = by_height.pop_first().ok_or(Error::UNRELATED_PROOF)?;
+                let mut proved: Option<&Header> = None;
+                for number in numbers {
+                    let Preconfirmation { id, entry, ref path, .. } = held[number];
+                    let header = held[number].header();
+                    if proved.replace(header) != Some(header) {
+                        self.check_header_path(&held[number], &round, &header_path).await?;
+                    }
+                    header.check_entry(&id, entry, path)?;
+                    let (round, header) = (round.clone(), header.clone());
+                    let (header_path, path) = (header_path.clone(), path.clone());
+                    proofs[number] =
+                        Some(SettlementProof { round, header, header_path, id, entry, path });
+                    tokio::task::consume_budget().await;
+                }
+            }
+        }
+        Ok(proofs)
+    }
+
+    /// A verified round, and at least one path that is not. `None` if the first height is not settled.
+    async fn header_paths(
+        &self,
+        heights: Vec<u64>,
+    ) -> Result<Option<(FinalRound, Vec<Path>)>, Error> {
+        let (mut ledger, asked) = (self.network.ledger(), heights.len());
+        let response =
+            match answer(LEDGER_TIMEOUT, ledger.settle(v1::SettleRequest { heights })).await {
+                Err(error) if error.code() == Some(Code::NotFound) => return Ok(None),
+                response => response?,
+            };
+        let round = verified_round(response.final_round, self.committee())?;
+        let round = round.filter(|_| (1..=asked).contains(&response.header_paths.len()));
+        let round = round.ok_or(Error::UNRELATED_PROOF)?;
+        let paths = response.header_paths.into_iter().map(Path::from_bytes);
+        Ok(Some((round, paths.collect::<Result<_, _>>()?)))
+    }
+
+    async fn check_header_path(
+        &self,
+        held: &Preconfirmation,
+        round: &FinalRound,
+        path: &Path,
+    ) -> Result<(), Error> {
+        let (header, round) = (held.header(), &round.header);
+        if !header.is_in_history(path, round.settled_height.0, &round.settled_root) {
+            // Either the server has lied, or the committee has.
+            self.check(held).await?;
+            return Err(Error::UNRELATED_PROOF);
+        }
+        self.catch_up_with_ledger(header).await;
+        Ok(header.check(&self.network.certificates.nearest(header))?)
+    }
+}

@@ -1,0 +1,99 @@
+//! The settled log, served as the ledger serves it.
+//!
+//! ```text
+//! the ledger's rounds -> check against the log (keeper.rs) -> `settled/` on disk (rounds.rs)
+//! those, the log and the archives -> proofs.rs, feeds.rs -> the ledger's API (api.rs)
+//! ```
+//!
+//! It shows a round only once all that the round settles has passed the ledger's own checks (G3 to
+//! G5). So after an alarm it shows no later round, and goes on serving the earlier ones.
+
+mod api;
+mod batches;
+mod feeds;
+mod keeper;
+mod proofs;
+mod rounds;
+mod stores;
+
+use std::{convert::Infallible, sync::Arc};
+
+use futures::future::{self, FutureExt};
+use larkspur_api::{Refusal, server};
+use larkspur_archive::{Access, Archive, Location};
+use larkspur_logserver::Host;
+use larkspur_proof::{FinalRound, RoundHeader};
+use tokio::{net::TcpListener, sync::watch};
+
+use self::{rounds::Rounds, stores::Stores};
+use crate::{error::Error, shared::Shared};
+
+struct Settled {
+    shared: Arc<Shared>,
+    rounds: Rounds,
+    /// They supply what the follower has skipped or pruned.
+    archives: Arc<Stores>,
+    newest: watch::Sender<Option<Newest>>,
+}
+
+/// The last round that has been checked and stored.
+#[derive(Clone)]
+struct Newest {
+    round: FinalRound,
+    /// How many forced transactions are final, and ahead of the settled head.
+    settled_ahead: u64,
+    /// The time since the round before, or 0 if that is not known.
+    round_ms: u64,
+}
+
+pub async fn run(shared: Arc<Shared>, listener: TcpListener) -> Result<Infallible, Error> {
+    let config = &shared.config;
+    let directory = Location::Directory(config.data.join("settled"));
+    let own = Archive::new(directory.open(Access::Write, |_| None)?, config.committee.clone());
+    let archives = config.archive.iter().chain(&config.read_archive).cloned().collect();
+    let (archives, options) = (Arc::new(Stores::new(archives)), config.server.clone());
+    let rounds = Rounds::new(own, archives.clone());
+    let settled = Arc::new(Settled { shared, rounds, archives, newest: watch::Sender::default() });
+    let serve = server::serve(listener, api::router(&settled), options, future::pending());
+    tokio::select! {
+        failed = settled.keep_rounds() => failed,
+        never = serve.then(|()| future::pending()) => never,
+    }
+}
+
+impl Settled {
+    fn newest_round(&self) -> Option<FinalRound> {
+        self.newest.borrow().as_ref().map(|newest| newest.round.clone())
+    }
+
+    /// Waits for a round that is `far_enough`. After an alarm none will come, so it then fails.
+    async fn round_when(
+        &self,
+        far_enough: impl Fn(&RoundHeader) -> bool,
+    ) -> Result<FinalRound, Refusal> {
+        let (mut newest, mut alarms) = (self.newest.subscribe(), self.shared.alarms.subscribe());
+        loop {
+            if let Some(round) = self.newest_round().filter(|it| far_enough(&it.header)) {
+                return Ok(round);
+            }
+            self.shared.check_serving()?;
+            // They fail only without a sender, and `self` has both.
+            tokio::select! {
+                _ = newest.changed() => {}
+                _ = alarms.changed() => {}
+            }
+        }
+    }
+}
+
+/// Binary search for the first number from `low` on for which `holds` is true, or else `high`.
+async fn first_where<F: Future<Output = Result<bool, Refusal>>>(
+    (mut low, mut high): (u64, u64),
+    holds: impl Fn(u64) -> F,
+) -> Result<u64, Refusal> {
+    while low < high {
+        let middle = low.midpoint(high);
+        if holds(middle).await? { high = middle } else { low = middle + 1 }
+    }
+    Ok(low)
+}

@@ -1,0 +1,160 @@
+//! Settlement proofs and forced proofs.
+
+use larkspur_api::{Code, Refusal, server::Connection};
+use larkspur_logserver::{
+    Host,
+    ledger::{HeaderPaths, Inclusion, Key, not_settled},
+    log::Log,
+};
+use larkspur_proof::{
+    Batch, ForcedProof, Height, Inbox, Position, Preconfirmation, Round, RoundHeader,
+    SettlementProof, TxId,
+};
+
+use super::{Settled, stores::unless_pruned};
+
+impl Settled {
+    /// The paths of those of the first `heights` that one round adds to the settled log.
+    pub(super) async fn paths(&self, heights: &[Height]) -> Result<HeaderPaths, Refusal> {
+        let newest = self.newest_round().filter(|it| it.header.settled_height >= heights[0]);
+        let Some(newest) = newest else {
+            return self.shared.check_serving().and(Err(not_settled(heights[0])));
+        };
+        let proving = self.rounds.settling(heights[0], newest.header.round).await?;
+        let listed = heights.iter().take_while(|&&it| proving.round.digest_at(it).is_some());
+        let paths = Vec::from_iter(listed.map(|height| proving.tree.path(height.0 - 1)));
+        if paths.is_empty() {
+            return Err(Code::Pruned.into());
+        }
+        Ok(HeaderPaths { round: proving.round.inbox.round.clone(), paths })
+    }
+
+    /// It says `not_found` only of what is not final by its newest round.
+    pub(super) async fn inclusion(
+        &self,
+        connection: &Connection,
+        key: Key,
+    ) -> Result<Inclusion, Refusal> {
+        let found = match (self.newest_round(), key) {
+            (Some(newest), Key::Id(id)) => self.of_id(connection, id, &newest.header).await?,
+            (Some(newest), Key::Position(at)) => self.at(connection, at, &newest.header).await?,
+            (None, _) => None,
+        };
+        found.ok_or_else(|| self.shared.check_serving().err().unwrap_or(Code::NotFound.into()))
+    }
+
+    async fn of_id(
+        &self,
+        connection: &Connection,
+        id: TxId,
+        newest: &RoundHeader,
+    ) -> Result<Option<Inclusion>, Refusal> {
+        let find = move |log: &Log| match log.index_of(&id)? {
+            Some(index) if index < log.head().end_index => {
+                Ok(Some((index, unless_pruned(log.batch_with_index(index))?)))
+            }
+            _ => Ok(None),
+        };
+        let indexed = self.shared.log.read(connection, find).await?;
+        let is_indexed = indexed.is_some();
+        if let Some((index, batch)) = indexed {
+            let batch = match batch {
+                Some(batch) => batch,
+                None => {
+                    let height = self.first_archived(newest, |it| it.end_index() > index).await?;
+                    self.batch(connection, height, newest).await?
+                }
+            };
+            let entry = index.checked_sub(batch.header().first_index).ok_or(Code::Internal)?;
+            let found = batch.entries.transactions().get(entry as usize).ok_or(Code::Internal)?;
+            // The index compares only a part of the id, and a client may have invented this one.
+            if *found.id() == id && batch.header().height <= newest.settled_height {
+                return self.in_batch(batch, entry as u32).await.map(Some);
+            }
+        }
+        match self.forced_ahead(&id, newest).await? {
+            None if !is_indexed && self.may_have_forgotten(&id) => Err(Refusal::new(
+                Code::Pruned,
+                "The id may be in a batch from before this server's log.",
+            )),
+            found => Ok(found),
+        }
+    }
+
+    /// Ask after looking the id up, as pruning may have come in between.
+    fn may_have_forgotten(&self, id: &TxId) -> bool {
+        let (shared, expiry_ms) = (&self.shared, id.expiry_ms());
+        let retained_ms = shared.log.newest().map_or(0, |it| shared.retained_from_ms(&it.header));
+        shared.log.oldest_height() > Height(1)
+            && expiry_ms < shared.unseen_ids_before_ms().max(retained_ms)
+    }
+
+    /// Looks in the rounds ahead of the head in which its expiry allowed this id to be forced (G8).
+    async fn forced_ahead(
+        &self,
+        id: &TxId,
+        newest: &RoundHeader,
+    ) -> Result<Option<Inclusion>, Refusal> {
+        let known = self.shared.known();
+        let lifetime_ms = known.all().iter().map(|it| it.parameters().max_lifetime_ms).max();
+        let from_ms = id.expiry_ms().saturating_sub(lifetime_ms.unwrap_or_default().into());
+        let ahead = (newest.settled_head.round.next(), newest.round);
+        let first = self.rounds.first_where(ahead, |round| round.closed_ms >= from_ms).await?;
+        for number in (first.0..=newest.round.0).map(Round) {
+            let header = self.rounds.header(number).await?;
+            if header.forced > 0 {
+                let inbox = &self.rounds.get(number).await?.round.inbox;
+                if let Some((entry, _)) = inbox.entries.live().find(|(_, it)| it.id() == id) {
+                    return Ok(in_inbox(inbox, entry));
+                }
+            }
+            if header.closed_ms >= id.expiry_ms() {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    async fn at(
+        &self,
+        connection: &Connection,
+        position: Position,
+        newest: &RoundHeader,
+    ) -> Result<Option<Inclusion>, Refusal> {
+        if position.round > newest.settled_head.round && position.round <= newest.round {
+            let proving = self.rounds.get(position.round).await?;
+            return Ok(in_inbox(&proving.round.inbox, position.offset));
+        }
+        if position >= newest.settled_head {
+            return Ok(None);
+        }
+        let height = self.height_from(connection, position, newest).await?;
+        let batch = self.batch(connection, height, newest).await?;
+        let first = batch.header().first;
+        if position < first {
+            return Ok(None);
+        }
+        if position >= batch.header().end() {
+            // An archive has misled the search.
+            return Err(Code::Internal.into());
+        }
+        self.in_batch(batch, position.offset - first.offset).await.map(Some)
+    }
+
+    async fn in_batch(&self, batch: Batch, entry: u32) -> Result<Inclusion, Refusal> {
+        let Preconfirmation { id, path, .. } = batch.preconfirmation(entry).ok_or(Code::Void)?;
+        let header = batch.header().clone();
+        // Nobody is charged for it, and the round may have to wait for its turn.
+        drop(batch);
+        let HeaderPaths { round, mut paths } = self.paths(&[header.height]).await?;
+        let proof =
+            SettlementProof { round, header, header_path: paths.remove(0), id, entry, path };
+        Ok(Inclusion::Settled(proof.into()))
+    }
+}
+
+fn in_inbox(Inbox { round, entries }: &Inbox, entry: u32) -> Option<Inclusion> {
+    let id = *entries.transactions().get(entry as usize)?.id();
+    let path = entries.tree().path(entry as usize);
+    Some(Inclusion::SettledAhead(ForcedProof { round: round.clone(), id, entry, path }.into()))
+}

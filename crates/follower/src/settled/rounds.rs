@@ -1,0 +1,143 @@
+//! Final rounds, each with the digests of the headers that it settles. The follower keeps its own in
+//! an archive's format, and finds older ones in its archives.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use larkspur_api::Refusal;
+use larkspur_archive::{Archive, SettlingRound};
+use larkspur_proof::{Height, Round, RoundHeader, merkle::Suffix};
+use parking_lot::Mutex;
+
+use super::{
+    first_where,
+    stores::{Stores, unless_pruned},
+};
+use crate::error::Error;
+
+/// A round of twelve minutes takes about 3 MB, and its forced transactions up to 9 MB more.
+const CACHED_ROUNDS: usize = 16;
+/// Enough for the upper levels of every binary search.
+const CACHED_HEADERS: usize = 1_024;
+
+/// A round, ready to give the paths of the headers that it adds to the settled log.
+pub struct Proving {
+    pub round: SettlingRound,
+    pub tree: Suffix,
+}
+
+pub struct Rounds {
+    writer: Archive,
+    /// Apart from `archives`, so that one of those that hangs holds up nothing recent.
+    own: Stores,
+    archives: Arc<Stores>,
+    rounds: Cache<Arc<Proving>, CACHED_ROUNDS>,
+    headers: Cache<RoundHeader, CACHED_HEADERS>,
+}
+
+impl Rounds {
+    pub fn new(own: Archive, archives: Arc<Stores>) -> Self {
+        let (rounds, headers) = (Cache(Mutex::default()), Cache(Mutex::default()));
+        Self { writer: own.clone(), own: Stores::new(vec![own]), archives, rounds, headers }
+    }
+
+    /// A round that this follower has checked, unless its copy is pruned or damaged.
+    pub async fn kept(&self, number: Round) -> Option<SettlingRound> {
+        self.writer.unverified_round(number).await.ok()
+    }
+
+    /// It replaces any round of that number, which the ledger has then disowned (G22c).
+    pub async fn keep(&self, round: &SettlingRound) -> Result<(), Error> {
+        self.writer.replace_round(round).await?;
+        self.rounds.remove(round.header().round);
+        self.headers.insert(round.header().round, round.header().clone());
+        Ok(())
+    }
+
+    /// Deletes the run of its own rounds that ends just before `first_needed`.
+    pub async fn prune(&self, first_needed: Round) {
+        for number in (1..first_needed.0).rev().map(Round) {
+            if self.writer.remove_round(number).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    pub async fn get(&self, number: Round) -> Result<Arc<Proving>, Refusal> {
+        if let Some(cached) = self.rounds.get(number) {
+            return Ok(cached);
+        }
+        let round = self.read(number).await?;
+        let build = || Proving { tree: Suffix::new(&round.before, &round.digests), round };
+        let proving = Arc::new(tokio::task::spawn_blocking(build).await.map_err(Error::from)?);
+        self.rounds.insert(number, proving.clone());
+        Ok(proving)
+    }
+
+    pub async fn header(&self, number: Round) -> Result<RoundHeader, Refusal> {
+        if let Some(cached) = self.headers.get(number) {
+            return Ok(cached);
+        }
+        let header = self.read(number).await?.inbox.round.header;
+        self.headers.insert(number, header.clone());
+        Ok(header)
+    }
+
+    /// The first round from `first` on that is not pruned and of which `holds` is true, or else `last`.
+    pub async fn first_where(
+        &self,
+        (first, last): (Round, Round),
+        holds: impl Fn(RoundHeader) -> bool + Copy,
+    ) -> Result<Round, Refusal> {
+        let holds = |number| async move {
+            Ok(unless_pruned(self.header(Round(number)).await)?.is_some_and(holds))
+        };
+        // It goes back in doubling steps, so that a recent round is found without any archive.
+        let (mut high, mut step) = (last.0, 1);
+        loop {
+            let probe = high.saturating_sub(step);
+            if probe < first.0 || !holds(probe).await? {
+                return first_where((first.0.max(probe + 1), high), holds).await.map(Round);
+            }
+            (high, step) = (probe, step * 2);
+        }
+    }
+
+    /// The first round that settles `height`, as `newest` does.
+    pub async fn settling(&self, height: Height, newest: Round) -> Result<Arc<Proving>, Refusal> {
+        let settles = |round: RoundHeader| round.settled_height >= height;
+        self.get(self.first_where((Round(1), newest), settles).await?).await
+    }
+
+    /// Whoever gets an archive's round from here verifies it, as it does any other.
+    async fn read(&self, number: Round) -> Result<SettlingRound, Refusal> {
+        let read = |archive: Archive| async move { archive.unverified_round(number).await };
+        match self.own.read(read).await {
+            Ok(round) => Ok(round),
+            Err(refusal) => unless_pruned(self.archives.read(read).await)?.ok_or(refusal),
+        }
+    }
+}
+
+/// The `N` values that were used last, newest first.
+struct Cache<T, const N: usize>(Mutex<VecDeque<(Round, T)>>);
+
+impl<T: Clone, const N: usize> Cache<T, N> {
+    fn get(&self, number: Round) -> Option<T> {
+        let mut values = self.0.lock();
+        let at = values.iter().position(|it| it.0 == number)?;
+        let found = values.remove(at)?;
+        values.push_front(found.clone());
+        Some(found.1)
+    }
+
+    fn insert(&self, number: Round, value: T) {
+        self.remove(number);
+        let mut values = self.0.lock();
+        values.truncate(N - 1);
+        values.push_front((number, value));
+    }
+
+    fn remove(&self, number: Round) {
+        self.0.lock().retain(|it| it.0 != number);
+    }
+}
