@@ -1,6 +1,6 @@
 //! The names by which votes refer to blocks.
 
-use larkspur_proof::{Digest, Height, Rank, View, codec_of_fields};
+use larkspur_proof::{Digest, Header, Height, Rank, View, codec_of_fields};
 
 /// Names a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +33,13 @@ impl Ballot {
         block: BlockId { height: Height(0), digest: Digest::ZERO },
         views_ended: 1,
     };
+
+    /// The origin (N7): what stands for the genesis in the epoch after `closing`. It has the header's
+    /// digest and not the block's, so no block of the old epoch extends it.
+    pub fn origin(closing: &Header) -> Self {
+        let block = BlockId { height: closing.height, digest: closing.digest() };
+        Self { view: closing.view, block, views_ended: 1 }
+    }
 
     /// Whether the block is its view's last.
     pub fn is_last(&self) -> bool {

@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
-use larkspur_proof::{Domain, MemberId, MemberSet, RoundHeader, Tc, codec::Codec, codec_of_fields};
+use bytes::Bytes;
+use larkspur_proof::{
+    Committee, CommitteeFile, Domain, Error, MemberId, MemberSet, Plan, RoundHeader, Tc,
+    codec::Codec, codec_of_fields,
+};
 
 use crate::{
     Ballot, BlockId, BundleRef, Load, Rank, View,
@@ -21,6 +25,14 @@ pub struct RecoveryNonce {
 }
 
 codec_of_fields!(RecoveryNonce { member, nonce });
+
+impl RecoveryNonce {
+    /// The nonces of the processes that accepted `plan`, which its block should carry (N8). They
+    /// have no member's number, as those members may have no seat yet.
+    pub fn of_plan(plan: &Plan) -> impl Iterator<Item = Self> {
+        plan.acceptances.iter().map(|it| Self { member: MemberId(u8::MAX), nonce: it.nonce })
+    }
+}
 
 /// One step of the order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,18 +54,49 @@ pub struct Block {
     pub recovery_nonces: Vec<RecoveryNonce>,
     /// The TC by which it opens its view, unless its parent is in that view or hands over to it (B7).
     pub tc: Option<Arc<Tc>>,
+    /// The plan by which it closes the epoch (N1).
+    pub plan: Option<Arc<Plan>>,
 }
 
-codec_of_fields!(Block {
-    view,
-    parent,
-    views_ended,
-    log_time_ms,
-    round,
-    bundles,
-    recovery_nonces,
-    tc
-});
+/// The flags in the byte that says which of a block's last two fields follow.
+const HAS_TC: u8 = 1;
+const HAS_PLAN: u8 = 2;
+
+impl Codec for Block {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.view.write(out);
+        self.parent.write(out);
+        self.views_ended.write(out);
+        self.log_time_ms.write(out);
+        self.round.write(out);
+        self.bundles.write(out);
+        self.recovery_nonces.write(out);
+        out.push(HAS_TC * u8::from(self.tc.is_some()) + HAS_PLAN * u8::from(self.plan.is_some()));
+        self.tc.iter().for_each(|tc| tc.write(out));
+        self.plan.iter().for_each(|plan| plan.write(out));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        let mut block = Self {
+            view: Codec::read(input)?,
+            parent: Codec::read(input)?,
+            views_ended: Codec::read(input)?,
+            log_time_ms: Codec::read(input)?,
+            round: Codec::read(input)?,
+            bundles: Codec::read(input)?,
+            recovery_nonces: Codec::read(input)?,
+            tc: None,
+            plan: None,
+        };
+        let flags = u8::read(input)?;
+        if flags > HAS_TC + HAS_PLAN {
+            return Err(Error::Malformed("a block has an unknown flag"));
+        }
+        block.tc = (flags & HAS_TC != 0).then(|| Codec::read(input)).transpose()?;
+        block.plan = (flags & HAS_PLAN != 0).then(|| Codec::read(input)).transpose()?;
+        Ok(block)
+    }
+}
 
 impl Block {
     /// Hashes the block.
@@ -78,9 +121,15 @@ impl Block {
 
     /// The size limit (B5). A TC is bounded by its set of signers.
     pub fn is_within_limits(&self) -> bool {
+        let is_bounded = |plan: &Plan| {
+            self.bundles.is_empty()
+                && plan.next_file.len() <= CommitteeFile::MAX_SUCCESSOR_BYTES
+                && plan.approvals.len().max(plan.acceptances.len()) <= Committee::MAX_SIZE
+        };
         self.bundles.len() <= BLOCK_BUNDLES
             && self.recovery_nonces.len() <= BLOCK_RECOVERY_NONCES
             && self.tc.as_ref().is_none_or(|tc| tc.timeouts.len() == tc.signers.len())
+            && self.plan.as_deref().is_none_or(is_bounded)
             && self.load().fits(Load::BLOCK_LIMIT)
     }
 

@@ -22,9 +22,17 @@ pub struct HistoryBound {
 impl HistoryBound {
     /// The bound that holds once the batch with this state in its checkpoint is settled.
     pub fn new(committee: &Committee, last_settled: &ChainState) -> Self {
-        let closed_ms = last_settled.closed_ms;
+        let (settled, closed_ms) = (last_settled.ballot.block.height, last_settled.closed_ms);
+        Self { settled, closed_ms, log_time_ms: 0 }.in_epoch_of(committee)
+    }
+
+    /// The same bound for the batches of another epoch. The greatest lifetime can only rise, so an
+    /// epoch's bound is safe for the earlier ones too. But members may have pruned those by their own.
+    #[must_use]
+    pub fn in_epoch_of(self, committee: &Committee) -> Self {
+        let closed_ms = self.closed_ms;
         let log_time_ms = start_of_second(closed_ms).saturating_sub(lifetime_ms(committee));
-        Self { settled: last_settled.ballot.block.height, closed_ms, log_time_ms }
+        Self { log_time_ms, ..self }
     }
 
     /// The height of the last settled batch, which is always needed.

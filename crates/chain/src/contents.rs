@@ -134,6 +134,7 @@ mod tests {
                 bundles: Vec::new(),
                 recovery_nonces: Default::default(),
                 tc: None,
+                plan: None,
             };
             let (id, mut contents) = (block.id(), Contents::new(Arc::new(block)).unwrap());
             contents.fill_inbox(&Arc::new(inbox.clone()));

@@ -22,6 +22,10 @@ pub enum Halt {
     /// The ledger broke its own rules, and going on could give a transaction a second position.
     #[error("the ledger's round {0} forces a transaction that had expired, or that lives too long")]
     ForcedOutOfTime(Round),
+    /// The disk has been in a later epoch than the member knows of. It can go on once it has the
+    /// closing proofs that lead there.
+    #[error("the data is of epoch {0}, and this member lacks the closing proofs that lead there")]
+    LaterEpoch(u64),
     /// See [`IndexFailure`].
     #[error(transparent)]
     Index(#[from] IndexFailure),

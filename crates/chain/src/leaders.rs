@@ -72,6 +72,7 @@ mod tests {
                 bundles: order.map(name).into(),
                 recovery_nonces: Vec::new(),
                 tc: None,
+                plan: None,
             };
             genesis.after(committee, &block).is_some()
         };

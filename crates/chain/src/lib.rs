@@ -7,7 +7,7 @@
 //! | file | decides | rules |
 //! |---|---|---|
 //! | `rules.rs` | the protocol's version, and the constants that belong to it | |
-//! | `state.rs`, `contents.rs` | which blocks are valid | B1 to B7, L2 |
+//! | `state.rs`, `contents.rs` | which blocks are valid | B1 to B7, L2, N1, N2 |
 //! | `leaders.rs` | who leads a view, and the order of lanes in a block | E1, B2 |
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
 //! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
@@ -58,6 +58,6 @@ pub use load::Load;
 pub use log::Log;
 pub use openings::{ChainLink, Openings};
 pub use start::StartSearch;
-pub use state::ChainState;
+pub use state::{ChainState, Closing};
 pub use statement::Statement;
 pub use validator::Validator;

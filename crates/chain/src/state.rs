@@ -1,6 +1,7 @@
 //! What a chain of blocks adds up to, and so which blocks may extend it.
 
-use larkspur_proof::{Committee, Digest, Height, Round, Tc, codec_of_fields};
+use bytes::Bytes;
+use larkspur_proof::{Committee, Digest, Error, Height, Round, Tc, codec::Codec, codec_of_fields};
 
 use crate::{
     Ballot, Block, Cursor, interleave,
@@ -26,6 +27,8 @@ pub struct ChainState {
     pub settled_height: Height,
     /// Where each lane goes on.
     pub cursors: Vec<Cursor>,
+    /// Whether this block or an ancestor closes the epoch.
+    pub closing: Closing,
 }
 
 codec_of_fields!(ChainState {
@@ -36,8 +39,22 @@ codec_of_fields!(ChainState {
     inbox,
     closed_ms,
     settled_height,
-    cursors
+    cursors,
+    closing
 });
+
+/// The next committee's fingerprint, once a chain has a closing block. It takes no bytes in a
+/// checkpoint, as the header has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Closing(pub(crate) Digest);
+
+impl Codec for Closing {
+    fn write(&self, _: &mut Vec<u8>) {}
+
+    fn read(_: &mut Bytes) -> Result<Self, Error> {
+        Ok(Self::default())
+    }
+}
 
 impl ChainState {
     /// The state before the first block.
@@ -51,10 +68,17 @@ impl ChainState {
             closed_ms: 0,
             settled_height: Height(0),
             cursors: vec![Cursor::default(); committee.size()],
+            closing: Closing::default(),
         }
     }
 
-    /// The state after a child, or `None` if the child breaks a rule for blocks (B1 to B4, B6, B7).
+    /// Whether the chain has a closing block, so that no later block becomes a batch (N2).
+    pub fn is_closed(&self) -> bool {
+        self.closing != Closing::default()
+    }
+
+    /// The state after a child, or `None` if the child breaks a rule for blocks (B1 to B4, B6, B7,
+    /// N1, N2).
     pub fn after(&self, committee: &Committee, block: &Block) -> Option<Self> {
         let mut state =
             Self { ballot: block.ballot(), log_time_ms: block.log_time_ms, ..self.clone() };
@@ -100,6 +124,16 @@ impl ChainState {
         for bundle in &block.bundles {
             let cursor = state.cursors.get_mut(bundle.lane.index())?;
             *cursor = cursor.admits(bundle.cursor).then(|| bundle.cursor.next())?;
+        }
+
+        // Closing (N1, N2): a closing block and its descendants are empty, and only the first has a plan.
+        let is_empty = block.bundles.is_empty() && block.round.is_none();
+        if self.is_closed() {
+            return (is_empty && block.plan.is_none()).then_some(state);
+        }
+        if let Some(plan) = &block.plan {
+            let next = plan.verify(committee, block.log_time_ms).ok().filter(|_| is_empty)?;
+            state.closing = Closing(next.fingerprint());
         }
         Some(state)
     }
@@ -147,6 +181,7 @@ mod tests {
                 bundles: Vec::new(),
                 recovery_nonces: Vec::new(),
                 tc,
+                plan: None,
             };
             assert_eq!(parent.after(&fixture.committee, &block).is_some(), is_valid, "{row:?}");
         }

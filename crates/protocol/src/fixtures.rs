@@ -54,7 +54,7 @@ impl Member {
         let (identity, certifying) = (identities.remove(me.index()), certifiers.remove(me.index()));
         let setup = SafetySetup {
             is_first_start: true,
-            committee: committee.clone(),
+            committees: committee.clone().into(),
             me,
             keys: Box::new(Keys { identity, certifying }),
             verify: Box::new(Verifier::new(committee.clone(), [0; 32])),
@@ -114,8 +114,17 @@ impl Member {
         let (view, parent, unix_ms) = (View(1), Ballot::GENESIS.block, cx.clock.unix_ms);
         let (round, bundles, recovery_nonces, tc) = Default::default();
         let log_time_ms = unix_ms + 1;
-        let block =
-            Block { view, parent, views_ended, log_time_ms, round, bundles, recovery_nonces, tc };
+        let block = Block {
+            view,
+            parent,
+            views_ended,
+            log_time_ms,
+            round,
+            bundles,
+            recovery_nonces,
+            tc,
+            plan: None,
+        };
         let id = block.id();
         voter.accept(cx, safety, fetcher, Arc::new(block));
         let Some(path) = fetcher.link(safety, id) else { return false };

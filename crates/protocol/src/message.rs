@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Cursor, Rank, View};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Digest, Error, Height, Inbox, MemberSet, Round, Share, codec::Codec,
-    codec_of_fields,
+    Batch, CertifiedHeader, ClosingProof, Digest, Error, Height, Inbox, MemberSet, Round, Share,
+    codec::Codec, codec_of_fields,
 };
 use larkspur_safety::{EarlyShare, Progress, Standing, Timeout, Vote, VotingMessage};
 
@@ -16,6 +16,8 @@ use crate::Complaint;
 /// The longest that a message may be, unless its kind says otherwise. A full proposal in the largest
 /// committee takes about half. Decoding multiplies a message's memory, so this is checked first.
 const SMALL_BYTES: usize = 128 << 10;
+/// The same for a message that can hold a committee file.
+const CLOSING_BYTES: usize = 160 << 10;
 /// The same for a bundle, and for an answer of many blocks.
 const LARGE_BYTES: usize = 2 << 20;
 
@@ -97,7 +99,7 @@ messages! {
     /// The next bundle of the sender's lane.
     1 [LARGE_BYTES] => Bundle(bundle: Arc<Bundle>),
     /// The leader's next block, and its proofs.
-    2 => Proposal(block: Arc<Block>, progress: Progress),
+    2 [CLOSING_BYTES] => Proposal(block: Arc<Block>, progress: Progress),
     /// "I have checked every client's signature of these lanes in this block, and all are good."
     6 => Checked(block: BlockId, lanes: MemberSet),
     /// "Please commit this recovery nonce of mine."
@@ -153,6 +155,8 @@ messages! {
     32 => RollCall(number: u128),
     /// The answer.
     33 => Standing(number: u128, standing: Standing),
+    /// "This epoch has closed, and I have left it" (N5).
+    40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
 }
 
 impl From<VotingMessage> for Message {

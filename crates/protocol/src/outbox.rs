@@ -3,7 +3,7 @@
 
 use std::ops::Deref;
 
-use larkspur_proof::{Batch, Height, MemberId, TxId};
+use larkspur_proof::{Batch, ClosingProof, Height, MemberId, TxId};
 use larkspur_safety::{Check, Durable, EarlyBatch, Job, PendingSync};
 
 use crate::{Action, Message, Reason, Recipient, message::NonVoting};
@@ -81,6 +81,10 @@ impl Outbox {
 
     pub fn publish_early(&mut self, batch: EarlyBatch) {
         self.actions.push(Action::PublishEarly(batch));
+    }
+
+    pub fn closed(&mut self, proof: ClosingProof) {
+        self.actions.push(Action::Closed(proof));
     }
 
     pub fn refuse(&mut self, reason: Reason, ids: Vec<TxId>) {

@@ -39,7 +39,7 @@ fn start(safety_state: Option<bytes::Bytes>) -> Replica {
         ids: Box::new(NoIds),
         recovered: Recovered { safety_state, ..Recovered::default() },
         seed: [0; 32],
-        committee,
+        committees: committee.into(),
     };
     Replica::new(setup, Now::default()).unwrap()
 }

@@ -2,10 +2,10 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use larkspur_chain::Statement;
+use larkspur_chain::{Ballot, Statement};
 use larkspur_proof::{
-    Batch, CertifiedHeader, CertifyingSecret, Committee, Digest, MEMBER_DOMAIN, MemberId,
-    MemberSet, MultiSignature, SecretKey, Share, Signature,
+    Batch, CertifiedHeader, CertifyingSecret, Committee, Committees, Digest, MEMBER_DOMAIN,
+    MemberId, MemberSet, MultiSignature, SecretKey, Share, Signature,
 };
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
@@ -27,6 +27,16 @@ pub trait Verify: Send {
     fn sum(&mut self, shares: &[Share]) -> Option<MultiSignature>;
     /// Whether `sum` is made of exactly these members' shares over a header's digest.
     fn signed(&mut self, signers: MemberSet, header: &Digest, sum: &MultiSignature) -> bool;
+    /// The same for members of an earlier epoch's committee.
+    fn signed_earlier(
+        &mut self,
+        committee: &Committee,
+        signers: MemberSet,
+        header: &Digest,
+        sum: &MultiSignature,
+    ) -> bool {
+        committee.signed(signers, header, sum)
+    }
 }
 
 /// A member's real secrets.
@@ -101,13 +111,32 @@ impl<T> Deref for Verified<T> {
 /// Verifies members' signatures, QCs, TCs and certificates.
 pub struct Authenticator {
     committee: Arc<Committee>,
+    /// That one, and those of the earlier epochs, of which it verifies only certificates.
+    committees: Committees,
     verify: Box<dyn Verify>,
 }
 
 impl Authenticator {
-    /// Verifies against this committee.
-    pub fn new(committee: Arc<Committee>, verify: Box<dyn Verify>) -> Self {
-        Self { committee, verify }
+    /// Verifies against the newest of these committees, which `verify` must be for.
+    pub fn new(committees: impl Into<Committees>, verify: Box<dyn Verify>) -> Self {
+        let committees: Committees = committees.into();
+        Self { committee: committees.newest().clone(), committees, verify }
+    }
+
+    /// The committees of this epoch and of all before it.
+    pub fn committees(&self) -> &Committees {
+        &self.committees
+    }
+
+    /// The header that closed the epoch before, unless this is the first.
+    pub fn origin(&self) -> Option<&Arc<CertifiedHeader>> {
+        self.committees.last_closing().map(|proof| &proof.certified)
+    }
+
+    /// The origin (N7): the one QC of the epoch that needs no votes.
+    pub fn origin_qc(&self) -> Qc {
+        let ballot = self.origin().map_or(Ballot::GENESIS, |it| Ballot::origin(&it.header));
+        Qc { ballot, ..Qc::GENESIS }
     }
 
     /// Whether each member signed its statement.
@@ -126,7 +155,7 @@ impl Authenticator {
         let votes = qc.signers.iter().zip(&qc.signatures);
         let votes =
             votes.map(|(member, &signature)| (member, Statement::Vote(qc.ballot), signature));
-        let good = *qc == Qc::GENESIS
+        let good = (qc.signers.is_empty() && *qc == self.origin_qc())
             || (self.is_quorum(qc.signers, qc.signatures.len()) && self.all_signed(votes));
         good.then_some(Verified(qc))
     }
@@ -155,13 +184,18 @@ impl Authenticator {
         self.sum([member].into_iter().collect(), message, &[share]).is_some()
     }
 
-    /// Accepts what [`CertifiedHeader::verify`] accepts.
+    /// Accepts what [`CertifiedHeader::verify`] accepts, against [`Committees::of`] the header.
     pub fn certified(&mut self, certified: &CertifiedHeader) -> bool {
-        let certificate = &certified.certificate;
-        certificate.signers.len() >= self.committee.quorum()
-            && certified.signed_header(&self.committee).is_ok_and(|header| {
-                self.verify.signed(certificate.signers, &header.digest(), &certificate.signature)
-            })
+        let Ok(committee) = self.committees.of(&certified.header) else { return false };
+        let Ok(signed) = certified.signed_header(committee) else { return false };
+        let (certificate, digest) = (&certified.certificate, signed.digest());
+        let (signers, sum) = (certificate.signers, &certificate.signature);
+        signers.len() >= committee.quorum()
+            && self.committees.of(signed).is_ok()
+            && match committee.epoch() == self.committee.epoch() {
+                true => self.verify.signed(signers, &digest, sum),
+                false => self.verify.signed_earlier(committee, signers, &digest, sum),
+            }
     }
 
     /// The batch, if its certificate is good and its header names its ids and its checkpoint.

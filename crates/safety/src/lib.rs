@@ -28,6 +28,7 @@
 //! | `recovery.rs` | how a member with a lost disk comes back | R3, R4 |
 //! | `roll_call.rs` | how it does so when more than f have lost theirs | R15 |
 //! | `own_start.rs` | in which views a member abstains after it starts, and when it is ready | R12 |
+//! | `process_nonce.rs` | when it need not abstain in a new epoch | N8 |
 //! | `starts.rs` | which early shares are withheld after a peer's start | R13 |
 //! | `safety.rs`, `safety/` | the order in which the above are applied, one file for each job | R2, R14 |
 //!
@@ -46,6 +47,7 @@ mod commits;
 mod crypto;
 mod jobs;
 mod own_start;
+mod process_nonce;
 mod recovery;
 mod roll_call;
 mod safety;
@@ -62,6 +64,7 @@ pub use certifier::EarlyBatch;
 pub use crypto::{Authenticator, Keys, Misbehaviour, Sign, Verified, Verifier, Verify};
 pub use jobs::{Finished, Job, JobKind};
 pub use larkspur_proof::{Tc, Timeout};
+pub use process_nonce::ProcessNonce;
 pub use roll_call::Standing;
 pub use safety::{Advance, Appended, Safety, SafetySetup};
 pub use signer::{Signer, initial_safety_state, newest_headers};

@@ -212,7 +212,8 @@ impl BlockTree {
         let mut parent = self.root.clone();
         for id in &path {
             let node = self.nodes.get_mut(id).expect("it was just found");
-            if node.state.is_none() {
+            // A block is validated once, even if it is invalid, as a plan takes milliseconds (N1).
+            if node.state.is_none() && node.state_before.as_ref() != Some(&parent) {
                 node.state = parent.after(&self.committee, node.block()).map(Arc::new);
                 node.state_before = Some(parent);
             }

@@ -30,7 +30,7 @@ pub struct Qc {
 codec_of_fields!(Qc { ballot, signers, signatures });
 
 impl Qc {
-    /// The one QC that needs no votes.
+    /// The one QC of a network's first epoch that needs no votes.
     pub const GENESIS: Self =
         Self { ballot: Ballot::GENESIS, signers: MemberSet(0), signatures: Vec::new() };
 

@@ -79,7 +79,7 @@ impl PendingSync {
         self.kind
     }
 
-    /// Counts the replica's syncs from 1. The two kinds may finish in either order, so a safety
+    /// Counts the open store's syncs from 1. The two kinds may finish in either order, so a safety
     /// state must not be written over that of a sync with a higher number.
     pub fn number(&self) -> u64 {
         self.number
@@ -152,6 +152,17 @@ pub struct WriteBuffer {
 }
 
 impl WriteBuffer {
+    /// For a store that has had this many syncs since it was opened, all of them finished.
+    pub(crate) fn after_syncs(count: u64) -> Self {
+        Self { begun: count, synced: count, ..Self::default() }
+    }
+
+    /// How many syncs the store has had, unless one is under way or needed.
+    pub(crate) fn syncs_if_idle(&self) -> Option<u64> {
+        (!(self.is_syncing_log || self.is_syncing_state || self.is_log_ready()))
+            .then_some(self.begun)
+    }
+
     /// The number of records that wait for a sync to begin, or of messages if there are more.
     pub fn backlog(&self) -> usize {
         self.records.len().max(self.held.iter().filter(|held| self.lacks_a_sync(held)).count())

@@ -78,6 +78,7 @@ fn next_block(committee: &Committee, parent: &ChainState, transactions: usize) -
         bundles: bundles.iter().map(|bundle| *bundle.name()).collect(),
         recovery_nonces: Vec::new(),
         tc: None,
+        plan: None,
     };
     let mut contents = Contents::new(Arc::new(block)).expect("it is within the limits");
     bundles.iter().enumerate().for_each(|(place, bundle)| _ = contents.fill(place, bundle));

@@ -228,7 +228,7 @@ mod tests {
         });
         let setup = Setup {
             is_first_start: true,
-            committee: committee(),
+            committees: committee().into(),
             me,
             tuning: Tuning::default(),
             keys: keys(),

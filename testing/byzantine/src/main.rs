@@ -58,7 +58,7 @@ fn well_signed(draft: TransactionDraft) -> Transaction {
 }
 
 fn start(args: &Args, keys: &Keys, setup: Setup, now: Now) -> Result<ByzantineEngine, Halt> {
-    let (committee, me) = (setup.committee.clone(), setup.me);
+    let (committee, me) = (setup.committees.newest().clone(), setup.me);
     let is_honest = |member: &MemberId| !args.attackers.contains(&member.0);
     let honest: MemberSet = committee.ids().filter(is_honest).collect();
     let victims = args.victims.map_or(committee.max_faulty(), usize::from);
@@ -85,7 +85,7 @@ fn start(args: &Args, keys: &Keys, setup: Setup, now: Now) -> Result<ByzantineEn
         victims: honest.iter().take(victims).collect(),
         seed: rand::random(),
     });
-    let peers = setup.committee.ids().filter(|&member| member != me).collect();
+    let peers = setup.committees.newest().ids().filter(|&member| member != me).collect();
     let replica = Replica::new(Setup { tuning: attacker.tuning(setup.tuning), ..setup }, now)?;
     Ok(ByzantineEngine::new(replica, peers, attacker, flooder, client_attack, args.head_start))
 }

@@ -139,6 +139,7 @@ mod tests {
             bundles: Vec::new(),
             recovery_nonces: Vec::new(),
             tc: None,
+            plan: None,
         };
         let [ours, theirs] = [1, 2].map(|log_time_ms| child(&Ballot::GENESIS, log_time_ms));
         let (mut signer, genesis) = (new_signer(true), qc(Ballot::GENESIS));

@@ -52,6 +52,11 @@ impl Lane {
         self.sent.iter()
     }
 
+    /// All that it holds, in order.
+    pub fn transactions(&self) -> impl DoubleEndedIterator<Item = &Transaction> {
+        self.sent.iter().flat_map(|bundle| bundle.transactions()).chain(&self.waiting)
+    }
+
     /// Takes a transaction, or hands it back if the lane is full.
     pub fn push(&mut self, transaction: Transaction) -> Result<(), Transaction> {
         let load = Load::of(&transaction);

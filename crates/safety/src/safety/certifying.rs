@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_chain::{ChainLink, Halt, Record, Source, UncertifiedBatch};
-use larkspur_proof::{Batch, Digest, Height, MemberId, Share};
+use larkspur_proof::{Batch, ClosingProof, Digest, Height, MemberId, Share};
 
 use super::{Appended, Safety};
 use crate::{EarlyBatch, Misbehaviour, Verified};
@@ -43,6 +43,9 @@ impl Safety {
         may_vouch: impl FnOnce(Height) -> bool,
     ) -> Result<Option<Batch>, Halt> {
         let batch = self.unless_halted(|Self { certifier, authenticator, log, .. }| {
+            // The epoch is about to end, and shares that are still missing may never come (N5).
+            let is_closing = log.last().closes_epoch();
+            let may_vouch = |later| is_closing || may_vouch(later);
             let certified = certifier.certify_oldest(authenticator, log, may_vouch)?;
             certified.map(|it| log.certify(Arc::new(it))).transpose()
         })?;
@@ -90,7 +93,8 @@ impl Safety {
         let is_first = self.log.last().height == Height(0);
         let checkpoint = self.log.adopt(batch)?;
         if is_first {
-            self.signer.note_first_batch(batch.header());
+            let committee = self.authenticator.committees().nearest(batch.header().epoch);
+            self.signer.note_first_batch(committee, batch.header());
         }
         self.signer.lower_floor(&checkpoint, self.index_floor);
         self.extend_chain(batch.header(), &checkpoint)?;
@@ -104,5 +108,9 @@ impl Safety {
         self.certifier.forget_up_to(height);
         self.tree.forget_below(Height(height.0.saturating_sub(KEPT_BLOCKS)));
         self.writes.write(Record::Certificate(batch.certified.clone()));
+        if height > self.origin_height() {
+            self.closing_proof = self.closing_proof.take().or(ClosingProof::of(batch));
+        }
+        self.last_certified = Some(batch.clone());
     }
 }

@@ -153,7 +153,12 @@ impl Safety {
                 break;
             }
             let parent = blocks.last().map(|last| &last.state).or(self.ahead.state());
-            let Some(state) = self.tree.state_after(parent.unwrap_or(self.tree.root()), id) else {
+            let parent = parent.unwrap_or(self.tree.root());
+            // After a closing block (N2): its descendants become no headers, not even tentative ones.
+            if parent.is_closed() {
+                break;
+            }
+            let Some(state) = self.tree.state_after(parent, id) else {
                 let rival = self.log.certified().cloned();
                 return Err(Halt::Forked { height: self.tree.height(), rival });
             };

@@ -133,7 +133,8 @@ impl Safety {
         // A member that remembers its last header must reach it, so it starts no later (R4).
         let tip = self.signer.tip_height();
         let latest = if tip > Height(0) { tip.next() } else { Height(u64::MAX) };
-        self.recovery.probe(&self.committee, batch, latest);
+        let committee = self.authenticator.committees().nearest(batch.header().epoch);
+        self.recovery.probe(committee, batch, latest);
     }
 
     /// Goes on without that batch. If no start is left, it searches again from the newest certificate.

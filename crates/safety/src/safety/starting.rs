@@ -17,7 +17,9 @@ impl Safety {
         let is_blank = [self.signer.high_qc().ballot, *self.signer.voted()] == [Ballot::GENESIS; 2];
         let is_first_view = self.reach().max(self.own_start.last_view_begun()) == View(1);
         // A network's first start (R12): the member has signed nothing, so it has forgotten nothing.
-        if self.is_first_start && is_blank && is_first_view {
+        // In a later epoch, the closing proof shows that, and not only the launcher's word (N8).
+        let is_proved = self.authenticator.origin().is_some();
+        if self.is_first_start && (is_proved || (is_blank && is_first_view)) {
             self.signer.abstain_through(View(0));
             self.own_start.complete_with_sync(0);
         }

@@ -46,7 +46,7 @@ fn start_with(ids: NoIds, safety_state: Option<Bytes>, certified: Option<Batch>)
         ids: Box::new(ids),
         recovered: Recovered { safety_state, certified, ..Recovered::default() },
         rng: ChaCha20Rng::from_seed([0; 32]),
-        committee,
+        committees: committee.into(),
     };
     Safety::new(setup).unwrap()
 }
@@ -78,7 +78,7 @@ fn the_floor_outlives_restarts_and_falls_only_when_the_lacked_ids_have_expired()
     let batches = batches(&[0, 0, RELEASED_MS - 1, RELEASED_MS]);
     let mut safety = start(None, None);
     safety.search_for_start(Height(9));
-    safety.signer.note_first_batch(batches[1].header());
+    safety.signer.note_first_batch(&safety.committee, batches[1].header());
     for (batch, floor) in batches[1..].iter().zip([9, 9, 4].map(Height)) {
         let checkpoint = Checkpoint::from_bytes(batch.checkpoint.clone()).unwrap();
         safety.signer.lower_floor(&checkpoint, Height(0));

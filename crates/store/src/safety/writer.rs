@@ -24,6 +24,9 @@ use crate::{
 /// With this many writes waiting for a file, the next caller blocks.
 const WAITING_WRITES: usize = 4;
 
+/// The most versions that can be under way behind a higher one.
+const OVERTAKEN_VERSIONS: usize = 8;
+
 /// Saves the safety state without waiting for the log.
 #[derive(Clone)]
 pub struct SafetyWriter {
@@ -44,6 +47,8 @@ struct Queue {
     log_end: LogPosition,
     /// The highest version that the owner has given a state.
     version: u64,
+    /// The highest few below it that the owner has not used yet.
+    overtaken: Vec<u64>,
     /// One for each file.
     threads: Vec<(SyncSender<SlotWrite>, JoinHandle<()>)>,
 }
@@ -63,8 +68,8 @@ struct Progress {
 
 impl SafetyWriter {
     /// Makes `state` durable in both files, unless a state of a higher `version` has come first.
-    /// That one is then made durable instead. Versions start anew when the store is opened. After
-    /// one failure, every later write fails too.
+    /// That one is then made durable instead. Versions count from 1 while the store is open, and a
+    /// lower one fails unless it was only just overtaken. After one failed write, every later one fails too.
     pub fn save(&self, version: u64, state: Bytes) -> Result<(), Error> {
         self.write(Some(version), state)
     }
@@ -100,6 +105,7 @@ impl SafetyWriter {
             contents,
             log_end,
             version: 0,
+            overtaken: Vec::new(),
             threads: vec![],
         };
         for copy in 0..SAFETY_FILES.len() {
@@ -170,8 +176,7 @@ impl Queue {
         first_thread: usize,
     ) -> Result<(u64, Option<SlotWrite>), Error> {
         check_length(&state)?;
-        let is_superseded = version.is_some_and(|version| version < self.version);
-        self.version = self.version.max(version.unwrap_or(0));
+        let is_superseded = version.map_or(Ok(false), |version| self.is_superseded(version))?;
         let state = if is_superseded { self.contents.state.clone() } else { Some(state) };
         let is_saved =
             state == self.contents.state && self.log_end.file == self.contents.log_end.file;
@@ -181,6 +186,19 @@ impl Queue {
         self.contents.state = state;
         let write = self.send(first_thread);
         Ok((write.sequence(), Some(write)))
+    }
+
+    /// Takes note of a version. An owner that began to count again would otherwise be told that its
+    /// states are durable, while the disk kept an older one.
+    fn is_superseded(&mut self, version: u64) -> Result<bool, Error> {
+        if version < self.version {
+            let was_overtaken = self.overtaken.extract_if(.., |it| *it == version).count() > 0;
+            return was_overtaken.then_some(true).ok_or(Error::Misfit("a sync's number went back"));
+        }
+        let skipped = (self.version.saturating_add(1)..version).rev();
+        self.overtaken = skipped.chain(self.overtaken.drain(..)).take(OVERTAKEN_VERSIONS).collect();
+        self.version = version;
+        Ok(false)
     }
 
     /// Numbers a write of the newest state, and gives it to the threads from `first_thread` on.

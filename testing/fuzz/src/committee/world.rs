@@ -96,7 +96,7 @@ impl World {
         };
         let setup = Setup {
             is_first_start: true,
-            committee: committee().clone(),
+            committees: committee().clone().into(),
             me,
             tuning: short,
             keys: self.signatures.keys(me),
@@ -216,7 +216,7 @@ impl World {
                 "a forgery of this member's signature" | "a forgery of this member's share",
             ) if me == BYZANTINE => {}
             Action::Blame(peer, what) => assert_eq!(peer, BYZANTINE, "{me} blames it for {what}"),
-            Action::ReadLedger { .. } | Action::Refuse(..) => {}
+            Action::ReadLedger { .. } | Action::Refuse(..) | Action::Closed(_) => {}
         }
         None
     }

@@ -610,7 +610,7 @@ fn start(
     let faults = ids.faults.clone();
     let setup = SafetySetup {
         is_first_start: true,
-        committee: committee().clone(),
+        committees: committee().clone().into(),
         me: ME,
         keys: signatures.keys(ME),
         verify: Box::new(signatures.clone()),

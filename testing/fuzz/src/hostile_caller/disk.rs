@@ -76,6 +76,7 @@ impl Disk {
             uncertified: uncertified.to_vec(),
             bodies: self.bodies.iter().filter(|body| body.height > height).cloned().collect(),
             floor: self.floor,
+            syncs: 0,
         };
         (recovered, Ids::of(&self.batches))
     }

@@ -88,6 +88,7 @@ impl Peers {
             bundles: interleave(committee(), parent.height.next(), &names),
             recovery_nonces: nonce.into_iter().collect(),
             tc,
+            plan: None,
         });
         let state = state.after(committee(), &block).map(Arc::new);
         let mut proposal = Proposal { block, bundles, inbox, state, log: Vec::new() };

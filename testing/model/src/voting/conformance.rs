@@ -136,6 +136,7 @@ fn real(block: Block) -> chain::Block {
         bundles: Vec::new(),
         recovery_nonces: Vec::new(),
         tc: block.has_tc().then(|| Arc::clone(&tc(link.view - 1, block.parent().rank()))),
+        plan: None,
     }
 }
 

@@ -221,6 +221,7 @@ impl Disk {
             uncertified: self.uncertified.iter().cloned().collect(),
             bodies: self.bodies.clone(),
             floor: self.floor,
+            syncs: 0,
         };
         (recovered, ids)
     }

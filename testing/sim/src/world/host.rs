@@ -115,7 +115,7 @@ impl Host {
         let published = recovered.certified.as_ref().map(|batch| batch.header().height);
         let setup = Setup {
             is_first_start: self.life == 0,
-            committee: keyring.fixture.committee.clone(),
+            committees: keyring.fixture.committee.clone().into(),
             me: self.address.member,
             tuning: self.tuning,
             keys: keyring.sign(self.address.member),

@@ -124,6 +124,7 @@ impl World<'_> {
             }
             Action::Publish(_)
             | Action::PublishEarly(_)
+            | Action::Closed(_)
             | Action::Refuse(..)
             | Action::Blame(..) => {}
         }

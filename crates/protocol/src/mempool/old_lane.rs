@@ -1,0 +1,58 @@
+//! Carrying a member's own transactions from one epoch into the next (N9).
+
+use larkspur_chain::Checkpoint;
+use larkspur_proof::{Entries, MemberId, Transaction, codec::Codec};
+use larkspur_safety::Safety;
+
+use super::{Mempool, lane::Lane, pass_own_bundles};
+use crate::context::Context;
+
+/// A member's lane of an epoch that has closed.
+pub struct OldLane {
+    lane: Lane,
+    epoch: u64,
+    member: MemberId,
+}
+
+impl OldLane {
+    /// Its transactions, in order. If the log has not reached the closing header, some of them may
+    /// be in the batches that it lacks.
+    pub fn transactions(&self) -> impl DoubleEndedIterator<Item = &Transaction> {
+        self.lane.transactions()
+    }
+}
+
+impl Mempool {
+    /// A member that still has an earlier lane has not joined this epoch, and has taken nothing in.
+    pub fn into_old_lane(self, cx: &Context) -> OldLane {
+        let own = OldLane { lane: self.lane, epoch: cx.committee.epoch(), member: cx.me };
+        self.old_lane.unwrap_or(own)
+    }
+
+    /// Only once the log has the whole of the old lane's epoch is it known which transactions are
+    /// left. One that was excluded must not go out again, or it could follow what came after it (L2).
+    pub fn inherit(&mut self, safety: &Safety, old: OldLane) {
+        match safety.log().last().epoch_of_child().is_some_and(|(next, _)| next > old.epoch) {
+            true => self.lane.reopen(old.transactions()),
+            false => self.old_lane = Some(old),
+        }
+    }
+
+    /// Takes a batch of the old lane's epoch, which has just been fetched.
+    pub(super) fn advance_old_lane(
+        &mut self,
+        cx: &mut Context,
+        safety: &Safety,
+        entries: &Entries,
+    ) {
+        let Some(mut old) = self.old_lane.take() else { return };
+        let batch = safety.last_certified().filter(|batch| batch.header().epoch == old.epoch);
+        let checkpoint = batch.and_then(|it| Checkpoint::from_bytes(it.checkpoint.clone()).ok());
+        if let Some(cursor) =
+            checkpoint.and_then(|it| it.state.cursors.get(old.member.index()).copied())
+        {
+            pass_own_bundles(cx, safety, (&mut old.lane, cursor), entries);
+        }
+        self.inherit(safety, old);
+    }
+}
