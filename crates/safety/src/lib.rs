@@ -30,6 +30,7 @@
 //! | `own_start.rs` | in which views a member abstains after it starts, and when it is ready | R12 |
 //! | `process_nonce.rs` | when it need not abstain in a new epoch | N8 |
 //! | `starts.rs` | which early shares are withheld after a peer's start | R13 |
+//! | `standby.rs` | how a member without a seat keeps its log | N10, R4 |
 //! | `safety.rs`, `safety/` | the order in which the above are applied, one file for each job | R2, R14 |
 //!
 //! Only this crate can make a [`Durable`], and a replica sends votes, order votes, timeouts and
@@ -52,6 +53,7 @@ mod recovery;
 mod roll_call;
 mod safety;
 mod signer;
+mod standby;
 mod starts;
 pub mod tally;
 mod tree;
@@ -68,6 +70,7 @@ pub use process_nonce::ProcessNonce;
 pub use roll_call::Standing;
 pub use safety::{Advance, Appended, Safety, SafetySetup};
 pub use signer::{Signer, initial_safety_state, newest_headers};
+pub use standby::{Standby, Wanted, epoch_of_disk};
 pub use tree::{BlockTree, Gap, Node};
 pub use verdicts::{Check, Checked};
 pub use votes::{EarlyShare, Progress, Qc, Vote};

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, fmt, ops::Range, thread};
 
 use parking_lot::Mutex;
 
-use crate::{Coverage, Duty, Options, Outcome, Path, Promise, Scenario, Stall, Violation, run};
+use crate::{
+    Coverage, Duty, EpochCounts, Options, Outcome, Path, Promise, Scenario, Stall, Violation, run,
+};
 
 /// A range of seeds to play.
 #[derive(Clone, Debug)]
@@ -28,6 +30,8 @@ pub struct Summary {
     pub sizes: BTreeMap<usize, u64>,
     /// The rare paths taken.
     pub coverage: Coverage,
+    /// What happened at changes of committee.
+    pub epochs: EpochCounts,
     simulated_ms: u64,
     batches: u64,
     transactions: usize,
@@ -97,6 +101,7 @@ impl Summary {
         }
         *self.sizes.entry(scenario.size).or_default() += 1;
         self.coverage += &outcome.coverage;
+        self.epochs += outcome.epochs;
         self.simulated_ms += outcome.ended_ms;
         self.batches += outcome.height.0;
         self.fingerprint ^= outcome.fingerprint;
@@ -117,6 +122,9 @@ impl fmt::Display for Summary {
         let Self { sizes, batches, transactions, slowest: (slowest_ms, slowest_seed), .. } = self;
         write!(f, "{}", self.coverage)?;
         writeln!(f, "{} seeds; by size {sizes:?}", sizes.values().sum::<u64>())?;
+        if self.epochs.closed > 0 {
+            writeln!(f, "{:?}", self.epochs)?;
+        }
         let seconds = self.simulated_ms / 1_000;
         writeln!(f, "{seconds} simulated seconds, {batches} batches, {transactions} transactions")?;
         writeln!(f, "slowest recovery: {slowest_ms} ms, seed {slowest_seed}")?;

@@ -1,22 +1,26 @@
 //! Signatures that cost nothing. Each is simply the signer and what it signed, so anybody could
 //! forge one; the attackers in this crate only ever use their own.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use larkspur_proof::{
-    Digest, MemberId, MemberSet, MultiSignature, NetworkId, PublicKey, Share, Signature,
+    Committee, Digest, MemberId, MemberSet, MultiSignature, NetworkId, PublicKey, Share, Signature,
     Transaction, TransactionDraft, fixtures::Fixture,
 };
 use larkspur_protocol::{Keys, Sign, Verifier, Verify};
 use parking_lot::Mutex;
 
-use crate::Scenario;
+use crate::{Change, Scenario};
 
 /// A committee and its members' keys.
 #[derive(Clone)]
 pub struct Keyring {
     pub fixture: Arc<Fixture>,
     is_real: bool,
+    /// The machines that its members run on.
+    machines: Range<u8>,
+    /// How often all keys have been replaced.
+    rotations: u8,
 }
 
 impl Keyring {
@@ -35,7 +39,48 @@ impl Keyring {
             made.push(fixture.clone());
             fixture
         });
-        Self { fixture, is_real }
+        Self { fixture, is_real, machines: 0..size as u8, rotations: 0 }
+    }
+
+    /// The committee after a change.
+    pub fn successor(&self, change: &Change) -> Self {
+        /// Each rotation takes its keys from this much further along the fixtures' seeds.
+        const ROTATION_SEEDS: u8 = 50;
+        type Made = BTreeMap<(Digest, u8, u8, bool), Arc<Fixture>>;
+        static MADE: Mutex<Made> = Mutex::new(BTreeMap::new());
+        let (machines, rotations) =
+            (change.machines.clone(), self.rotations + u8::from(change.rotates_keys));
+        let [first, end] = [machines.start, machines.end].map(|it| it + rotations * ROTATION_SEEDS);
+        let make = || {
+            Arc::new(self.fixture.successor(first..end, |file| {
+                let (limits, times) = (&mut file.parameters, 1 + u32::from(change.raises_limits));
+                limits.max_lifetime_ms *= times;
+                limits.max_segment_length =
+                    limits.max_segment_length.saturating_mul(times).min(1 << 31);
+            }))
+        };
+        let key = (self.fixture.committee.fingerprint(), first, end, change.raises_limits);
+        let fixture = MADE.lock().entry(key).or_insert_with(make).clone();
+        Self { fixture, is_real: self.is_real, machines, rotations }
+    }
+
+    pub fn machines(&self) -> MemberSet {
+        self.machines.clone().map(MemberId).collect()
+    }
+
+    /// The machine of one of its members.
+    pub fn machine(&self, member: MemberId) -> MemberId {
+        MemberId(member.0 + self.machines.start)
+    }
+
+    /// Which of its members a machine is, if any.
+    pub fn seat(&self, machine: MemberId) -> Option<MemberId> {
+        self.machines.contains(&machine.0).then(|| MemberId(machine.0 - self.machines.start))
+    }
+
+    /// Its members among these machines.
+    pub fn seats(&self, machines: MemberSet) -> MemberSet {
+        machines.iter().filter_map(|machine| self.seat(machine)).collect()
     }
 
     pub fn sign(&self, member: MemberId) -> Box<dyn Sign> {
@@ -103,6 +148,16 @@ impl Verify for CheapVerifier {
 
     fn signed(&mut self, signers: MemberSet, header: &Digest, sum: &MultiSignature) -> bool {
         signers.0 >> self.size == 0 && sum.0 == stamp(header, signers.0)
+    }
+
+    fn signed_earlier(
+        &mut self,
+        committee: &Committee,
+        signers: MemberSet,
+        header: &Digest,
+        sum: &MultiSignature,
+    ) -> bool {
+        Self { size: committee.size() }.signed(signers, header, sum)
     }
 }
 

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use larkspur_ledger::{Forced, LedgerState, MemoryLog};
-use larkspur_proof::{Batch, Height, Inbox, Round, Transaction, fixtures::Fixture};
+use larkspur_proof::{
+    Batch, CertifiedHeader, ClosingProof, Height, Inbox, Round, Transaction, fixtures::Fixture,
+};
 
 use crate::oracle::{Promise, Verdict};
 
@@ -12,12 +14,16 @@ pub struct Ledger {
     state: LedgerState,
     archive: MemoryLog,
     rounds: Vec<Inbox>,
+    /// The batches as they were posted, and those that close epochs.
+    batches: Vec<Batch>,
+    closing_proofs: Vec<ClosingProof>,
 }
 
 impl Ledger {
     pub fn new(fixture: Arc<Fixture>) -> Self {
         let state = LedgerState::new(fixture.committee.clone());
-        Self { fixture, state, archive: MemoryLog::default(), rounds: Vec::new() }
+        let (archive, rounds, batches, closing_proofs) = Default::default();
+        Self { fixture, state, archive, rounds, batches, closing_proofs }
     }
 
     pub fn posted(&self) -> Height {
@@ -26,15 +32,29 @@ impl Ledger {
 
     /// The posted batches, from height 1.
     pub fn batches(&self) -> &[Batch] {
-        self.archive.batches()
+        &self.batches
+    }
+
+    pub fn closing_proofs(&self) -> &[ClosingProof] {
+        &self.closing_proofs
     }
 
     /// The ledger must take whatever the committee has certified.
-    pub fn post(&mut self, batch: &Batch) -> Verdict {
-        match self.state.accept(batch, &mut self.archive) {
-            Ok(_) => Ok(()),
-            Err(rejection) => Promise::Settled.broken(format!("the ledger says: {rejection}")),
+    pub fn post(&mut self, batch: &Batch, signers: &Fixture) -> Verdict {
+        let (mut real, closing_proof) = (batch.clone(), ClosingProof::of(batch));
+        // The ledger's state verifies a closing proof itself, so that needs real signatures.
+        if closing_proof.is_some() {
+            let members = batch.certified.certificate.signers.iter().map(|member| member.0);
+            let certificate = signers.certificate(batch.header(), members);
+            real.certified =
+                Arc::new(CertifiedHeader { certificate, ..(*batch.certified).clone() });
         }
+        if let Err(rejection) = self.state.accept(&real, &mut self.archive) {
+            return Promise::Settled.broken(format!("the ledger says: {rejection}"));
+        }
+        self.batches.push(batch.clone());
+        self.closing_proofs.extend(closing_proof);
+        Ok(())
     }
 
     /// `None` if the ledger refuses.
@@ -69,6 +89,6 @@ impl Ledger {
 
     /// The settled batches, from height 1.
     pub fn settled(&self) -> &[Batch] {
-        &self.archive.batches()[..self.settled_height().0 as usize]
+        &self.batches[..self.settled_height().0 as usize]
     }
 }

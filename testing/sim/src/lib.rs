@@ -8,6 +8,7 @@
 mod attacks;
 mod bandwidth;
 mod campaign;
+mod change;
 mod clients;
 mod coverage;
 mod disk;
@@ -23,13 +24,14 @@ mod world;
 
 pub use attacks::{Attack, Attacker, AttackerSetup, policy};
 pub use campaign::{Campaign, Summary};
+pub use change::{Change, ClosingAttack, Step};
 pub use clients::Answer;
 pub use coverage::{Coverage, Path};
 pub use network::Kind;
 pub use oracle::{Circumstances, Duty, LivenessBound, Promise, Stall, Violation};
 pub use scenario::{Damage, Fault, Flood, LastWrite, Planned, Scenario, Target, Traffic};
 pub use search::{Candidate, Search, Trial};
-pub use world::{Options, Outcome, run};
+pub use world::{EpochCounts, Options, Outcome, run};
 
 /// The name that a value has on a command line.
 fn name_of(value: &impl clap::ValueEnum) -> String {

@@ -69,7 +69,7 @@ impl Safety {
 }
 
 /// Checks that the last header of a log lies in one of the epochs that the member knows.
-pub(super) fn check_epoch(committees: &Committees, recovered: &Recovered) -> Result<(), Halt> {
+pub(crate) fn check_epoch(committees: &Committees, recovered: &Recovered) -> Result<(), Halt> {
     let uncertified = recovered.uncertified.last().map(|batch| &batch.header);
     let check = |last: &Header| match committees.of(last) {
         Ok(_) => Ok(()),

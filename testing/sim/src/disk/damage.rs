@@ -93,7 +93,8 @@ impl Disk {
     }
 
     pub fn clear_log(&mut self) {
-        *self = Self { safety_state: self.safety_state.take(), ..Self::default() };
+        let Self { safety_state, closing_proofs, .. } = std::mem::take(self);
+        *self = Self { safety_state, closing_proofs, ..Self::default() };
     }
 
     /// A mirror of version 6 has the safety state, the newest bodies, and the batches after `posted`

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use larkspur_proof::{Batch, Digest, Header, Height, TxId};
+use larkspur_proof::{Batch, ClosingProof, Digest, Header, Height, TxId};
 use larkspur_protocol::{
     Body, HistoryBound, IdIndex, IndexFailure, Record, Recovered, Source, UncertifiedBatch, Write,
     initial_safety_state, newest_headers,
@@ -23,6 +23,8 @@ use crate::oracle::{Promise, Verdict, ensure};
 #[derive(Clone, Default)]
 pub struct Disk {
     safety_state: Option<Bytes>,
+    /// Like the safety state, these have a copy on the mirror.
+    pub closing_proofs: Vec<ClosingProof>,
     bodies: Vec<Body>,
     certified: VecDeque<Batch>,
     uncertified: VecDeque<UncertifiedBatch>,
@@ -68,6 +70,8 @@ impl Disk {
     /// between the log and the tip without its digest, unless damage had already done so (A5).
     pub fn check_ancestors_kept(&self, write: &Write) -> Verdict {
         let Some(end) = self.last().map(|header| header.height) else { return Ok(()) };
+        // Entering (N6) moves the tip to the origin, however far behind the log is.
+        let end = self.closing_proofs.last().map_or(end, |it| end.max(it.header().height));
         let reaches_log =
             |state: &Bytes| newest_headers(state.clone()).is_some_and(|(first, _)| first <= end);
         ensure!(
@@ -76,6 +80,14 @@ impl Disk {
             Promise::Contract,
             "a crash could lose the digests after height {end}"
         );
+        Ok(())
+    }
+
+    /// The next owner of an open store must be told what it really holds.
+    pub fn check_described_by(&self, told: &Recovered) -> Verdict {
+        let is_same = told.certified.as_ref() == self.certified.back()
+            && self.uncertified == told.uncertified;
+        ensure!(is_same, Promise::Contract, "a member left its epoch with writes undone");
         Ok(())
     }
 
@@ -143,7 +155,7 @@ impl Disk {
         self.certified.back().map(Batch::header)
     }
 
-    fn certified_height(&self) -> Height {
+    pub fn certified_height(&self) -> Height {
         self.last_certified().map(|header| header.height).unwrap_or_default()
     }
 
@@ -208,12 +220,10 @@ impl Disk {
         self.note_completeness();
         let certified = self.certified.iter().map(|batch| (batch.header(), &batch.entries));
         let uncertified = self.uncertified.iter().map(|batch| (&batch.header, &batch.entries));
-        let mut ids = Ids { unknown_before_ms: self.unknown_before_ms.clone(), ..Ids::default() };
+        let ids = Ids { unknown_before_ms: self.unknown_before_ms.clone(), ..Ids::default() };
         for (header, entries) in certified.chain(uncertified) {
             let index = |entry| header.first_index + u64::from(entry);
-            ids.indexes
-                .get_mut()
-                .extend(entries.live().map(|(entry, tx)| (*tx.id(), index(entry))));
+            ids.indexes.lock().extend(entries.live().map(|(entry, tx)| (*tx.id(), index(entry))));
         }
         let recovered = Recovered {
             safety_state: self.safety_state.clone(),
@@ -228,10 +238,10 @@ impl Disk {
 }
 
 /// An index that forgets an id the moment that it may.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Ids {
-    indexes: Mutex<BTreeMap<TxId, u64>>,
-    forgotten_before_ms: AtomicU64,
+    indexes: Arc<Mutex<BTreeMap<TxId, u64>>>,
+    forgotten_before_ms: Arc<AtomicU64>,
     unknown_before_ms: Arc<AtomicU64>,
 }
 

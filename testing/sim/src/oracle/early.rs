@@ -5,14 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larkspur_proof::{Committee, Digest, Header, Height, MemberId, MemberSet, Tc, codec::Codec};
+use larkspur_proof::{Digest, Header, Height, MemberId, MemberSet, Tc, codec::Codec};
 use larkspur_protocol::{Rank, Timeout, UncertifiedBatch, View};
 
 use super::{Promise, Verdict, ensure};
 
+#[derive(Default)]
 pub struct EarlyShares {
-    /// How many honest shares make a quorum, if the dishonest members sign everything.
-    enough: usize,
     /// The honest members who signed each header early.
     signers: BTreeMap<Height, BTreeMap<(Rank, Digest), MemberSet>>,
     /// The headers that could have an early certificate.
@@ -22,12 +21,6 @@ pub struct EarlyShares {
 }
 
 impl EarlyShares {
-    pub fn new(committee: &Committee, dishonest: MemberSet) -> Self {
-        let enough = committee.quorum().saturating_sub(dishonest.len());
-        let (signers, certified, timeouts_after_loss) = Default::default();
-        Self { enough, signers, certified, timeouts_after_loss }
-    }
-
     /// The highest header that could have an early certificate.
     pub fn highest(&self) -> Rank {
         self.certified.last_key_value().map(|(_, (rank, _))| *rank).unwrap_or_default()
@@ -44,11 +37,16 @@ impl EarlyShares {
         above.any(|signers| signers.contains(member))
     }
 
-    /// P1, among early certificates.
-    pub fn on_share(&mut self, member: MemberId, header @ (rank, _): (Rank, Digest)) -> Verdict {
+    /// P1, among early certificates, which take `enough` honest shares.
+    pub fn on_share(
+        &mut self,
+        member: MemberId,
+        header @ (rank, _): (Rank, Digest),
+        enough: usize,
+    ) -> Verdict {
         let signers = self.signers.entry(rank.height).or_default().entry(header).or_default();
         signers.insert(member);
-        if signers.len() >= self.enough {
+        if signers.len() >= enough {
             let first = *self.certified.entry(rank.height).or_insert(header);
             ensure!(first == header, Promise::Unique, "two early certificates at {}", rank.height);
             self.check_not_dropped(header)?;

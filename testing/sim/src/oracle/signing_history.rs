@@ -1,4 +1,4 @@
-//! All that one honest member has signed, over all its restarts and wipes.
+//! All that one honest member has signed in one epoch, over all its restarts and wipes.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +28,12 @@ impl SigningHistory {
     /// The member has lost its safety state, or has an old one.
     pub fn note_loss(&mut self) {
         (self.remembered, self.follows_survivors) = Default::default();
+    }
+
+    /// The member's disk has gone back to when it had signed `earlier`. It must still cast no second
+    /// vote at any rank (R12).
+    pub fn go_back_to(&mut self, earlier: Self) {
+        *self = Self { votes: std::mem::take(&mut self.votes), ..earlier };
     }
 
     /// The highest rank that this member has backed in a view up to `view`, and that some `honest`

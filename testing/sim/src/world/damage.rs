@@ -41,7 +41,7 @@ impl World<'_> {
 
     /// W11: a running member gets its damaged batches from the ledger, or from an honest peer.
     pub(super) fn repair(&mut self, host: usize) {
-        let wanted = self.hosts[host].disk.wanted().filter(|_| self.hosts[host].process.is_some());
+        let wanted = self.hosts[host].disk.wanted().filter(|_| self.hosts[host].nonce.is_some());
         if wanted.is_none() || !self.rng.percent(REPAIR_PERCENT) {
             return;
         }

@@ -5,9 +5,11 @@ use larkspur_protocol::{Event, Message, Write};
 
 use super::{
     World,
-    host::{Amnesia, Host},
+    host::{Amnesia, Carried, Host},
 };
-use crate::{Fault, LastWrite, Path, Target, disk::Disk, network::Condition};
+use crate::{
+    Fault, LastWrite, Path, Target, disk::Disk, network::Condition, oracle::SigningHistory,
+};
 
 impl World<'_> {
     /// The faults that a host is under.
@@ -37,12 +39,15 @@ impl World<'_> {
     }
 
     pub(super) fn begin_fault(&mut self, number: usize) {
-        let planned = self.scenario.faults[number];
+        let planned = self.faults[number];
         let (fault, mut targets) = (planned.fault, self.resolve(planned.target));
         for host in targets.iter().map(|member| member.index()) {
             match fault {
                 Fault::Crash(last_write) => self.crash(host, last_write),
-                Fault::Death | Fault::Wipe | Fault::LostSafetyStateWithinF
+                Fault::Death
+                | Fault::Wipe
+                | Fault::LostSafetyStateWithinF
+                | Fault::DiskFromBeforeThePlan
                     if !self.may_be_faulty(host) =>
                 {
                     targets.remove(self.hosts[host].address.member);
@@ -65,8 +70,13 @@ impl World<'_> {
                     self.lose_safety_state(host)
                 }
                 Fault::Rollback => {
-                    let host = &mut self.hosts[host];
-                    host.snapshot = Some((host.disk.clone(), host.signing_history.clone()));
+                    self.hosts[host].snapshot = Some(self.hosts[host].take_snapshot());
+                }
+                Fault::DiskFromBeforeThePlan => {
+                    if let Some(snapshot) = self.hosts[host].before_the_plan.clone() {
+                        self.replace_disk(host, snapshot.disk.clone(), Amnesia::RolledBack);
+                        self.hosts[host].forget_since(&snapshot, SigningHistory::go_back_to);
+                    }
                 }
                 Fault::Retire => self.send_event(0, host, Event::Retire),
                 Fault::Overcharge => {
@@ -81,7 +91,8 @@ impl World<'_> {
             }
         }
         let forgetful = self.hosts.iter().filter(|it| !it.is_honest || it.amnesia != Amnesia::None);
-        self.may_call_roll |= forgetful.count() > self.scenario.max_faulty();
+        self.may_call_roll |=
+            !self.scenario.is_within_f(forgetful.map(|it| it.address.member).collect());
         self.trace(format_args!("begins: {fault:?} of {:?}", Vec::from_iter(targets.iter())));
         self.restart_liveness_bound(fault);
         self.conditions.push(Condition { number, fault, targets });
@@ -98,9 +109,9 @@ impl World<'_> {
                 Fault::Retire => self.crash(host, LastWrite::Kept),
                 Fault::LedgerCutOff => self.show_last_posted(host),
                 Fault::Rollback if self.may_be_faulty(host) => {
-                    if let Some((disk, signing_history)) = self.hosts[host].snapshot.take() {
-                        self.replace_disk(host, disk, Amnesia::RolledBack);
-                        self.hosts[host].signing_history = signing_history;
+                    if let Some(snapshot) = self.hosts[host].snapshot.take() {
+                        self.replace_disk(host, snapshot.disk.clone(), Amnesia::RolledBack);
+                        self.hosts[host].forget_since(&snapshot, |now, then| *now = then);
                     }
                 }
                 _ => {}
@@ -113,17 +124,22 @@ impl World<'_> {
         match target {
             Target::Members(members) => members,
             Target::Leader => {
-                let statuses = self.hosts.iter().filter_map(|host| host.process.as_ref());
-                let newest = statuses.map(|process| process.status).max_by_key(|s| s.view);
-                newest.map(|status| status.leader).into_iter().collect()
+                let statuses =
+                    self.hosts.iter().filter_map(|it| Some((it, it.process.as_ref()?.status)));
+                let newest = statuses.max_by_key(|(it, status)| (it.epoch(), status.view));
+                newest
+                    .map(|(it, status)| self.machine_of(it.address.host, status.leader))
+                    .into_iter()
+                    .collect()
             }
         }
     }
 
     fn may_be_faulty(&self, host: usize) -> bool {
-        let faulty = self.hosts[..self.scenario.size].iter().filter(|host| host.is_faulty());
+        let mut faulty = self.faulty();
         !self.is_beyond_f()
-            && (self.hosts[host].is_faulty() || faulty.count() < self.scenario.max_faulty())
+            && (!faulty.insert(self.hosts[host].address.member)
+                || self.scenario.is_within_f(faulty))
     }
 
     fn replace_disk(&mut self, host: usize, disk: Disk, amnesia: Amnesia) {
@@ -160,6 +176,9 @@ impl World<'_> {
     }
 
     pub(super) fn crash(&mut self, host: usize, last_write: LastWrite) {
+        if self.hosts[host].standby.is_some() {
+            return self.stop(host);
+        }
         let Some(process) = &mut self.hosts[host].process else { return };
         for pending in std::mem::take(&mut process.syncing) {
             let number = pending.number();
@@ -189,8 +208,9 @@ impl World<'_> {
 
     pub(super) fn stop(&mut self, host: usize) {
         self.trace(format_args!("{host} stops"));
-        self.hosts[host].process = None;
-        self.hosts[host].life += 1;
+        let target = &mut self.hosts[host];
+        (target.nonce, target.process, target.standby) = (None, None, None);
+        (target.life, target.crashes) = (target.life + 1, target.crashes + 1);
         self.clients.on_crash(host);
         self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.close(self.hosts.len(), host));
         self.relink();
@@ -200,7 +220,7 @@ impl World<'_> {
     pub(super) fn restart_hosts(&mut self) {
         for host in 0..self.hosts.len() {
             let is_kept_down = self.hosts[host].is_dead || self.faults_of(host).any(keeps_down);
-            if self.hosts[host].process.is_none() && !is_kept_down {
+            if self.hosts[host].nonce.is_none() && !is_kept_down {
                 self.trace(format_args!("{host} starts"));
                 self.hosts[host].skew_ms = self.rng.within(0..=self.scenario.skew_ms);
                 let newest = self.published_ms.last_key_value();
@@ -209,19 +229,40 @@ impl World<'_> {
                 let last = disk.last().map(|header| header.height).unwrap_or_default();
                 let has_signed = self.log.early.has_signed_above(address.member, last);
                 self.outcome.coverage.note_if(has_signed, Path::RestartAfterEarlyShare);
-                let unix_ms = self.wall_clock_ms(host);
-                if let Err(halt) = self.hosts[host].start(&self.keyring, self.now_ms, unix_ms) {
-                    self.on_halt(host, &halt);
-                }
-                self.show_last_posted(host);
+                self.start(host, None);
             }
             self.wake(host, 0);
         }
         self.relink();
     }
 
+    pub(super) fn start(&mut self, host: usize, carried: Option<Carried>) {
+        let (world, now) =
+            ((self.scenario, &self.epochs.keyrings[..]), (self.now_ms, self.wall_clock_ms(host)));
+        if let Err(halt) = self.hosts[host].start(world, carried, now) {
+            self.on_halt(host, &halt);
+        }
+        self.write_standby(host);
+        self.show_last_posted(host);
+        let Host { disk, process, is_honest, .. } = &self.hosts[host];
+        let origin = disk.closing_proofs.last().map(|it| it.header().height);
+        let is_behind = disk.last().map(|header| header.height) < origin;
+        self.outcome.epochs.entered_behind +=
+            u64::from(is_behind && process.is_some() && *is_honest);
+    }
+
     /// Brings each link up or down as the faults now have it, and tells its ends.
     fn relink(&mut self) {
+        self.update_links(true);
+    }
+
+    /// A member that leaves its epoch flushes its links.
+    pub(super) fn relink_without_loss(&mut self) {
+        self.update_links(false);
+    }
+
+    /// A link belongs to one epoch.
+    fn update_links(&mut self, may_lose: bool) {
         for (from, to) in
             (0..self.hosts.len()).flat_map(|a| (0..a).flat_map(move |b| [(a, b), (b, a)]))
         {
@@ -229,14 +270,17 @@ impl World<'_> {
             let is_up = a.member != b.member
                 && self.hosts[from].process.is_some()
                 && self.hosts[to].process.is_some()
+                && self.hosts[from].epoch() == self.hosts[to].epoch()
                 && !self.conditions.iter().any(|c| c.fault == Fault::LinksDown && c.parts(a, b));
             let link = self.network.link(from, to);
             if std::mem::replace(&mut link.is_up, is_up) != is_up {
-                link.generation += u32::from(!is_up && self.rng.percent(50));
+                link.generation += u32::from(!is_up && may_lose && self.rng.percent(50));
                 self.bandwidth.iter_mut().for_each(|bandwidth| bandwidth.close(from, to));
                 let wait_ms = self.network.link_change(a, b, self.now_ms) - self.now_ms;
-                let event = if is_up { Event::LinkUp(a.member) } else { Event::LinkDown(a.member) };
-                self.send_event(wait_ms, to, event);
+                let event = if is_up { Event::LinkUp } else { Event::LinkDown };
+                if let Some(seat) = self.keyring_of(to).seat(a.member) {
+                    self.send_event(wait_ms, to, event(seat));
+                }
             }
         }
     }
@@ -248,6 +292,7 @@ fn keeps_down(fault: Fault) -> bool {
         Fault::Crash(_)
             | Fault::Wipe
             | Fault::LostDisk
+            | Fault::DiskFromBeforeThePlan
             | Fault::DamagedLog(_)
             | Fault::LostLog
             | Fault::LostLogBeforeUpgrade

@@ -49,8 +49,16 @@ impl World<'_> {
         // P2: what has an early certificate must become final, and settle.
         let height = self.log.height().max(self.log.early.highest().height);
         let reached = Goal { height, round: self.ledger.last_round() };
-        let goal = *self.goal.get_or_insert(reached);
-        let is_live = |host: &usize| self.hosts[*host].is_honest && !self.hosts[*host].is_dead;
+        let is_late = self.now_ms >= self.scenario.healed_ms + RECOVERY_MS;
+        if !self.epochs.are_over() {
+            self.is_over |= is_late;
+            return if is_late { self.check_epochs_over(height) } else { Ok(()) };
+        }
+        let (goal, seated) = (*self.goal.get_or_insert(reached), self.epochs.newest().machines());
+        let is_live = |host: &usize| {
+            let host = &self.hosts[*host];
+            host.is_honest && !host.is_dead && seated.contains(host.address.member)
+        };
         let live: Vec<_> = (0..self.hosts.len()).filter(is_live).collect();
         for &host in &live {
             let process = self.hosts[host].process.as_ref();
@@ -62,7 +70,7 @@ impl World<'_> {
         }
         let verdict = live.iter().try_for_each(|&host| self.check_recovered(host, goal));
         let verdict = verdict.and_then(|()| self.check_settled(goal));
-        let is_late = self.now_ms >= self.scenario.healed_ms + RECOVERY_MS;
+        let verdict = verdict.and_then(|()| self.check_epochs_over(goal.height));
         self.is_over |= verdict.is_ok() || is_late || self.is_beyond_f();
         if is_late { verdict } else { Ok(()) }
     }

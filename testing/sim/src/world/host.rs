@@ -1,17 +1,26 @@
 //! A machine that runs a member: its disk, and its process while there is one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use larkspur_proof::{Height, Round};
+use larkspur_proof::{Committees, Height, MemberId, Round};
 use larkspur_protocol::{
-    BlockId, Event, Halt, Message, Now, PendingSync, Replica, Setup, Status, Tuning,
+    BlockId, Departure, Event, Halt, Message, Now, OldLane, PendingSync, ProcessNonce, Recovered,
+    Replica, Setup, Standby, Status,
 };
 
 use super::entry::Entry;
 use crate::{
-    Coverage, Path, Scenario, attacks::Attacker, disk::Disk, keys::Keyring, network::Address,
-    oracle::SigningHistory, rng::Rng,
+    Coverage, Path, Scenario,
+    attacks::Attacker,
+    disk::{Disk, Ids},
+    keys::Keyring,
+    network::Address,
+    oracle::SigningHistory,
+    rng::{Rng, mix},
 };
+
+/// How long submissions wait for the next epoch's replica to join.
+const HOLD_MS: u64 = 1_000;
 
 /// Whether a member may have signed something that its disk does not show. While it may, it counts
 /// toward f.
@@ -24,26 +33,48 @@ pub enum Amnesia {
     NoticedRollback,
 }
 
+/// A copy of a disk, and of what the member had signed in each epoch when it was taken.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub disk: Disk,
+    signed: BTreeMap<usize, SigningHistory>,
+}
+
+/// What a process keeps in memory from one epoch to the next.
+pub struct Carried {
+    pub recovered: Recovered,
+    /// Its lane, and what waits for admission to that, if it had a seat.
+    pub lane: Option<(OldLane, Entry)>,
+}
+
 pub struct Host {
     pub address: Address,
     pub is_honest: bool,
     pub attacker: Option<Attacker>,
-    tuning: Tuning,
+    /// The epoch that `attacker` and `signing_history` are for.
+    seated_epoch: Option<usize>,
+    /// What it has signed in the others.
+    other_epochs: BTreeMap<usize, SigningHistory>,
     rng: Rng,
     pub disk: Disk,
-    /// A copy of the disk, and of what the member had signed when it was taken.
-    pub snapshot: Option<(Disk, SigningHistory)>,
+    pub snapshot: Option<Snapshot>,
+    pub before_the_plan: Option<Snapshot>,
     pub amnesia: Amnesia,
     pub signing_history: SigningHistory,
     /// It crashed for good, or halted.
     pub is_dead: bool,
-    /// Counts its crashes.
+    /// Counts its crashes, and its changes of epoch.
     pub life: u32,
+    pub crashes: u32,
     /// How far behind its wall clock was set when it started.
     pub skew_ms: u64,
     /// The highest batch that any honest member had published when it started.
     pub owed: Height,
+    /// While it runs, it has a nonce, and either a replica or, without a seat, a standby log.
+    pub nonce: Option<ProcessNonce>,
     pub process: Option<Process>,
+    pub standby: Option<Standby>,
+    ids: Ids,
 }
 
 pub struct Process {
@@ -61,6 +92,12 @@ pub struct Process {
     pub syncing: Vec<PendingSync>,
     /// The highest number of a sync whose safety state has reached the disk.
     pub saved_sync: u64,
+    /// The number of the last sync that has begun.
+    pub last_sync: u64,
+    /// When the last plan that it was given expires.
+    pub plan_expiry_ms: u64,
+    /// Until when it holds submissions back for a new epoch's replica that has not joined.
+    pub holds_until_ms: u64,
     /// The last round that the ledger has given it.
     pub offered: Round,
     /// The last batch that it published, or had on disk when it started.
@@ -82,17 +119,18 @@ impl Process {
 }
 
 impl Host {
-    pub fn new(scenario: &Scenario, keyring: &Keyring, address: Address, mut rng: Rng) -> Self {
-        let is_byzantine = scenario.byzantine.contains(address.member);
-        let attacker = is_byzantine
-            .then(|| Attacker::in_scenario(scenario, keyring, address.member, rng.any()));
+    pub fn new(scenario: &Scenario, address: Address, rng: Rng) -> Self {
         Self {
             address,
             is_honest: scenario.honest().contains(address.member),
-            tuning: attacker
-                .as_ref()
-                .map_or(scenario.tuning, |attacker| attacker.tuning(scenario.tuning)),
-            attacker,
+            attacker: None,
+            seated_epoch: None,
+            other_epochs: BTreeMap::new(),
+            before_the_plan: None,
+            nonce: None,
+            standby: None,
+            ids: Ids::default(),
+            crashes: 0,
             rng,
             disk: Disk::founding(),
             snapshot: None,
@@ -110,32 +148,123 @@ impl Host {
         !self.is_honest || self.is_dead || self.amnesia != Amnesia::None
     }
 
-    pub fn start(&mut self, keyring: &Keyring, now_ms: u64, unix_ms: u64) -> Result<(), Halt> {
-        let (recovered, ids) = self.disk.open();
+    /// The newest epoch that its disk knows of, from 0.
+    pub fn epoch(&self) -> usize {
+        self.disk.closing_proofs.len()
+    }
+
+    pub fn take_snapshot(&self) -> Snapshot {
+        let mut signed = self.other_epochs.clone();
+        signed.extend(self.seated_epoch.map(|epoch| (epoch, self.signing_history.clone())));
+        Snapshot { disk: self.disk.clone(), signed }
+    }
+
+    /// Has the oracle forget what the member has signed since a snapshot, by `go_back`.
+    pub fn forget_since(
+        &mut self,
+        snapshot: &Snapshot,
+        go_back: fn(&mut SigningHistory, SigningHistory),
+    ) {
+        let current = self.seated_epoch.as_ref().map(|epoch| (epoch, &mut self.signing_history));
+        for (epoch, history) in self.other_epochs.iter_mut().chain(current) {
+            go_back(history, snapshot.signed.get(epoch).cloned().unwrap_or_default());
+        }
+    }
+
+    /// Ends its replica or its standby, with the store still open.
+    pub fn leave(&mut self) -> Carried {
+        self.life += 1;
+        let Some(Process { replica, entry, mailbox, .. }) = self.process.take() else {
+            return Carried {
+                recovered: self.standby.take().expect("it runs").leave(),
+                lane: None,
+            };
+        };
+        assert!(mailbox.is_empty(), "it leaves straight after a step");
+        let Departure { recovered, lane } = replica.leave();
+        Carried { recovered, lane: Some((lane, entry)) }
+    }
+
+    fn take_seat(&mut self, scenario: &Scenario, keyrings: &[Keyring], me: MemberId) {
+        let epoch = self.epoch();
+        let before = self.seated_epoch.replace(epoch);
+        if before == Some(epoch) {
+            return;
+        }
+        let history = self.other_epochs.remove(&epoch).unwrap_or_default();
+        let history = std::mem::replace(&mut self.signing_history, history);
+        self.other_epochs.extend(before.map(|before| (before, history)));
+        self.attacker = scenario.byzantine.contains(self.address.member).then(|| {
+            let attacker = Attacker::in_scenario(scenario, &keyrings[epoch], me, self.rng.any());
+            match scenario.changes.get(epoch) {
+                Some(change) => attacker.against(change, &keyrings[epoch], &keyrings[epoch + 1]),
+                None => attacker,
+            }
+        });
+    }
+
+    /// The committees that its disk knows of.
+    pub fn committees(&self, keyrings: &[Keyring]) -> Committees {
+        let mut committees = Committees::from(keyrings[0].fixture.committee.clone());
+        for (proof, next) in self.disk.closing_proofs.iter().zip(&keyrings[1..]) {
+            committees.assume(proof.clone(), next.fixture.committee.clone());
+        }
+        committees
+    }
+
+    /// Starts a replica or a standby: in a new process, unless something is `carried` over.
+    pub fn start(
+        &mut self,
+        (scenario, keyrings): (&Scenario, &[Keyring]),
+        carried: Option<Carried>,
+        (now_ms, unix_ms): (u64, u64),
+    ) -> Result<(), Halt> {
+        let Carried { recovered, lane } = carried.unwrap_or_else(|| {
+            let recovered;
+            (recovered, self.ids) = self.disk.open();
+            let random = mix(&[scenario.seed, self.address.host as u64, self.life.into()]);
+            self.nonce = Some(ProcessNonce::new(random.into()));
+            Carried { recovered, lane: None }
+        });
+        let (keyring, committees) = (&keyrings[self.epoch()], self.committees(keyrings));
+        let ids = self.ids.clone();
+        let Some(me) = keyring.seat(self.address.member) else {
+            let verify = keyring.verify(self.rng.secret());
+            self.standby = Some(Standby::new(committees, verify, Box::new(ids), recovered)?);
+            return Ok(());
+        };
+        self.take_seat(scenario, keyrings, me);
         let published = recovered.certified.as_ref().map(|batch| batch.header().height);
+        let (nonce, syncs) = (self.nonce.as_mut().expect("it runs"), recovered.syncs);
         let setup = Setup {
-            is_first_start: self.life == 0,
-            committees: keyring.fixture.committee.clone().into(),
-            me: self.address.member,
-            tuning: self.tuning,
-            keys: keyring.sign(self.address.member),
+            is_first_start: nonce.is_first_start(&committees)
+                || (self.life == 0 && committees.last_closing().is_none()),
+            committees,
+            me,
+            tuning: self.attacker.as_ref().map_or(scenario.tuning, |it| it.tuning(scenario.tuning)),
+            keys: keyring.sign(me),
             verify: keyring.verify(self.rng.secret()),
             ids: Box::new(ids),
             recovered,
             seed: self.rng.secret(),
         };
         let steady_ms = self.rng.one_of(&[0, 86_400_000]);
-        let replica = Replica::new(setup, Now { steady_ms, unix_ms })?;
+        let mut replica = Replica::new(setup, Now { steady_ms, unix_ms })?;
+        let (lane, entry) = lane.unzip();
+        lane.into_iter().for_each(|lane| replica.inherit(lane));
         self.process = Some(Process {
             status: replica.status(),
             replica,
-            entry: Entry::new(&keyring.fixture.committee),
+            holds_until_ms: if entry.is_some() { now_ms + HOLD_MS } else { 0 },
+            entry: entry.unwrap_or_else(|| Entry::new(&keyring.fixture.committee)),
             checked_ms: 0,
             mailbox: Vec::new(),
             next_step_ms: u64::MAX,
             steady_offset_ms: steady_ms as i64 - now_ms as i64,
             syncing: Vec::new(),
-            saved_sync: 0,
+            saved_sync: syncs,
+            last_sync: syncs,
+            plan_expiry_ms: 0,
             offered: Round(0),
             published,
             voted_ms: 0,

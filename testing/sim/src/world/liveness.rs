@@ -64,17 +64,23 @@ impl World<'_> {
     fn is_healthy(&self, host: usize) -> bool {
         self.hosts[host].is_honest
             && self.hosts[host].process.is_some()
+            && self.hosts[host].epoch() == self.epochs.current
             && self.faults_of(host).all(|fault| fault == Fault::LedgerStall)
     }
 
     /// The members that count toward f for progress.
     fn impaired(&self) -> MemberSet {
         let is_impaired = |host| !self.is_healthy(host) || self.hosts[host].is_faulty();
-        self.scenario.everyone().iter().filter(|member| is_impaired(member.index())).collect()
+        self.epochs
+            .newest()
+            .machines()
+            .iter()
+            .filter(|member| is_impaired(member.index()))
+            .collect()
     }
 
     fn is_timely(&self) -> bool {
-        self.impaired().len() <= self.scenario.max_faulty()
+        self.impaired().len() <= self.epochs.newest().fixture.committee.max_faulty()
             && self.now_ms >= self.disturbed_until_ms
             && self.skew_limit_ms().min(self.scenario.skew_ms) <= self.bearable_skew_ms()
             && self.conditions.iter().all(|it| it.fault != Fault::SelectiveDelivery)
@@ -90,15 +96,16 @@ impl World<'_> {
         let statuses = Vec::from_iter(processes.map(|process| process.status));
         let mut timely = self.timely.unwrap_or_else(|| self.begin_timely(&statuses));
         let newest = statuses.iter().map(|status| status.view).max().unwrap_or_default();
-        timely.count_leaders(&self.keyring.fixture.committee, self.impaired(), newest);
+        let keyring = self.epochs.newest();
+        timely.count_leaders(&keyring.fixture.committee, keyring.seats(self.impaired()), newest);
         self.timely = Some(timely);
         healthy.into_iter().try_for_each(|host| self.check_duties(host, timely))
     }
 
     /// An honest member has left its view by a TC. Views also fail while members get in sync.
-    pub(super) fn note_failed_view(&mut self, left: &Status) {
+    pub(super) fn note_failed_view(&mut self, host: usize, left: &Status) {
         let is_calm = self.timely.is_some_and(|it| self.now_ms > it.since_ms + SETTLING_MS);
-        if !left.voting || self.impaired().contains(left.leader) {
+        if !left.voting || self.impaired().contains(self.machine_of(host, left.leader)) {
             return;
         }
         self.outcome.deposed.extend(is_calm.then_some(left.view));

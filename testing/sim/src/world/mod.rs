@@ -2,12 +2,14 @@
 
 mod damage;
 mod entry;
+mod epochs;
 mod faults;
 mod healing;
 mod host;
 mod jobs;
 mod liveness;
 mod outside;
+mod standby;
 mod stepping;
 mod trace;
 mod watching;
@@ -19,11 +21,12 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_proof::{CertifiedHeader, Digest, EarlyHeader, Height, MemberId, MemberSet};
-use larkspur_protocol::{Event, Job, Message, Rank, SyncKind, Verify, View};
+use larkspur_protocol::{Event, Job, Message, Rank, SyncKind, View};
 
-use self::{healing::Goal, host::Host, liveness::Timely};
+pub use self::epochs::EpochCounts;
+use self::{epochs::Epochs, healing::Goal, host::Host, liveness::Timely};
 use crate::{
-    Answer, Coverage, Duty, Promise, Scenario, Stall, Violation,
+    Answer, Coverage, Duty, Planned, Promise, Scenario, Stall, Violation,
     bandwidth::Bandwidth,
     clients::Clients,
     keys::Keyring,
@@ -91,6 +94,8 @@ pub struct Outcome {
     pub repaired_batches: u64,
     /// How many timeouts members sent while they were recovering (R16).
     pub followed_survivors: u64,
+    /// What happened at changes of committee.
+    pub epochs: EpochCounts,
     /// Depends on every step of every member.
     pub fingerprint: u64,
 }
@@ -143,9 +148,9 @@ struct World<'a> {
     now_ms: u64,
     queue: BTreeMap<u64, VecDeque<Scheduled>>,
     conditions: Vec<Condition>,
-    keyring: Keyring,
-    /// Checks certificates as a client would.
-    verify: Box<dyn Verify>,
+    /// The scenario's faults, and then those that steps of its changes have set off.
+    faults: Vec<Planned>,
+    epochs: Epochs,
     hosts: Vec<Host>,
     network: Network,
     /// The messages that wait for bandwidth, if that is limited. The ledger is the host after the last.
@@ -178,7 +183,11 @@ impl<'a> World<'a> {
         let members = scenario.everyone().iter().chain(scenario.twins.iter());
         let addresses = members.enumerate().map(|(host, member)| Address { host, member });
         let hosts: Vec<_> =
-            addresses.map(|address| Host::new(scenario, &keyring, address, rng.fork())).collect();
+            addresses.map(|address| Host::new(scenario, address, rng.fork())).collect();
+        let (network, clients) = (rng.fork(), rng.fork());
+        let epochs = Epochs::new(scenario, &keyring, rng.secret());
+        let with_dishonest =
+            |it: &Keyring| (it.fixture.committee.clone(), it.seats(scenario.dishonest()).len());
         Self {
             scenario,
             options,
@@ -186,27 +195,27 @@ impl<'a> World<'a> {
             now_ms: 0,
             queue: BTreeMap::new(),
             conditions: Vec::new(),
-            network: Network::new(scenario, hosts.len(), rng.fork()),
+            network: Network::new(scenario, hosts.len(), network),
             bandwidth: scenario.bandwidth_mbit.map(|mbit| Bandwidth::new(mbit, hosts.len() + 1)),
             ledger: Ledger::new(keyring.fixture.clone()),
-            clients: Clients::new(committee, scenario.traffic, hosts.len(), rng.fork()),
+            clients: Clients::new(committee, scenario.traffic, hosts.len(), clients),
             flooder: Clients::new(
                 committee,
                 scenario.traffic,
                 hosts.len(),
                 Rng::new(!scenario.seed),
             ),
-            log: CertifiedLog::new(committee.clone(), scenario.dishonest()),
+            log: CertifiedLog::new(epochs.keyrings.iter().map(with_dishonest).collect()),
             published_ms: BTreeMap::new(),
             written_blocks: BTreeMap::new(),
-            verify: keyring.verify(rng.secret()),
+            faults: scenario.faults.clone(),
             timely: None,
             disturbed_until_ms: 0,
             goal: None,
             is_over: false,
             may_call_roll: false,
             outcome: Outcome::default(),
-            keyring,
+            epochs,
             hosts,
             rng,
         }
@@ -232,11 +241,12 @@ impl<'a> World<'a> {
         match scheduled {
             Scheduled::Message { from, to, life, generation, message } => {
                 let status = self.hosts[to].process.as_ref().map(|process| process.status);
-                if status.is_some_and(|status| status.throttled.contains(from.member)) {
+                let Some(seat) = self.keyring_of(to).seat(from.member) else { return };
+                if status.is_some_and(|status| status.throttled.contains(seat)) {
                     let waiting = Scheduled::Message { from, to, life, generation, message };
                     self.after(UNREAD_MS, waiting);
                 } else if self.network.link(from.host, to).generation == generation {
-                    self.deliver(to, life, Event::Message(from.member, message));
+                    self.deliver(to, life, Event::Message(seat, message));
                 }
             }
             Scheduled::Event { host, life, event } => self.deliver(host, life, *event),
@@ -268,7 +278,7 @@ impl<'a> World<'a> {
     }
 
     fn is_beyond_f(&self) -> bool {
-        self.scenario.dishonest().len() > self.scenario.max_faulty()
+        !self.scenario.is_within_f(self.scenario.dishonest())
     }
 
     /// Ends the run if the verdict is a violation that counts.

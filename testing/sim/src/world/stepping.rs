@@ -44,7 +44,9 @@ impl World<'_> {
             return;
         }
         let now = process.now(now_ms, unix_ms);
-        process.mailbox.extend(process.entry.hand_over(now_ms));
+        if process.status.voting || now_ms >= process.holds_until_ms {
+            process.mailbox.extend(process.entry.hand_over(now_ms));
+        }
         for mut event in process.mailbox.drain(..) {
             if target.attacker.as_mut().is_none_or(|it| it.on_event(&mut event, unix_ms)) {
                 process.replica.handle(event, now);
@@ -94,7 +96,12 @@ impl World<'_> {
                 let process = self.hosts[host].process.as_mut().expect("it has just stepped");
                 let kind = pending.kind();
                 let is_second = process.syncing.iter().any(|other| other.kind() == kind);
+                let is_new =
+                    std::mem::replace(&mut process.last_sync, pending.number()) < pending.number();
                 process.syncing.push(pending);
+                if !is_new {
+                    self.judge(Promise::Contract.broken(format!("{host} reused a sync's number")));
+                }
                 if is_second {
                     self.judge(Promise::Contract.broken(format!("{host} has two syncs going")));
                 }
@@ -106,6 +113,10 @@ impl World<'_> {
             Action::Run(job) => self.begin_job(host, job),
             Action::Serve { to, from, count } => self.serve(host, to, from, count),
             Action::ReadLedger { from, count } => self.read_ledger(host, from, count),
+            Action::Closed(proof) => {
+                self.flush_attacker(host);
+                self.switch(host, proof);
+            }
             Action::Publish(batch) if is_honest => {
                 let verdict = self.publish(host, &batch);
                 self.judge(verdict);
@@ -118,13 +129,12 @@ impl World<'_> {
             Action::Blame(peer, what) if is_honest => {
                 self.trace(format_args!("{host} blames {peer} for {what}"));
                 self.outcome.coverage.note(Path::Blame);
-                if self.scenario.honest().contains(peer) {
+                if self.scenario.honest().contains(self.machine_of(host, peer)) {
                     self.judge(Promise::Blameless.broken(format!("{host} blamed {peer}: {what}")));
                 }
             }
             Action::Publish(_)
             | Action::PublishEarly(_)
-            | Action::Closed(_)
             | Action::Refuse(..)
             | Action::Blame(..) => {}
         }
@@ -235,14 +245,19 @@ impl World<'_> {
 
     /// Sends what a replica has asked to be sent, or what its attacker makes of that.
     fn send(&mut self, host: usize, to: Recipient, message: Message) {
-        let me = self.hosts[host].address.member;
+        if let Message::Proposal(block, _) = &message {
+            self.note_proposal(block);
+        }
+        let keyring = self.keyring_of(host);
+        let (everyone, me) =
+            (keyring.fixture.committee.ids(), keyring.seat(self.hosts[host].address.member));
         if self.hosts[host].is_honest {
             self.trace(format_args!("{host} to {to:?}: {}", Brief(&message)));
             self.observe(host, &message);
         }
-        let recipients = self.scenario.everyone().iter().filter(|&member| match to {
+        let recipients = everyone.filter(|&member| match to {
             Recipient::One(one) => member == one,
-            many => member != me && many.includes(member),
+            many => Some(member) != me && many.includes(member),
         });
         match &mut self.hosts[host].attacker {
             Some(attacker) => {
@@ -267,7 +282,7 @@ impl World<'_> {
     }
 
     pub(super) fn flush_attacker(&mut self, host: usize) {
-        if self.hosts[host].attacker.is_none() {
+        if self.hosts[host].attacker.is_none() || self.hosts[host].process.is_none() {
             return;
         }
         let unix_ms = self.wall_clock_ms(host);
@@ -294,7 +309,7 @@ impl World<'_> {
     }
 
     fn transmit(&mut self, host: usize, to: MemberId, message: &Message) {
-        let size = self.scenario.size;
+        let (size, to) = (self.scenario.everyone().len(), self.machine_of(host, to));
         let twin = self.scenario.twins.iter().position(|twin| twin == to).map(|nth| size + nth);
         for to in [Some(to.index()), twin].into_iter().flatten() {
             match &mut self.bandwidth {

@@ -44,7 +44,8 @@ impl fmt::Display for Brief<'_> {
                     proposed.recovery_nonces.len(),
                     proposed.views_ended
                 )?;
-                write!(f, ", {}", proofs(progress))
+                let plan = if proposed.plan.is_some() { ", a plan" } else { "" };
+                write!(f, "{plan}, {}", proofs(progress))
             }
             Message::Vote(vote) => {
                 write!(f, "vote v{}{}", vote.ballot.view, block(vote.ballot.block))
@@ -76,6 +77,7 @@ impl fmt::Display for Brief<'_> {
             Message::FetchedBundle(id, _) => write!(f, "fetched bundle of {}", block(*id)),
             Message::FetchedInbox(inbox) => write!(f, "fetched round {}", inbox.round.header.round),
             Message::Batch(batch) => write!(f, "batch {}", batch.header().height),
+            Message::Closed(proof) => write!(f, "closed at {}", proof.header().height),
             other => write!(f, "{other:?}"),
         }
     }

@@ -1,0 +1,171 @@
+//! Changes of committee. The oracle checks every promise, and that each change is completed.
+
+use larkspur_sim::{
+    Campaign, Change, ClosingAttack, Damage, Fault, Kind, LastWrite, Options, Outcome, Path,
+    Scenario, Step, run,
+};
+
+const FOUNDERS: [u8; 4] = [0, 1, 2, 3];
+
+/// Four founders, whose clients also repeat and force transactions.
+fn changing(seed: u64, changes: impl IntoIterator<Item = Change>) -> Scenario {
+    let mut scenario = Scenario::calm(seed, 4);
+    scenario.changes = changes.into_iter().collect();
+    (scenario.traffic.odd_percent, scenario.traffic.forced_percent) = (30, 20);
+    (scenario.traffic.gap_ms, scenario.round_ms) = (10, 400);
+    scenario
+}
+
+#[track_caller]
+fn play(scenario: &Scenario) -> Outcome {
+    let outcome = run(scenario, Options::default());
+    assert_eq!(outcome.violation, None, "{scenario:?}");
+    assert_eq!(outcome.epochs.closed, scenario.changes.len() as u64);
+    let faults = scenario.changes.iter().map(|change| change.faults.len() as u64).sum::<u64>();
+    assert_eq!(outcome.epochs.faults_at_steps, faults, "{scenario:?}");
+    outcome
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_and_take_every_rare_way() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let seeds = Scenario::EPOCH_SEEDS.start..Scenario::EPOCH_SEEDS.start + 100;
+    let summary = Campaign { seeds, threads, max_failures: 1, options: Options::default() }.run();
+    assert!(summary.failures.is_empty(), "{summary}");
+    let it = summary.epochs;
+    let counts = [it.faults_at_steps, it.entered_behind, it.slept_through, it.told_by_process];
+    assert!(!counts.contains(&0) && it.inherited > 0 && it.descendants > 0, "{it:?}");
+}
+
+#[test]
+fn four_members_become_seven_and_then_four_others_with_real_keys_that_are_then_rotated() {
+    let rotation = Change { rotates_keys: true, raises_limits: true, ..Change::to(4..8, 1_000) };
+    let mut scenario = changing(0, [Change::to(0..7, 300), Change::to(4..8, 600), rotation]);
+    (scenario.real_keys, scenario.healed_ms) = (true, 1_400);
+    let outcome = play(&scenario);
+    let has_entries = |epoch| {
+        outcome.published.values().any(|it| it.header.epoch == epoch && it.header.count > 0)
+    };
+    assert!((1..=4).all(has_entries));
+}
+
+#[test]
+fn replacing_ten_of_31_members_loses_no_view_and_refuses_nothing() {
+    let mut scenario = Scenario::continent(0, 31, 3);
+    (scenario.traffic.from_ms, scenario.traffic.gap_ms) = (1_000, 5);
+    scenario.changes.push(Change::to(10..41, 2_000));
+    let outcome = play(&scenario);
+    let stayers = outcome.answers.iter().filter(|answer| (10..31).contains(&answer.host));
+    let waits_ms = stayers.map(|it| it.confirmed_ms.expect("it is not refused") - it.sent_ms);
+    let longest_ms = waits_ms.max().unwrap();
+    println!("the slowest final confirmation took {longest_ms} ms");
+    assert!(longest_ms < 750 && outcome.epochs.inherited > 0, "{longest_ms} ms");
+    assert_eq!(outcome.coverage.count(Path::Tc), 0);
+}
+
+/// Member 0 leaves, members 1 to 3 stay, and member 4 joins.
+#[test]
+fn a_change_survives_a_crash_and_an_old_or_empty_disk_at_each_step() {
+    let faults = [
+        Fault::Crash(LastWrite::Lost),
+        Fault::Crash(LastWrite::Torn),
+        Fault::DiskFromBeforeThePlan,
+        Fault::Wipe,
+        Fault::LostSafetyStateWithinF,
+        Fault::DamagedLog(Damage::LostLog),
+    ];
+    for (&step, fault) in Step::ALL.iter().flat_map(|step| faults.map(|fault| (step, fault))) {
+        let other = if step < Step::Started { 0 } else { 4 };
+        for machine in [2, other] {
+            play(&changing(0, [Change::to(1..5, 500).with(step, 20, &[machine], fault)]));
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_of_everyone_at_any_step_leaves_nobody_recovering() {
+    for &step in Step::ALL {
+        for last_write in [LastWrite::Lost, LastWrite::Torn, LastWrite::Kept] {
+            let cut = Fault::Crash(last_write);
+            let change = Change::to(2..6, 500).with(step, 50, &[0, 1, 2, 3, 4, 5], cut);
+            assert_eq!(play(&changing(0, [change])).epochs.recovery_nonces, 0, "{step:?}");
+        }
+    }
+}
+
+#[test]
+fn every_member_is_replaced_while_the_ledger_is_stalled_and_out_of_reach() {
+    let all = Vec::from_iter(0..8);
+    let scenario = changing(0, [Change::to(4..8, 1_000)])
+        .with(900, 6_000, &all, Fault::LedgerStall)
+        .with(500, 6_400, &all, Fault::LedgerCutOff)
+        .with(600, 1_000, &[4, 5, 6, 7], Fault::Crash(LastWrite::Lost));
+    let answers = play(&scenario).answers;
+    assert!(answers.iter().any(|it| it.host > 3 && it.confirmed_ms.is_some_and(|ms| ms < 6_000)));
+}
+
+#[test]
+fn a_member_that_slept_through_two_epochs_comes_back_unaided() {
+    let mut scenario = changing(0, [Change::to(3..7, 1_000), Change::to(2..9, 5_000)]);
+    (scenario.prunes, scenario.parameters.max_lifetime_ms) = (true, 1_500);
+    for fault in [Fault::Crash(LastWrite::Kept), Fault::Pause] {
+        let outcome = play(&scenario.clone().with(500, 10_000, &[3], fault));
+        assert!(outcome.epochs.entered_behind > 0 && outcome.coverage.count(Path::PrunedBatch) > 0);
+    }
+}
+
+/// With no order votes, nothing commits. Each view adds to the chain, past what members keep (R8).
+#[test]
+fn a_closing_block_with_over_200_descendants_is_still_committed_and_certified() {
+    for kind in [Kind::OrderVote, Kind::Share] {
+        let mute = Fault::Mute(Some(kind));
+        let mut scenario =
+            changing(0, [Change::to(1..5, 500).with(Step::Planned, 30_000, &FOUNDERS, mute)]);
+        (scenario.healed_ms, scenario.tuning.idle_ms) = (31_000, 100);
+        scenario.traffic.gap_ms = 300;
+        let descendants = play(&scenario).epochs.descendants;
+        assert!(descendants > 200, "{descendants} without {kind:?}");
+    }
+}
+
+/// Member 1 hears no order vote, so it never signs the closing header. The attacker keeps its own
+/// share, and tells nobody of the proof.
+#[test]
+fn an_epoch_closes_although_only_an_attacker_has_aggregated_the_closing_proof() {
+    // With an odd seed, the attacker posts it to the ledger.
+    for seed in 0..2 {
+        let change = Change { attacks: vec![ClosingAttack::HiddenProof], ..Change::to(1..5, 500) }
+            .with(Step::Planned, 6_000, &[1], Fault::Deaf(Some(Kind::OrderVote)))
+            .with(Step::Planned, 6_000, &[0], Fault::Mute(Some(Kind::Other)));
+        let scenario = Scenario { healed_ms: 7_000, ..changing(seed, [change]) };
+        let outcome = play(&scenario.attacked_by(&[0], &[]));
+        let is_during = |it: &&larkspur_sim::Answer| (1_000..2_000).contains(&it.sent_ms);
+        let first_ms =
+            outcome.answers.iter().filter(is_during).filter_map(|it| it.confirmed_ms).min();
+        assert!(first_ms.is_none_or(|ms| ms > 3_000), "honest members had the proof at once");
+        assert!(seed == 0 || outcome.epochs.told_by_process > 0);
+    }
+}
+
+#[test]
+fn a_change_withstands_each_attack_on_it() {
+    for (&attack, attacker) in ClosingAttack::ALL.iter().flat_map(|it| FOUNDERS.map(|by| (it, by)))
+    {
+        let change = Change { attacks: vec![attack], ..Change::to(1..5, 1_500) };
+        play(&changing(0, [change]).attacked_by(&[attacker], &[]));
+    }
+}
+
+#[test]
+fn every_log_is_lost_just_after_the_closing_header() {
+    let all = [0, 1, 2, 3, 4];
+    for step in [Step::Shared, Step::Certified, Step::Started] {
+        let change = Change::to(1..5, 500).with(step, 100, &all, Fault::LostLog);
+        play(&changing(0, [change]).with(300, 2_000, &all, Fault::LedgerCutOff));
+    }
+    // Without mirrors, only the leaver still has the batches.
+    let change =
+        Change::to(1..5, 500).with(Step::Certified, 100, &all[1..], Fault::LostLogAndBodies);
+    let outcome = play(&changing(0, [change]).with(300, 2_000, &all, Fault::LedgerCutOff));
+    assert!(outcome.epochs.entered_behind > 0);
+}
