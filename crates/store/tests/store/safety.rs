@@ -189,3 +189,15 @@ fn an_older_safety_state_that_comes_late_does_not_replace_a_newer_one() {
     let recovered = disk.open().recovered;
     assert_eq!((recovered.safety_state.unwrap(), recovered.bodies.len()), ("newer".into(), 1));
 }
+
+/// A second replica on one open store would otherwise vote with nothing on disk.
+#[test]
+fn an_owner_that_counts_its_syncs_from_1_again_is_refused() {
+    for earlier in [vec![500], vec![1, 2], vec![2, 1]] {
+        let disk = Disk::new();
+        let safety = disk.open().writer.safety();
+        earlier.iter().for_each(|&version| safety.save(version, "first".into()).unwrap());
+        let error = safety.save(1, "second".into()).unwrap_err().to_string();
+        assert!(error.contains("a sync's number went back"), "{error}");
+    }
+}
