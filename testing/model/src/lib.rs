@@ -3,12 +3,15 @@
 //! [`voting`] asks whether two conflicting blocks can commit, or be certified early. [`evidence`]
 //! asks whether an honest member can be blamed when they do. [`segments`] takes agreement as
 //! settled, and asks whether forcing can contradict a certificate. [`lanes`] asks whether
-//! members can vote for bundles that they lack, which they do not do yet. Each lists its rules and can
+//! members can vote for bundles that they lack, which they do not do yet. [`closing`] and [`entering`]
+//! ask whether a change of committee can fork or stall. Each lists its rules and can
 //! leave any out, so the tests show which rules safety needs, and that the checks can fail.
 //!
 //! The first two are checked against the production signer in every state that they visit. The
 //! segment model shares no code with the member, so whoever changes a rule there must change it here.
 
+pub mod closing;
+pub mod entering;
 pub mod evidence;
 pub mod lanes;
 pub mod segments;

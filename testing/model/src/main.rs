@@ -4,6 +4,8 @@ use std::{process::ExitCode, time::Instant};
 
 use clap::{Parser, Subcommand};
 use larkspur_model::{
+    closing::Closing,
+    entering::Entering,
     evidence::Blame,
     lanes::Lanes,
     segments::Segments,
@@ -32,6 +34,10 @@ enum Model {
     Segments(Segments),
     /// Planned rules for voting without payloads, with lost disks in turn.
     Lanes(Lanes),
+    /// The rules that close an epoch, with a Byzantine leader.
+    Closing(Closing),
+    /// The rules for entering the next, with crashes and a lost disk.
+    Entering(Entering),
 }
 
 fn main() -> ExitCode {
@@ -42,6 +48,8 @@ fn main() -> ExitCode {
         Model::Evidence(blame) => blame.explore(threads),
         Model::Segments(segments) => segments.explore(threads),
         Model::Lanes(lanes) => lanes.explore(threads),
+        Model::Closing(closing) => closing.explore(threads),
+        Model::Entering(entering) => entering.explore(threads),
     };
     println!("{} states in {:.1?}", findings.states, started.elapsed());
     for (promise, steps) in &findings.broken {

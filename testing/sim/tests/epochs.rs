@@ -1,5 +1,6 @@
 //! Changes of committee. The oracle checks every promise, and that each change is completed.
 
+use larkspur_proof::MemberSet;
 use larkspur_sim::{
     Campaign, Change, ClosingAttack, Damage, Fault, Kind, LastWrite, Options, Outcome, Path,
     Scenario, Step, run,
@@ -19,7 +20,7 @@ fn changing(seed: u64, changes: impl IntoIterator<Item = Change>) -> Scenario {
 #[track_caller]
 fn play(scenario: &Scenario) -> Outcome {
     let outcome = run(scenario, Options::default());
-    assert_eq!(outcome.violation, None, "{scenario:?}");
+    assert!(outcome.violation.is_none(), "{:?} in {scenario:?}", outcome.violation);
     assert_eq!(outcome.epochs.closed, scenario.changes.len() as u64);
     let faults = scenario.changes.iter().map(|change| change.faults.len() as u64).sum::<u64>();
     assert_eq!(outcome.epochs.faults_at_steps, faults, "{scenario:?}");
@@ -58,7 +59,6 @@ fn replacing_ten_of_31_members_loses_no_view_and_refuses_nothing() {
     let stayers = outcome.answers.iter().filter(|answer| (10..31).contains(&answer.host));
     let waits_ms = stayers.map(|it| it.confirmed_ms.expect("it is not refused") - it.sent_ms);
     let longest_ms = waits_ms.max().unwrap();
-    println!("the slowest final confirmation took {longest_ms} ms");
     assert!(longest_ms < 750 && outcome.epochs.inherited > 0, "{longest_ms} ms");
     assert_eq!(outcome.coverage.count(Path::Tc), 0);
 }
@@ -168,4 +168,58 @@ fn every_log_is_lost_just_after_the_closing_header() {
         Change::to(1..5, 500).with(Step::Certified, 100, &all[1..], Fault::LostLogAndBodies);
     let outcome = play(&changing(0, [change]).with(300, 2_000, &all, Fault::LedgerCutOff));
     assert!(outcome.epochs.entered_behind > 0);
+}
+
+/// One member alone sees the closing block's QC, and is not heard. The others close in a later view.
+#[test]
+fn a_closing_block_with_a_qc_can_be_abandoned() {
+    let abandons = |lone: u8| {
+        let others = Vec::from_iter(FOUNDERS.into_iter().filter(|&member| member != lone));
+        let change = Change::to(1..5, 500)
+            .with(Step::Planned, 600, &others, Fault::Deaf(Some(Kind::Vote)))
+            .with(Step::Voted, 2_000, &[lone], Fault::Mute(None));
+        play(&changing(0, [change])).coverage.count(Path::AbandonedEarlyShare)
+    };
+    assert!(FOUNDERS.map(abandons).iter().sum::<u64>() > 0);
+}
+
+/// The attacker helps to make the closing block's QC. The view fails, and the uninformed member is needed.
+#[test]
+fn a_member_that_was_not_given_the_plan_helps_to_close_the_epoch() {
+    let (attacks, uninformed) = (vec![ClosingAttack::VoteAndLeave], MemberSet(0b10));
+    let change = Change { attacks, uninformed, ..Change::to(1..5, 500) }.with(
+        Step::Planned,
+        600,
+        &FOUNDERS,
+        Fault::Mute(Some(Kind::OrderVote)),
+    );
+    play(&Scenario { healed_ms: 10_000, ..changing(0, [change]) }.attacked_by(&[0], &[]));
+}
+
+/// A member votes in the new epoch, and is back in the same view before anyone has heard that vote,
+/// and could remind it (R2).
+fn comes_back_unheard(fault: Fault) {
+    for machine in 1..5 {
+        let change = Change::to(1..5, 500)
+            .with(Step::Started, 1_000, &[1, 2, 3, 4], Fault::Mute(Some(Kind::Vote)))
+            .with(Step::Started, 1_000, &[1, 2, 3, 4], Fault::Mute(Some(Kind::Timeout)))
+            .with(Step::Started, 1_000, &[1, 2, 3, 4], Fault::Mute(Some(Kind::Complaint)))
+            .with(Step::Entered, 20, &[machine], fault);
+        play(&changing(0, [change]));
+    }
+}
+
+#[test]
+fn a_crash_after_its_first_vote_does_not_make_a_member_vote_twice() {
+    comes_back_unheard(Fault::Crash(LastWrite::Lost));
+}
+
+#[test]
+fn an_old_disk_after_its_first_vote_does_not_make_a_member_vote_twice() {
+    comes_back_unheard(Fault::DiskFromBeforeThePlan);
+}
+
+#[test]
+fn an_empty_disk_after_its_first_vote_does_not_make_a_member_vote_twice() {
+    comes_back_unheard(Fault::Wipe);
 }

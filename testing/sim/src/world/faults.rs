@@ -145,6 +145,8 @@ impl World<'_> {
     fn replace_disk(&mut self, host: usize, disk: Disk, amnesia: Amnesia) {
         self.trace(format_args!("{host} is {amnesia:?}"));
         self.crash(host, LastWrite::Lost);
+        // Events that are on their way name members by their numbers in the old disk's epoch.
+        self.hosts[host].life += u32::from(disk.closing_proofs.len() != self.hosts[host].epoch());
         (self.hosts[host].disk, self.hosts[host].amnesia) = (disk, amnesia);
         self.hosts[host].signing_history.note_loss();
         let verdict = self.check_durable(self.ledger.settled_height());
