@@ -1,16 +1,27 @@
 //! Transactions that one member took in and sends to all the others.
 
+use std::{ops::Range, sync::Arc};
+
 use bytes::Bytes;
 use larkspur_proof::{
-    Digest, Domain, Error, Hasher, MemberId, Signature, Transaction,
+    Digest, Domain, Error, Hasher, MemberId, Part, SharedSlots, Signature, Transaction,
     codec::{self, Codec},
     codec_of_fields,
 };
 
-use crate::{Load, Statement};
+use crate::{Load, Statement, manifest::Manifest, rules::BLOCK_BUNDLES};
 
-const CONTENTS_DOMAIN: Domain = Domain::new("larkspur/bundle-contents/v1");
-const DOMAIN: Domain = Domain::new("larkspur/bundle/v1");
+const MANIFEST_DOMAIN: Domain = Domain::new("larkspur/manifest/v1");
+const DOMAIN: Domain = Domain::new("larkspur/bundle/v2");
+const V1_CONTENTS_DOMAIN: Domain = Domain::new("larkspur/bundle-contents/v1");
+const V1_DOMAIN: Domain = Domain::new("larkspur/bundle/v1");
+
+/// It follows the cursor. Version 1 has a zero there, which is the top byte of its count. That is
+/// still read because a disk may hold blocks that name it, and that have early certificates (S7).
+const VERSION: u8 = 2;
+
+const _: () = assert!(Load::BUNDLE_LIMIT.transactions <= Part::MAX_COUNT);
+const _: () = assert!(BLOCK_BUNDLES <= Part::MAX_IN_BATCH);
 
 /// A place in a lane.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,16 +67,18 @@ codec_of_fields!(BundleRef { lane, cursor, digest, load });
 #[derive(Debug, PartialEq, Eq)]
 pub struct Bundle {
     name: BundleRef,
+    is_named_by_manifest: bool,
+    /// What its member signs.
     contents: Digest,
     signature: Signature,
-    transactions: Vec<Transaction>,
+    manifest: Manifest,
+    transactions: Arc<Vec<Transaction>>,
     bytes: Bytes,
 }
 
 impl Bundle {
-    /// Where the first transaction starts: after the lane, the cursor and the count.
-    pub(crate) const HEAD_BYTES: usize = 1 + 16 + 4;
-    const OVERHEAD_BYTES: usize = Self::HEAD_BYTES + 64;
+    /// The lane, the cursor, the version, the count and the signature.
+    const OVERHEAD_BYTES: usize = 1 + 16 + 1 + 4 + 64;
 
     /// Packs transactions that fit [`Load::BUNDLE_LIMIT`]. It keeps none of their buffers alive.
     pub fn new(
@@ -78,10 +91,30 @@ impl Bundle {
         let mut bytes = Vec::with_capacity(size + Self::OVERHEAD_BYTES);
         lane.write(&mut bytes);
         cursor.write(&mut bytes);
-        codec::length(transactions.len()).write(&mut bytes);
-        transactions.iter().for_each(|transaction| transaction.write(&mut bytes));
-        sign(Statement::Bundle(contents_digest(lane, cursor, transactions))).write(&mut bytes);
-        Self::from_bytes(bytes).expect("the caller keeps to the limit")
+        VERSION.write(&mut bytes);
+        codec::write_list(transactions, &mut bytes);
+        let head_bytes = bytes.len() - size;
+        let manifest = Manifest::of(transactions);
+        let contents = manifest_digest(lane, cursor, &manifest);
+        let signature = sign(Statement::Bundle(contents));
+        signature.write(&mut bytes);
+
+        let load = Load { transactions: transactions.len(), bytes: size };
+        assert!(load.fits(Load::BUNDLE_LIMIT), "the caller keeps to the limit");
+        let name = BundleRef { lane, cursor, digest: digest(DOMAIN, contents, signature), load };
+        let bytes = Bytes::from(bytes);
+        let mut rest = bytes.slice(head_bytes..);
+        let copies = transactions.iter().map(|tx| tx.read_copy(&mut rest).expect("it is next"));
+        let transactions = Arc::new(copies.collect());
+        Self {
+            name,
+            is_named_by_manifest: true,
+            contents,
+            signature,
+            manifest,
+            transactions,
+            bytes,
+        }
     }
 
     /// How a block names it.
@@ -108,11 +141,40 @@ impl Bundle {
     pub fn authorship(&self) -> (MemberId, Statement, Signature) {
         (self.name.lane, Statement::Bundle(self.contents), self.signature)
     }
+
+    /// False for version 1, which no member makes any more.
+    pub fn is_named_by_manifest(&self) -> bool {
+        self.is_named_by_manifest
+    }
+
+    pub(crate) fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Some of its transactions, as slots of a batch.
+    pub(crate) fn share(&self, range: Range<usize>) -> SharedSlots {
+        SharedSlots { source: self.transactions.clone(), range }
+    }
+
+    /// Where the first transaction starts in its encoding.
+    pub(crate) fn head_bytes(&self) -> usize {
+        self.bytes.len() - self.load().bytes - size_of::<Signature>()
+    }
 }
 
-/// Ids already cover all but the signatures, so payloads are hashed only once.
-fn contents_digest(lane: MemberId, cursor: Cursor, transactions: &[Transaction]) -> Digest {
-    let mut hasher = Hasher::new(CONTENTS_DOMAIN);
+fn digest(domain: Domain, contents: Digest, signature: Signature) -> Digest {
+    domain.hash(&[&contents.0[..], &signature.0].concat())
+}
+
+fn manifest_digest(lane: MemberId, cursor: Cursor, manifest: &Manifest) -> Digest {
+    let mut bytes = lane.to_bytes();
+    cursor.write(&mut bytes);
+    manifest.write(&mut bytes);
+    MANIFEST_DOMAIN.hash(&bytes)
+}
+
+fn v1_contents_digest(lane: MemberId, cursor: Cursor, transactions: &[Transaction]) -> Digest {
+    let mut hasher = Hasher::new(V1_CONTENTS_DOMAIN);
     hasher.update(&[lane.0]);
     hasher.update(&cursor.to_bytes());
     for transaction in transactions {
@@ -131,6 +193,10 @@ impl Codec for Bundle {
         const TOO_LARGE: Error = Error::Malformed("the bundle is too large");
         let mut bytes = input.clone();
         let (lane, cursor) = (MemberId::read(input)?, Cursor::read(input)?);
+        let is_named_by_manifest = input.first() != Some(&0);
+        if is_named_by_manifest {
+            codec::expect_version(input, "the bundle", VERSION)?;
+        }
         let count = u32::read(input)? as usize;
         if count > Load::BUNDLE_LIMIT.transactions {
             return Err(TOO_LARGE);
@@ -141,11 +207,55 @@ impl Codec for Bundle {
         }
         let signature = Signature::read(input)?;
         bytes.truncate(bytes.len() - input.len());
-        let contents = contents_digest(lane, cursor, &transactions);
-        let digest = DOMAIN.hash(&[&contents.0[..], &signature.0].concat());
-        let load = Load { transactions: count, bytes: bytes.len() - Self::OVERHEAD_BYTES };
-        let name = BundleRef { lane, cursor, digest, load };
-        let bundle = Self { name, contents, signature, transactions, bytes };
-        if bundle.load().fits(Load::BUNDLE_LIMIT) { Ok(bundle) } else { Err(TOO_LARGE) }
+        let load: Load = transactions.iter().map(Load::of).sum();
+        if !load.fits(Load::BUNDLE_LIMIT) {
+            return Err(TOO_LARGE);
+        }
+        let manifest = Manifest::of(&transactions);
+        let (domain, contents) = match is_named_by_manifest {
+            true => (DOMAIN, manifest_digest(lane, cursor, &manifest)),
+            false => (V1_DOMAIN, v1_contents_digest(lane, cursor, &transactions)),
+        };
+        let name = BundleRef { lane, cursor, digest: digest(domain, contents, signature), load };
+        let transactions = Arc::new(transactions);
+        Ok(Self { name, is_named_by_manifest, contents, signature, manifest, transactions, bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{TransactionDraft, Via, fixtures::Fixture};
+
+    use super::*;
+
+    fn bundle() -> Bundle {
+        let fixture = Fixture::new(4);
+        let first = fixture.transaction(0, 9_000);
+        let (network, via) = (fixture.committee.network(), Via::After(*first.id()));
+        let second = TransactionDraft { network, via, expiry_ms: 9_000, salt: 0, payload: b"next" };
+        let transactions = [first, second.sign(&fixture.sender)];
+        let cursor = Cursor { incarnation: 7, sequence: 1 };
+        Bundle::new(MemberId(2), cursor, &transactions, |_| Signature([5; _]))
+    }
+
+    #[test]
+    fn a_bundle_decodes_to_what_was_made_and_its_name_covers_every_byte() {
+        let bundle = bundle();
+        assert_eq!(Bundle::from_bytes(bundle.bytes().clone()).unwrap(), bundle);
+        for at in 0..bundle.bytes().len() {
+            let mut bytes = bundle.bytes().to_vec();
+            bytes[at] ^= 2;
+            let name = Bundle::from_bytes(bytes).map(|it| it.name().digest);
+            assert_ne!(name, Ok(bundle.name().digest), "byte {at}");
+        }
+    }
+
+    /// Blocks on disk hold such names, so this must never change.
+    #[test]
+    fn the_name_is_pinned() {
+        assert_eq!(
+            bundle().name().digest.to_string(),
+            "ad8c24f5ec5038d1eba9ede60ec5e7dd84a897aec1309e410638d68ec686d238"
+        );
     }
 }

@@ -12,11 +12,13 @@
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
 //! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
 //! | `derive.rs` | what a block becomes | S1 to S6 |
+//! | `manifest.rs`, `assembly.rs` | what sequencing reads of a bundle, and the batch's version | M1, S7 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `bound.rs` | which batches a member needs | R18 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |
 //! | `durable.rs` | what a disk must keep | |
 
+mod assembly;
 mod ballot;
 mod block;
 mod bound;
@@ -26,11 +28,13 @@ mod contents;
 mod derive;
 mod durable;
 mod halt;
+mod hashing;
 mod header_chain;
 mod jobs;
 mod leaders;
 mod load;
 mod log;
+mod manifest;
 mod openings;
 pub mod rules;
 pub mod slots;

@@ -8,6 +8,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
+use larkspur_chain::{Contents, Log, UncertifiedBatch};
 use larkspur_proof::{Batch, Committee, Height, MemberId};
 use larkspur_store::{OpenError, Options, Store, fixtures::FailingReads};
 
@@ -303,4 +304,32 @@ fn a_mirror_without_room_for_the_log_is_refused_and_stays_as_the_release_left_it
         assert!(files.iter().all(|(name, bytes)| fs::read(dir.join(name)).unwrap() == *bytes));
         assert_eq!(fs::read_dir(dir).unwrap().count(), files.len());
     }
+}
+
+/// A client may hold an early certificate for a block that the release never committed (S7). The log
+/// is cut after each of its first frames, which leaves such blocks.
+#[test]
+fn blocks_that_the_release_left_unfinished_become_the_batches_that_it_would_have_derived() {
+    let committee = &RELEASED.committee;
+    let (name, whole) = RELEASED.data.iter().find(|it| it.0 == "000000000001.log").unwrap();
+    let mut derived = Vec::new();
+    for &end in frame_headers(whole).iter().step_by(2).skip(1).take(90) {
+        let data = disk_of(&RELEASED.data);
+        fs::write(data.file(name), &whole[..end]).unwrap();
+        let Store { ids, recovered, .. } =
+            Store::open(data.path(), committee.clone(), options()).unwrap();
+        let (log, state) =
+            Log::new(committee.clone(), Box::new(ids), recovered.certified, recovered.uncertified)
+                .unwrap();
+        for body in recovered.bodies.iter().filter(|it| it.height == log.last().height.next()) {
+            let contents = Contents::from_body(body).unwrap();
+            let after = Arc::new(state.after(committee, contents.block()).unwrap());
+            let batch =
+                log.deriver(Vec::new()).derive(&contents, after, contents.block().lanes()).unwrap();
+            let expected = &BATCHES[body.height.0 as usize - 1];
+            assert_eq!(*batch.batch(), UncertifiedBatch::of(expected));
+            derived.push((expected.header().count, expected.header().forced));
+        }
+    }
+    assert!([(0, 0), (1, 0), (1, 1)].iter().all(|kind| derived.contains(kind)), "{derived:?}");
 }
