@@ -150,6 +150,8 @@ def check_every_named_metric_is_exported(network):
     texts |= {name: (DOCS / name).read_text() for name in ("monitoring.md", "runbook.md")}
     for source, text in texts.items():
         named = set(re.findall(r"\blarkspur_\w+", text))
+        # Only a watcher on Ethereum has these. The system tests of posting look for them.
+        named = {name for name in named if not name.startswith("larkspur_watcher_poster_")}
         assert named and named <= exported, f"{source} names {named - exported}"
 
 

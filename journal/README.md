@@ -140,6 +140,7 @@ These twenty decisions still shape the design. The sections after this one list 
 ## The base ledger
 
 - [650](650-an-archive-that-nobody-trusts.md) Followers write the log to object storage in chunks of 32 heights, and read each back just before they prune it.
+- [880](880-ethereum-as-the-base-ledger.md) On Ethereum a round is true by the verifier's own node, or under a QC, and the contract's address fixes its code and first state.
 - [860](860-followers-serve-settlement.md) Followers serve the ledger's reads on a second port, and one path for each batch makes settlement proofs in bulk.
 - [651](651-a-contract-that-sees-one-header.md) The contract for Ethereum takes one certified header a post, checks Ed25519 on chain, and has no owner.
 - [017](017-posters-look-in-rotation-and-yield.md) Members take turns to post batches to the ledger, with no coordination.

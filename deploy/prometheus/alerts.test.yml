@@ -365,3 +365,41 @@ tests:
             exp_annotations:
               summary: The archive lost or damaged an object, which the follower has written again.
               runbook: runbook.md#an-archive
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_watcher_poster_balance_gwei{instance="bad"}', values: 400000000x30 }
+      - { series: 'larkspur_watcher_poster_balance_gwei{instance="good"}', values: 600000000x30 }
+    alert_rule_test:
+      - alertname: LarkspurPosterBalanceLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The poster has less than half an ether, which is ten posts at its highest fee.
+              runbook: runbook.md#posting-to-ethereum
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_watcher_poster_failing{instance="bad"}', values: 1x30 }
+      - { series: 'larkspur_watcher_poster_failing{instance="good"}', values: 1x5 0x25 }
+    alert_rule_test:
+      - alertname: LarkspurPosterFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The watcher cannot post to Ethereum.
+              runbook: runbook.md#posting-to-ethereum
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_watcher_log_timestamp_seconds{instance="bad"}', values: 4000x30 }
+      - { series: 'larkspur_watcher_log_timestamp_seconds{instance="good"}', values: 4000x30 }
+      - { series: 'larkspur_watcher_poster_settled_timestamp_seconds{instance="bad"}', values: 1000x30 }
+      - { series: 'larkspur_watcher_poster_settled_timestamp_seconds{instance="good"}', values: 2000x30 }
+    alert_rule_test:
+      - alertname: LarkspurSettlementLags
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: What is final on Ethereum is more than 45 minutes behind the log.
+              runbook: runbook.md#posting-to-ethereum

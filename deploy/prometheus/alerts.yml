@@ -205,3 +205,26 @@ groups:
         annotations:
           summary: The archive lost or damaged an object, which the follower has written again.
           runbook: runbook.md#an-archive
+  - name: larkspur-ethereum
+    rules:
+      - alert: LarkspurPosterBalanceLow
+        expr: larkspur_watcher_poster_balance_gwei < 500000000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The poster has less than half an ether, which is ten posts at its highest fee.
+          runbook: runbook.md#posting-to-ethereum
+      - alert: LarkspurPosterFailing
+        expr: larkspur_watcher_poster_failing == 1
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: The watcher cannot post to Ethereum.
+          runbook: runbook.md#posting-to-ethereum
+      - alert: LarkspurSettlementLags
+        expr: larkspur_watcher_log_timestamp_seconds - larkspur_watcher_poster_settled_timestamp_seconds > 2700 and larkspur_watcher_poster_settled_timestamp_seconds > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: What is final on Ethereum is more than 45 minutes behind the log.
+          runbook: runbook.md#posting-to-ethereum

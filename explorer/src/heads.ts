@@ -38,7 +38,9 @@ export class Heads {
       "certified-note",
       `height ${whole(header.height)} · ${counted(endIndex(header), "entry", "entries")} in all`,
     );
-    this.#showGap(header);
+    if (this.client.committee.ledger.contract)
+      say("settled-note", "on Ethereum, which this page cannot check");
+    else this.#showGap(header);
   }
 
   #showGap(head: Header): void {

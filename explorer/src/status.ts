@@ -43,7 +43,11 @@ export async function fetchStatus(client: Client): Promise<Status> {
           verifyCertifiedHeader(client.committees, bytes(certified.certified_header)),
         )
       : undefined,
-    settled: settled ? verifyFinalRound(client.committees, bytes(settled.final_round)) : undefined,
+    // The page has no Ethereum node, and shows nothing that it has not verified.
+    settled:
+      settled && !client.committee.ledger.contract
+        ? verifyFinalRound(client.committees, bytes(settled.final_round))
+        : undefined,
   };
 }
 

@@ -1,4 +1,4 @@
-import type { Client } from "@larkspur/sdk";
+import { type Client, ProofError } from "@larkspur/sdk";
 
 import { byId, onFile, reason } from "./page.js";
 import { ofFile, type Result, showResult } from "./result.js";
@@ -48,7 +48,10 @@ export class Verify {
     // The last verdict must not stay up while closing proofs are fetched.
     showResult("verified", { title: "Verifying…" });
     const result = await catchingUp(client, () => ofFile(client.committees, bytes)).catch(
-      (error): Result => ({ tone: "bad", title: `✕ Rejected: ${reason(error)}` }),
+      (error): Result =>
+        error instanceof ProofError && error.code === "needs_chain"
+          ? { title: "Not checked: this takes `larkspur verify` and an Ethereum node" }
+          : { tone: "bad", title: `✕ Rejected: ${reason(error)}` },
     );
     if (client === this.#client && bytes === this.#bytes) showResult("verified", result);
   }

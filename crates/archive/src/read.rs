@@ -110,11 +110,14 @@ impl Archive {
         layout::rows(chunk, self.contents(object).await?).about(object)
     }
 
-    /// A round that the ledger signed, with the digests that it commits to.
+    /// A round that the stand-in signed, with the digests that it commits to. **On Ethereum, the
+    /// caller must check it against a node.**
     pub async fn round(&self, round: Round) -> Result<SettlingRound, Error> {
         let stored = self.unverified_round(round).await?;
-        let verified = stored.inbox.round.verify(&self.committee(u64::MAX));
-        verified.map(|()| stored).map_err(Fault::foreign).about(Object::Round(round))
+        match stored.inbox.round.verify(&self.committee(u64::MAX)) {
+            Ok(()) | Err(larkspur_proof::Error::NeedsChain) => Ok(stored),
+            Err(error) => Err(Fault::foreign(error).of(Object::Round(round))),
+        }
     }
 
     /// A round with the digests that it commits to. **Nothing shows that the ledger closed it.**

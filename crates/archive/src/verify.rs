@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use larkspur_chain::Validator;
-use larkspur_proof::{Batch, Committees, Digest, Header, Height, Round, RoundHeader};
+use larkspur_proof::{Batch, Committees, Digest, FinalRound, Header, Height, Round, RoundHeader};
 
 use crate::{
     Archive, Chunk, Error, Fault, Object, error::About, layout::SettlingRound, read::CHUNKS_AHEAD,
@@ -23,6 +23,8 @@ pub struct Report {
     pub last: Option<Header>,
     /// How many rounds verified.
     pub rounds: u64,
+    /// The last of them, which names those before it. On Ethereum, check it against a node.
+    pub last_round: Option<FinalRound>,
     /// The last of their heights that a final round settles.
     pub settled: Option<Height>,
     /// How many faults were found. Unless it is 0, the range is not whole.
@@ -206,6 +208,7 @@ impl<'a, F: FnMut(&Error)> Check<'a, F> {
             );
         }
         self.unabsorbed.insert(number, round.header().digest());
+        self.report.last_round = Some(round.inbox.round.clone());
         (self.round, self.next_round) = (Some(round), Some(number.next()));
         self.report.rounds += 1;
         Ok(true)

@@ -74,6 +74,11 @@ pub trait BaseLedger: Send + Sync {
 
     /// Does this role's part in getting `log` settled. It outlasts any failure of the ledger.
     fn run_poster(&self, log: Reader, role: Role) -> BoxFuture<'static, Infallible>;
+
+    /// Metrics that only this kind of ledger has.
+    fn gauges(&self) -> Vec<Gauge> {
+        Vec::new()
+    }
 }
 
 /// A store of batches outside the committee.
@@ -116,4 +121,14 @@ pub enum Role {
     Member(MemberId),
     /// Anyone else, who takes over only when no member does.
     NonMember,
+}
+
+/// One metric, without its process's prefix.
+pub struct Gauge {
+    /// Its name.
+    pub name: &'static str,
+    /// What it means.
+    pub help: &'static str,
+    /// Its value now.
+    pub value: u64,
 }

@@ -86,6 +86,11 @@ impl Checkpoint {
         Some(checkpoint)
     }
 
+    /// All headers before the batch's own.
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
     /// The chain that ends with `header`, whose checkpoint this is.
     pub fn chain(&self, header: Header) -> HeaderChain {
         let mut history = self.history.clone();

@@ -56,7 +56,9 @@ pub async fn run(Args { command: Command::Verify(args) }: Args, output: Output) 
         let wrong = clap::error::ErrorKind::ValueValidation;
         clap::Error::raw(wrong, "--to must not be below --from\n").exit();
     }
-    let archive = open(&args.archive, Access::Read, args.trust.load()?)?;
+    let known = args.trust.load()?;
+    let is_on_ethereum = args.trust.node.require(known.pinned())?.is_some();
+    let archive = open(&args.archive, Access::Read, known)?;
     let found = |error: &larkspur_archive::Error| {
         let (object, message) = (error.object.to_string(), error.to_string());
         let fault = json!({ "object": object, "fault": error.fault.kind(), "message": message });
@@ -66,6 +68,10 @@ pub async fn run(Args { command: Command::Verify(args) }: Args, output: Output) 
     let started = Instant::now();
     let report = archive.verify(Height(args.from), args.to.map(Height), found).await;
     let report = report.advise("check the archive's URL, keys and server, and try again")?;
+    if let Some(round) = report.last_round.as_ref().filter(|_| is_on_ethereum) {
+        let client = crate::user::connect(&args.trust, Default::default())?;
+        client.verify_round(round).await.map_err(crate::user::explain)?;
+    }
     print(&report, args.from, started.elapsed().as_secs_f64(), output)?;
     if report.faults == 0 {
         return Ok(());
@@ -77,7 +83,7 @@ pub async fn run(Args { command: Command::Verify(args) }: Args, output: Output) 
 }
 
 fn print(report: &Report, from: u64, seconds: f64, output: Output) -> Result {
-    let Report { batches, transactions, bytes, rounds, faults, settled, last } = report;
+    let Report { batches, transactions, bytes, rounds, faults, settled, last, .. } = report;
     let value = json!({
         "valid": *faults == 0,
         "faults": faults,

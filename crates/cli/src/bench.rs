@@ -32,6 +32,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
     #[command(flatten)]
+    ledger: trial::LedgerArgs,
+    #[command(flatten)]
     run: RunArgs,
     /// Plays a schedule drawn from the seed
     // Gains faults that nobody chose; there is no gain to measure. Off because they disturb the
@@ -65,6 +67,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         topology: Topology::named(&args.topology)?,
         dir: cluster::Options::fresh_dir_in(&args.dir.unwrap_or_else(env::temp_dir)),
         keep: run.keep,
+        anvil: args.ledger.anvil(),
         ..cluster::Options::new(run.binary()?, members)
     };
     let (down, down_region, ahead_mib) = (run.down, run.down_region, args.load.ahead_mib);

@@ -8,7 +8,7 @@ use larkspur_harness::{
 };
 
 use crate::{
-    common::{CommitteeArg, Output, Result},
+    common::{CommitteeArg, NodeArg, Output, Result},
     trial,
 };
 
@@ -27,6 +27,8 @@ pub struct Args {
     /// Where the ledger is [default: as in the committee file]
     #[arg(long, value_name = "URL")]
     ledger: Option<String>,
+    #[command(flatten)]
+    node: NodeArg,
     /// Adds up these tallies instead. It needs neither the committee file nor the ledger
     #[arg(long, value_name = "TALLY", num_args = 1.., conflicts_with = "histories")]
     merge: Vec<PathBuf>,
@@ -56,7 +58,8 @@ pub async fn run(args: Args, output: Output) -> Result {
         None => {
             let committee = args.committee.load()?;
             let url = args.ledger.unwrap_or_else(|| committee.file().ledger.url.clone());
-            check(committee, &url, args.histories, &|text| output.progress(text)).await?
+            let node = args.node.require(&committee)?;
+            check(committee, (&url, node), args.histories, &|text| output.progress(text)).await?
         }
     };
     if let Some(path) = args.tally {

@@ -27,6 +27,8 @@ pub struct Args {
     /// The length of the ledger's rounds
     #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = trial::seconds)]
     round_seconds: Duration,
+    #[command(flatten)]
+    ledger: trial::LedgerArgs,
 }
 
 #[tokio::main(worker_threads = 1)]
@@ -36,6 +38,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         base_port: Some(args.base_port).filter(|&port| port != 0),
         dir: args.dir,
         may_stall_ledger: false,
+        anvil: args.ledger.anvil(),
         ..Options::new(env::current_exe()?, args.members)
     };
     if let Some(Err(failure)) = trial::unless_interrupted(serve(&options, output)).await? {
@@ -46,16 +49,23 @@ pub async fn run(args: Args, output: Output) -> Result {
 }
 
 async fn serve(options: &Options, output: Output) -> Result<Infallible> {
-    let mut cluster = Cluster::start(options)
-        .await
-        .advise("if another `larkspur dev` is running, stop it, or pass --dir and --base-port")?;
+    let mut cluster = match Cluster::start(options).await {
+        Err(error @ larkspur_harness::Error::NoAnvil(_)) => return Err(error.into()),
+        started => started.advise(
+            "if another `larkspur dev` is running, stop it, or pass --dir and --base-port",
+        )?,
+    };
     let file = cluster.committee().file();
     let urls: Vec<_> = file.members.iter().map(|member| &member.url).collect();
     let committee = cluster.layout().committee();
     let pids: Vec<_> = cluster.committee().ids().map(|id| cluster.pid(id)).collect();
-    let json = json!({
+    let mut json = json!({
         "committee": committee, "members": urls, "pids": pids, "ledger": file.ledger.url
     });
+    if let Some(anvil) = cluster.anvil() {
+        json["ethereum_url"] = anvil.url().into();
+        json["ethereum_key"] = json!(cluster.layout().ethereum_key());
+    }
     output.print(&json, welcome(&cluster, options)?)?;
 
     let mut told = 0;
@@ -77,12 +87,19 @@ fn welcome(cluster: &Cluster, options: &Options) -> Result<String> {
         writeln!(text, "  {:10} {}  process {pid}", member.name, member.url)?;
     }
     writeln!(text, "  {:10} {}  a round every {:?}", "ledger", file.ledger.url, options.round)?;
+    let mut exports = String::new();
+    if let Some((anvil, contract)) = cluster.anvil().zip(file.ledger.contract()) {
+        let (url, key) = (anvil.url(), std::path::absolute(cluster.layout().ethereum_key())?);
+        writeln!(text, "  {:10} {url}  contract {}", "ethereum", contract.address)?;
+        write!(exports, "\n  export LARKSPUR_ETHEREUM_URL={url}")?;
+        write!(exports, "\n  export LARKSPUR_ETHEREUM_KEY={}", key.display())?;
+    }
     writeln!(text, "\nWatch it in a browser: {}/", file.members[0].url)?;
     let path = std::path::absolute(cluster.layout().committee())?;
     write!(
         text,
         "\nIn another terminal, try:\n\n  \
-         export LARKSPUR_COMMITTEE={}\n  \
+         export LARKSPUR_COMMITTEE={}{exports}\n  \
          larkspur submit 'pay 5 to Bo' --out payment.lkpc\n  \
          larkspur verify payment.lkpc\n  \
          larkspur status\n  \

@@ -13,7 +13,7 @@ use crate::{
 /// Say whether a transaction may be replaced: it is settled, dead, or not yet known
 ///
 /// Sign a replacement only after "dead", which is exit code 7. No refusal allows it: a transaction
-/// that members call expired can still be forced. The answer rests on the ledger's signature, and
+/// that members call expired can still be forced. The answer rests on the ledger, and
 /// on no member. Settled is exit code 0, and not yet known is 5.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur fate payment.lktx --wait")]
@@ -26,6 +26,10 @@ pub struct Args {
     // step needs to know whether to sign again. There is no gain to measure (journal 080).
     #[arg(long)]
     wait: bool,
+    /// On Ethereum: the --ledger-listen of a follower that you run. Its word is taken that the
+    /// transaction has not settled. Without it, only a ledger-only transaction is ever found dead
+    #[arg(long, value_name = "URL")]
+    own_follower: Option<String>,
     #[command(flatten)]
     out: OutArgs,
     #[command(flatten)]
@@ -35,7 +39,10 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
-    let client = user::connect(&args.committee, Options::default())?;
+    let (is_own_follower, ledger_url) = (args.own_follower.is_some(), args.own_follower.clone());
+    let options = Options { is_own_follower, ledger_url, ..Options::default() };
+    let client = user::connect(&args.committee, options)?;
+    let is_on_ethereum = client.committee().file().ledger.contract().is_some();
     let path = Path::new(&args.transaction);
     let promise = Promise::in_file(path, &client).await;
     let held = match args.transaction.parse() {
@@ -44,8 +51,14 @@ pub async fn run(args: Args, output: Output) -> Result {
             return Err(anyhow!("{} is no id or file", args.transaction))
                 .advise("give the file that `submit` saved, or an id of 80 hexadecimal digits");
         }
-        Err(_) => Held::read(path, &client.committees())?,
+        Err(_) => Held::read(path, &client).await?,
     };
+    if is_on_ethereum
+        && !is_own_follower
+        && matches!(&held, Held::Transaction(it) if !it.is_ledger_only())
+    {
+        output.progress("without --own-follower, this cannot find the transaction dead");
+    }
     if args.wait {
         output.progress("waiting until it is settled, or can no longer be...");
     }
@@ -59,7 +72,8 @@ pub async fn run(args: Args, output: Output) -> Result {
         Fate::Dead(proof) => {
             promise.check_absence(&proof)?;
             let save = || args.out.write(Some(&held.id()), "lkap", &proof.to_bytes());
-            let file = args.out.is_given().then(save).transpose()?;
+            // On Ethereum there is no proof that anybody else could check.
+            let file = (args.out.is_given() && !is_on_ethereum).then(save).transpose()?;
             output.print(&json!({ "fate": "dead", "id": held.id(), "file": file }), "dead")?;
             Err(user::dead(&proof))
         }

@@ -4,14 +4,16 @@ use anyhow::{anyhow, ensure};
 use futures::{FutureExt, future::select_all};
 use larkspur_api::server::{self, Tls};
 use larkspur_archive::Access;
+use larkspur_base::Backend;
+use larkspur_ethereum::Ethereum;
 use larkspur_follower::{Begin, Config, Error, Follower, OpenError, Upstream};
 use serde_json::json;
 
 use crate::{
     archive,
     common::{
-        Advise, CommitteeArg, Exit, Failure, Output, Result, bind, reload_tls_on_hangup,
-        reserve_descriptors, stop_signal,
+        Advise, CommitteeArg, Exit, Failure, NodeArg, Output, Result, bind, for_client,
+        reload_tls_on_hangup, reserve_descriptors, stop_signal,
     },
 };
 
@@ -23,6 +25,8 @@ use crate::{
 pub struct Args {
     #[command(flatten)]
     committee: CommitteeArg,
+    #[command(flatten)]
+    node: NodeArg,
     /// The follower's directory. It is made if missing. Evidence goes to alarms/ in it
     #[arg(long, value_name = "DIR", default_value = "larkspur-follower")]
     data: PathBuf,
@@ -113,6 +117,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         ..server::Options::default()
     };
     let committee = args.committee.load()?;
+    let node = args.node.require(&committee)?;
     let archive = archive::open_for_follower(args.archive, Access::Write, &committee).await?;
     let read_archive =
         archive::open_for_follower(args.read_archive, Access::Read, &committee).await?;
@@ -126,13 +131,22 @@ pub async fn run(args: Args, output: Output) -> Result {
         server,
         ..Config::new(committee, args.data)
     };
-    serve(config, args.listen, args.admin_listen, args.ledger_listen, args.exit_on_alarm, output)
-        .await
+    serve(
+        config,
+        node,
+        args.listen,
+        args.admin_listen,
+        args.ledger_listen,
+        args.exit_on_alarm,
+        output,
+    )
+    .await
 }
 
 /// Runs a follower or a watcher until a signal stops it.
 pub async fn serve(
-    config: Config,
+    mut config: Config,
+    node: Option<Ethereum>,
     listen: SocketAddr,
     admin_listen: Option<SocketAddr>,
     ledger_listen: Option<SocketAddr>,
@@ -143,7 +157,12 @@ pub async fn serve(
     reserve_descriptors(config.server.limits.connections)?;
     let (role, data) = (config.role.name(), config.data.clone());
     let scheme = if config.server.tls.is_some() { "https" } else { "http" };
-    let follower = match Follower::open(config, &larkspur_ledger::StandInBackend) {
+    config.ethereum = for_client(node.clone());
+    let backend: &dyn Backend = match &node {
+        Some(node) => node,
+        None => &larkspur_ledger::StandInBackend,
+    };
+    let follower = match Follower::open(config, backend) {
         Err(error @ Error::Url(_)) => {
             Err(error).advise("write a source like http://127.0.0.1:7800")
         }

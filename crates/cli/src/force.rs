@@ -2,7 +2,7 @@ use larkspur_client::{Code, Error, Forced, Inclusion, Key, Options};
 use larkspur_proof::Via;
 
 use crate::{
-    common::{Output, Result, TrustArgs},
+    common::{AccountArgs, Output, Result, TrustArgs, for_client},
     user::{self, OutArgs, Summary, TransactionArgs},
 };
 
@@ -12,6 +12,9 @@ use crate::{
 /// "settled ahead", and "settled" once the committee has closed the segment before it.
 /// Without --out, the file is named after the transaction. The signed transaction is saved beside
 /// it before it is sent, as a .lktx file.
+///
+/// On Ethereum it costs gas, and returns once a finalized block has its slot, in about a quarter of
+/// an hour. With --wait it also closes the round, if no watcher does.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur force 'withdraw everything' --ledger-only --wait")]
 pub struct Args {
@@ -32,12 +35,22 @@ pub struct Args {
     out: OutArgs,
     #[command(flatten)]
     committee: TrustArgs,
+    #[command(flatten)]
+    account: AccountArgs,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(args: Args, output: Output) -> Result {
+pub async fn run(mut args: Args, output: Output) -> Result {
     args.out.check()?;
-    let client = user::connect(&args.committee, Options::default())?;
+    let known = args.committee.load()?;
+    let node = args.committee.node.require(known.pinned())?;
+    let node = node.map(|node| args.account.pay_for(node)).transpose()?;
+    let ethereum = for_client(node.clone());
+    if node.is_some() {
+        // It must get into a block before it expires.
+        args.transaction.prefer_greatest_lifetime(known.pinned());
+    }
+    let client = user::connect(&args.committee, Options { ethereum, ..Options::default() })?;
     let via = if args.ledger_only { Via::Ledger } else { Via::Either };
     let saved = args.transaction.saved(&client, via, &args.out, output).await?;
     let transaction = &saved.transaction;
@@ -49,8 +62,13 @@ pub async fn run(args: Args, output: Output) -> Result {
         let summary = summary.saved(inclusion, &args.out).map_err(|it| it.context(forced))?;
         output.print(&summary, &summary)
     };
-    match client.force(transaction).await {
-        Ok(Forced::Accepted(receipt)) => show(&Inclusion::Accepted(receipt))?,
+    if node.is_some() {
+        output.progress("waiting for a finalized block with its slot...");
+    }
+    let slot = match client.force(transaction).await {
+        Ok(Forced::Accepted(receipt)) => {
+            show(&Inclusion::Accepted(receipt.clone())).map(|()| receipt.position)?
+        }
         Ok(Forced::Settled(proof)) => return show(&Inclusion::Settled(*proof)),
         Err(Error::Refused(refusal)) if refusal.code == Code::Unreachable => {
             let why = format!("the ledger did not answer ({})", refusal.message);
@@ -58,9 +76,12 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         Err(Error::Refused(refusal)) => return Err(saved.refused(refusal)),
         Err(error) => return Err(user::explain(error)),
-    }
+    };
     if args.wait {
         output.progress("waiting for the round to close...");
+        if let Some(node) = node {
+            node.close(slot.round).await.map_err(|it| saved.unknown("force", &it.to_string()))?;
+        }
         show(&client.wait_final(Key::Id(*transaction.id())).await.map_err(user::explain)?)?;
     }
     Ok(())

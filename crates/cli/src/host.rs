@@ -147,7 +147,7 @@ async fn play_load(
 
     let (url, progress) = (committee.file().ledger.url.clone(), |text| output.progress(text));
     let path = args.out.join(format!("load-{index}.tally"));
-    check(committee, &url, vec![history], &progress).await?.save(&path)?;
+    check(committee, (&url, None), vec![history], &progress).await?.save(&path)?;
     if !args.run.keep {
         fs::remove_dir_all(&args.dir)?;
     }

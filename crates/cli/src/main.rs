@@ -8,6 +8,7 @@ mod completions;
 mod demo;
 mod dev;
 mod epoch;
+mod ethereum;
 mod evidence;
 mod fate;
 mod follow;
@@ -84,6 +85,7 @@ enum Command {
     Follower(follower::Args),
     Archive(archive::Args),
     Watch(watch::Args),
+    Ethereum(ethereum::Args),
     // For trying and testing.
     Demo(demo::Args),
     Dev(dev::Args),
@@ -132,6 +134,7 @@ fn run(command: Command, output: Output) -> Result {
         Command::Follower(args) => follower::run(args, output),
         Command::Archive(args) => archive::run(args, output),
         Command::Watch(args) => watch::run(args, output),
+        Command::Ethereum(args) => ethereum::run(args, output),
         Command::Ledger(args) => ledger::run(args),
         // For trying and testing.
         Command::Demo(args) => demo::run(args, output),

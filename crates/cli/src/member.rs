@@ -1,5 +1,7 @@
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
+use larkspur_base::Backend;
 use larkspur_ledger::StandInBackend;
 use larkspur_member::{Config, RunError};
 use tokio::{
@@ -9,7 +11,10 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    common::{Advise, Result, affordable_connections, on_hangup, reserve_descriptors, stop_signal},
+    common::{
+        Advise, CommitteeArg, Result, affordable_connections, on_hangup, open_node,
+        reserve_descriptors, stop_signal,
+    },
     setup::permit,
 };
 
@@ -26,6 +31,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result {
     let mut config = Config::load(&args.config).advise("see docs/operate/configuration.md")?;
     permit::require_spent(&config.key)?;
+    let backend = backend(&config)?;
     let at_start = config.clone();
     config.limits.max_connections = affordable_connections(config.limits.max_connections);
     reserve_descriptors(config.limits.max_connections.get())?;
@@ -41,16 +47,26 @@ pub async fn run(args: Args) -> Result {
         stop_signal.await;
         stopper.cancel();
     });
-    let ended = tokio::task::spawn_blocking(move || {
-        larkspur_member::run(&settings, &StandInBackend, &stop)
-    })
-    .await?;
+    let ended =
+        tokio::task::spawn_blocking(move || larkspur_member::run(&settings, &*backend, &stop))
+            .await?;
     let advice = match &ended {
         Err(RunError::Halt(_)) => "keep the data as it is, and see docs/operate/evidence.md",
         Err(RunError::Disk(_)) => "make room or repair the disk, then start the member again",
         _ => "nothing has been changed on disk: correct this, then start the member again",
     };
     ended.advise(advice)
+}
+
+fn backend(config: &Config) -> Result<Box<dyn Backend + Send>> {
+    // The member reports a file that cannot be used.
+    let committee = CommitteeArg { path: config.committee.clone() }.load().ok();
+    let Some(committee) = committee.filter(|it| it.file().ledger.contract().is_some()) else {
+        return Ok(Box::new(StandInBackend));
+    };
+    let url = config.ethereum_url.as_ref().context("this network settles on Ethereum");
+    let url = url.advise("set ethereum_url to your own node in the member's configuration")?;
+    Ok(Box::new(open_node(url, &committee)?))
 }
 
 /// `at_start` is the file as it was first read.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use larkspur_client::Options;
+use larkspur_client::{Client, Inclusion, Options};
 use larkspur_proof::{Committees, Preconfirmation, SettlementProof, codec::Codec};
 use serde_json::json;
 
@@ -57,11 +57,10 @@ pub async fn run(args: Args, output: Output) -> Result {
             }
             proofs => proofs.map_err(user::explain)?,
         };
-        let known = client.committees();
         for (file, proof) in files.iter().zip(&proofs) {
-            proof
-                .iter()
-                .try_for_each(|proof| write(&file.with_extension("lksp"), proof, &known))?;
+            if let Some(proof) = proof {
+                write(&file.with_extension("lksp"), proof, &client).await?;
+            }
         }
         let all = files.into_iter().zip(held).zip(proofs);
         (files, held) = all.filter_map(|(it, proof)| proof.is_none().then_some(it)).unzip();
@@ -124,15 +123,16 @@ fn read(path: &Path, known: &Committees) -> Result<Preconfirmation> {
 }
 
 /// It replaces nothing. Nor does it sync, as the pre-confirmation stays and gives the proof again.
-fn write(path: &Path, proof: &SettlementProof, known: &Committees) -> Result {
+async fn write(path: &Path, proof: &SettlementProof, client: &Client) -> Result {
     match File::create_new(path).and_then(|mut file| file.write_all(&proof.to_bytes())) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
         written => return Ok(written.with_context(|| format!("cannot write {}", path.display()))?),
     }
-    let is_as_good = |old: SettlementProof| {
-        old == *proof || (old.id == proof.id && old.verify(known.nearest(old.header.epoch)).is_ok())
-    };
-    if SettlementProof::from_bytes(user::read(path)?).is_ok_and(is_as_good) {
+    if let Ok(old) = SettlementProof::from_bytes(user::read(path)?)
+        && (old == *proof
+            || (old.id == proof.id
+                && client.verify_inclusion(&Inclusion::Settled(old)).await.is_ok()))
+    {
         return Ok(());
     }
     Err(anyhow!("{} exists, and is not that transaction's settlement proof", path.display()))

@@ -4,6 +4,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, anyhow};
 use larkspur_harness::{
+    cluster::Anvil,
     load::{Burst, Trace, Traffic},
     report::Report,
 };
@@ -101,5 +102,25 @@ pub async fn unless_interrupted<T>(work: impl Future<Output = T>) -> Result<Opti
     tokio::select! {
         done = work => Ok(Some(done)),
         () = stop => Ok(None),
+    }
+}
+
+/// Which base ledger a local network has.
+#[derive(clap::Args)]
+pub struct LedgerArgs {
+    /// The base ledger. `ethereum` starts a local chain, deploys the contract, and runs a watcher
+    // Gains a run of the real settlement path; there is no gain in speed. Off because it needs anvil.
+    // Turn it on to develop for a network that settles on Ethereum (journal 880).
+    #[arg(long, value_name = "KIND", default_value = "stand-in", value_parser = ["stand-in", "ethereum"])]
+    ledger: String,
+    /// The local chain's program. contracts/install.sh installs the default
+    #[arg(long, value_name = "FILE", env = "LARKSPUR_ANVIL", default_value = Anvil::INSTALLED)]
+    anvil: PathBuf,
+}
+
+impl LedgerArgs {
+    /// `None` for the stand-in.
+    pub fn anvil(self) -> Option<PathBuf> {
+        (self.ledger == "ethereum").then_some(self.anvil)
     }
 }

@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
-use larkspur_proof::{AbsenceProof, Evidence, codec::Codec};
+use larkspur_client::{Inclusion, Options};
+use larkspur_proof::{AbsenceProof, Digest, Error, Evidence, codec::Codec};
 
 use crate::{
     common::{Output, Result, TrustArgs},
@@ -12,10 +13,15 @@ use crate::{
 ///
 /// It reads the file and the committee file, and connects to nobody. A proof from a later epoch
 /// than that file's also needs --closing-proofs. A valid absence proof exits with 7, because it shows that its transaction is dead.
+///
+/// On Ethereum, a proof that rests on a round also needs --ethereum-url, or else --round-digest.
 #[derive(clap::Args)]
 pub struct Args {
     /// The proof. Its first four bytes say which kind it is
     file: PathBuf,
+    /// On Ethereum: what the contract's `roundDigest` gives for the proof's round, in a finalized block
+    #[arg(long, value_name = "HEX", value_parser = digest)]
+    round_digest: Option<Digest>,
     #[command(flatten)]
     committee: TrustArgs,
 }
@@ -42,6 +48,23 @@ pub fn run(args: Args, output: Output) -> Result {
         let proof = proof.and_then(|proof| proof.verify(known.newest()).map(|()| proof));
         return Err(user::dead(&proof.map_err(|error| user::invalid(&args.file, &error))?));
     }
-    let summary = Summary::of(&user::read_proof(&args.file, &known)?);
+    let inclusion = user::decode_proof(&args.file)?;
+    let verified = match (inclusion.verify_with(&known), &args.round_digest) {
+        (Err(Error::NeedsChain), Some(digest)) => inclusion.verify_on_chain(&known, digest),
+        (Err(Error::NeedsChain), None) => Ok(ask_node(&args)?.position()),
+        (verified, _) => verified,
+    };
+    verified.map_err(|error| user::invalid(&args.file, &error))?;
+    let summary = Summary::of(&inclusion);
     output.print(&summary, format_args!("valid: {summary}"))
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn ask_node(args: &Args) -> Result<Inclusion> {
+    user::read_proof(&args.file, &user::connect(&args.committee, Options::default())?).await
+}
+
+/// Ethereum's tools write it with `0x`.
+fn digest(text: &str) -> anyhow::Result<Digest> {
+    Ok(text.strip_prefix("0x").unwrap_or(text).parse()?)
 }

@@ -1,9 +1,11 @@
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
+use larkspur_archive::Access;
 use larkspur_follower::Config;
 
 use crate::{
-    common::{CommitteeArg, Output, Result},
+    archive,
+    common::{AccountArgs, CommitteeArg, NodeArg, Output, Result},
     follower,
 };
 
@@ -11,10 +13,16 @@ use crate::{
 ///
 /// A watcher is a follower of all members that also posts certified batches to the ledger if the
 /// committee does not. It needs no key, and takes in clients' pre-confirmations to check.
+///
+/// On Ethereum only watchers post, so a watcher needs a node and a funded account.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     committee: CommitteeArg,
+    #[command(flatten)]
+    node: NodeArg,
+    #[command(flatten)]
+    account: AccountArgs,
     /// The watcher's directory. It is made if missing. Evidence goes to alarms/ in it
     #[arg(long, value_name = "DIR", default_value = "larkspur-watch")]
     data: PathBuf,
@@ -33,6 +41,11 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = Config::WATCHER_RETENTION.as_secs())]
     #[arg(value_parser = follower::parse_retention)]
     retention_seconds: u64,
+    /// Also write the whole log here, as `larkspur follower --archive` does
+    // Spares a small network a follower of its own. Off because it grows for ever. Turn it on for one
+    // process for each archive (journal 650).
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
     /// Exit with code 6 at the first alarm, instead of watching on
     // Lets a supervisor or script act on the exit code; there is no gain to measure. Off because a
     // process that stays up goes on serving the evidence and taking claims. Turn it on where
@@ -43,12 +56,16 @@ pub struct Args {
 
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args, output: Output) -> Result {
+    let committee = args.committee.load()?;
+    let node = args.node.require(&committee)?.map(|node| args.account.pay_for(node)).transpose()?;
     let config = Config {
+        archive: archive::open_for_follower(args.archive, Access::Write, &committee).await?,
         retention: Some(Duration::from_secs(args.retention_seconds)),
-        ..Config::watcher(args.committee.load()?, args.data)
+        ..Config::watcher(committee, args.data)
     };
     follower::serve(
         config,
+        node,
         args.listen,
         args.admin_listen,
         args.ledger_listen,

@@ -9,12 +9,14 @@ use crate::{
     ledger::{LEDGER_TIMEOUT, poll},
 };
 
-/// The answer to "may I sign a replacement?". It rests on the ledger's signature alone.
+/// The answer to "may I sign a replacement?". It rests on the stand-in's signature, or on
+/// the caller's own Ethereum node and [follower](crate::Options::is_own_follower).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fate {
     /// No: it is final, behind the settled head or ahead of it.
     Settled(Box<Inclusion>),
-    /// Yes: it has no position and can never get one. The proof has been verified.
+    /// Yes: it has no position and can never get one. The proof has been verified. On Ethereum it has
+    /// no signature, and convinces nobody else.
     Dead(Box<AbsenceProof>),
     /// Not yet: it may still settle. Send the same bytes again, or ask later.
     Unknown,
@@ -27,6 +29,9 @@ impl Client {
     pub async fn fate(&self, transaction: &Transaction) -> Result<Fate, Error> {
         // This ledger knows nothing of one that is damaged or is another network's.
         transaction.verify(&self.network.certificates.newest()).map_err(Refusal::from)?;
+        if self.is_on_ethereum() {
+            return self.fate_on_ethereum(transaction).await;
+        }
         if let Some(inclusion) = self.ledger_inclusion(Key::Id(*transaction.id())).await? {
             let is_final = inclusion.is_final();
             return Ok(if is_final { Fate::Settled(inclusion.into()) } else { Fate::Unknown });

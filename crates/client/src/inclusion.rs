@@ -8,8 +8,9 @@ use larkspur_api::{
     v1::{self, lookup_request::By, standing::Proof},
 };
 use larkspur_proof::{
-    CertificateKind, Claim, ClaimedEntry, Committee, Committees, Evidence, ForcedProof,
-    ForcedReceipt, Header, Position, Preconfirmation, SettlementProof, TxId, codec::Codec,
+    CertificateKind, Claim, ClaimedEntry, Committee, Committees, Digest, Evidence, FinalRound,
+    ForcedProof, ForcedReceipt, Header, Position, Preconfirmation, SettlementProof, TxId,
+    codec::Codec,
 };
 
 use crate::{
@@ -94,6 +95,15 @@ impl Inclusion {
         }
     }
 
+    /// The round that it rests on.
+    pub fn round(&self) -> Option<&FinalRound> {
+        match self {
+            Self::Certified(_) | Self::Posted(_) | Self::Accepted(_) => None,
+            Self::SettledAhead(proof) => Some(&proof.round),
+            Self::Settled(proof) => Some(&proof.round),
+        }
+    }
+
     /// Whether the ledger can never take it back.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Settled(_) | Self::SettledAhead(_))
@@ -117,6 +127,21 @@ impl Inclusion {
             Self::Accepted(_) | Self::SettledAhead(_) => committees.newest(),
             Self::Settled(proof) => committees.nearest(proof.header.epoch),
         })
+    }
+
+    /// [`Self::verify_with`] on Ethereum, given the true digest of [its round](Self::round).
+    pub fn verify_on_chain(
+        &self,
+        committees: &Committees,
+        trusted: &Digest,
+    ) -> Result<Position, larkspur_proof::Error> {
+        match self {
+            Self::SettledAhead(proof) => proof.verify_on_chain(committees.newest(), trusted),
+            Self::Settled(proof) => {
+                proof.verify_on_chain(committees.nearest(proof.header.epoch), trusted)
+            }
+            _ => self.verify_with(committees),
+        }
     }
 
     /// Whether this and `certified`, which share an id or a position, can both be true.
@@ -278,6 +303,21 @@ impl Client {
 
     /// A transaction's inclusion, by the ledger alone.
     pub async fn ledger_inclusion(&self, key: Key) -> Result<Option<Inclusion>, Error> {
+        if self.is_on_ethereum() {
+            self.node()?;
+        }
+        match (self.served_inclusion(key).await, key) {
+            (served @ (Ok(None) | Err(Error::Refused(_))), Key::Id(id))
+                if self.is_on_ethereum() =>
+            {
+                self.forced_inclusion(id).await?.map_or(served, |forced| Ok(Some(forced)))
+            }
+            (served, _) => served,
+        }
+    }
+
+    /// By whoever serves the ledger's API.
+    async fn served_inclusion(&self, key: Key) -> Result<Option<Inclusion>, Error> {
         let mut ledger = self.network.ledger();
         let response =
             match answer(LEDGER_TIMEOUT, ledger.lookup(v1::LookupRequest::from(key))).await {
@@ -293,7 +333,7 @@ impl Client {
         if let Some(header) = inclusion.header() {
             self.catch_up_with_ledger(header).await;
         }
-        let position = inclusion.verify_with(&self.committees())?;
+        let position = self.verify_inclusion(&inclusion).await?;
         if key.matches(inclusion.id(), position) {
             Ok(Some(inclusion))
         } else {

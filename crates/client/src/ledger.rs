@@ -4,17 +4,17 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, stream};
 use larkspur_api::{
-    Channel,
+    Channel, Code, Refusal,
     v1::{self, follow_request, follow_response, force_response, ledger_client::LedgerClient},
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, FinalRound, ForcedReceipt, Header, Height, Inbox, Position, Round,
-    SettlementProof, Transaction, codec::Codec,
+    RoundHeader, SettlementProof, Transaction, codec::Codec,
 };
 use tonic::Streaming;
 
 use crate::{
-    ChainSource, Client, Error, certificates::off_thread, error::answer, members::verified_round,
+    ChainSource, Client, Error, certificates::off_thread, error::answer, ethereum::unsigned_receipt,
 };
 
 /// A ledger that has just started may wait for witnesses for 20 s before it answers (G22b).
@@ -56,8 +56,15 @@ pub struct LedgerStatus {
 
 impl Client {
     /// Sends a transaction straight to the ledger. It needs no member. After
-    /// [`Code::Unreachable`](crate::Code::Unreachable), force the same bytes again.
+    /// [`Code::Unreachable`], force the same bytes again.
+    ///
+    /// On Ethereum, [the node](crate::Options::ethereum) needs an account, and this returns once a
+    /// finalized block has the slot. The receipt has no signature.
     pub async fn force(&self, transaction: &Transaction) -> Result<Forced, Error> {
+        if self.is_on_ethereum() {
+            let slot = self.node()?.force(transaction.clone()).await?;
+            return Ok(Forced::Accepted(unsigned_receipt(*transaction.id(), slot)));
+        }
         let request = v1::ForceRequest { transaction: transaction.bytes().clone() };
         let response = answer(LEDGER_TIMEOUT, self.network.ledger().force(request)).await?;
         let (id, forced) = match response.outcome.ok_or(Error::UNRELATED_PROOF)? {
@@ -86,20 +93,24 @@ impl Client {
         self.status_of(self.network.ledger()).await
     }
 
-    /// The same on a connection of its own, which is then closed. Feeds must not hold the
-    /// connections that others need for forcing.
-    pub(crate) async fn ledger_status_once(&self) -> Option<LedgerStatus> {
+    /// The ledger's newest round. The stand-in is asked on a connection of its own, which is then
+    /// closed: feeds must not hold the connections that others need for forcing.
+    pub(crate) async fn newest_round_once(&self) -> Result<Option<FinalRound>, Error> {
+        if self.is_on_ethereum() {
+            return Ok(self.node()?.newest().await?.map(RoundHeader::unsigned));
+        }
         let url = self.network.roster().ledger_url.clone();
         // For `https`, this reads the system's roots from disk.
-        let ledger = off_thread(move || larkspur_api::ledger_client(&url)).await.ok()?;
-        self.status_of(ledger).await.ok()
+        let ledger = off_thread(move || larkspur_api::ledger_client(&url)).await;
+        let ledger = ledger.map_err(|error| Refusal::new(Code::Unreachable, error.to_string()))?;
+        Ok(self.status_of(ledger).await?.final_round)
     }
 
     async fn status_of(&self, mut ledger: LedgerClient<Channel>) -> Result<LedgerStatus, Error> {
         let status = answer(LEDGER_TIMEOUT, ledger.status(v1::LedgerStatusRequest {})).await?;
         Ok(LedgerStatus {
             posted_height: Height(status.posted_height),
-            final_round: verified_round(status.final_round, self.committee())?,
+            final_round: self.verified_round(status.final_round).await?,
             settled_ahead: status.settled_ahead,
             round_length: Duration::from_millis(status.round_ms),
         })
@@ -112,7 +123,7 @@ impl Client {
         Box::pin(stream::unfold(start, |(client, round, mut call)| async move {
             loop {
                 match client.read_round(round, call.take()).await {
-                    Ok((inbox, call)) => return Some((inbox, (client, round.next(), Some(call)))),
+                    Ok((inbox, call)) => return Some((inbox, (client, round.next(), call))),
                     Err(error) => tracing::debug!(%round, %error, "cannot read the ledger"),
                 }
                 tokio::time::sleep(POLL_EVERY).await;
@@ -164,7 +175,11 @@ impl Client {
         &self,
         round: Round,
         call: Option<Streaming<v1::RoundsResponse>>,
-    ) -> Result<(Inbox, Streaming<v1::RoundsResponse>), Error> {
+    ) -> Result<(Inbox, Option<Streaming<v1::RoundsResponse>>), Error> {
+        if self.is_on_ethereum() {
+            let inbox = self.node()?.inbox(round).await?;
+            return Ok((inbox.ok_or(Refusal::from(Code::NotFound))?, None));
+        }
         let request = v1::RoundsRequest { from_round: round.0 };
         let mut call = match call {
             Some(call) => call,
@@ -174,7 +189,7 @@ impl Client {
         let inbox = off_thread(|| Inbox::from_bytes(bytes)).await?;
         inbox.round.verify(self.committee())?;
         if inbox.round.header.round == round {
-            Ok((inbox, call))
+            Ok((inbox, Some(call)))
         } else {
             Err(Error::UNRELATED_PROOF)
         }

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, Refusal, v1};
 use larkspur_proof::{
-    CertifiedHeader, Committee, FinalRound, Height, MemberId, MemberSet, Preconfirmation,
-    codec::Codec,
+    CertifiedHeader, FinalRound, Height, MemberId, MemberSet, Preconfirmation, codec::Codec,
 };
 use tokio::time::{Instant, timeout};
 
@@ -82,7 +81,7 @@ impl Client {
             oldest_height: Height(status.oldest_height),
             in_flight: status.in_flight,
             connected: committee.ids().filter(is_connected).collect(),
-            final_round: verified_round(status.final_round, committee)?,
+            final_round: self.round_in_status(status.final_round).await?,
             refusing: status.refusing.map(Refusal::from),
         })
     }
@@ -179,16 +178,6 @@ impl Client {
         }
         Ok(status)
     }
-}
-
-/// The round in a field that is empty before the first.
-pub(crate) fn verified_round(
-    bytes: Bytes,
-    committee: &Committee,
-) -> Result<Option<FinalRound>, Error> {
-    let round = decode_optional::<FinalRound>(bytes)?;
-    round.iter().try_for_each(|round| round.verify(committee))?;
-    Ok(round)
 }
 
 fn decode_optional<T: Codec>(bytes: Bytes) -> Result<Option<T>, Error> {

@@ -10,7 +10,9 @@ use larkspur_api::{Channel, v1::ledger_client::LedgerClient};
 use larkspur_proof::{CertificateKind, Committee, MemberId};
 use tokio::{runtime::Handle, sync::watch};
 
-use crate::{Certificates, Token, epochs::LedgerWatch, feed::NewestSeen, roster::Roster};
+use crate::{
+    Certificates, EthereumNode, Token, epochs::LedgerWatch, feed::NewestSeen, roster::Roster,
+};
 
 /// How a [`Client`](crate::Client) behaves. The defaults suit a committee on one continent.
 #[derive(Clone, Debug)]
@@ -20,6 +22,14 @@ pub struct Options {
     pub member_urls: BTreeMap<MemberId, String>,
     /// Where to reach the ledger, instead of at its URL in the committee file.
     pub ledger_url: Option<String>,
+    /// On a network that settles on Ethereum, the node that says what is final. Pre-confirmations and
+    /// certified feeds need none. All that rests on a round fails without it, with `NeedsChain`.
+    pub ethereum: Option<Arc<dyn EthereumNode>>,
+    /// On Ethereum: `ledger_url` is the caller's own follower, whose word is taken that a transaction
+    /// is not in the settled log. Otherwise only a ledger-only transaction is ever found dead.
+    // Gains the answer "dead" for any transaction; there is no gain to measure. Off because a follower
+    // that lies can make its user pay twice. Turn it on only for a follower that you run (journal 880).
+    pub is_own_follower: bool,
     /// The credential to submit with. Without one, the client shares the anonymous allowance.
     pub token: Option<Token>,
     /// Followers for feeds to read from, instead of the members. The ledger still supplies what
@@ -56,6 +66,8 @@ impl Default for Options {
         Self {
             member_urls: BTreeMap::new(),
             ledger_url: None,
+            ethereum: None,
+            is_own_follower: false,
             token: None,
             follower_urls: Vec::new(),
             certificate: CertificateKind::Early,

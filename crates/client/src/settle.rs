@@ -8,7 +8,7 @@ use larkspur_proof::{
     FinalRound, Header, Height, Preconfirmation, SettlementProof, codec::Codec, merkle::Path,
 };
 
-use crate::{Client, Error, error::answer, ledger::LEDGER_TIMEOUT, members::verified_round};
+use crate::{Client, Error, error::answer, ledger::LEDGER_TIMEOUT};
 
 impl Client {
     /// The verified settlement proof of each pre-confirmation, or `None` if it is not settled yet.
@@ -59,7 +59,7 @@ impl Client {
                 Err(error) if error.code() == Some(Code::NotFound) => return Ok(None),
                 response => response?,
             };
-        let round = verified_round(response.final_round, self.committee())?;
+        let round = self.verified_round(response.final_round).await?;
         let round = round.filter(|_| (1..=asked).contains(&response.header_paths.len()));
         let round = round.ok_or(Error::UNRELATED_PROOF)?;
         let paths = response.header_paths.into_iter().map(Path::from_bytes);

@@ -26,6 +26,8 @@ pub struct Config {
     /// An archive that it reads before its upstream, and again whenever that has nothing for it.
     /// Its batches need not be settled, so leave this out with [`Upstream::Ledger`].
     pub read_archive: Option<Archive>,
+    /// On a network that settles on Ethereum, the node that it trusts. Its backend must be the same.
+    pub ethereum: Option<Arc<dyn larkspur_client::EthereumNode>>,
     /// How often it asks each source, and the ledger, for its newest header.
     pub poll_interval: Duration,
     /// The most feeds that it serves at once.
@@ -52,6 +54,7 @@ impl Config {
             retention: None,
             archive: None,
             read_archive: None,
+            ethereum: None,
             poll_interval: Duration::from_secs(1),
             max_feeds: Self::MAX_FEEDS,
             server: server::Options::default(),

@@ -143,6 +143,9 @@ async fn metrics(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse,
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
+    for gauge in shared.ledger.gauges() {
+        registry.register(gauge.name, gauge.help, ConstGauge::new(gauge.value));
+    }
     if let Some(archiving) = &shared.archiving {
         archiving.register_metrics(&shared, &mut registry);
     }

@@ -108,7 +108,17 @@ impl Follower {
         }
         if shared.config.role == Role::Watcher {
             let (log, role) = (shared.reader.clone(), larkspur_base::Role::NonMember);
-            tasks.push(shared.ledger.run_poster(log, role).map(Ok).boxed());
+            let (poster, mut alarms) =
+                (shared.ledger.run_poster(log, role), shared.alarms.subscribe());
+            // The stand-in refuses a log that breaks a rule. A contract cannot tell (X4).
+            let has_contract = shared.config.committee.file().ledger.contract().is_some();
+            tasks.push(Box::pin(async move {
+                tokio::select! {
+                    never = poster => match never {},
+                    _ = alarms.wait_for(|alarms| has_contract && !alarms.is_empty()) => {}
+                }
+                future::pending().await
+            }));
         }
         future::select_all(tasks).await.0
     }

@@ -77,6 +77,7 @@ impl Shared {
         let (newest, certificates) =
             (known.newest().clone(), Some(Certificates::new(known.clone())));
         let mut options = larkspur_client::Options { certificates, ..Default::default() };
+        options.ethereum.clone_from(&config.ethereum);
         if let Upstream::Servers(urls) = &config.upstream {
             options.follower_urls.clone_from(urls);
         }

@@ -18,7 +18,9 @@ pub struct StandInBackend;
 
 impl Backend for StandInBackend {
     fn create(&self, dir: &Path, committee: &Committee) {
-        Memory::create(dir, committee);
+        if committee.file().ledger.key().is_some() {
+            Memory::create(dir, committee);
+        }
     }
 
     fn distrust(&self, dir: &Path, committee: &Committee) -> Result<(), StoreError> {

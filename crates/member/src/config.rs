@@ -40,6 +40,8 @@ pub struct Config {
     pub admin_listen: SocketAddr,
     /// Replaces the ledger's URL in the committee file.
     pub ledger_url: Option<String>,
+    /// On a network that settles on Ethereum, this operator's own JSON-RPC node.
+    pub ethereum_url: Option<String>,
     /// How long to keep batches. Those above the history bound (R18) are kept regardless.
     #[serde(default = "default_retention_seconds")]
     pub retention_seconds: u64,
@@ -190,6 +192,7 @@ impl Config {
             api_listen,
             admin_listen,
             ledger_url: None,
+            ethereum_url: None,
             retention_seconds: default_retention_seconds(),
             min_free_disk_mib: default_min_free_disk_mib(),
             warm_memory_mib: default_warm_memory_mib(),

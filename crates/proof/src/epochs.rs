@@ -60,6 +60,11 @@ impl ClosingProof {
         if Batch::checkpoint_digest(&self.checkpoint) != header.checkpoint {
             return Err(Error::Mismatch("the closing proof's checkpoint"));
         }
+        self.next_file()
+    }
+
+    /// The next committee file, as the checkpoint has it. Nothing is verified.
+    pub fn next_file(&self) -> Result<&[u8], Error> {
         let file = self.checkpoint.split_last_chunk().and_then(|(front, length)| {
             front.get(front.len().checked_sub(u32::from_be_bytes(*length) as usize)?..)
         });

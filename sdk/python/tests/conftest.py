@@ -31,15 +31,17 @@ class Dev:
     dir: Path
     committee: Committee
     pids: list[int]
+    ethereum_url: str | None
 
 
 @contextmanager
-def run_dev(dir):
-    command = [os.environ["LARKSPUR_BIN"], "dev", "--json", "--base-port=0", "--round-seconds=0.5"]
+def run_dev(dir, flags=("--round-seconds=0.5",)):
+    command = [os.environ["LARKSPUR_BIN"], "dev", "--json", "--base-port=0", *flags]
     with subprocess.Popen(command, cwd=dir, stdout=subprocess.PIPE, text=True) as process:
         try:
-            pids = json.loads(process.stdout.readline())["pids"]
-            yield Dev(dir, Committee.load(dir / "larkspur-dev/committee.json"), pids)
+            started = json.loads(process.stdout.readline())
+            committee = Committee.load(dir / "larkspur-dev/committee.json")
+            yield Dev(dir, committee, started["pids"], started.get("ethereum_url"))
         finally:
             process.send_signal(signal.SIGINT)
             process.communicate()

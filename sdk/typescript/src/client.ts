@@ -1,6 +1,7 @@
 import { openStream } from "#runtime";
 
 import { Epochs } from "./epochs.js";
+import { EthereumNode } from "./ethereum.js";
 import { Feed, type FeedEvent, type FollowOptions } from "./feed.js";
 import { about, binary, type Key, open, pathOf, readJson } from "./http.js";
 import { type Answer, Members } from "./members.js";
@@ -24,6 +25,8 @@ export interface ClientOptions {
   memberUrls?: readonly string[];
   /** Where to ask for closing proofs, and feeds for the newest round. By default as in the committee file. */
   ledgerUrl?: string;
+  /** On a network that settles on Ethereum: a node that you trust. Feeds give rounds only with one. */
+  ethereumUrl?: string;
   /**
    * How long to wait for one member before also asking the next. By default 500 ms. Over gRPC, it is
    * a fifth of this and a round trip if the member sends no heartbeats either.
@@ -193,7 +196,8 @@ export class Client {
    */
   follow(options: FollowOptions = {}): AsyncGenerator<FeedEvent, void> {
     this.#epochs.watchLedger();
-    return new Feed(this.#epochs, this.#members, this.#newest, options).events();
+    const node = EthereumNode.of(this.committees, this.#options.ethereumUrl);
+    return new Feed(this.#epochs, this.#members, this.#newest, options, node).events();
   }
 
   /**

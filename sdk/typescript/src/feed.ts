@@ -3,6 +3,7 @@
 import { DEFAULT_CHECK_EVERY_MS } from "#runtime";
 
 import type { Epochs } from "./epochs.js";
+import type { EthereumNode } from "./ethereum.js";
 import { binary, type Json, open, parseJson, readLines } from "./http.js";
 import type { Members } from "./members.js";
 import type { Newest } from "./newest.js";
@@ -81,8 +82,9 @@ export class Feed {
     readonly members: Members,
     readonly newest: Newest,
     readonly options: FollowOptions,
+    node?: EthereumNode,
   ) {
-    this.#watch = new LedgerWatch(epochs, this.#settlement);
+    this.#watch = new LedgerWatch(epochs, this.#settlement, node);
     this.verifier = epochs.verifier;
   }
 
@@ -117,6 +119,11 @@ export class Feed {
       if (this.#last === before) this.members.onTrouble();
       await sleep(PAUSE_MS, signal);
     }
+  }
+
+  /** A member's rounds then prove nothing, so the feed takes them only from its own node. */
+  get #isOnEthereum(): boolean {
+    return this.epochs.committees.pinned.ledger.contract !== undefined;
   }
 
   get #nextHeight(): bigint | undefined {
@@ -177,8 +184,9 @@ export class Feed {
     for await (const text of readLines(response)) {
       const body = parseJson(text);
       if (body.type === "error") throw refusalIn(body);
-      const round =
-        body.type === "round"
+      const round = this.#isOnEthereum
+        ? this.#watch.fromNode
+        : body.type === "round"
           ? verifyFinalRound(this.verifier.committee, binary(body, "final_round"))
           : undefined;
       const hasData = body.type === "batch" && !this.options.headersOnly;
@@ -220,7 +228,7 @@ export class Feed {
         throw await this.#breakBefore(batch);
       }
       // Whoever has a batch of a segment knows the round that opened it, or soon will.
-      if (batch.certified.header.first.round > this.#round + 1n) {
+      if (batch.certified.header.first.round > this.#round + 1n && !this.#isOnEthereum) {
         yield* this.#accept(run);
         throw new Refusal("stalled", "The feed keeps the ledger's rounds back.");
       }

@@ -1,7 +1,7 @@
 // Offline: nothing under proof/ uses the network.
 export { type Batch, type Entry, verifyBatch } from "./proof/batch.js";
 export type { Hex } from "./proof/codec.js";
-export type { Member, Parameters } from "./proof/committee-file.js";
+export type { Contract, Member, Parameters } from "./proof/committee-file.js";
 export { Committee } from "./proof/committee.js";
 export {
   type ClosingProof,
@@ -48,9 +48,16 @@ export { Verifier } from "./verifier.js";
 
 // Online.
 export { type CallOptions, Client, type ClientOptions, type Outcome } from "./client.js";
+export { forcingCall } from "./ethereum.js";
 export type { FeedEvent, FollowOptions } from "./feed.js";
 export type { Key } from "./http.js";
-export { type Fate, Ledger, type Stage, type InclusionStatus } from "./ledger.js";
+export {
+  type Fate,
+  Ledger,
+  type LedgerOptions,
+  type Stage,
+  type InclusionStatus,
+} from "./ledger.js";
 export type { OrderedStream, StreamOptions } from "./ordered.js";
 export { SettledElsewhere } from "./settled.js";
 export { type Code, Refusal, type Retry } from "./refusal.js";

@@ -1,5 +1,6 @@
 import { type CallOptions, DEFAULT_TIMEOUT_MS } from "./client.js";
 import { Epochs } from "./epochs.js";
+import { EthereumNode } from "./ethereum.js";
 import {
   about,
   binary,
@@ -20,9 +21,12 @@ import { asFinal, type CertifiedHeader, type Header } from "./proof/header.js";
 import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
 import {
   type AbsenceProof,
+  claimedRound,
+  decides,
   type FinalRound,
   joinSettlement,
   type LedgerProof,
+  NEEDS_CHAIN,
   rulesOut,
   verifyAbsenceProof,
   verifyFinalRound,
@@ -43,6 +47,12 @@ const MAX_SETTLE_HEIGHTS = 256;
 /** The ledger names a stage, and the stage names the proof that must come with it. */
 /** A request that is unanswered for this long is made again. The ledger may wait for 20 s after a start. */
 const ATTEMPT_MS = 30_000;
+
+type Verify = (
+  known: Committees,
+  file: Uint8Array,
+  roundDigest?: string,
+) => LedgerProof | Promise<LedgerProof>;
 
 const PROOFS = {
   accepted: verifyForcedReceipt,
@@ -68,14 +78,27 @@ export interface InclusionStatus extends LedgerProof {
   readonly stage: Stage;
 }
 
-/** The answer to "may I sign a replacement?". It rests on the ledger's signature alone. */
+/** The answer to "may I sign a replacement?". It rests on the ledger, and on no member. */
 export type Fate =
   /** No: it is final, behind the settled head or ahead of it. */
   | { readonly status: "settled"; readonly inclusion: InclusionStatus }
-  /** Yes: it has no position and can never get one. The proof has been verified. */
+  /** Yes: it has no position and can never get one. The proof is verified, or on Ethereum unsigned. */
   | { readonly status: "dead"; readonly proof: AbsenceProof }
   /** Not yet: it may still settle. Send the same bytes again, or ask later. */
   | { readonly status: "unknown" };
+
+/** For a network that settles on Ethereum. */
+export interface LedgerOptions {
+  /** A JSON-RPC node that you trust to say what is final. Without it, calls throw `needs_chain`. */
+  ethereumUrl?: string;
+  // Gains the answer "dead" for any transaction; there is no gain to measure. Off because a follower
+  // that lies can make its user pay twice. Turn it on only for a follower that you run (journal 880).
+  /**
+   * `url` is your own follower, whose word is taken that a transaction has not settled. Otherwise
+   * only a ledger-only transaction is ever found dead.
+   */
+  isOwnFollower?: boolean;
+}
 
 /** Talks to the base ledger. Calls are tried again until their timeout, then throw a `Refusal`. */
 export class Ledger {
@@ -83,12 +106,20 @@ export class Ledger {
   readonly committees: Committees;
   readonly #server: Members;
   readonly #epochs: Epochs;
+  readonly #node: EthereumNode | undefined;
+  readonly #isOwnFollower: boolean;
 
   /** Without `url`, the ledger is where the newest committee's file says. */
-  constructor(trusted: Trusted, url?: string) {
+  constructor(
+    trusted: Trusted,
+    url?: string,
+    { ethereumUrl, isOwnFollower = false }: LedgerOptions = {},
+  ) {
     this.committees = Committees.from(trusted);
     this.#server = new Members(this.committees, ({ ledger }) => [url ?? ledger.url], POLL_MS);
     this.#epochs = new Epochs(this.committees, url);
+    this.#node = EthereumNode.of(this.committees, ethereumUrl);
+    this.#isOwnFollower = isOwnFollower && url !== undefined;
   }
 
   /** The newest committee that it knows. */
@@ -96,8 +127,22 @@ export class Ledger {
     return this.committees.newest;
   }
 
-  /** Sends a transaction past the committee. To force the same one again is always safe. */
+  /** Verifies a `.lksp` or `.lkfp` file. It asks nobody but the Ethereum node, if there is one. */
+  async verify(bytes: Uint8Array, options: CallOptions = {}): Promise<LedgerProof> {
+    const isForced = new TextDecoder().decode(bytes.subarray(0, 4)) === "LKFP";
+    const verify = isForced ? verifyForcedProof : verifySettlementProof;
+    const [node, round] = [this.#node, claimedRound(bytes, true)];
+    const digest = node && (await this.#insist(options, (signal) => node.digest(round, signal)));
+    return verify(this.committees, bytes, digest);
+  }
+
+  /**
+   * Sends a transaction past the committee. To force the same one again is always safe. On Ethereum,
+   * have a wallet send its `forcingCall` instead.
+   */
   async force(transaction: Transaction, options: CallOptions = {}): Promise<InclusionStatus> {
+    if (this.committee.ledger.contract)
+      throw new TypeError("on Ethereum, a wallet sends its forcingCall");
     const answer = await this.#ask(
       transaction.id,
       "/v1/forced",
@@ -166,9 +211,11 @@ export class Ledger {
       const asked = [...heights.subarray(done, done + MAX_SETTLE_HEIGHTS)];
       const answer = await this.#call("not_found", options, async (url, signal) => {
         const body = await readJson(await open(url, `/v1/settlements?heights=${asked}`, signal));
+        const round = await this.#verifiedRound(binary(body, "final_round"), signal);
         return this.#catchingUp(url, async () =>
           this.#join(
             body,
+            round,
             asked.map((height) => byHeight.get(height)!),
           ),
         );
@@ -192,9 +239,8 @@ export class Ledger {
   }
 
   /** For each of the first `batches` that `body` has a path for, its pre-confirmations and their proofs. */
-  #join(body: Json, batches: readonly Preconfirmation[][]) {
+  #join(body: Json, round: FinalRound, batches: readonly Preconfirmation[][]) {
     const [encodedRound, paths] = [binary(body, "final_round"), body.header_paths];
-    const round = verifyFinalRound(this.committee, encodedRound);
     const fits = Array.isArray(paths) && paths.length >= 1 && paths.length <= batches.length;
     ensure(fits, "malformed", "the answer has no path, or too many");
     return (paths as unknown[]).map((path, number) => {
@@ -258,11 +304,19 @@ export class Ledger {
       // This ledger knows nothing of one that is damaged or is another network's.
       throw error instanceof ProofError ? new Refusal(error.code, error.message) : error;
     }
-    const { id } = transaction;
+    const [{ id }, node] = [transaction, this.#node];
+    // Asked first, so that the look-up sees at least what this round settled.
+    const round = node && (await this.#decidingRound(node, transaction, options));
     const status = await this.inclusion(id, options);
     if (status) {
       const final = status.stage === "settled" || status.stage === "settled_ahead";
       return final ? { status: "settled", inclusion: status } : { status: "unknown" };
+    }
+    if (node) {
+      const isDead =
+        round && (await this.#insist(options, (it) => node.showsUnforced(id, round.round, it)));
+      if (!isDead) return { status: "unknown" };
+      return { status: "dead", proof: { id, transaction, round, bytes: new Uint8Array() } };
     }
     const answer = await this.#call("not_found", options, async (url, signal): Promise<Fate> => {
       const body = await readJson(await open(url, "/v1/absences", signal, transaction));
@@ -297,8 +351,28 @@ export class Ledger {
     const answer = await this.#call(undefined, options, async (url, signal) => {
       const { settled } = await readJson(await open(url, "/v1/status", signal));
       if (!settled) return undefined;
-      return verifyFinalRound(this.committee, binary(settled as Json, "final_round"));
+      return this.#verifiedRound(binary(settled as Json, "final_round"), signal);
     });
+    if (answer.status === "answered") return answer.value;
+    throw answer.refusal;
+  }
+
+  async #verifiedRound(bytes: Uint8Array, signal: AbortSignal): Promise<FinalRound> {
+    const digest = await this.#node?.digest(claimedRound(bytes, false), signal);
+    return verifyFinalRound(this.committee, bytes, digest);
+  }
+
+  /** On Ethereum, the round by which the transaction is dead if nothing is found of it (X6). */
+  async #decidingRound(node: EthereumNode, transaction: Transaction, options: CallOptions) {
+    if (!transaction.ledgerOnly && !this.#isOwnFollower) return undefined;
+    const round = transaction.ledgerOnly
+      ? await this.#insist(options, (signal) => node.newest(signal))
+      : await this.finalRound(options);
+    return round && decides(round, transaction) ? round : undefined;
+  }
+
+  async #insist<T>(options: CallOptions, request: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    const answer = await this.#call(undefined, options, (_, signal) => request(signal));
     if (answer.status === "answered") return answer.value;
     throw answer.refusal;
   }
@@ -335,9 +409,12 @@ export class Ledger {
       const body = await readJson(await open(url, path, signal, transaction));
       const stage = body.stage as Stage;
       ensure(Object.hasOwn(PROOFS, stage), "malformed", "the stage is not known");
-      const proof = await this.#catchingUp(url, async () =>
-        PROOFS[stage](this.committees, binary(body, "proof")),
-      );
+      const verify: Verify = PROOFS[stage];
+      const [file, hasRound] = [binary(body, "proof"), stage.startsWith("settled")];
+      const digest = hasRound
+        ? await this.#node?.digest(claimedRound(file, true), signal)
+        : undefined;
+      const proof = await this.#catchingUp(url, async () => verify(this.committees, file, digest));
       const { id, position, bytes } = about(key, proof);
       return { stage, id, position, bytes };
     });
@@ -359,6 +436,7 @@ export class Ledger {
     options: CallOptions,
     request: (url: string, signal: AbortSignal) => Promise<T>,
   ) {
+    ensure(!this.committee.ledger.contract || !!this.#node, "needs_chain", NEEDS_CHAIN);
     return this.#server.ask<T>({
       call: (url) =>
         abortable(async (signal) => {

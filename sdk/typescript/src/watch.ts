@@ -1,6 +1,7 @@
 // Compares the ledger's newest round with a feed's log, as members on another log keep rounds back.
 
 import type { Epochs } from "./epochs.js";
+import type { EthereumNode } from "./ethereum.js";
 import { binary, getAndClose, type Json, open, parseJson, readLines } from "./http.js";
 import type { Members } from "./members.js";
 import { type FinalRound, rulesOut, verifyFinalRound } from "./proof/settlement.js";
@@ -14,11 +15,14 @@ const POLL_TIMEOUT_MS = 8_000;
 export class LedgerWatch {
   /** A round that the feed has yet to reach. It is kept, or a feed that lags might compare none. */
   #ahead: FinalRound | undefined;
+  /** On Ethereum, the newest round that the node has shown. */
+  fromNode: FinalRound | undefined;
   #found: SettledElsewhere | undefined;
 
   constructor(
     readonly epochs: Epochs,
     readonly settlement: Settlement,
+    readonly node: EthereumNode | undefined,
   ) {}
 
   /** Polls until `signal` aborts. */
@@ -53,6 +57,9 @@ export class LedgerWatch {
   }
 
   async #finalRound(signal: AbortSignal): Promise<FinalRound | undefined> {
+    if (this.epochs.committees.pinned.ledger.contract) {
+      return (this.fromNode = await this.node?.newest(signal));
+    }
     // Idle readers must not hold the connections that others need for forcing.
     const { settled } = await getAndClose(this.epochs.ledgerUrl(), "/v1/status", signal);
     if (!settled) return undefined;

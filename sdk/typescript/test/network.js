@@ -6,16 +6,19 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
 
 export const binary = process.env.LARKSPUR_BIN ?? "larkspur";
+const anvil = fileURLToPath(new URL("../../../contracts/node_modules/.bin/anvil", import.meta.url));
 
 /** Runs `larkspur dev`. Its `members` are URLs, and `scratch` is a directory that `stop` removes. */
-export async function startNetwork({ members = 4, roundSeconds = 1 } = {}) {
+export async function startNetwork({ members = 4, roundSeconds = 1, onEthereum = false } = {}) {
   const scratch = mkdtempSync(join(tmpdir(), "larkspur-"));
   const options = [
     `--members=${members}`,
     `--round-seconds=${roundSeconds}`,
     `--dir=${join(scratch, "dev")}`,
+    ...(onEthereum ? ["--ledger=ethereum", `--anvil=${anvil}`] : []),
   ];
   const dev = spawn(binary, ["dev", "--json", "--base-port=0", ...options], {
     stdio: ["ignore", "pipe", "inherit"],
@@ -38,6 +41,7 @@ export async function startNetwork({ members = 4, roundSeconds = 1 } = {}) {
   }
   return {
     members: started.members,
+    ethereumUrl: started.ethereum_url,
     committeePath: started.committee,
     committeeText: readFileSync(started.committee, "utf8"),
     scratch,

@@ -71,7 +71,8 @@ async fn main() -> Result<()> {
         let (worst, whole) = (halves.max().unwrap_or(0), p50_p99_ms(&waits, at_s * 1_000, 2_000));
         println!("others: {whole:?} in 2 s, p50 {worst} in the worst half second; {}", flood?);
     }
-    let tally = check(committee.clone(), &committee.file().ledger.url, vec![history], &|_| ());
+    let tally =
+        check(committee.clone(), (&committee.file().ledger.url, None), vec![history], &|_| ());
     println!("violations: {:?}", Report::new(tally.await?, &[]).violations);
     println!("unexpected exits: {:?}", cluster.unexpected_exits());
     Ok(())

@@ -5,6 +5,7 @@
 //! and so does the death of the process that made it, even by SIGKILL. It needs Linux.
 
 mod admin;
+mod anvil;
 mod attackers;
 mod disk;
 mod machine;
@@ -18,13 +19,16 @@ mod server;
 use std::{
     collections::BTreeMap,
     fs,
+    num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
+pub use anvil::Anvil;
 pub use attackers::{Attackers, Choice};
 use larkspur_client::Client;
+use larkspur_ethereum::{Account, Ethereum};
 use larkspur_proof::{Committee, MemberId, MemberSet, Parameters};
 pub use on_host::HostOptions;
 pub use process::Usage;
@@ -59,6 +63,8 @@ pub struct Options {
     pub round: Duration,
     /// Starts the ledger with `--test-controls`, so that it can be stalled.
     pub may_stall_ledger: bool,
+    /// Settles on a local Ethereum chain, which this program runs. A watcher is then the ledger's node.
+    pub anvil: Option<PathBuf>,
     /// The network's limits.
     pub parameters: Parameters,
     /// Replace the defaults in every member's configuration.
@@ -88,6 +94,7 @@ impl Options {
             members,
             round: Duration::from_secs(1),
             may_stall_ledger: true,
+            anvil: None,
             parameters: Parameters::default(),
             settings: Vec::new(),
             topology: Topology::default(),
@@ -104,6 +111,20 @@ impl Options {
         parent.join(format!("larkspur-{:012x}", rand::random::<u64>() >> 16))
     }
 
+    /// `None` for the stand-in.
+    fn contract_round_seconds(&self) -> Result<Option<NonZero<u32>>, Error> {
+        if self.anvil.is_none() {
+            return Ok(None);
+        } else if !self.attackers.command.is_empty() {
+            return Err(Error::Input("attackers run only with the stand-in ledger".into()));
+        }
+        let seconds = u32::try_from(self.round.as_secs()).ok().and_then(NonZero::new);
+        let whole = seconds.filter(|_| self.round.subsec_nanos() == 0);
+        whole
+            .map(Some)
+            .ok_or(Error::Input("on Ethereum, a round is a whole number of seconds".into()))
+    }
+
     pub(crate) fn ids(&self) -> impl Iterator<Item = MemberId> + use<> {
         (0..self.members).map(MemberId)
     }
@@ -114,6 +135,9 @@ pub struct Cluster {
     // Fields drop in this order: processes are killed, then reaped, and then their files go.
     _killer: ExitGuard,
     servers: BTreeMap<Node, Server>,
+    anvil: Option<Anvil>,
+    /// That chain, with the account for clients.
+    ethereum: Option<Ethereum>,
     /// The ports and the proxy, if the whole network is here.
     network: Option<Network>,
     /// On a host that is dedicated to its one process.
@@ -133,19 +157,37 @@ impl Cluster {
     /// Starts the ledger and every member, and waits until all take transactions.
     pub async fn start(options: &Options) -> Result<Self, Error> {
         let mut cluster = Self::lay_out(options)?;
+        cluster.deploy().await?;
         cluster.start_ledger().await?;
         cluster.start_nodes(&cluster.nodes())?;
         cluster.wait_until_ready().await?;
         Ok(cluster)
     }
 
+    /// Starts the local chain, if there is one, funds the two accounts, and deploys the contract.
+    async fn deploy(&mut self) -> Result<(), Error> {
+        const ETHER: u32 = 1_000_000;
+        let Some(anvil) = &mut self.anvil else { return Ok(()) };
+        anvil.run().await?;
+        let poster = Account::generate(&self.layout.ledger_key()).map_err(failed)?;
+        let client = Account::generate(&self.layout.ethereum_key()).map_err(failed)?;
+        tokio::try_join!(anvil.fund(poster.address(), ETHER), anvil.fund(client.address(), ETHER))?;
+        let node = Ethereum::new(&anvil.url(), self.committee.clone()).map_err(failed)?;
+        self.ethereum.insert(node.paying_from(client)).deploy().await.map(drop).map_err(failed)
+    }
+
     fn lay_out(options: &Options) -> Result<Self, Error> {
         if !(4..=100).contains(&options.members) {
             return Err(Error::Input("a committee has 4 to 100 members".into()));
         }
+        let round_seconds = options.contract_round_seconds()?;
         let layout = Layout::claim(&options.dir)?;
         let cleaner = disk::guard_that_cleans_up(layout.dir(), options.keep)?;
-        let (killer, network) = (ExitGuard::that_kills_its_group()?, Network::new(options)?);
+        let (logs, port) =
+            (layout.dir().join("logs"), options.base_port.map_or(0, |it| it.saturating_add(2)));
+        let anvil = options.anvil.as_ref().map(|it| Anvil::prepare(it, port, options.round, &logs));
+        let (anvil, killer) = (anvil.transpose()?, ExitGuard::that_kills_its_group()?);
+        let network = Network::new(options, anvil.as_ref().map(Anvil::address))?;
         let mut volumes = mount_volumes(options, &layout);
 
         let (mut members, parameters) = (network.members.clone(), options.parameters);
@@ -156,20 +198,25 @@ impl Cluster {
             settings.extend(options.settings.clone());
         }
         let ledger_url = network::url(network.ledger);
-        let committee = Arc::new(layout.write(&Plan { members, ledger_url, parameters })?);
+        let plan = Plan { members, ledger_url, parameters };
+        let committee = Arc::new(layout.write_for(&plan, round_seconds)?);
         let attackers = options.attackers.of(&committee);
         if attackers.0 >> options.members != 0 {
             return Err(Error::Input("an attacker must be one of the members".into()));
         }
         volumes.values().try_for_each(Volume::sync)?;
 
-        let logs = layout.dir().join("logs");
         fs::create_dir(&logs).doing_to("create", &logs)?;
         let surroundings = Surroundings { layout: &layout, logs: &logs, group: killer.group() };
         let mut command = vec![options.binary.clone().into(), "ledger".into()];
         command.extend(options.may_stall_ledger.then(|| "--test-controls".into()));
         let (listen, admin) = (network.ledger, network.ledger_admin);
-        let ledger = Server::ledger(command, listen, admin, options.round, &surroundings);
+        let ledger = match &anvil {
+            Some(anvil) => {
+                Server::watcher(&options.binary, listen, admin, anvil.url(), &surroundings)
+            }
+            None => Server::ledger(command, listen, admin, options.round, &surroundings),
+        };
         let (mut servers, snapshots) =
             (BTreeMap::from([(Node::Ledger, ledger)]), layout.dir().join("snapshots"));
         for id in options.ids() {
@@ -185,6 +232,8 @@ impl Cluster {
         Ok(Self {
             _killer: killer,
             servers,
+            anvil,
+            ethereum: None,
             network: Some(network),
             machine: None,
             _snapshots: None,
@@ -228,12 +277,36 @@ impl Cluster {
 
     /// The options of a client in that region, whose traffic is delayed as the topology says.
     pub fn client_options(&self, region: usize) -> larkspur_client::Options {
-        self.network.as_ref().map(|it| it.clients[region].clone()).unwrap_or_default()
+        self.with_node(
+            self.network.as_ref().map(|it| it.clients[region].clone()).unwrap_or_default(),
+        )
+    }
+
+    fn with_node(&self, options: larkspur_client::Options) -> larkspur_client::Options {
+        larkspur_client::Options {
+            ethereum: self.ethereum.clone().map(|it| Arc::new(it) as _),
+            ..options
+        }
+    }
+
+    /// The local Ethereum chain, if it settles on one.
+    pub fn anvil(&self) -> Option<&Anvil> {
+        self.anvil.as_ref()
+    }
+
+    /// The contract on that chain, with a funded account.
+    pub fn ethereum(&self) -> Option<&Ethereum> {
+        self.ethereum.as_ref()
+    }
+
+    /// Where the ledger, or the watcher in its place, serves its metrics.
+    pub fn ledger_admin(&self) -> Option<std::net::SocketAddr> {
+        self.servers.get(&Node::Ledger).map(|ledger| ledger.admin)
     }
 
     /// A new client whose traffic is not delayed.
     pub fn client(&self) -> Result<Client, Error> {
-        Client::new(self.committee.clone(), larkspur_client::Options::default()).map_err(failed)
+        Client::new(self.committee.clone(), self.with_node(Default::default())).map_err(failed)
     }
 
     /// A member's process number, while it runs.

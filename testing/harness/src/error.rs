@@ -3,6 +3,12 @@ use std::{io, path::Path};
 /// Why the harness could not do its work. A broken promise is not an error: it is in the report.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The local Ethereum chain's program cannot be run.
+    #[error(
+        "anvil is missing ({0}). `contracts/install.sh` installs it, with npm. Outside the \
+         repository's root, name it with --anvil"
+    )]
+    NoAnvil(String),
     /// The operating system refused.
     #[error("could not {doing}: {cause}")]
     Io {

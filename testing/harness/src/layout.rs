@@ -5,19 +5,24 @@
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddr},
+    num::NonZero,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     str::FromStr,
 };
 
 use larkspur_api::token::Issuer;
+use larkspur_chain::rules::PROTOCOL_VERSION;
+use larkspur_ethereum::contract_for;
 use larkspur_member::{Clients, Config, Keys};
 use larkspur_proof::{
-    Committee, CommitteeFile, LedgerEntry, LedgerId, MemberId, NetworkId, Parameters,
+    Address, Committee, CommitteeFile, Contract, LedgerEntry, LedgerId, MemberId, NetworkId,
+    Parameters,
 };
 
 use crate::{
     Error,
+    cluster::Anvil,
     error::{Doing, failed},
     events::Node,
     files::{copy_tree, sync_tree},
@@ -172,12 +177,32 @@ impl Layout {
 
     /// Makes new keys, and writes every file.
     pub fn write(&self, plan: &Plan) -> Result<Committee, Error> {
+        self.write_for(plan, None)
+    }
+
+    /// With `round_seconds`, the ledger is a contract on a local chain.
+    pub(crate) fn write_for(
+        &self,
+        plan: &Plan,
+        round_seconds: Option<NonZero<u32>>,
+    ) -> Result<Committee, Error> {
         let ledger = self.ledger();
         fs::create_dir_all(&ledger).doing_to("create", &ledger)?;
-        let key = larkspur_ledger::generate_key(&self.ledger_key()).map_err(failed)?;
-        let (data, mirror) = (self.ledger_data(), self.ledger_mirror());
-        let dirs = larkspur_ledger::Directories { data, mirror };
-        larkspur_ledger::create_directories(&dirs, &key).map_err(failed)?;
+        let id = match round_seconds {
+            // The address is worked out below, from the rest of the file.
+            Some(round_seconds) => LedgerId::Contract(Contract {
+                chain_id: Anvil::CHAIN_ID,
+                address: Address([0; 20]),
+                round_seconds,
+            }),
+            None => {
+                let key = larkspur_ledger::generate_key(&self.ledger_key()).map_err(failed)?;
+                let (data, mirror) = (self.ledger_data(), self.ledger_mirror());
+                let dirs = larkspur_ledger::Directories { data, mirror };
+                larkspur_ledger::create_directories(&dirs, &key).map_err(failed)?;
+                LedgerId::Key(key)
+            }
+        };
         let issuer = larkspur_ledger::generate_key(&self.dir.join(ISSUER_FILE)).map_err(failed)?;
         let keys: Vec<_> = plan.members.iter().map(|_| Keys::generate()).collect();
         let entry = |(number, (keys, (endpoints, _))): (usize, (&Keys, &(Endpoints, _)))| {
@@ -186,15 +211,22 @@ impl Layout {
                 .into();
             keys.entry(format!("member-{number}"), peer, format!("http://{api}"))
         };
-        let file = CommitteeFile {
+        let mut file = CommitteeFile {
             version: CommitteeFile::VERSION,
             network: NetworkId(rand::random()),
             epoch: 1,
             protocol: None,
             parameters: plan.parameters,
-            ledger: LedgerEntry { id: LedgerId::Key(key), url: plan.ledger_url.clone() },
+            ledger: LedgerEntry { id, url: plan.ledger_url.clone() },
             members: keys.iter().zip(&plan.members).enumerate().map(entry).collect(),
         };
+        if let Some(round_seconds) = round_seconds {
+            (file.version, file.protocol) =
+                (CommitteeFile::VERSION_WITH_PROTOCOL, Some(PROTOCOL_VERSION.into()));
+            let first = Committee::new(file.clone()).map_err(failed)?;
+            file.ledger.id =
+                LedgerId::Contract(contract_for(&first, Anvil::CHAIN_ID, round_seconds));
+        }
         let json = serde_json::to_string_pretty(&file).map_err(failed)? + "\n";
         let committee = Committee::new(file).map_err(failed)?;
         for (id, (keys, (endpoints, settings))) in
@@ -267,7 +299,17 @@ impl Layout {
         self.ledger().join("data-mirror")
     }
 
-    /// The ledger's key file.
+    /// On Ethereum, the key of a funded account for clients.
+    pub fn ethereum_key(&self) -> PathBuf {
+        self.dir.join("ethereum.key")
+    }
+
+    /// On Ethereum, the archive that the watcher writes.
+    pub fn ledger_archive(&self) -> PathBuf {
+        self.ledger().join("archive")
+    }
+
+    /// The stand-in's key file, or on Ethereum that of the watcher's account.
     pub fn ledger_key(&self) -> PathBuf {
         self.ledger().join("ledger.key")
     }

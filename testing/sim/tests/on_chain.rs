@@ -1,6 +1,6 @@
 //! A contract's rounds have no signature (L10, L11), and members' Ethereum nodes may lag or lie.
 
-use larkspur_sim::{Fault, Options, Outcome, Path, Scenario, run};
+use larkspur_sim::{Fault, Kind, Options, Outcome, Path, Scenario, run};
 
 const FOR_MS: u64 = 20_000;
 
@@ -49,4 +49,25 @@ fn a_false_round_from_one_members_node_costs_its_views_and_is_never_absorbed() {
         assert!(outcome.coverage.count(Path::Tc) > 0, "no false round was proposed");
         assert!(absorbed_within(&outcome, FOR_MS - 2_000) >= 10);
     }
+}
+
+/// Member 2 says that it holds the first round, and fails while the leader waits for member 1.
+fn stops_the_others(faults: &[Fault]) -> bool {
+    let hit = |scenario: Scenario, &fault| scenario.with(1_500, 15_000, &[2], fault);
+    let outcome = play(0, &[1], Fault::LaggingNode(FOR_MS), |it| faults.iter().fold(it, hit));
+    let times_ms = Vec::from_iter(outcome.published.values().map(|it| it.header.log_time_ms));
+    times_ms.windows(2).any(|pair| pair[1] - pair[0] > 3_000)
+}
+
+#[test]
+fn the_claim_of_a_member_that_has_frozen_does_not_count_toward_the_quorum() {
+    assert!(!stops_the_others(&[Fault::Pause]));
+}
+
+#[test]
+#[should_panic(expected = "a round that too few can vote for stops views")]
+fn known_issue_a_lagging_node_and_withheld_votes_stop_views() {
+    let is_stopped =
+        stops_the_others(&[Fault::Mute(Some(Kind::Vote)), Fault::Deaf(Some(Kind::Vote))]);
+    assert!(!is_stopped, "a round that too few can vote for stops views");
 }

@@ -4,7 +4,7 @@ use anyhow::Context;
 use larkspur_proof::{Committee, Committees};
 use larkspur_store::small_file;
 
-use super::{Advise, Result};
+use super::{Advise, NodeArg, Result};
 
 /// Where a command finds the committee file.
 #[derive(clap::Args)]
@@ -38,6 +38,8 @@ pub struct TrustArgs {
     /// Closing proofs that lead to later committees, from `larkspur epoch fetch`
     #[arg(long, value_name = "FILE", env = "LARKSPUR_CLOSING_PROOFS")]
     closing_proofs: Option<PathBuf>,
+    #[command(flatten)]
+    pub node: NodeArg,
 }
 
 impl TrustArgs {

@@ -1,6 +1,7 @@
 //! What all commands share: how they find or describe a committee, print, log and fail.
 
 mod committee;
+mod ethereum;
 mod failure;
 mod logs;
 mod output;
@@ -8,6 +9,7 @@ mod parameters;
 mod serving;
 
 pub use committee::{CommitteeArg, TrustArgs};
+pub use ethereum::{AccountArgs, NAME_A_NODE, NodeArg, for_client, open_node};
 pub use failure::{Advise, Exit, Failure, Result};
 pub use logs::{LogFormat, Stderr};
 pub use output::Output;

@@ -2,12 +2,17 @@
 
 use std::{
     fmt::Write,
+    num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, anyhow};
-use larkspur_proof::{Committee, CommitteeFile, NetworkId};
+use larkspur_chain::rules::PROTOCOL_VERSION;
+use larkspur_ethereum::{check_address, contract_for};
+use larkspur_proof::{
+    Address, Committee, CommitteeFile, Contract, LedgerEntry, LedgerId, NetworkId,
+};
 use serde_json::{Value, json};
 
 use super::{ENTRY_FILE, create_json, entry, read_json};
@@ -21,9 +26,19 @@ pub struct AssembleArgs {
     /// The members' entries. Their order gives the members their numbers
     #[arg(value_name = "ENTRY", required = true)]
     members: Vec<PathBuf>,
-    /// The ledger's entry
-    #[arg(long, value_name = "ENTRY")]
-    ledger: PathBuf,
+    /// The stand-in ledger's entry
+    #[arg(long, value_name = "ENTRY", required_unless_present = "chain_id")]
+    #[arg(conflicts_with_all = ["chain_id", "ledger_url", "round_seconds"])]
+    ledger: Option<PathBuf>,
+    /// Settle on the Ethereum chain with this id instead. The file names a contract that is yet to be deployed
+    #[arg(long, value_name = "ID", requires = "ledger_url")]
+    chain_id: Option<NonZero<u32>>,
+    /// On Ethereum: where a follower will serve settlement proofs, with --ledger-listen
+    #[arg(long, value_name = "URL", value_parser = entry::url)]
+    ledger_url: Option<String>,
+    /// On Ethereum: the length of a round. It can never be changed
+    #[arg(long, value_name = "SECONDS", default_value = "720")]
+    round_seconds: NonZero<u32>,
     /// Where to write. An existing file is never replaced
     #[arg(long, value_name = "FILE", default_value = "committee.json")]
     out: PathBuf,
@@ -44,16 +59,29 @@ pub struct CheckArgs {
 
 pub fn assemble(args: AssembleArgs, output: Output) -> Result {
     let members = args.members.iter().map(|path| read_json(path, "a member's entry"));
-    let file = CommitteeFile {
-        version: CommitteeFile::VERSION,
+    let ledger = match (args.chain_id.zip(args.ledger_url), args.round_seconds) {
+        // The address is worked out below, from the rest of the file.
+        (Some((chain_id, url)), round_seconds) => {
+            let contract = Contract { chain_id, address: Address([0; 20]), round_seconds };
+            LedgerEntry { id: LedgerId::Contract(contract), url }
+        }
+        _ => read_json(&args.ledger.unwrap_or_default(), "the ledger's entry")?,
+    };
+    let contract = ledger.contract();
+    let mut file = CommitteeFile {
+        version: contract.map_or(CommitteeFile::VERSION, |_| CommitteeFile::VERSION_WITH_PROTOCOL),
         network: NetworkId(rand::random()),
         epoch: 1,
-        protocol: None,
+        protocol: contract.map(|_| PROTOCOL_VERSION.into()),
         parameters: args.parameters.into(),
-        ledger: read_json(&args.ledger, "the ledger's entry")?,
+        ledger,
         members: members.collect::<anyhow::Result<_>>()?,
     };
     require_legible(&file).map_err(invalid)?;
+    if let Some(Contract { chain_id, round_seconds, .. }) = contract {
+        let first = Committee::new(file.clone()).map_err(invalid)?;
+        file.ledger.id = LedgerId::Contract(contract_for(&first, chain_id, round_seconds));
+    }
     let committee = Committee::new(file).map_err(invalid)?;
     create_json(&args.out, committee.file())?;
     let next = format!("Send {} to every operator.", args.out.display());
@@ -77,9 +105,10 @@ pub fn check(args: &CheckArgs, output: Output) -> Result {
         }
     };
     let (size, fingerprint) = (committee.size(), committee.fingerprint());
+    let ledger = file.ledger.key().map_or("", |_| " and the ledger");
     let next = format!(
         "Tell all the others: \"I am {seat}, with fingerprint {fingerprint}\".\n\
-         Go on only when all {size} members and the ledger have said the same fingerprint."
+         Go on only when all {size} members{ledger} have said the same fingerprint."
     );
     let json = json!({ "member": member, "fingerprint": fingerprint });
     output.print(&json, describe(&committee)? + &next)
@@ -88,6 +117,7 @@ pub fn check(args: &CheckArgs, output: Output) -> Result {
 pub(super) fn load(path: &Path) -> Result<Arc<Committee>> {
     let committee = CommitteeArg { path: path.into() }.load()?;
     require_legible(committee.file()).map_err(invalid)?;
+    check_address(&committee).map_err(invalid)?;
     Ok(committee)
 }
 
@@ -114,6 +144,12 @@ fn describe(committee: &Committee) -> Result<String> {
         writeln!(text, "  {number:2}  {:20} {}  {}", member.name, member.peer_address, member.url)?;
     }
     writeln!(text, "      {:20} {}\n", "the ledger", file.ledger.url)?;
+    if let Some(Contract { chain_id, address, round_seconds }) = file.ledger.contract() {
+        writeln!(
+            text,
+            "contract     {address} on chain {chain_id}, with rounds of {round_seconds} s"
+        )?;
+    }
     writeln!(text, "limits       {}", json!(file.parameters))?;
     writeln!(text, "fingerprint  {}\n", committee.fingerprint())?;
     Ok(text)

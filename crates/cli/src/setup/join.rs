@@ -52,6 +52,9 @@ pub struct Args {
     // one. Turn it on wherever there is a second disk (journal 189).
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
+    /// On a network that settles on Ethereum: your own JSON-RPC node
+    #[arg(long, value_name = "URL")]
+    ethereum_url: Option<String>,
     /// Where other members connect
     #[arg(long, value_name = "ADDR", default_value = "0.0.0.0:7100")]
     peer_listen: SocketAddr,
@@ -131,6 +134,7 @@ async fn has_begun(committee: &Arc<Committee>) -> Result<bool> {
 fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> {
     if !path.exists() {
         let mut config = Config::new(args.peer_listen, args.api_listen, args.admin_listen);
+        config.ethereum_url.clone_from(&args.ethereum_url);
         if let Some(data) = &args.data {
             config.data = path::absolute(data)?;
         }

@@ -81,9 +81,9 @@ pub async fn run(args: Args, output: Output) -> Result {
                 .advise("an id has 80 hexadecimal digits, and a position is written like 1042:17");
         }
         Some(Subject::File(path)) if Transaction::from_bytes(user::read(path)?).is_ok() => {
-            Held::read(path, &client.committees())?
+            Held::read(path, &client).await?
         }
-        Some(Subject::File(path)) => match user::read_proof(path, &client.committees())? {
+        Some(Subject::File(path)) => match user::read_proof(path, &client).await? {
             Inclusion::Certified(preconfirmation) => {
                 let inclusion = client.check(&preconfirmation).await.map_err(user::explain)?;
                 if args.show(&inclusion, output)? {

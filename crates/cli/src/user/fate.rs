@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::anyhow;
 use larkspur_client::{Client, Fate, Key};
-use larkspur_proof::{AbsenceProof, Committees, Transaction, TxId};
+use larkspur_proof::{AbsenceProof, Transaction, TxId};
 
 use super::{explain, read, read_proof, require_network, transaction_in};
 use crate::common::{Advise, Exit, Failure, Result};
@@ -17,10 +17,10 @@ pub enum Held {
 
 impl Held {
     /// From a transaction's own file, or from a proof.
-    pub fn read(path: &Path, known: &Committees) -> Result<Self> {
-        let committee = known.newest();
+    pub async fn read(path: &Path, client: &Client) -> Result<Self> {
+        let committee = &client.committees().newest().clone();
         let Some(transaction) = transaction_in(&read(path)?) else {
-            return Ok(Self::Id(*read_proof(path, known)?.id()));
+            return Ok(Self::Id(*read_proof(path, client).await?.id()));
         };
         require_network(&transaction, committee)?;
         let damaged = |error| anyhow!("{} holds no valid transaction: {error}", path.display());

@@ -17,10 +17,10 @@ pub use self::{
     fate::{Held, dead},
     files::{OutArgs, kind_of, read, transaction_in},
     promise::Promise,
-    proofs::{Summary, committees_for, invalid, learn_file, read_proof},
+    proofs::{Summary, committees_for, decode_proof, invalid, learn_file, read_proof},
     signing::{TransactionArgs, predecessor, require_network},
 };
-use crate::common::{Advise, Exit, Failure, Result, TrustArgs};
+use crate::common::{Advise, Exit, Failure, NAME_A_NODE, Result, TrustArgs, for_client};
 
 pub const NOBODY_ANSWERS: &str =
     "see who is up with `larkspur status`, or start a local committee with `larkspur dev`";
@@ -31,7 +31,8 @@ pub fn connect(trusted: &TrustArgs, options: Options) -> Result<Client> {
     let place = if options.follower_urls.is_empty() { "" } else { "--source or " };
     let known = trusted.load()?;
     let (pinned, certificates) = (known.pinned().clone(), Some(Certificates::new(known)));
-    Client::new(pinned, Options { certificates, ..options })
+    let ethereum = options.ethereum.or(for_client(trusted.node.open(&pinned)?));
+    Client::new(pinned, Options { certificates, ethereum, ..options })
         .advise(format!("correct the URL in {place}the committee file"))
 }
 
@@ -44,6 +45,9 @@ pub fn explain(error: Error) -> Failure {
         Error::Refused(refusal) => {
             let advice = refusal.code.advice();
             Failure::new(Exit::Refused, refusal).advise(advice)
+        }
+        Error::FalseProof(error @ larkspur_proof::Error::NeedsChain) => {
+            Failure::new(Exit::Failed, error).advise(NAME_A_NODE)
         }
         Error::FalseProof(error) => {
             Failure::new(Exit::Invalid, anyhow!("a proof is false: {error}"))

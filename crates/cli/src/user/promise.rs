@@ -15,7 +15,8 @@ pub struct Promise(Option<Inclusion>);
 
 impl Promise {
     pub async fn in_file(path: &Path, client: &Client) -> Self {
-        Self(read_proof(path, &committees_for(client, path).await).ok())
+        committees_for(client, path).await;
+        Self(read_proof(path, client).await.ok())
     }
 
     /// Fails if `answer`, which is about the same transaction, contradicts it.

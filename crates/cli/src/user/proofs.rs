@@ -20,8 +20,18 @@ use crate::common::{Advise, Exit, Failure, Result};
 /// Over a thousand changes of a committee of 100.
 const MAX_CLOSING_PROOFS_MIB: u64 = 64;
 
-/// Reads a proof of any kind, and verifies it offline.
-pub fn read_proof(path: &Path, known: &Committees) -> Result<Inclusion> {
+/// Reads a proof of any kind, and verifies it. It asks nobody but the user's Ethereum node.
+pub async fn read_proof(path: &Path, client: &Client) -> Result<Inclusion> {
+    let inclusion = decode_proof(path)?;
+    match client.verify_inclusion(&inclusion).await {
+        Ok(_) => Ok(inclusion),
+        Err(larkspur_client::Error::FalseProof(error)) => Err(invalid(path, &error)),
+        Err(error) => Err(explain(error)),
+    }
+}
+
+/// Reads a proof of any kind, and verifies nothing.
+pub fn decode_proof(path: &Path) -> Result<Inclusion> {
     let bytes = read(path)?;
     let decoded = match bytes.first_chunk() {
         Some(b"LKPC") => Codec::from_bytes(bytes).map(Inclusion::Certified),
@@ -35,8 +45,7 @@ pub fn read_proof(path: &Path, known: &Committees) -> Result<Inclusion> {
             ));
         }
     };
-    let verified = decoded.and_then(|inclusion| inclusion.verify_with(known).map(|_| inclusion));
-    verified.map_err(|error| invalid(path, &error))
+    decoded.map_err(|error| invalid(path, &error))
 }
 
 /// What `client` trusts, once it has fetched any closing proofs that the file at `path` needs.
@@ -73,6 +82,8 @@ pub fn learn_file(path: &Path, known: &mut Committees) -> Result {
 /// The failure for a file that does not verify.
 pub fn invalid(path: &Path, error: &Error) -> Failure {
     let advice = match error {
+        // That says nothing of the file.
+        Error::NeedsChain => return explain(Error::NeedsChain.into()),
         _ if error.needs_closing_proofs() => {
             "it may be genuine: get the closing proofs with `larkspur epoch fetch --out FILE`, and \
              pass --closing-proofs FILE"

@@ -22,16 +22,24 @@ pub struct TransactionArgs {
     /// Sign with this key, from `larkspur sender-key` [default: a throwaway key]
     #[arg(long, short, value_name = "FILE", env = "LARKSPUR_KEY")]
     key: Option<PathBuf>,
-    /// How long the transaction stays valid
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    /// How long the transaction stays valid [default: 60, or the network's limit to force on Ethereum]
+    #[arg(long, value_name = "SECONDS")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    lifetime: u32,
+    lifetime: Option<u32>,
     /// Send a signed transaction again, from its own file or its pre-confirmation. Always safe
     #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "file", "raw", "lifetime"])]
     again: Option<PathBuf>,
 }
 
 impl TransactionArgs {
+    pub fn prefer_greatest_lifetime(&mut self, committee: &Committee) {
+        self.lifetime.get_or_insert(committee.parameters().max_lifetime_ms / 1_000);
+    }
+
+    fn lifetime_seconds(&self) -> u32 {
+        self.lifetime.unwrap_or(60)
+    }
+
     pub fn transaction(&self, client: &Client, via: Via, output: Output) -> Result<Transaction> {
         if let Some(path) = &self.again {
             let bytes = read(path)?;
@@ -48,7 +56,7 @@ impl TransactionArgs {
             None => SecretKey::from_seed(&rand::random()),
         };
         let payload = self.input.read(client.committees().newest(), output)?;
-        let draft = client.draft(&payload, Duration::from_secs(self.lifetime.into()));
+        let draft = client.draft(&payload, Duration::from_secs(self.lifetime_seconds().into()));
         let transaction = TransactionDraft { via, ..draft }.sign(&key);
         (transaction.check_fits(client.committee()))
             .advise("shorten the payload: the id of --after takes 40 bytes of the limit")?;
@@ -80,7 +88,8 @@ impl TransactionArgs {
     /// Fails if members would refuse the lifetime now. Those bytes would become valid later, so
     /// once they had been sent, the payment could not safely be signed again.
     fn check_lifetime(&self, committee: &Committee) -> Result {
-        let (seconds, limit) = (self.lifetime, committee.parameters().max_lifetime_ms / 1_000);
+        let (seconds, limit) =
+            (self.lifetime_seconds(), committee.parameters().max_lifetime_ms / 1_000);
         if self.again.is_some() || seconds <= limit.max(1) {
             return Ok(());
         }

@@ -8,6 +8,7 @@ mod commands;
 mod committees;
 mod damage;
 mod disks;
+mod ethereum;
 mod flood;
 mod followers;
 mod old_ledger;

@@ -63,7 +63,8 @@ pub struct Feed<T> {
 
 impl<T> Feed<T> {
     /// The next update. It waits for as long as no source has one, and cancelling it loses
-    /// nothing. The only error is a [`Contradiction`](crate::Contradiction), which ends the feed.
+    /// nothing. An error ends the feed. It is a [`Contradiction`](crate::Contradiction), unless a
+    /// settled feed lacks [an Ethereum node](crate::Options::ethereum).
     pub async fn next(&mut self) -> Result<Update<T>, Error> {
         match self.updates.recv().await {
             Some(update) => update.inspect_err(|error| self.failure = Some(error.clone())),
@@ -127,10 +128,14 @@ impl Client {
 
     /// Sources on the losing side of a fork need not pass on the round that shows it.
     async fn poll_ledger(&self, mut pause: Duration, shown: watch::Sender<Option<FinalRound>>) {
+        // On Ethereum this is the only way in which a feed learns of rounds.
+        let contract = self.committee().file().ledger.contract();
+        let round = contract.map(|it| Duration::from_secs(it.round_seconds.get().into()));
+        let every = round.unwrap_or(Duration::MAX).min(ASK_LEDGER_EVERY);
         loop {
-            sleep(std::mem::replace(&mut pause, ASK_LEDGER_EVERY)).await;
-            if let Some(status) = self.ledger_status_once().await {
-                shown.send_replace(status.final_round);
+            sleep(std::mem::replace(&mut pause, every).min(every)).await;
+            if let Ok(round) = self.newest_round_once().await {
+                shown.send_replace(round);
             }
         }
     }

@@ -9,7 +9,7 @@
 //! size, and the wait begins only once a quorum holds it (L11).
 
 use larkspur_chain::Load;
-use larkspur_proof::{Committee, Inbox, MemberId, Round};
+use larkspur_proof::{Committee, Inbox, MemberId, MemberSet, Round};
 
 use super::unsigned_rounds;
 use crate::{Recipient, clock::Repeat, context::Context, message::NonVoting};
@@ -35,17 +35,24 @@ pub struct Holders {
     held: Vec<Round>,
     /// How many members must hold a round before it is proposed or due (L11).
     needed: usize,
+    /// Whose word counts toward that. One that is down could not vote for the round.
+    working: MemberSet,
     repeats: Repeat,
 }
 
 impl Holders {
     pub fn new(committee: &Committee) -> Self {
         let needed = if unsigned_rounds::applies_to(committee) { committee.quorum() } else { 0 };
-        Self { held: vec![Round(0); committee.size()], needed, repeats: Repeat::default() }
+        Self {
+            held: vec![Round(0); committee.size()],
+            needed,
+            working: MemberSet::default(),
+            repeats: Repeat::default(),
+        }
     }
 
     pub fn are_enough(&self, round: Round) -> bool {
-        self.held.iter().filter(|&&through| through >= round).count() >= self.needed
+        self.working.iter().filter(|it| self.held[it.index()] >= round).count() >= self.needed
     }
 
     pub fn note(&mut self, member: MemberId, through: Round) {
@@ -54,6 +61,7 @@ impl Holders {
 
     /// Tells the peers what this member holds, when that changes and again after each `timeout_ms`.
     pub fn announce(&mut self, cx: &mut Context, through: Round) {
+        self.working = cx.committee.ids().filter(|&it| it == cx.me || cx.is_working(it)).collect();
         let is_new = std::mem::replace(&mut self.held[cx.me.index()], through) != through;
         if self.repeats.due(&cx.clock, cx.tuning.timeout_ms) || is_new {
             cx.outbox.send(Recipient::All, NonVoting::RoundsHeld(through));

@@ -9,7 +9,7 @@ from ._chain import (
     Preconfirmation,
 )
 from ._client import Client
-from ._committee import Committee, Member, Parameters
+from ._committee import Committee, Contract, Member, Parameters
 from ._encoding import Position
 from ._epochs import ClosingProof, Committees
 from ._errors import Invalid, LarkspurError, Refusal, Retry, SafetyViolation
@@ -47,6 +47,7 @@ __all__ = [
     "Confirmed",
     "ConfirmedHeader",
     "Conflict",
+    "Contract",
     "Dead",
     "Evidence",
     "Fate",

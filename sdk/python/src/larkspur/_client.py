@@ -6,18 +6,22 @@ from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any, Self, TypeVar
 
 from ._bulk import BulkSubmission
 from ._catch_up import CatchUp
 from ._chain import Batch, CertificateKind, CertifiedHeader, Preconfirmation
 from ._committee import Committee
-from ._encoding import Path, Position, decode_path
+from ._encoding import Path, Position, decode, decode_path
 from ._epochs import Committees
 from ._errors import Invalid, Refusal, SafetyViolation, require
+from ._ethereum import EthereumNode
 from ._evidence import Claim, Evidence, Opening
 from ._feed import Feed
 from ._ledger import (
+    NO_SIGNATURE,
+    AbsenceProof,
     Dead,
     Fate,
     FinalRound,
@@ -63,6 +67,8 @@ class Client:
         ledger_url = options.ledger_url or self.committees.pinned.ledger_url
         self._ledgers = {ledger_url: Server(ledger_url, "Ledger", options.root_certificates)}
         self._catch_up = CatchUp(self.committees, self._every_ledger)
+        contract, url = self.committee.contract, options.ethereum_url
+        self._node = EthereumNode(contract, url, options.deadline_s) if contract and url else None
         self._members = Members(self.verifier, options, self._catch_up)
         self._newest = Newest(self._members)
         self._has_room = asyncio.Event()
@@ -304,8 +310,32 @@ class Client:
         present_ms = max(time.time() * 1000, self._newest.log_time_ms)
         return max(present_ms - log_time_ms, 0) / 1000
 
+    async def verify(self, data: bytes) -> SettlementProof | ForcedProof:
+        """Verifies a `.lksp` or `.lkfp` file. It asks nobody but the Ethereum node, if any."""
+        if data.startswith(b"LKFP"):
+            digest = await self._digest(decode(data, ForcedProof.read).round)
+            return self.verifier.forced_proof(data, digest)
+        digest = await self._digest(decode(data, SettlementProof.read).round)
+        return self.verifier.settlement_proof(data, digest)
+
+    async def _digest(self, claimed: FinalRound) -> bytes | None:
+        return await self._node.digest(claimed.round) if self._node else None
+
+    async def _verified_round(self, data: bytes) -> FinalRound:
+        return self.verifier.final_round(data, await self._digest(decode(data, FinalRound.read)))
+
+    def _require_finality(self) -> None:
+        """Raises `needs_chain` before any call, whose failure would be tried again."""
+        if not self._node:
+            self.committee.require_ledger_key()
+
     async def force(self, transaction: Transaction) -> ForcedReceipt | SettlementProof:
-        """Sends a transaction past the committee. Raises `Refusal`; to call it again is safe."""
+        """Sends a transaction past the committee. Raises `Refusal`; to call it again is safe.
+
+        On Ethereum, have a wallet call the contract's `force(bytes)` with `transaction.encoded`.
+        """
+        if self.committee.contract:
+            raise TypeError("on Ethereum, force with a wallet or with `larkspur force`")
         request = ledger_pb2.ForceRequest(transaction=transaction.encoded)
         response = await self._ledger.call(
             "Force", request, ledger_pb2.ForceResponse, self.options.deadline_s
@@ -323,6 +353,7 @@ class Client:
 
     async def inclusion(self, key: bytes | Position) -> InclusionStatus | None:
         """What the ledger can prove of an id or a position, if anything. Raises `Refusal`."""
+        self._require_finality()
         try:
             response = await self._ledger.call(
                 "Lookup", _request(key), ledger_pb2.Standing, self.options.deadline_s
@@ -342,10 +373,12 @@ class Client:
     async def _verify_inclusion(self, response: ledger_pb2.Standing) -> InclusionStatus:
         match response.WhichOneof("proof"):
             case "settlement_proof":
-                verify = self.verifier.settlement_proof
-                return await self._from_ledger(verify, response.settlement_proof)
+                data = response.settlement_proof
+                digest = await self._digest(decode(data, SettlementProof.read).round)
+                verify = partial(self.verifier.settlement_proof, round_digest=digest)
+                return await self._from_ledger(verify, data)
             case "forced_proof":
-                return self.verifier.forced_proof(response.forced_proof)
+                return await self.verify(response.forced_proof)
             case "receipt":
                 return self.verifier.forced_receipt(response.receipt)
             case "preconfirmation":
@@ -357,10 +390,13 @@ class Client:
 
     async def final_round(self) -> FinalRound | None:
         """The ledger's newest round, which holds the settled head. None before the first."""
+        self._require_finality()
         return await self._final_round(self._ledger.call)
 
     async def _poll_round(self) -> FinalRound | None:
         """For feeds, which must not hold the connections that others need for forcing."""
+        if self.committee.contract:
+            return await self._node.newest() if self._node else None
         return await self._final_round(self._ledger.call_once)
 
     async def _final_round(
@@ -369,7 +405,7 @@ class Client:
         request = ledger_pb2.LedgerStatusRequest()
         status = await call("Status", request, ledger_pb2.LedgerStatus, self.options.deadline_s)
         with as_refusal():
-            return self.verifier.final_round(status.final_round) if status.final_round else None
+            return await self._verified_round(status.final_round) if status.final_round else None
 
     async def wait_settled(self, what: bytes | Preconfirmation) -> SettlementProof:
         """Waits, without limit, until an id or a pre-confirmation is behind the settled head.
@@ -414,6 +450,7 @@ class Client:
 
     async def _header_paths(self, heights: list[int]) -> tuple[FinalRound, list[Path]] | None:
         """A verified round, and paths that are not. None if the first height is not settled."""
+        self._require_finality()
         request = ledger_pb2.SettleRequest(heights=heights)
         try:
             response = await self._ledger.call(
@@ -426,7 +463,7 @@ class Client:
         with as_refusal():
             fits = 1 <= len(response.header_paths) <= len(heights)
             require(fits, "malformed", "the answer has no path, or too many")
-            final = self.verifier.final_round(response.final_round)
+            final = await self._verified_round(response.final_round)
             return final, [decode_path(path) for path in response.header_paths]
 
     async def _check_header_path(
@@ -518,9 +555,15 @@ class Client:
             transaction.verify(self.committee)
         except Invalid as error:
             raise Refusal(error.code, "the transaction is not valid on this network") from error
+        # Asked first, so that the look-up sees at least what this round settled.
+        final = await self._deciding_round(self._node, transaction) if self._node else None
         if (proof := await self.inclusion(transaction.id)) is not None:
             if isinstance(proof, SettlementProof | ForcedProof):
                 return Settled(proof)
+            return NotYetKnown()
+        if self._node:
+            if final and await self._node.shows_unforced(transaction.id, final.round):
+                return Dead(AbsenceProof(final, NO_SIGNATURE, transaction, b""))
             return NotYetKnown()
         request = ledger_pb2.AbsenceRequest(transaction=transaction.encoded)
         try:
@@ -540,6 +583,13 @@ class Client:
                 raise
             require(absence.id == transaction.id, "mismatch", "it proves something else")
         return Dead(absence)
+
+    async def _deciding_round(self, node: EthereumNode, tx: Transaction) -> FinalRound | None:
+        """On Ethereum, the round by which the transaction is dead if nothing is found (X6)."""
+        if not (tx.ledger_only or (self.options.is_own_follower and self.options.ledger_url)):
+            return None
+        final = await (node.newest() if tx.ledger_only else self.final_round())
+        return final if final and final.decides(tx) else None
 
     async def wait_fate(self, transaction: Transaction) -> Settled | Dead:
         """Waits, without limit, until the fate is known: up to two rounds after the expiry."""

@@ -12,8 +12,6 @@ from ._crypto import POP, bls, bls_point, tagged_hash
 from ._errors import Invalid, require
 
 _MAX_SUCCESSOR_BYTES = 96_000
-# In a fingerprint, says that the ledger is identified by an Ed25519 key.
-_LEDGER_WITH_KEY = b"\0"
 
 
 @dataclass(frozen=True)
@@ -24,6 +22,16 @@ class Parameters:
     max_lifetime_ms: int
     max_segment_length: int
     max_forced_per_round: int
+
+
+@dataclass(frozen=True)
+class Contract:
+    """A settlement contract on Ethereum."""
+
+    chain_id: int
+    address: str
+    """`0x` and 40 lower-case hex digits."""
+    round_seconds: int
 
 
 @dataclass(frozen=True)
@@ -52,11 +60,13 @@ class Committee:
     network: bytes
     epoch: int
     parameters: Parameters
-    ledger_key: bytes
+    ledger_key: bytes | None
+    """The stand-in's key. None if the ledger is a contract."""
     ledger_url: str
     members: tuple[Member, ...]
     protocol: int | None = None
     """The version of the members' protocol. Only a first epoch's file may leave it out."""
+    contract: Contract | None = None
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -73,18 +83,18 @@ class Committee:
         version, network, epoch, parameters, ledger, members = _fields(
             file, "version network epoch parameters ledger members"
         )
-        ledger_key, ledger_url = _fields(ledger, "key url")
+        ledger_key, contract, ledger_url = _ledger(ledger)
         _require(isinstance(members, list), "a list of members")
         fields = (_hex(network, 8), _integer(epoch, 64), _parameters(parameters))
-        ledger_fields = (_hex(ledger_key, 32), _string(ledger_url))
         entries = [_entry(member) for member in members]
 
         known = "this package reads only version 1 without a protocol, and version 2 with one"
         require(_integer(version, 8) == (1 if protocol is None else 2), "version", known)
         _require(4 <= len(members) <= 100, "4 to 100 members")
-        committee = cls(
-            *fields, *ledger_fields, tuple(_member(*entry) for entry in entries), protocol
-        )
+        proven = tuple(_member(*entry) for entry in entries)
+        committee = cls(*fields, ledger_key, ledger_url, proven, protocol, contract)
+        fits = protocol is not None and committee.parameters.max_payload_bytes <= 65_536
+        _require(fits or not contract, "version 2 and payloads of at most 64 KiB, with a contract")
         _check_bounds(committee.parameters)
         identity_keys = {member.identity_key for member in committee.members}
         certifying_keys = {member.certifying_key for member in committee.members}
@@ -109,17 +119,31 @@ class Committee:
         keys = [member.certifying_key.to_compressed_bytes() for member in self.members]
         if self.protocol is None:
             entries = [identity + key for identity, key in zip(identities, keys, strict=True)]
-            return tagged_hash(b"committee", b"".join([*parts, self.ledger_key, *entries]))
-        details = [self.protocol.to_bytes(4), _LEDGER_WITH_KEY, self.ledger_key, *identities]
+            return tagged_hash(b"committee", b"".join([*parts, self._ledger_id(), *entries]))
+        kind = bytes([self.contract is not None])
+        details = [self.protocol.to_bytes(4), kind, self._ledger_id(), *identities]
         parts += [tagged_hash(b"committee-details", b"".join(details)), *keys]
         return tagged_hash(b"committee/v3", b"".join(parts))
+
+    def _ledger_id(self) -> bytes:
+        """What makes a round true, as a fingerprint has it."""
+        if not (contract := self.contract):
+            return self.require_ledger_key()
+        address = bytes.fromhex(contract.address[2:])
+        return contract.chain_id.to_bytes(8) + address + contract.round_seconds.to_bytes(4)
+
+    def require_ledger_key(self) -> bytes:
+        if self.ledger_key is None:
+            why = "this network settles on Ethereum, so checking a round takes an Ethereum node"
+            raise Invalid("needs_chain", why)
+        return self.ledger_key
 
     def successor(self, file: bytes) -> Self:
         """Checks the next epoch's file, and that it may take over from this committee."""
         _require(len(file) <= _MAX_SUCCESSOR_BYTES, "a successor's file of at most 96,000 bytes")
         new = self.parse(file)
         _require(new.protocol is not None, "a successor that names its protocol")
-        same = (new.network, new.ledger_key) == (self.network, self.ledger_key)
+        same = (new.network, new._ledger_id()) == (self.network, self._ledger_id())
         _require(same and new.epoch == self.epoch + 1, "the next epoch of this network and ledger")
         limits = zip(astuple(self.parameters), astuple(new.parameters), strict=True)
         _require(all(before <= after for before, after in limits), "no parameter to fall")
@@ -132,6 +156,16 @@ class Committee:
 def _identity(member: Member) -> bytes:
     name = member.name.encode()
     return len(name).to_bytes(4) + name + member.identity_key
+
+
+def _ledger(value: Any) -> tuple[bytes | None, Contract | None, str]:
+    if not (isinstance(value, dict) and "contract" in value):
+        key, url = _fields(value, "key url")
+        return _hex(key, 32), None, _string(url)
+    chain_id, address, seconds, url = _fields(value, "chain_id contract round_seconds url")
+    _require(_string(address).startswith("0x"), "an address that begins with 0x")
+    _require(_integer(chain_id, 32) > 0 and _integer(seconds, 32) > 0, "numbers above 0")
+    return None, Contract(chain_id, f"0x{_hex(address[2:], 20).hex()}", seconds), _string(url)
 
 
 def _parameters(value: Any) -> Parameters:

@@ -190,7 +190,8 @@ class Feed(Generic[Item]):
             response = FollowResponse.FromString(message)
             if data := response.certified_header if self._headers_only else response.batch:
                 return data
-            if response.final_round:
+            # On Ethereum a member's round proves nothing, and only `_watch_ledger` compares any.
+            if response.final_round and not self._members.verifier.committee.contract:
                 final = self._members.verifier.final_round(response.final_round)
                 self._settlement.add_round(final)
         raise Refusal("unreachable", "the feed ended")

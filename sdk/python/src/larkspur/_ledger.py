@@ -12,6 +12,8 @@ from ._signatures import hash_signatures
 from ._transaction import Transaction
 
 _MAX_INBOX_BYTES = 6 << 20
+NO_SIGNATURE = bytes(64)
+"""What a contract's rounds have in the place of a signature."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,10 +57,20 @@ class FinalRound:
             encoded=reader.since(start),
         )
 
-    def verify(self, committee: Committee) -> None:
+    def verify(self, committee: Committee, round_digest: bytes | None = None) -> None:
         committee.require_network(self.network)
+        if committee.contract and round_digest is not None:
+            require(self.signature == NO_SIGNATURE, "malformed", "a contract signs no round")
+            require(self.digest == round_digest, "not_on_chain", "the contract has another round")
+            return
         message = tagged(b"round", self.digest)
-        require_ed25519(committee.ledger_key, message, self.signature, "ledger")
+        require_ed25519(committee.require_ledger_key(), message, self.signature, "ledger")
+
+    def decides(self, transaction: Transaction) -> bool:
+        """Whether the transaction is dead if it is neither settled nor forced as of this round."""
+        expiry_ms = transaction.expiry_ms
+        may_be_sequenced = self.settled_log_time_ms < expiry_ms and not transaction.ledger_only
+        return self.closed_ms >= expiry_ms and not may_be_sequenced
 
     def rules_out(self, header: Header) -> bool:
         """Whether `header` can never be in the settled log, going by this round alone."""
@@ -115,7 +127,7 @@ class ForcedReceipt:
 
     def verify(self, committee: Committee) -> None:
         message = tagged(b"receipt", committee.network + self.id + self.position.encode())
-        require_ed25519(committee.ledger_key, message, self.signature, "ledger")
+        require_ed25519(committee.require_ledger_key(), message, self.signature, "ledger")
 
 
 @dataclass(frozen=True, slots=True)
@@ -139,8 +151,8 @@ class ForcedProof:
     def position(self) -> Position:
         return Position(self.round.round, self.slot.entry)
 
-    def verify(self, committee: Committee) -> None:
-        self.round.verify(committee)
+    def verify(self, committee: Committee, round_digest: bytes | None = None) -> None:
+        self.round.verify(committee, round_digest)
         self.slot.check(self.round.forced, self.round.forced_root)
 
 
@@ -176,8 +188,8 @@ class SettlementProof:
     def position(self) -> Position:
         return self.header.position(self.slot.entry)
 
-    def verify(self, committee: Committee) -> None:
-        self.round.verify(committee)
+    def verify(self, committee: Committee, round_digest: bytes | None = None) -> None:
+        self.round.verify(committee, round_digest)
         self.header.check(committee)
         self.header.check_among(
             self.header_path, self.round.settled_height, self.round.settled_root
@@ -208,10 +220,8 @@ class AbsenceProof:
         self.round.verify(committee)
         self.transaction.verify(committee)
         message = tagged(b"absence", self.round.digest + self.id)
-        require_ed25519(committee.ledger_key, message, self.signature, "ledger")
-        expiry_ms, ledger_only = self.transaction.expiry_ms, self.transaction.ledger_only
-        may_be_sequenced = self.round.settled_log_time_ms < expiry_ms and not ledger_only
-        dead = self.round.closed_ms >= expiry_ms and not may_be_sequenced
+        require_ed25519(committee.require_ledger_key(), message, self.signature, "ledger")
+        dead = self.round.decides(self.transaction)
         require(dead, "premature", "the transaction may still settle after this round")
 
 
@@ -228,7 +238,7 @@ class Settled:
 
 @dataclass(frozen=True, slots=True)
 class Dead:
-    """A replacement may be signed. The proof has been verified."""
+    """A replacement may be signed. The proof is verified, or on Ethereum unsigned."""
 
     proof: AbsenceProof
 

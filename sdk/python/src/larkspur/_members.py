@@ -57,6 +57,16 @@ class Options:
     """
     ledger_url: str | None = None
     """Replaces the committee file's."""
+    ethereum_url: str | None = field(default=None, repr=False)
+    """On a network that settles on Ethereum: a JSON-RPC node that you trust to say what is final.
+
+    Pre-confirmations and feeds need none. All that rests on a round raises `needs_chain` without.
+    """
+    # Gains the answer `Dead` for any transaction; there is no gain to measure. Off because a
+    # follower that lies can make its user pay twice. Turn it on only for a follower that you run
+    # (journal 880).
+    is_own_follower: bool = False
+    """On Ethereum: `ledger_url` is believed when it says that a transaction has not settled."""
     root_certificates: bytes | None = None
     """Whom to trust for https, in PEM. By default, gRPC's public roots."""
 

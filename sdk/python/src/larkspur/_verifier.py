@@ -13,7 +13,7 @@ from ._evidence import Evidence, Verdict
 from ._ledger import AbsenceProof, FinalRound, ForcedProof, ForcedReceipt, Inbox, SettlementProof
 from ._transaction import Transaction
 
-Signed = TypeVar("Signed", Transaction, FinalRound, ForcedReceipt, ForcedProof, AbsenceProof)
+Signed = TypeVar("Signed", Transaction, ForcedReceipt, AbsenceProof)
 
 
 class Verifier:
@@ -21,6 +21,9 @@ class Verifier:
 
     It remembers the `cached_certificates` that it used last, so the pre-confirmations of one batch
     share one signature check. Threads may share it.
+
+    On Ethereum, whatever rests on a round raises `needs_chain` without its `round_digest`: what the
+    contract has for the round's number, in a finalized block.
     """
 
     def __init__(self, committee: Committee | Committees, cached_certificates: int = 4096) -> None:
@@ -81,26 +84,30 @@ class Verifier:
     def transaction(self, data: bytes) -> Transaction:
         return self._signed(data, Transaction.read)
 
-    def final_round(self, data: bytes) -> FinalRound:
-        return self._signed(data, FinalRound.read)
+    def final_round(self, data: bytes, round_digest: bytes | None = None) -> FinalRound:
+        final = decode(data, FinalRound.read)
+        final.verify(self.committee, round_digest)
+        return final
 
-    def inbox(self, data: bytes) -> Inbox:
+    def inbox(self, data: bytes, round_digest: bytes | None = None) -> Inbox:
         inbox = decode(data, Inbox.read)
-        inbox.round.verify(self.committee)
+        inbox.round.verify(self.committee, round_digest)
         return inbox
 
     def forced_receipt(self, data: bytes) -> ForcedReceipt:
         """Verifies a `.lkfr` file. Compare its `id` with yours."""
         return self._signed(data, ForcedReceipt.read)
 
-    def forced_proof(self, data: bytes) -> ForcedProof:
+    def forced_proof(self, data: bytes, round_digest: bytes | None = None) -> ForcedProof:
         """Verifies a `.lkfp` file. Compare its `id` with yours."""
-        return self._signed(data, ForcedProof.read)
+        proof = decode(data, ForcedProof.read)
+        proof.verify(self.committee, round_digest)
+        return proof
 
-    def settlement_proof(self, data: bytes) -> SettlementProof:
+    def settlement_proof(self, data: bytes, round_digest: bytes | None = None) -> SettlementProof:
         """Verifies a `.lksp` file. Compare its `id` with yours."""
         proof = decode(data, SettlementProof.read)
-        proof.verify(self.committees.nearest(proof.header.epoch))
+        proof.verify(self.committees.nearest(proof.header.epoch), round_digest)
         return proof
 
     def absence_proof(self, data: bytes) -> AbsenceProof:

@@ -20,13 +20,25 @@ export interface Parameters {
   readonly maxForcedPerRound: number;
 }
 
+/** A settlement contract on Ethereum. */
+export interface Contract {
+  readonly chainId: number;
+  /** `0x` and 40 lower-case hex digits. */
+  readonly address: string;
+  readonly roundSeconds: number;
+}
+
 export interface CommitteeFile {
   readonly network: Hex;
   readonly epoch: bigint;
   /** The version of the members' protocol. Only a first epoch's file may leave it out. */
   readonly protocol: number | undefined;
   readonly parameters: Parameters;
-  readonly ledger: { readonly key: Hex; readonly url: string };
+  /** The stand-in's key or a contract, and where the ledger's API is served. */
+  readonly ledger: { readonly url: string } & (
+    | { readonly key: Hex; readonly contract?: undefined }
+    | { readonly key?: undefined; readonly contract: Contract }
+  );
   readonly members: readonly Member[];
 }
 
@@ -56,7 +68,19 @@ export function parseCommitteeFile(source: string): CommitteeFile {
       maxForcedPerRound: u32(field("max_forced_per_round")),
     })),
     ledger: object(field("ledger"), (field) => ({
-      key: hex(field("key"), 32),
+      ...(Object.hasOwn(Object((root as { ledger: unknown }).ledger), "contract")
+        ? {
+            contract: {
+              chainId: positive(field("chain_id")),
+              address: unmark(
+                field("contract"),
+                /^s0x[0-9a-fA-F]{40}$/,
+                "an address",
+              ).toLowerCase(),
+              roundSeconds: positive(field("round_seconds")),
+            },
+          }
+        : { key: hex(field("key"), 32) }),
       url: text(field("url")),
     })),
     members: list(field("members")).map((member) =>
@@ -118,6 +142,11 @@ function integer(value: unknown, max: bigint): bigint {
 
 function u32(value: unknown): number {
   return Number(integer(value, BigInt(MAX_U32)));
+}
+
+function positive(value: unknown): number {
+  ensure(u32(value) > 0, "bad_committee", "expected a number above 0");
+  return u32(value);
 }
 
 function list(value: unknown): unknown[] {

@@ -1,6 +1,6 @@
 // Section 3: the committee, against which everything else is checked.
 
-import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { type Hex, u32, u64 } from "./codec.js";
 import {
@@ -15,8 +15,6 @@ import { ensure } from "./error.js";
 /** Half a minute of batches at the default pace. Beyond it the oldest is forgotten. */
 const REMEMBERED_CERTIFICATES = 1024;
 const MAX_SUCCESSOR_BYTES = 96_000;
-/** In a fingerprint, says that the ledger is identified by an Ed25519 key. */
-const LEDGER_WITH_KEY = Uint8Array.of(0);
 
 /** A checked committee file. Keep it: it is slow to make, and remembers good certificates. */
 export class Committee implements CommitteeFile {
@@ -44,6 +42,10 @@ export class Committee implements CommitteeFile {
     const file = parseCommitteeFile(text);
     checkMembers(file.members);
     checkParameters(file.parameters);
+    if (file.ledger.contract) {
+      const fits = file.protocol !== undefined && file.parameters.maxPayloadBytes <= 65_536;
+      ensure(fits, "bad_committee", "a contract needs version 2, and payloads of at most 64 KiB");
+    }
     return new Committee(file, file.members.map(possessedKey));
   }
 
@@ -75,7 +77,7 @@ export class Committee implements CommitteeFile {
     ensure(next.protocol !== undefined, "bad_committee", "a successor must name its protocol");
     const continues =
       next.network === this.network &&
-      next.ledger.key === this.ledger.key &&
+      ledgerId(next) === ledgerId(this) &&
       next.epoch === this.epoch + 1n;
     ensure(continues, "bad_committee", "it is not the next epoch of this network and ledger");
     for (const name of Object.keys(this.parameters) as (keyof Parameters)[]) {
@@ -148,6 +150,13 @@ function possessedKey({ certifyingKey, possession }: Member, number: number): Bl
   return key;
 }
 
+/** What makes a round true, as a fingerprint has it. */
+function ledgerId({ ledger: { key, contract } }: CommitteeFile): Hex {
+  if (!contract) return key;
+  const { chainId, address, roundSeconds } = contract;
+  return bytesToHex(u64(BigInt(chainId))) + address.slice(2) + bytesToHex(u32(roundSeconds));
+}
+
 function fingerprint(file: CommitteeFile): Hex {
   const { network, epoch, protocol, parameters, ledger, members } = file;
   const front = concatBytes(
@@ -158,7 +167,10 @@ function fingerprint(file: CommitteeFile): Hex {
     u32(parameters.maxSegmentLength),
     u32(parameters.maxForcedPerRound),
   );
-  const ledgerKey = hexToBytes(ledger.key);
+  const [ledgerKind, ledgerBytes] = [
+    Uint8Array.of(ledger.contract ? 1 : 0),
+    hexToBytes(ledgerId(file)),
+  ];
   const identities = members.map((member) => {
     const name = utf8ToBytes(member.name);
     return concatBytes(u32(name.length), name, hexToBytes(member.identityKey));
@@ -166,9 +178,9 @@ function fingerprint(file: CommitteeFile): Hex {
   const keys = members.map((member) => hexToBytes(member.certifyingKey));
   if (protocol === undefined) {
     const entries = identities.flatMap((identity, member) => [identity, keys[member]!]);
-    return hash("committee", concatBytes(front, ledgerKey, ...entries));
+    return hash("committee", concatBytes(front, ledgerBytes, ...entries));
   }
-  const details = concatBytes(u32(protocol), LEDGER_WITH_KEY, ledgerKey, ...identities);
+  const details = concatBytes(u32(protocol), ledgerKind, ledgerBytes, ...identities);
   const digest = hexToBytes(hash("committee-details", details));
   return hash("committee/v3", concatBytes(front, digest, ...keys));
 }

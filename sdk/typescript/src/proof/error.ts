@@ -14,6 +14,8 @@ export type ProofErrorCode =
   | "outside_lifetime"
   | "future_time"
   | "premature"
+  | "needs_chain"
+  | "not_on_chain"
   | "no_conflict"
   | "bad_committee";
 

@@ -21,6 +21,9 @@ import { checkSlot, checkTransaction, readTransaction, type Transaction } from "
 
 const MAX_INBOX_BYTES = 6 << 20;
 
+export const NEEDS_CHAIN =
+  "this network settles on Ethereum, so checking a round takes an Ethereum node";
+
 export interface FinalRound {
   readonly network: Hex;
   readonly round: bigint;
@@ -55,7 +58,7 @@ export interface LedgerProof {
   readonly bytes: Uint8Array;
 }
 
-function readFinalRound(reader: Reader): FinalRound {
+export function readFinalRound(reader: Reader): FinalRound {
   const start = reader.at;
   return {
     network: reader.hex(8),
@@ -76,19 +79,39 @@ function readFinalRound(reader: Reader): FinalRound {
 }
 
 function checkLedgerSigned(committee: Committee, message: Uint8Array, signature: Uint8Array): void {
+  ensure(committee.ledger.key !== undefined, "needs_chain", NEEDS_CHAIN);
   const holds = ed25519Holds(committee.ledger.key, message, signature);
   ensure(holds, "bad_signature", "the ledger's signature does not verify");
 }
 
-function checkFinalRound(committee: Committee, round: FinalRound): void {
+function checkFinalRound(committee: Committee, round: FinalRound, roundDigest?: Hex): void {
   committee.checkNetwork(round.network);
+  if (committee.ledger.contract && roundDigest !== undefined) {
+    ensure(!round.signature.some(Boolean), "malformed", "a contract's round has no signature");
+    const isTrue = round.digest === roundDigest.replace(/^0x/, "").toLowerCase();
+    return ensure(isTrue, "not_on_chain", "the round is not the one that the contract has closed");
+  }
   checkLedgerSigned(committee, tagged("round", hexToBytes(round.digest)), round.signature);
 }
 
-export function verifyFinalRound(trusted: Trusted, bytes: Uint8Array): FinalRound {
+/** The number of the round that a FinalRound, a forced proof or a settlement proof claims. */
+export function claimedRound(bytes: Uint8Array, isFile: boolean): bigint {
+  const at = (isFile ? 5 : 0) + 8;
+  return decode(bytes.subarray(at, at + 8), (reader) => reader.u64());
+}
+
+/**
+ * On Ethereum, this and the functions below throw `needs_chain` without `roundDigest`: what the
+ * contract has for the round's number, in a finalized block.
+ */
+export function verifyFinalRound(
+  trusted: Trusted,
+  bytes: Uint8Array,
+  roundDigest?: Hex,
+): FinalRound {
   const committee = Committees.from(trusted).newest;
   const round = decode(bytes, readFinalRound);
-  checkFinalRound(committee, round);
+  checkFinalRound(committee, round, roundDigest);
   return round;
 }
 
@@ -106,7 +129,7 @@ export function rulesOut(round: FinalRound, header: Header): boolean {
   );
 }
 
-export function verifyInbox(trusted: Trusted, bytes: Uint8Array): Inbox {
+export function verifyInbox(trusted: Trusted, bytes: Uint8Array, roundDigest?: Hex): Inbox {
   const committee = Committees.from(trusted).newest;
   const inbox = decode(bytes, (reader) => {
     const round = readFinalRound(reader);
@@ -119,7 +142,7 @@ export function verifyInbox(trusted: Trusted, bytes: Uint8Array): Inbox {
     for (const transaction of transactions) checkSlot(transaction, true);
     return { round, transactions };
   });
-  checkFinalRound(committee, inbox.round);
+  checkFinalRound(committee, inbox.round, roundDigest);
   return inbox;
 }
 
@@ -141,19 +164,27 @@ export function verifyForcedReceipt(trusted: Trusted, bytes: Uint8Array): Ledger
 }
 
 /** The transaction is settled at `position` or earlier. */
-export function verifyForcedProof(trusted: Trusted, bytes: Uint8Array): LedgerProof {
+export function verifyForcedProof(
+  trusted: Trusted,
+  bytes: Uint8Array,
+  roundDigest?: Hex,
+): LedgerProof {
   const committee = Committees.from(trusted).newest;
   const { round, inclusion } = decodeFile("LKFP", bytes, (reader) => ({
     round: readFinalRound(reader),
     inclusion: readInclusion(reader),
   }));
-  checkFinalRound(committee, round);
+  checkFinalRound(committee, round, roundDigest);
   checkInclusion(inclusion, round.forced, round.forcedRoot);
   return { id: inclusion.id, position: new Position(round.round, inclusion.slot), bytes };
 }
 
 /** The transaction is settled at exactly `position`. */
-export function verifySettlementProof(trusted: Trusted, bytes: Uint8Array): LedgerProof {
+export function verifySettlementProof(
+  trusted: Trusted,
+  bytes: Uint8Array,
+  roundDigest?: Hex,
+): LedgerProof {
   const { round, header, headerPath, inclusion } = decodeFile("LKSP", bytes, (reader) => ({
     round: readFinalRound(reader),
     header: readHeader(reader),
@@ -161,7 +192,7 @@ export function verifySettlementProof(trusted: Trusted, bytes: Uint8Array): Ledg
     inclusion: readInclusion(reader),
   }));
   const committee = Committees.from(trusted).nearest(header.epoch);
-  checkFinalRound(committee, round);
+  checkFinalRound(committee, round, roundDigest);
   checkHeader(committee, header);
   checkInHistory(header, headerPath, round.settledHeight, round.settledRoot);
   return { id: inclusion.id, position: provedPosition(header, inclusion), bytes };
@@ -203,7 +234,7 @@ export interface AbsenceProof {
   readonly id: Hex;
   readonly transaction: Transaction;
   readonly round: FinalRound;
-  /** The whole `.lkap` file. */
+  /** The whole `.lkap` file. On Ethereum there is none, and this is empty. */
   readonly bytes: Uint8Array;
 }
 
@@ -215,12 +246,20 @@ export function verifyAbsenceProof(trusted: Trusted, bytes: Uint8Array): Absence
     signature: reader.take(64),
     transaction: readTransaction(reader),
   }));
-  const { id, expiryMs, ledgerOnly } = transaction;
+  const { id } = transaction;
   checkFinalRound(committee, round);
   checkTransaction(committee, transaction);
   checkLedgerSigned(committee, tagged("absence", hexToBytes(round.digest + id)), signature);
-  const mayBeSequenced = round.settledLogTimeMs < expiryMs && !ledgerOnly;
-  const dead = round.closedMs >= expiryMs && !mayBeSequenced;
-  ensure(dead, "premature", "the transaction may still settle after this round");
+  ensure(
+    decides(round, transaction),
+    "premature",
+    "the transaction may still settle after this round",
+  );
   return { id, transaction, round, bytes };
+}
+
+/** Whether the transaction is dead if it is neither settled nor forced as of this round. */
+export function decides(round: FinalRound, { expiryMs, ledgerOnly }: Transaction): boolean {
+  const mayBeSequenced = round.settledLogTimeMs < expiryMs && !ledgerOnly;
+  return round.closedMs >= expiryMs && !mayBeSequenced;
 }

@@ -63,10 +63,13 @@ impl Log {
         }
     }
 
-    /// Takes the next final round. All rounds must come before any batch.
+    /// Takes the next final round. All rounds must come before any batch. On Ethereum, the caller
+    /// must compare the last with the contract's.
     pub fn push_round(&mut self, inbox: Bytes) -> Result<(), Error> {
         let Inbox { round, entries } = Inbox::from_bytes(inbox).map_err(unreadable)?;
-        round.verify(&self.committee).map_err(unreadable)?;
+        if self.committee.file().ledger.key().is_some() {
+            round.verify(&self.committee).map_err(unreadable)?;
+        }
         let (header, last) = (round.header, self.last_round());
         let chained = header.round.0 == self.rounds.len() as u64 + 1
             && header.parent == last.map(RoundHeader::digest).unwrap_or_default()

@@ -28,11 +28,11 @@ pub(super) fn url(address: SocketAddr) -> String {
 /// Sockets that are bound and never listen. Linux lets a child listen on such a port, and hands
 /// it to nobody who asks for a free one, so it stays ours even while that child is down.
 #[derive(Default)]
-struct Reserved(Vec<TcpSocket>);
+pub(super) struct Reserved(Vec<TcpSocket>);
 
 impl Reserved {
     /// Reserves `port`, or any free one if it is 0.
-    fn add(&mut self, port: u16) -> Result<u16, Error> {
+    pub(super) fn add(&mut self, port: u16) -> Result<u16, Error> {
         let bind = || {
             let socket = TcpSocket::new_v4()?;
             socket.set_reuseaddr(true)?;
@@ -59,7 +59,8 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub(super) fn new(options: &Options) -> Result<Self, Error> {
+    /// With an Ethereum `node`, that is what members reach in place of the ledger.
+    pub(super) fn new(options: &Options, node: Option<SocketAddr>) -> Result<Self, Error> {
         // A hundred members have 4,950 links, and the proxy needs three descriptors for each.
         let limit = rustix::process::getrlimit(Resource::Nofile);
         let _ = rustix::process::setrlimit(
@@ -80,7 +81,10 @@ impl Network {
             {
                 *port = reserve(*port)?;
             }
-            members.push((endpoints, Vec::new()));
+            members.push((
+                endpoints,
+                Vec::from_iter(node.map(|it| Setting::new("ethereum_url", url(it)))),
+            ));
         }
         let clients = vec![larkspur_client::Options::default(); options.topology.regions()];
         let (peer_cuts, ledger_cuts, proxy) = Default::default();
@@ -96,7 +100,7 @@ impl Network {
         };
         if options.cuttable || options.topology.has_delays() {
             let mut routes = Routes::default();
-            network.route_members(options, &mut routes)?;
+            network.route_members(options, node, &mut routes)?;
             if options.topology.has_delays() {
                 network.route_clients(options, &mut routes)?;
             }
@@ -105,7 +109,12 @@ impl Network {
         Ok(network)
     }
 
-    fn route_members(&mut self, options: &Options, routes: &mut Routes) -> Result<(), Error> {
+    fn route_members(
+        &mut self,
+        options: &Options,
+        node: Option<SocketAddr>,
+        routes: &mut Routes,
+    ) -> Result<(), Error> {
         let topology = &options.topology;
         for from in options.ids() {
             let (region, mut settings) = (topology.region_of(from), Vec::new());
@@ -116,9 +125,10 @@ impl Network {
                 self.peer_cuts.insert((from, to), route.cut.clone());
                 settings.push(Setting::new(&format!("dial.{to}"), routes.add(route)?.to_string()));
             }
-            let route = route(topology, region, Topology::LEDGER_REGION, self.ledger);
+            let (key, ledger) = node.map_or(("ledger_url", self.ledger), |it| ("ethereum_url", it));
+            let route = route(topology, region, Topology::LEDGER_REGION, ledger);
             self.ledger_cuts.insert(from, route.cut.clone());
-            settings.push(Setting::new("ledger_url", url(routes.add(route)?)));
+            settings.push(Setting::new(key, url(routes.add(route)?)));
             self.members[from.index()].1 = settings;
         }
         Ok(())

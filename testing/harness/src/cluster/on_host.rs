@@ -120,6 +120,8 @@ impl Cluster {
         Ok(Self {
             _killer: killer,
             servers: [(node, server)].into(),
+            anvil: None,
+            ethereum: None,
             network: None,
             machine,
             _snapshots: Some(snapshots),

@@ -94,6 +94,7 @@ impl Cluster {
             Action::FillDisk => self.machine()?.fill_disk()?,
             Action::FreeDisk => self.machine()?.free_disk()?,
             Action::SkewClock(ms) => self.machine()?.set_skew(ms)?,
+            Action::LedgerResume if self.anvil.is_some() => {}
             Action::LedgerStall | Action::LedgerResume => {
                 self.faults.is_ledger_stalled = action == Action::LedgerStall;
                 let path = if self.faults.is_ledger_stalled { "/stall" } else { "/resume" };

@@ -88,6 +88,31 @@ impl Server {
         Self::new(Node::Ledger, command, Disk { data, snapshot, volume: None }, admin, surroundings)
     }
 
+    /// On Ethereum, a watcher takes the ledger's place: it posts, archives and serves the ledger's reads.
+    pub(super) fn watcher(
+        binary: &Path,
+        listen: SocketAddr,
+        admin: SocketAddr,
+        node_url: String,
+        surroundings: &Surroundings,
+    ) -> Self {
+        let layout = surroundings.layout;
+        let (data, snapshot) = (layout.ledger_data(), layout.ledger().join("snapshot"));
+        let flags: [(_, OsString); _] = [
+            ("--committee", layout.committee_of(Node::Ledger).into()),
+            ("--data", data.clone().into()),
+            ("--archive", layout.ledger_archive().into()),
+            ("--listen", network::local(0).to_string().into()),
+            ("--ledger-listen", listen.to_string().into()),
+            ("--admin-listen", admin.to_string().into()),
+            ("--ethereum-url", node_url.into()),
+            ("--ethereum-key", layout.ledger_key().into()),
+        ];
+        let mut command = vec![binary.into(), "watch".into()];
+        command.extend(flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]));
+        Self::new(Node::Ledger, command, Disk { data, snapshot, volume: None }, admin, surroundings)
+    }
+
     fn new(
         node: Node,
         command: Vec<OsString>,

@@ -475,6 +475,11 @@ fn committee_files(story: &Epochs) -> Value {
         edit(&mut file);
         file.to_string()
     };
+    let on_chain = |edit: fn(&mut Value)| {
+        let mut file = json!(story.fixtures[0].on_chain().committee.file());
+        edit(&mut file);
+        file.to_string()
+    };
     let files = [
         ("version 2", edited(|_| ()), GOOD),
         ("a first epoch of version 2", edited(|it| it["epoch"] = 1.into()), GOOD),
@@ -498,6 +503,42 @@ fn committee_files(story: &Epochs) -> Value {
         ("a protocol that is null", edited(|it| it["protocol"] = Value::Null), BAD),
         ("a protocol that is text", edited(|it| it["protocol"] = "11".into()), BAD),
         ("a protocol over a u32", edited(|it| it["protocol"] = (1_u64 << 32).into()), BAD),
+        ("a contract", on_chain(|_| ()), GOOD),
+        (
+            "a contract in upper case",
+            on_chain(|it| it["ledger"]["contract"] = format!("0x{}", "AB".repeat(20)).into()),
+            GOOD,
+        ),
+        (
+            "a contract on another chain",
+            on_chain(|it| it["ledger"]["chain_id"] = u32::MAX.into()),
+            GOOD,
+        ),
+        (
+            "a contract without 0x",
+            on_chain(|it| it["ledger"]["contract"] = "ab".repeat(20).into()),
+            BAD,
+        ),
+        ("a contract and a key", on_chain(|it| it["ledger"]["key"] = "00".repeat(32).into()), BAD),
+        ("a contract on chain 0", on_chain(|it| it["ledger"]["chain_id"] = 0.into()), BAD),
+        (
+            "a contract with rounds of 0 s",
+            on_chain(|it| it["ledger"]["round_seconds"] = 0.into()),
+            BAD,
+        ),
+        (
+            "a contract with payloads over 64 KiB",
+            on_chain(|it| it["parameters"]["max_payload_bytes"] = 65_537.into()),
+            BAD,
+        ),
+        (
+            "a contract in version 1",
+            on_chain(|it| {
+                it["version"] = 1.into();
+                it.as_object_mut().unwrap().remove("protocol");
+            }),
+            BAD,
+        ),
     ];
     let vector = |(name, text, error): (&str, String, &str)| {
         finish(json!({ "text": text }), name, outcome::of_committee(&text), error)

@@ -1,0 +1,150 @@
+//! What users and operators type, on a network that settles on Ethereum.
+
+use std::{fs, path::Path, process::Stdio, time::Duration};
+
+use larkspur_harness::cluster::Anvil;
+use larkspur_proof::{SettlementProof, codec::Codec};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    net::TcpStream,
+    process::Command,
+};
+
+use super::ANVIL;
+use crate::stage::{BINARY, larkspur, seats, until, within};
+
+/// What a command printed last. It must exit with `code`.
+async fn run(dir: &Path, code: i32, arguments: &str) -> Value {
+    let (exit, mut lines) = within(arguments, larkspur(dir, arguments)).await;
+    assert_eq!(exit, code, "{arguments}: {lines:?}");
+    lines.pop().unwrap()
+}
+
+#[track_caller]
+fn assert_says(output: &Value, words: &str) {
+    assert!(output.to_string().contains(words), "{output}");
+}
+
+#[tokio::test]
+async fn dev_takes_a_payment_to_its_settlement_proof_and_a_forced_transaction_to_its_forced_proof()
+{
+    let (_seats, scratch) = (seats(4).await, tempfile::tempdir().unwrap());
+    let (dir, mut dev) = (&scratch.path().join("dev"), Command::new(BINARY));
+    dev.args("--json dev --ledger ethereum --base-port 0 --round-seconds 1 --anvil".split(' '));
+    dev.arg(ANVIL).arg("--dir").arg(dir).stdout(Stdio::piped()).kill_on_drop(true);
+    let mut dev = dev.spawn().unwrap();
+    let mut lines = BufReader::new(dev.stdout.take().unwrap()).lines();
+    let started = within("dev starts", lines.next_line()).await.unwrap().expect("dev has ended");
+    let started: Value = serde_json::from_str(&started).unwrap();
+    let [url, follower] = ["ethereum_url", "ledger"].map(|key| started[key].as_str().unwrap());
+    let with_node =
+        async |code, line: &str| run(dir, code, &format!("{line} --ethereum-url {url}")).await;
+
+    // A merchant needs no node.
+    let paid = run(dir, 0, "submit hello --out paid.lkpc --timeout 100").await;
+    assert_eq!(run(dir, 0, "verify paid.lkpc").await["standing"], "certified");
+    let follow = format!("follow --from {} --limit 1", paid["position"].as_str().unwrap());
+    assert_eq!(run(dir, 0, &follow).await["id"], paid["id"]);
+    run(dir, 0, "submit never --sign-only --lifetime 1 --out never.lktx").await;
+    for needs_node in
+        ["status paid.lkpc", "fate never.lktx", "force x", &format!("{follow} --settled")]
+    {
+        assert_says(&run(dir, 1, needs_node).await, "--ethereum-url");
+    }
+
+    let settled = with_node(0, "status paid.lkpc --wait --out first.lksp").await;
+    assert_eq!(
+        (&settled["standing"], &settled["position"]),
+        (&json!("settled"), &paid["position"])
+    );
+    assert_eq!(with_node(0, "verify first.lksp").await["id"], paid["id"]);
+    assert_eq!(with_node(0, "settle paid.lkpc").await["settled"], 1);
+    assert_eq!(with_node(0, &format!("{follow} --settled")).await["id"], paid["id"]);
+    assert_says(&run(dir, 1, "verify paid.lksp").await, "--ethereum-url");
+    let mut proof = SettlementProof::from_bytes(fs::read(dir.join("paid.lksp")).unwrap()).unwrap();
+    let offline = format!("--round-digest 0x{}", proof.round.header.digest());
+    run(dir, 0, &format!("verify paid.lksp {offline}")).await;
+    proof.round.header.closed_ms += 1;
+    fs::write(dir.join("forged.lksp"), proof.to_bytes()).unwrap();
+    with_node(3, "verify forged.lksp").await;
+    run(dir, 3, &format!("verify forged.lksp {offline}")).await;
+
+    assert_says(&with_node(1, "force exit").await, "--ethereum-key");
+    let force = "force --ethereum-key ethereum.key";
+    let forced = with_node(0, &format!("{force} exit --ledger-only --wait --out exit.proof")).await;
+    assert!(forced["standing"].as_str().unwrap().starts_with("settled"), "{forced}");
+    assert_eq!(with_node(0, "verify exit.proof").await["position"], forced["position"]);
+    assert_eq!(with_node(0, "fate exit.proof").await["fate"], "settled");
+
+    with_node(7, &format!("fate never.lktx --wait --own-follower {follower}")).await;
+    with_node(5, "fate never.lktx").await;
+    assert_says(&with_node(4, &format!("{force} --again never.lktx")).await, "expired");
+    with_node(0, "status").await;
+    until("the archive has a settled batch", async || {
+        let (exit, lines) =
+            larkspur(dir, &format!("archive verify ledger/archive --ethereum-url {url}")).await;
+        exit == 0 && !lines[0]["settled_height"].is_null()
+    })
+    .await;
+    assert_says(&run(dir, 1, "archive verify ledger/archive").await, "--ethereum-url");
+
+    kill_process(Pid::from_raw(dev.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
+    assert!(within("dev ends", dev.wait()).await.unwrap().success() && !dir.exists());
+    until("anvil has ended", async || TcpStream::connect(&url["http://".len()..]).await.is_err())
+        .await;
+}
+
+#[tokio::test]
+async fn bench_checks_confirmed_and_forced_transactions_against_the_contract() {
+    let (_seats, dir) = (seats(4).await, tempfile::tempdir().unwrap());
+    let kind = |row| if row % 50 == 7 { "forced" } else { "submit" };
+    let rows = (0..200).map(|row| format!("{},{row},100,{},\n", row * 1_000, kind(row)));
+    let trace = format!("at_us,account,payload_bytes,kind,ref\n{}", String::from_iter(rows));
+    fs::write(dir.path().join("trace.csv"), trace).unwrap();
+    std::os::unix::fs::symlink(ANVIL, dir.path().join("anvil")).unwrap();
+    let bench = "bench --ledger ethereum --members 4 --round-seconds 1 --trace trace.csv --set warm_memory_mib=0";
+    let report = run(dir.path(), 0, &format!("{bench} --anvil ./anvil")).await;
+    assert_eq!(report["forced_settled"], 4, "{report}");
+    assert_says(
+        &run(dir.path(), 1, &format!("{bench} --anvil ./missing")).await,
+        "contracts/install.sh",
+    );
+}
+
+#[tokio::test]
+async fn the_committee_file_fixes_the_contract_before_anyone_deploys_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let dir = scratch.path();
+    let chain = Anvil::start(ANVIL.as_ref(), 0, Duration::from_secs(1), dir).await.unwrap();
+    for name in ["a", "b", "c", "d"] {
+        let places = "--peer-address 127.0.0.1:0 --url http://127.0.0.1:0";
+        run(dir, 0, &format!("setup member --dir {name} --name {name} {places}")).await;
+    }
+    let assemble = "setup committee a/entry.json b/entry.json c/entry.json d/entry.json \
+                    --ledger-url http://127.0.0.1:0 --chain-id";
+    run(dir, 0, &format!("{assemble} {}", Anvil::CHAIN_ID)).await;
+    run(dir, 0, &format!("{assemble} 31338 --out elsewhere.json")).await;
+    run(dir, 0, "setup check --dir a --committee committee.json").await;
+
+    let account = run(dir, 0, "ethereum key gas.key").await;
+    let deploy = format!("ethereum deploy --ethereum-key gas.key --ethereum-url {}", chain.url());
+    let address = account["address"].as_str().unwrap();
+    assert_says(&run(dir, 1, &deploy).await, address);
+    chain.fund(address.parse().unwrap(), 1).await.unwrap();
+    assert_says(&run(dir, 1, &format!("{deploy} --committee elsewhere.json")).await, "chain 31338");
+    assert_eq!(run(dir, 0, &deploy).await["deployed"], true);
+    assert_eq!(run(dir, 0, &deploy).await["deployed"], false);
+
+    // A deployed contract, under a file with other limits than it was made with.
+    let mut file: Value =
+        serde_json::from_slice(&fs::read(dir.join("committee.json")).unwrap()).unwrap();
+    file["parameters"]["max_lifetime_ms"] = 1_000.into();
+    fs::write(dir.join("committee.json"), file.to_string()).unwrap();
+    assert_says(
+        &run(dir, 3, "setup check --dir a --committee committee.json").await,
+        "has the address",
+    );
+    assert_says(&run(dir, 1, &deploy).await, "has the address");
+}

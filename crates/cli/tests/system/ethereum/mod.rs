@@ -1,0 +1,22 @@
+//! Networks that settle on a local Ethereum chain. `contracts/install.sh` installs its program.
+
+mod commands;
+mod epochs;
+mod faults;
+mod node;
+
+use std::time::Duration;
+
+use larkspur_harness::cluster::Options;
+
+use crate::stage::committee_of;
+
+const ANVIL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../contracts/node_modules/.bin/anvil");
+
+fn on_ethereum(round_seconds: u64) -> Options {
+    Options {
+        anvil: Some(ANVIL.into()),
+        round: Duration::from_secs(round_seconds),
+        ..committee_of(4)
+    }
+}

@@ -1,0 +1,120 @@
+//! Ethereum behind the traits that members and followers use.
+
+use std::{convert::Infallible, future, path::Path, sync::Arc};
+
+use futures::{
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use larkspur_api::{
+    Channel, ChannelError, Code, Refusal, ledger_client,
+    v1::{self, ledger_client::LedgerClient},
+};
+use larkspur_base::{Backend, Base, BaseLedger, Batches, Gauge, Monitor, Node, Role};
+use larkspur_client::EthereumNode;
+use larkspur_proof::{
+    Batch, Committee, FinalRound, Height, Inbox, Round, RoundHeader, codec::Codec,
+};
+use larkspur_store::{Error as StoreError, Reader};
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+
+use crate::{
+    Ethereum, monitor,
+    poster::{self, Figures},
+};
+
+/// A node keeps no file of its own: unlike the stand-in, Ethereum cannot lose what it has made final.
+impl Backend for Ethereum {
+    fn create(&self, _: &Path, _: &Committee) {}
+
+    fn distrust(&self, _: &Path, _: &Committee) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    fn connect(&self, node: Node<'_>) -> Result<Base, ChannelError> {
+        let (kept, figures) = Default::default();
+        let ledger = Arc::new(Ledger { node: self.clone(), kept, figures });
+        Ok(Base { ledger, batches: Arc::new(Follower(ledger_client(node.url)?)) })
+    }
+}
+
+struct Ledger {
+    node: Ethereum,
+    kept: watch::Sender<Option<FinalRound>>,
+    figures: Arc<Figures>,
+}
+
+impl BaseLedger for Ledger {
+    fn rounds(&self, from: Round) -> BoxStream<'static, Inbox> {
+        let next = |(node, round): (Ethereum, Round)| async move {
+            let mut trouble = monitor::Trouble::default();
+            loop {
+                let inbox = async { node.inbox_at(node.finalized().await?, round).await }.await;
+                if let Some(Some(inbox)) = trouble.note("read a round", inbox) {
+                    return Some((inbox, (node, round.next())));
+                }
+                sleep(node.pause()).await;
+            }
+        };
+        stream::unfold((self.node.clone(), from.max(Round(1))), next).boxed()
+    }
+
+    fn newest_round(&self) -> BoxFuture<'_, Result<Option<FinalRound>, Refusal>> {
+        self.node.newest().map_ok(|newest| newest.map(RoundHeader::unsigned)).boxed()
+    }
+
+    fn keep(&self, round: FinalRound) -> Result<(), StoreError> {
+        if self.kept_round().is_none_or(|kept| kept.header.round < round.header.round) {
+            self.kept.send_replace(Some(round));
+        }
+        Ok(())
+    }
+
+    fn kept_round(&self) -> Option<FinalRound> {
+        self.kept.borrow().clone()
+    }
+
+    fn kept_round_other_than(
+        &self,
+        known: Option<FinalRound>,
+    ) -> BoxFuture<'_, Option<FinalRound>> {
+        Box::pin(async move {
+            // It fails only without a sender, and `self` has that.
+            _ = self.kept.subscribe().wait_for(|kept| *kept != known).await;
+            self.kept_round()
+        })
+    }
+
+    fn run_monitor(&self, monitor: Monitor) -> BoxFuture<'static, Infallible> {
+        monitor::run(self.node.clone(), monitor, self.kept.clone()).boxed()
+    }
+
+    /// Whoever has no account posts nothing. Members have none.
+    fn run_poster(&self, log: Reader, _: Role) -> BoxFuture<'static, Infallible> {
+        poster::run(self.node.clone(), log, self.figures.clone())
+            .then(|_| future::pending())
+            .boxed()
+    }
+
+    fn gauges(&self) -> Vec<Gauge> {
+        self.node.account.as_ref().map(|_| self.figures.gauges()).unwrap_or_default()
+    }
+}
+
+/// The follower that serves the ledger's reads. The contract has no batches.
+struct Follower(LedgerClient<Channel>);
+
+impl Batches for Follower {
+    fn read(&self, from: Height, count: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
+        let (mut client, request) =
+            (self.0.clone(), v1::ReadRequest { from_height: from.0, count });
+        let call =
+            async move { Ok(client.read(request).await?.into_inner().map_err(Refusal::from)) };
+        let decode = |read: v1::ReadResponse| async {
+            let batch = spawn_blocking(|| Batch::from_bytes(read.batch)).await;
+            Ok(batch.map_err(|_| Code::ShuttingDown)??)
+        };
+        call.try_flatten_stream().and_then(decode).take(count as usize).boxed()
+    }
+}

@@ -1,0 +1,169 @@
+//! The connection to a node, and the comparison of its chain with the committee file (X1).
+
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+use alloy::{
+    eips::{BlockId, BlockNumberOrTag},
+    network::TransactionBuilder,
+    primitives::{Address, B256},
+    providers::{Provider, RootProvider},
+    rpc::{client::RpcClient, types::TransactionRequest},
+    sol_types::SolCall,
+    transports::http::{Http, HttpTransportSettings, reqwest},
+};
+use larkspur_proof::{Committee, Contract, Digest, Round};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::{
+    Account, Error, check_address,
+    contract::{self, Settlement},
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// The events of a full round take about 25 MB as JSON.
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// One network's contract, as one Ethereum node shows it. Clones share connections.
+#[derive(Clone)]
+pub struct Ethereum {
+    pub(crate) provider: RootProvider,
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) contract: Contract,
+    pub(crate) account: Option<Account>,
+    /// The digests of the newest final rounds that clients have asked about.
+    pub(crate) digests: Arc<Mutex<BTreeMap<Round, Digest>>>,
+    compared: Arc<OnceCell<()>>,
+}
+
+/// A block. All calls that belong together are made at one, by its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Block {
+    pub hash: B256,
+    pub number: u64,
+    pub unix_seconds: u64,
+}
+
+impl Ethereum {
+    /// It connects on first use. `url` is that of a JSON-RPC node, whose word is taken for what is final.
+    pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, Error> {
+        let unused = "this network settles on the stand-in ledger, and needs no Ethereum node";
+        let contract = committee.file().ledger.contract().ok_or(Error::Setup(unused.into()))?;
+        check_address(&committee)?;
+        let (provider, account) = (RootProvider::new(RpcClient::new(transport(url)?, false)), None);
+        Ok(Self {
+            provider,
+            committee,
+            contract,
+            account,
+            digests: Arc::default(),
+            compared: Arc::default(),
+        })
+    }
+
+    /// The same, with an account to force, post or deploy from.
+    #[must_use]
+    pub fn paying_from(self, account: Account) -> Self {
+        Self { account: Some(account), ..self }
+    }
+
+    /// Fails unless the node is on the committee file's chain, and has the file's contract.
+    pub async fn check(&self) -> Result<(), Error> {
+        self.latest().await.map(drop)
+    }
+
+    pub(crate) fn address(&self) -> Address {
+        self.contract.address.0.into()
+    }
+
+    /// The time between polls: a second, unless rounds are as short as on a local chain.
+    pub(crate) fn pause(&self) -> Duration {
+        (self.round_length() / 10).clamp(Duration::from_millis(200), Duration::from_secs(1))
+    }
+
+    pub(crate) fn round_length(&self) -> Duration {
+        Duration::from_secs(self.contract.round_seconds.get().into())
+    }
+
+    pub(crate) async fn finalized(&self) -> Result<Block, Error> {
+        self.compared.get_or_try_init(|| self.compare_contract()).await?;
+        self.block(BlockNumberOrTag::Finalized).await
+    }
+
+    /// It may yet be reorganised away, so it is only for sending, and for what proves itself.
+    pub(crate) async fn latest(&self) -> Result<Block, Error> {
+        self.compared.get_or_try_init(|| self.compare_contract()).await?;
+        self.block(BlockNumberOrTag::Latest).await
+    }
+
+    /// The chain is compared each time, as another node may answer at the same URL, and anyone can
+    /// deploy the same contract on another chain.
+    pub(crate) async fn block(&self, tag: BlockNumberOrTag) -> Result<Block, Error> {
+        let (chain_id, block) =
+            (self.provider.get_chain_id(), self.provider.get_block_by_number(tag).into_future());
+        let (chain_id, block) = tokio::try_join!(chain_id, block)?;
+        let expected = self.contract.chain_id;
+        if chain_id != u64::from(expected.get()) {
+            return Err(Error::Mismatch(format!(
+                "the Ethereum node is on chain {chain_id}, and the committee file names chain {expected}"
+            )));
+        }
+        let header = block.ok_or_else(|| Error::Node(format!("it has no {tag} block")))?.header;
+        Ok(Block { hash: header.hash, number: header.number, unix_seconds: header.timestamp })
+    }
+
+    pub(crate) async fn call<C: SolCall>(&self, at: Block, call: C) -> Result<C::Return, Error> {
+        let request =
+            TransactionRequest::default().with_to(self.address()).with_input(call.abi_encode());
+        let answer = self.provider.call(request).block(BlockId::hash(at.hash)).await?;
+        if answer.is_empty() {
+            return Err(Error::NoContract);
+        }
+        C::abi_decode_returns(&answer).map_err(|error| Error::Node(error.to_string()))
+    }
+
+    /// For a first committee the address has shown all this. A later one's file cannot show it.
+    async fn compare_contract(&self) -> Result<(), Error> {
+        let at = self.block(BlockNumberOrTag::Latest).await?;
+        let (network, round_seconds, theirs) = tokio::try_join!(
+            self.call(at, Settlement::NETWORKCall),
+            self.call(at, Settlement::ROUND_SECONDSCall),
+            self.call(at, Settlement::committeeCall),
+        )?;
+        let ours = &self.committee;
+        let is_same_epoch = theirs.current.epoch == ours.epoch();
+        let differences = [
+            (network.0 != ours.network().0, "network"),
+            (round_seconds != self.contract.round_seconds.get(), "length of rounds"),
+            (is_same_epoch && theirs.current.limits != contract::limits(ours), "limits"),
+            (is_same_epoch && theirs.keys != contract::keys(ours), "keys"),
+        ];
+        differences.iter().find(|(differs, _)| *differs).map_or(Ok(()), |(_, what)| {
+            Err(Error::Mismatch(format!(
+                "the contract and the committee file differ in their {what}"
+            )))
+        })
+    }
+}
+
+/// It follows no redirect and uses no proxy, as whoever answers is trusted.
+fn transport(url: &str) -> Result<Http<reqwest::Client>, Error> {
+    let wrong = "the Ethereum node's URL must begin with http:// or https://";
+    let url =
+        url.parse::<reqwest::Url>().ok().filter(|it| ["http", "https"].contains(&it.scheme()));
+    let url = url.ok_or(Error::Setup(wrong.into()))?;
+    let client = reqwest::Client::builder().timeout(CALL_TIMEOUT).no_proxy();
+    let client = client.redirect(reqwest::redirect::Policy::none());
+    // Plain HTTP must work on a system that has no trusted roots.
+    let client = if url.scheme() == "http" { client.tls_certs_only([]) } else { client };
+    let client = client.build().map_err(|it| Error::Setup(format!("cannot set up TLS: {it}")))?;
+    let settings = HttpTransportSettings::default().with_max_response_size(MAX_ANSWER_BYTES);
+    Ok(Http::with_client(client, url).with_settings(settings))
+}
+
+/// It leaves out the URL, which may hold a credential.
+impl fmt::Debug for Ethereum {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Ethereum").field("contract", &self.contract).finish_non_exhaustive()
+    }
+}

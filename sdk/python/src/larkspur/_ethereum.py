@@ -1,0 +1,81 @@
+"""The settlement contract, by plain JSON-RPC to a trusted node: docs/spec/ethereum.md."""
+
+import asyncio
+import json
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from typing import Any
+from urllib.parse import urlsplit, urlunsplit
+
+from ._committee import Contract
+from ._encoding import decode
+from ._errors import Refusal
+from ._ledger import NO_SIGNATURE, FinalRound
+
+# The selectors of `roundDigest(uint64)`, `newestRound()` and `slotOf(bytes32)`.
+_ROUND_DIGEST, _NEWEST_ROUND, _SLOT_OF = map(bytes.fromhex, ("d123ce4a", "b17a495f", "a73dd29d"))
+_WORD_BYTES = 32
+_ROUND_HEADER_BYTES = 216
+_MAX_ANSWER_BYTES = 1 << 20
+
+
+class EthereumNode:
+    """Every answer is as of the node's finalized block. Any failure is a `Refusal`."""
+
+    def __init__(self, contract: Contract, url: str, timeout_s: float) -> None:
+        self._contract, self._url, self._timeout_s = contract, urlsplit(url), timeout_s
+        if self._url.scheme not in ("http", "https") or "@" in self._url.netloc:
+            raise ValueError("ethereum_url must begin with http:// or https://, and name no user")
+
+    async def digest(self, round_: int) -> bytes:
+        """Raises `catching_up` if the round is not final at this node, which blames nobody."""
+        digest = await self._call(_ROUND_DIGEST + round_.to_bytes(_WORD_BYTES), "finalized")
+        if not any(digest):
+            raise Refusal("catching_up", f"round {round_} is not final at the Ethereum node")
+        return digest
+
+    async def newest(self, block: object = "finalized") -> FinalRound | None:
+        header = (await self._call(_NEWEST_ROUND, block))[2 * _WORD_BYTES :][:_ROUND_HEADER_BYTES]
+        return decode(header + NO_SIGNATURE, FinalRound.read) if header else None
+
+    async def shows_unforced(self, id: bytes, round_: int) -> bool:
+        """Whether one block has that round, and no forced slot for the transaction with this id."""
+        finalized = await self._ask("eth_getBlockByNumber", "finalized", False)
+        block = {"blockHash": finalized["hash"]}
+        slot, newest = (
+            await self._call(_SLOT_OF + id[-_WORD_BYTES:], block),
+            await self.newest(block),
+        )
+        return not any(slot) and newest is not None and newest.round >= round_
+
+    async def _call(self, data: bytes, block: object) -> bytes:
+        """The answer is empty at a block from before the deployment."""
+        expected = self._contract.chain_id
+        if (found := await self._ask("eth_chainId")) != hex(expected):
+            raise Refusal(
+                "wrong_network", f"the Ethereum node is on chain {found}, not {expected:#x}"
+            )
+        call = {"to": self._contract.address, "data": f"0x{data.hex()}"}
+        try:
+            return bytes.fromhex(str(await self._ask("eth_call", call, block))[2:])
+        except ValueError:
+            raise Refusal("unreachable", "the Ethereum node's answer is not hex") from None
+
+    async def _ask(self, method: str, *params: object) -> Any:
+        body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
+        try:
+            answer = json.loads(await asyncio.to_thread(self._post, body))
+        except (OSError, HTTPException, ValueError) as error:
+            raise Refusal("unreachable", f"the Ethereum node gives no answer: {error}") from None
+        if not isinstance(answer, dict) or answer.get("result") is None:
+            raise Refusal("unreachable", f"the Ethereum node says: {answer!s:.300}")
+        return answer["result"]
+
+    def _post(self, body: str) -> bytes:
+        """It follows no redirect and uses no proxy, as whoever answers is trusted."""
+        url = self._url
+        connect = HTTPSConnection if url.scheme == "https" else HTTPConnection
+        with closing(connect(url.netloc, timeout=self._timeout_s)) as connection:
+            target = urlunsplit(("", "", url.path or "/", url.query, ""))
+            connection.request("POST", target, body, {"content-type": "application/json"})
+            return connection.getresponse().read(_MAX_ANSWER_BYTES)

@@ -1,0 +1,70 @@
+"""The client against `larkspur dev --ledger ethereum`."""
+
+import asyncio
+import time
+from contextlib import aclosing
+from dataclasses import replace
+
+import pytest
+from conftest import ROOT, run_dev
+
+from larkspur import Client, Dead, Invalid, NotYetKnown, Options, Refusal, SenderKey, Verifier
+
+KEY = SenderKey.generate()
+TIMEOUT_S = 120
+
+
+@pytest.fixture(scope="module")
+def chain(tmp_path_factory):
+    anvil = ROOT / "contracts/node_modules/.bin/anvil"
+    flags = ["--ledger=ethereum", f"--anvil={anvil}", "--round-seconds=1"]
+    with run_dev(tmp_path_factory.mktemp("ethereum"), flags) as running:
+        yield running
+
+
+async def test_a_payment_needs_no_node_and_its_proof_verifies_only_by_the_contracts_round(chain):
+    committee, options = chain.committee, Options(ethereum_url=chain.ethereum_url)
+    async with (
+        asyncio.timeout(TIMEOUT_S),
+        Client(committee) as plain,
+        Client(committee, options) as client,
+    ):
+        held = (await plain.submit(KEY.sign(committee, b"pay"))).preconfirmation
+        proof = await client.wait_settled(held)
+        assert proof.position == held.position
+        assert await client.settle([held]) == [proof] == [await client.verify(proof.encoded)]
+        async with aclosing(plain.follow_headers(1)) as headers:
+            async for certified in headers:
+                if certified.header.first.round >= 3:
+                    break
+
+        with pytest.raises(Invalid, match="needs_chain"):
+            Verifier(committee).settlement_proof(proof.encoded)
+        with pytest.raises(Invalid, match="needs_chain"):
+            await plain.wait_settled(held)
+        forged = bytearray(proof.encoded)
+        # The last byte of the round's `closed_ms`.
+        forged[5 + 23] ^= 1
+        with pytest.raises(Invalid, match="not_on_chain"):
+            await client.verify(bytes(forged))
+
+    elsewhere = replace(committee, contract=replace(committee.contract, chain_id=31338))
+    async with Client(elsewhere, options) as misled:
+        with pytest.raises(Refusal, match="wrong_network"):
+            await misled.verify(proof.encoded)
+
+
+async def test_only_a_ledger_only_transaction_is_found_dead_without_the_callers_own_follower(chain):
+    committee, options = chain.committee, Options(ethereum_url=chain.ethereum_url)
+    trusting = replace(options, ledger_url=committee.ledger_url, is_own_follower=True)
+    now_ms = int(time.time() * 1000)
+    ordinary = KEY.sign(committee, b"never", expiry_ms=now_ms)
+    ledger_only = KEY.sign(committee, b"never", expiry_ms=now_ms, ledger_only=True)
+    async with (
+        asyncio.timeout(TIMEOUT_S),
+        Client(committee, options) as client,
+        Client(committee, trusting) as own,
+    ):
+        assert isinstance(await own.wait_fate(ordinary), Dead)
+        assert await client.fate(ordinary) == NotYetKnown()
+        assert isinstance(await client.wait_fate(ledger_only), Dead)
