@@ -5,8 +5,8 @@ import os
 import signal
 import subprocess
 import time
-from dataclasses import replace
 from contextlib import aclosing
+from dataclasses import replace
 
 import pytest
 
