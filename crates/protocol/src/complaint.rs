@@ -11,6 +11,8 @@ pub struct Complaint {
     pub failed: Option<View>,
     /// The members that cannot lead any view at present. It may include the sender.
     pub down: MemberSet,
+    /// The last view in which the sender abstains after its start (R12), unless that has ended.
+    pub abstains_through: Option<View>,
 }
 
-codec_of_fields!(Complaint { failed, down });
+codec_of_fields!(Complaint { failed, down, abstains_through });

@@ -103,7 +103,7 @@ impl Member {
         let mut speakers = Vec::from_iter(self.cx.committee.ids());
         speakers.sort_by_key(|&it| (down.contains(it), it == leader(1)));
         for from in speakers.into_iter().take(members) {
-            let complaint = Complaint { failed: None, down };
+            let complaint = Complaint { down, ..Complaint::default() };
             self.pacemaker.on_complaint(from, complaint, self.cx.clock.now_ms);
         }
     }

@@ -37,3 +37,25 @@ fn members_that_restart_together_under_load_have_caught_up_two_seconds_later() {
     let gaps_ms = Vec::from_iter((0..4).map(|seed| longest_gap_ms(&swapping(seed))));
     assert!(gaps_ms.iter().all(|&ms| ms < 800), "{gaps_ms:?}");
 }
+
+/// They abstain in the view (R12), so nobody waits for its deadline of over 400 ms (T8).
+#[test]
+fn a_view_that_needs_members_which_abstain_is_given_up_at_once() {
+    let gap_ms = longest_gap_ms(&swapping(0));
+    assert!(gap_ms < 400, "{gap_ms}");
+}
+
+/// The others crash before these are back. No block can commit, so they cannot complete their starts,
+/// and have to give up the view before that (T8).
+#[test]
+fn members_that_are_needed_as_they_start_do_not_wait_for_the_deadline() {
+    let mut calm = Scenario::continent(0, 10, 4);
+    calm.traffic.gap_ms = 5;
+    let (returning, crashing) = (calm.leaders([3, 4, 5]), calm.leaders([6, 7, 8]));
+    let scenario = calm.with(1_900, 100, &returning, CRASH).with(2_000, 2_000, &crashing, CRASH);
+    let published = play(&scenario).published;
+    let headers = Vec::from_iter(published.values().map(|it| &it.header));
+    let change = headers.windows(2).find(|pair| pair[0].view < pair[1].view).unwrap();
+    let lost_ms = change[1].log_time_ms - change[0].log_time_ms;
+    assert!(lost_ms < 400, "the next view began {lost_ms} ms after the last block");
+}
