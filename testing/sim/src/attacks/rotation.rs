@@ -200,3 +200,24 @@ impl Behavior for FalseLastBlock {
         Some(message)
     }
 }
+
+/// Tries to end every honest term (E6). The attackers take turns, and each tells only the leader.
+#[derive(Default)]
+pub struct FalseRestarts {
+    asked_in: View,
+}
+
+impl Behavior for FalseRestarts {
+    fn on_tick(&mut self, context: &mut Context, status: Status) {
+        let attackers = context.attackers();
+        let in_turn = attackers.iter().nth(status.view.0 as usize % attackers.len());
+        if in_turn == Some(context.me)
+            && status.refusing.is_none()
+            && context.honest.contains(status.leader)
+            && std::mem::replace(&mut self.asked_in, status.view) < status.view
+        {
+            let nonce = u128::from(context.unix_ms) << 2 | 0b11;
+            context.messages.push((status.leader, Message::ReportRequest(nonce)));
+        }
+    }
+}

@@ -1,6 +1,6 @@
-//! Members that restart together under load, and are needed soon after. Nobody attacks.
+//! Members that restart together under load, and are needed soon after, and members that only say so.
 
-use larkspur_sim::{Fault, Flood, LastWrite, Scenario};
+use larkspur_sim::{Attack, Fault, Flood, LastWrite, Outcome, Scenario};
 
 use crate::play;
 
@@ -58,4 +58,20 @@ fn members_that_are_needed_as_they_start_do_not_wait_for_the_deadline() {
     let change = headers.windows(2).find(|pair| pair[0].view < pair[1].view).unwrap();
     let lost_ms = change[1].log_time_ms - change[0].log_time_ms;
     assert!(lost_ms < 400, "the next view began {lost_ms} ms after the last block");
+}
+
+/// How long each view lasted, but for the last.
+fn terms_ms(outcome: &Outcome) -> Vec<u64> {
+    let mut first = Vec::from_iter(outcome.published.values().map(|it| &it.header));
+    first.dedup_by_key(|it| it.view);
+    first.windows(2).map(|pair| pair[1].log_time_ms - pair[0].log_time_ms).collect()
+}
+
+/// Each of the two ends one term, and then has to keep quiet for ten rotations (E6).
+#[test]
+fn members_that_pretend_to_restart_end_one_term_each() {
+    let outcome = play(&crate::attacked(0, 7, 120, &[Attack::FalseRestarts]));
+    let terms_ms = terms_ms(&outcome);
+    assert_eq!(terms_ms.iter().filter(|&&ms| ms < 9_000).count(), 2, "{terms_ms:?}");
+    crate::assert_nobody_deposed(&outcome);
 }
