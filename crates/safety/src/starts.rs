@@ -37,10 +37,14 @@ impl Starts {
         Self { me, pending: BTreeMap::new(), logged }
     }
 
+    pub fn is_news(&self, member: MemberId, nonce: u128) -> bool {
+        !self.logged.has(member, &nonce)
+            && self.pending.get(&member).is_none_or(|start| start.nonce != nonce)
+    }
+
     /// Notes a member's start, and says whether it is news.
     pub fn add(&mut self, member: MemberId, nonce: u128) -> bool {
-        let is_news =
-            !self.logged.of(member).contains(&nonce) && self.find(member, nonce).is_none();
+        let is_news = self.is_news(member, nonce);
         if is_news {
             let previous = self.pending.get(&member).map(|start| start.nonce);
             self.pending.insert(member, Start { nonce, bound: None, previous });
@@ -67,7 +71,7 @@ impl Starts {
 
     pub fn on_appended(&mut self, committee: &Committee, checkpoint: &Checkpoint) {
         for &RecoveryNonce { member, nonce } in &checkpoint.recovery_nonces {
-            if committee.member(member).is_some() && !self.logged.of(member).contains(&nonce) {
+            if committee.member(member).is_some() && !self.logged.has(member, &nonce) {
                 self.logged.push(member, nonce);
             }
             if let Some(start) = self.pending.get_mut(&member) {

@@ -28,6 +28,14 @@ impl<T> Recent<T> {
         &mut self.by_member[member.index()]
     }
 
+    /// Whether `member` has lately said this.
+    pub fn has(&self, member: MemberId, item: &T) -> bool
+    where
+        T: PartialEq,
+    {
+        self.by_member[member.index()].contains(item)
+    }
+
     /// The newest item from `member`.
     pub fn newest(&self, member: MemberId) -> Option<&T> {
         self.by_member[member.index()].front()

@@ -2,8 +2,10 @@
 
 mod catch_up;
 mod fetcher;
+mod held_starts;
 mod joining;
 mod requests;
 
 pub use fetcher::{Fetcher, serve_blocks, serve_contents};
-pub use joining::{Joining, on_report_request, serve_batches, serve_report};
+pub use held_starts::HeldStarts;
+pub use joining::{Joining, serve_batches, serve_report};

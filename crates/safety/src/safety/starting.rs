@@ -71,13 +71,18 @@ impl Safety {
         self.own_start.last_sync().is_some_and(|number| self.writes.has_synced(number))
     }
 
-    /// Takes the nonce of a member's start, which must come before any report goes to that member
+    /// Takes the nonce of a member's start, which must come before any report answers that start
     /// (R13). This member's own must be secret until now (R12). Order votes from before a start
     /// (R14) no longer count, as their member may have forgotten the QCs.
     pub fn on_start(&mut self, member: MemberId, nonce: u128) {
         if self.starts.add(member, nonce) {
             self.commits.forget(member);
         }
+    }
+
+    /// Whether a start's nonce has neither reached the log nor been given to [`Self::on_start`].
+    pub fn is_new_start(&self, member: MemberId, nonce: u128) -> bool {
+        self.starts.is_news(member, nonce)
     }
 
     /// Takes a peer's word that no block above `rank` had a QC before its start with this nonce (R13).

@@ -75,3 +75,18 @@ fn members_that_pretend_to_restart_end_one_term_each() {
     assert_eq!(terms_ms.iter().filter(|&&ms| ms < 9_000).count(), 2, "{terms_ms:?}");
     crate::assert_nobody_deposed(&outcome);
 }
+
+/// Members answer a start only once its nonce is in the log, so they withhold no early share (R13).
+#[test]
+fn members_in_a_crash_loop_cost_no_early_certificates() {
+    let mut calm = Scenario::continent(0, 10, 9);
+    calm.traffic.gap_ms = 5;
+    let looping = calm.leaders([7, 8, 9]);
+    let scenario = (0..12).fold(calm, |scenario, nth| {
+        scenario.with(1_000 + 500 * nth, 700, &[looping[nth as usize % 3]], CRASH)
+    });
+    let mut answers = play(&scenario).answers;
+    answers.retain(|it| it.confirmed_ms.is_some() && !looping.contains(&(it.host as u8)));
+    let late = answers.iter().filter(|it| it.confirmed_early_ms.is_none()).count();
+    assert!(answers.len() > 500 && 50 * late < answers.len(), "{late} of {}", answers.len());
+}
