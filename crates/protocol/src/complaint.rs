@@ -11,8 +11,10 @@ pub struct Complaint {
     pub failed: Option<View>,
     /// The members that cannot lead any view at present. It may include the sender.
     pub down: MemberSet,
+    /// The members that are silent, or whose answers to a ping are overdue (T9).
+    pub suspected: MemberSet,
     /// The last view in which the sender abstains after its start (R12), unless that has ended.
     pub abstains_through: Option<View>,
 }
 
-codec_of_fields!(Complaint { failed, down, abstains_through });
+codec_of_fields!(Complaint { failed, down, suspected, abstains_through });

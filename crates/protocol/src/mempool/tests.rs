@@ -104,7 +104,7 @@ fn with_large_round() -> (Member, Vec<MemberId>) {
     let Member { cx, safety, mempool, .. } = &mut member;
     let peers = Vec::from_iter(cx.committee.ids().filter(|&it| it != cx.me));
     peers.iter().for_each(|&peer| cx.peers.link_up(peer, 0));
-    cx.peers.survey(&cx.clock, false, cx.tuning.silence_ms);
+    cx.peers.survey(&cx.clock, false, (cx.tuning.silence_ms, 50));
     let transaction = fixture.transaction(0, 0);
     let forced = vec![transaction.clone(); (1 << 20) / transaction.bytes().len()];
     let inbox = fixture.log().round(Round(1), 0, safety.tree().root().inbox, forced);
@@ -214,7 +214,7 @@ fn with_a_stuck_lane() -> (Member, MemberId, Vec<Cursor>) {
     let (mut member, fixture) = (Member::leader_of(1), Fixture::new(SIZE));
     let peer = member.cx.committee.ids().find(|&it| it != member.cx.me).unwrap();
     member.cx.peers.link_up(peer, 0);
-    member.cx.peers.survey(&member.cx.clock, false, 300);
+    member.cx.peers.survey(&member.cx.clock, false, (300, 50));
     for nth in 0..3 {
         member.set_time(1_000 + 100 * nth);
         let Member { cx, safety, mempool, .. } = &mut member;

@@ -21,6 +21,8 @@ struct Peer {
     heard_ms: u64,
     /// When the first and the last ping since then went out.
     pinged_ms: Option<(u64, u64)>,
+    /// About the longest that it has lately taken to answer.
+    round_trip_ms: Option<u64>,
     unable_until_ms: u64,
     banned_until_ms: u64,
 }
@@ -30,16 +32,19 @@ pub struct Peers {
     peers: Vec<Peer>,
     /// As of the last survey.
     silent: MemberSet,
+    /// Those whose answers to a ping are overdue, by their own round trips.
+    overdue: MemberSet,
 }
 
 impl Peers {
     pub fn new(me: MemberId, size: usize) -> Self {
         let silent = (0..size as u8).map(MemberId).filter(|&member| member != me).collect();
-        Self { me, peers: vec![Peer::default(); size], silent }
+        Self { me, peers: vec![Peer::default(); size], silent, overdue: MemberSet::default() }
     }
 
     pub fn link_up(&mut self, member: MemberId, now_ms: u64) {
-        self.peers[member.index()].linked_since_ms = Some(now_ms);
+        let peer = &mut self.peers[member.index()];
+        (peer.linked_since_ms, peer.round_trip_ms) = (Some(now_ms), None);
         self.hear(member, now_ms);
     }
 
@@ -50,8 +55,18 @@ impl Peers {
     /// Notes that a message came, and says whether to read it.
     pub fn hear(&mut self, member: MemberId, now_ms: u64) -> bool {
         let peer = &mut self.peers[member.index()];
+        // A peer that was suspected by mistake is given longer the next time.
+        if let Some(((first_ms, _), trip_ms)) = peer.pinged_ms.zip(peer.round_trip_ms.as_mut()) {
+            *trip_ms = (now_ms - first_ms).max(*trip_ms);
+        }
         (peer.heard_ms, peer.pinged_ms) = (now_ms, None);
         peer.banned_until_ms <= now_ms
+    }
+
+    /// Takes the round trip that is measured each second (T5). A slow one is forgotten by eighths.
+    pub fn on_round_trip(&mut self, member: MemberId, trip_ms: u64) {
+        let longest_ms = &mut self.peers[member.index()].round_trip_ms;
+        *longest_ms = longest_ms.map(|ms| ms.min(ABSENT_MS) * 7 / 8).max(Some(trip_ms));
     }
 
     pub fn set_able(&mut self, member: MemberId, able: bool, now_ms: u64) {
@@ -64,21 +79,33 @@ impl Peers {
 
     /// Decides who is silent, and returns whom to ping. Only a `busy` member pings, so an idle
     /// committee is quiet; and only an unanswered ping counts, so a quiet peer is not suspected.
-    pub fn survey(&mut self, clock: &Clock, busy: bool, silence_ms: u64) -> Vec<MemberId> {
+    /// A peer may be quiet for `slack_ms`. It then has that long, or half of that beyond its round trip.
+    pub fn survey(
+        &mut self,
+        clock: &Clock,
+        busy: bool,
+        (silence_ms, slack_ms): (u64, u64),
+    ) -> Vec<MemberId> {
         let (mut to_ping, ping_ms) = (Vec::new(), silence_ms / 3);
-        self.silent = MemberSet::default();
+        let quiet_ms = slack_ms.min(ping_ms);
+        (self.silent, self.overdue) = Default::default();
         for (member, peer) in (0..).map(MemberId).zip(&mut self.peers) {
             if member == self.me {
                 continue;
             }
             let (first_ms, last_ms) = peer.pinged_ms.unwrap_or((clock.now_ms, peer.heard_ms));
             let linked = peer.linked_since_ms.is_some();
-            if busy && linked && clock.passed(last_ms, ping_ms) {
+            let wait_ms = if peer.pinged_ms.is_some() { ping_ms } else { quiet_ms };
+            if busy && linked && clock.passed(last_ms, wait_ms) {
                 peer.pinged_ms = Some((first_ms, clock.now_ms));
                 clock.wake_in(ping_ms);
                 to_ping.push(member);
             }
-            let unanswered = peer.pinged_ms.is_some() && clock.passed(first_ms, 2 * ping_ms);
+            let has_waited = |ms| peer.pinged_ms.is_some() && clock.passed(first_ms, ms);
+            if peer.round_trip_ms.is_some_and(|ms| has_waited(slack_ms.max(ms + slack_ms / 2))) {
+                self.overdue.insert(member);
+            }
+            let unanswered = has_waited(silence_ms - quiet_ms);
             if !linked || unanswered || peer.banned_until_ms > clock.now_ms {
                 self.silent.insert(member);
             }
@@ -106,6 +133,11 @@ impl Peers {
         self.silent.contains(member)
     }
 
+    /// The peers that are silent or overdue. That has no effect until a quorum agrees (T9).
+    pub fn suspected(&self) -> MemberSet {
+        MemberSet(self.silent.0 | self.overdue.0)
+    }
+
     /// Whether it is there, and says that it has caught up.
     pub fn is_working(&self, member: MemberId, now_ms: u64) -> bool {
         !self.is_silent(member) && self.peers[member.index()].unable_until_ms <= now_ms
@@ -127,5 +159,57 @@ impl Peers {
 
     fn others(&self) -> impl Iterator<Item = MemberId> {
         (0..self.peers.len() as u8).map(MemberId).filter(|&member| member != self.me)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Now;
+
+    const PEER: MemberId = MemberId(1);
+
+    /// How long after it was last heard, at `heard_ms`, the peer is suspected, and is silent.
+    fn waits_ms(peers: &mut Peers, heard_ms: u64, for_ms: u64) -> [Option<u64>; 2] {
+        peers.hear(PEER, heard_ms);
+        let mut waits_ms = [None; 2];
+        for ms in 0..=for_ms {
+            peers.survey(
+                &Clock::new(Now { steady_ms: heard_ms + ms, unix_ms: 0 }),
+                true,
+                (300, 50),
+            );
+            let holds = [peers.suspected().contains(PEER), peers.is_silent(PEER)];
+            waits_ms = [0, 1].map(|nth| waits_ms[nth].or(holds[nth].then_some(ms)));
+        }
+        waits_ms
+    }
+
+    fn linked() -> Peers {
+        let mut peers = Peers::new(MemberId(0), 2);
+        peers.link_up(PEER, 0);
+        peers
+    }
+
+    #[test]
+    fn a_peer_is_suspected_by_its_own_round_trip_and_silent_by_the_setting() {
+        for (trip_ms, suspected_ms) in
+            [(None, 300), (Some(2), 100), (Some(70), 145), (Some(900), 300)]
+        {
+            let mut peers = linked();
+            trip_ms.into_iter().for_each(|ms| peers.on_round_trip(PEER, ms));
+            assert_eq!(waits_ms(&mut peers, 0, 400), [Some(suspected_ms), Some(300)]);
+        }
+    }
+
+    #[test]
+    fn a_late_answer_lengthens_the_wait_until_prompt_ones_have_followed() {
+        let mut peers = linked();
+        peers.on_round_trip(PEER, 20);
+        assert_eq!(waits_ms(&mut peers, 0, 200), [Some(100), None]);
+        assert_eq!(waits_ms(&mut peers, 200, 200), [None, None]);
+        peers.hear(PEER, 400);
+        (0..20).for_each(|_| peers.on_round_trip(PEER, 20));
+        assert_eq!(waits_ms(&mut peers, 400, 200), [Some(100), None]);
     }
 }

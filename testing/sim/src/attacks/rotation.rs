@@ -91,7 +91,12 @@ impl Behavior for FalseComplaints {
     fn on_tick(&mut self, context: &mut Context, status: Status) {
         self.leader = Some(status.leader);
         let failed = context.honest.contains(status.leader).then_some(status.view);
-        let complaint = Complaint { failed, down: context.honest, abstains_through: failed };
+        let complaint = Complaint {
+            failed,
+            down: context.honest,
+            suspected: context.honest,
+            abstains_through: failed,
+        };
         context.broadcast(&Message::Complaint(complaint));
     }
 }

@@ -45,6 +45,14 @@ fn a_view_that_needs_members_which_abstain_is_given_up_at_once() {
     assert!(gap_ms < 400, "{gap_ms}");
 }
 
+/// The time between the first view's last block and the next view's first.
+fn first_view_change_ms(scenario: &Scenario) -> u64 {
+    let published = play(scenario).published;
+    let headers = Vec::from_iter(published.values().map(|it| &it.header));
+    let change = headers.windows(2).find(|pair| pair[0].view < pair[1].view).unwrap();
+    change[1].log_time_ms - change[0].log_time_ms
+}
+
 /// The others crash before these are back. No block can commit, so they cannot complete their starts,
 /// and have to give up the view before that (T8).
 #[test]
@@ -53,10 +61,7 @@ fn members_that_are_needed_as_they_start_do_not_wait_for_the_deadline() {
     calm.traffic.gap_ms = 5;
     let (returning, crashing) = (calm.leaders([3, 4, 5]), calm.leaders([6, 7, 8]));
     let scenario = calm.with(1_900, 100, &returning, CRASH).with(2_000, 2_000, &crashing, CRASH);
-    let published = play(&scenario).published;
-    let headers = Vec::from_iter(published.values().map(|it| &it.header));
-    let change = headers.windows(2).find(|pair| pair[0].view < pair[1].view).unwrap();
-    let lost_ms = change[1].log_time_ms - change[0].log_time_ms;
+    let lost_ms = first_view_change_ms(&scenario);
     assert!(lost_ms < 400, "the next view began {lost_ms} ms after the last block");
 }
 
@@ -89,4 +94,14 @@ fn members_in_a_crash_loop_cost_no_early_certificates() {
     answers.retain(|it| it.confirmed_ms.is_some() && !looping.contains(&(it.host as u8)));
     let late = answers.iter().filter(|it| it.confirmed_early_ms.is_none()).count();
     assert!(answers.len() > 500 && 50 * late < answers.len(), "{late} of {}", answers.len());
+}
+
+/// Its links stay up, so only pings show it. They are overdue long before `silence_ms`.
+#[test]
+fn a_frozen_leader_is_replaced_before_it_counts_as_silent() {
+    let mut calm = Scenario::continent(0, 10, 5);
+    calm.traffic.gap_ms = 5;
+    let (leader, silence_ms) = (calm.leaders([1]), calm.tuning.silence_ms);
+    let lost_ms = first_view_change_ms(&calm.with(3_000, 2_000, &leader, Fault::Pause));
+    assert!(lost_ms < silence_ms, "the next view began {lost_ms} ms after the last block");
 }
