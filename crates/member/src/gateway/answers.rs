@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -12,7 +12,9 @@ use larkspur_api::{
     server::{Buffered, Connection},
     v1,
 };
-use larkspur_proof::{Batch, CertificateKind, ConfirmedHeader, Entries, Transaction, codec::Codec};
+use larkspur_proof::{
+    Batch, CertificateKind, ConfirmedHeader, Entries, Transaction, codec::Codec, merkle::Path,
+};
 use larkspur_protocol::{Load, admission::Flow};
 use parking_lot::Mutex;
 use prost::Message;
@@ -23,9 +25,13 @@ use super::{
     metrics::Metrics,
 };
 
-/// The longest that a submission waits for the lane, or for the disk. An SDK gives up after 30 s,
-/// which leaves time for a second member to hold it as long, and for consensus.
+/// The longest that a submission waits for the lane. An SDK gives up after 30 s, which
+/// leaves time for a second member to hold it as long, and for consensus.
 const MAX_WAIT: Duration = Duration::from_secs(8);
+/// The longest that it waits for the disk, of which it needs only a small read or two.
+const MAX_DISK_WAIT: Duration = Duration::from_secs(3);
+/// Once a stream has waited this long for the disk, whatever else needs that is refused on arrival.
+const DISK_BACKLOG: Duration = Duration::from_secs(1);
 /// With these two, a response stays far below the 4 MiB that gRPC clients read by default.
 const MAX_GROUP: usize = 512;
 const FULL_RESPONSE_BYTES: usize = 128 << 10;
@@ -57,6 +63,18 @@ impl Ticket {
 
     pub(super) fn deadline(&self) -> Instant {
         self.arrived + MAX_WAIT
+    }
+
+    /// Begins a wait for the disk, unless its stream has one that has lasted too long already.
+    pub(super) fn wait_for_disk(&self) -> Option<DiskWait> {
+        let mut waits = self.queue.disk_waits.lock();
+        while waits.pop_front_if(|it| it.strong_count() == 0).is_some() {}
+        let oldest = waits.front().and_then(Weak::upgrade);
+        oldest.is_none_or(|began| began.elapsed() < DISK_BACKLOG).then(|| {
+            let began = Arc::new(Instant::now());
+            waits.push_back(Arc::downgrade(&began));
+            DiskWait(began)
+        })
     }
 
     /// Moves it among those that wait for the disk, unless its client has its share of them.
@@ -93,6 +111,15 @@ impl Drop for Ticket {
     }
 }
 
+/// When some tickets began to wait for the disk. Their stream counts the wait until this is dropped.
+pub(super) struct DiskWait(Arc<Instant>);
+
+impl DiskWait {
+    pub(super) fn deadline(&self) -> tokio::time::Instant {
+        (*self.0 + MAX_DISK_WAIT).into()
+    }
+}
+
 /// A well-formed transaction that has been taken in.
 pub(super) struct Submission {
     pub(super) transaction: Transaction,
@@ -110,6 +137,19 @@ pub(super) fn confirm(batch: &Batch, tickets: Vec<(u32, Ticket)>) {
 pub(super) fn confirm_with(
     certified: &ConfirmedHeader,
     entries: &Entries,
+    tickets: Vec<(u32, Ticket)>,
+) {
+    if let Some((_, first)) = tickets.first() {
+        let answered = tickets.iter().map(|(entry, ticket)| (*entry, ticket.arrived));
+        first.queue.metrics.stages.note_answers(certified.kind(), entries, answered);
+    }
+    confirm_by_paths(certified, |entry| entries.tree().path(entry as usize), tickets);
+}
+
+/// The same for a batch of which only some paths are at hand.
+pub(super) fn confirm_by_paths(
+    certified: &ConfirmedHeader,
+    path_of: impl Fn(u32) -> Path,
     mut tickets: Vec<(u32, Ticket)>,
 ) {
     assert!(tickets.iter().all(|(_, ticket)| ticket.kind <= certified.kind()));
@@ -123,15 +163,13 @@ pub(super) fn confirm_with(
         let queue = &group[0].1.queue;
         queue.metrics.confirmed(now, group.iter().map(|(_, ticket)| now - ticket.arrived));
         let confirmed = group.iter().map(|&(entry, ref ticket)| {
-            let path = entries.tree().path(entry as usize).to_bytes().into();
+            let path = path_of(entry).to_bytes().into();
             v1::Confirmed { number: ticket.number, entry, path }
         });
         let certified_header = certified_header.clone();
         let confirmed =
             vec![v1::ConfirmedInBatch { certified_header, entries: confirmed.collect() }];
         queue.push(v1::SubmitResponse { confirmed, refused: Vec::new() });
-        let answered = group.iter().map(|(entry, ticket)| (*entry, ticket.arrived));
-        queue.metrics.stages.note_answers(certified.kind(), entries, answered);
     }
 }
 
@@ -153,6 +191,8 @@ pub(super) struct AnswerQueue {
     /// `None` once nobody is left to read them.
     answers: Mutex<Option<VecDeque<(v1::SubmitResponse, Buffered)>>>,
     ready: Notify,
+    /// Oldest first.
+    disk_waits: Mutex<VecDeque<Weak<Instant>>>,
 }
 
 impl AnswerQueue {
@@ -162,7 +202,8 @@ impl AnswerQueue {
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         let answers = Mutex::new(Some(VecDeque::new()));
-        Arc::new(Self { connection, intake, metrics, answers, ready: Notify::new() })
+        let (ready, disk_waits) = Default::default();
+        Arc::new(Self { connection, intake, metrics, answers, ready, disk_waits })
     }
 
     pub(super) fn connection(&self) -> &Connection {

@@ -96,8 +96,9 @@ fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: Vec<&mut Slice>) {
             .into_iter()
             .partition(|it| it.transaction.id().expiry_ms() < log_time_ms);
         resubmissions::answer_expired(shared, &connection, old);
+        let index_of = |id: &_| shared.log.index_of(id);
         let admitted =
-            shared.waiters.admit(&shared.log, &shared.committee, submissions, refusing, expired);
+            shared.waiters.admit(index_of, &shared.committee, submissions, refusing, expired);
         admitted.fresh.iter().for_each(|transaction| slice.handed_over += Load::of(transaction));
         fresh.extend(admitted.fresh);
         resubmissions::answer_resubmissions(shared, &connection, admitted.certified);

@@ -1,20 +1,58 @@
-//! Answers that may need the disk: to transactions that are certified already, or have expired.
-//! Each read takes one of its own client's turns there, and what waits for one has room of its own.
+//! Answers that come from the log: to transactions that are certified already, or have expired.
+//!
+//! Neither kind can join the lane, so neither waits for its credit. Nor is its signature checked, as
+//! the answer is about its id, which anyone may look up. Each read takes one of its own client's turns
+//! at the disk, and what waits for one has room of its own.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::HashMap, sync::Arc};
 
-use larkspur_api::{Code, server::Connection};
-use larkspur_logserver::lookup::entry_of;
-use larkspur_proof::Batch;
+use larkspur_api::{Code, Refusal, server::Connection};
+use larkspur_proof::{Header, TxId};
+use larkspur_protocol::Load;
 use tokio::time::timeout_at;
 
 use super::{
-    answers::{self, Submission, Ticket},
+    answers::{self, DiskWait, Submission, Ticket},
     shared::Shared,
+    trees,
+    waiters::now_ms,
 };
 
-/// The most ids that are looked up in one turn at the disk.
+/// The most ids that are looked up in one turn at the disk, and the most entries that are proved.
 const IDS_PER_TURN: usize = 16;
+const ENTRIES_PER_TURN: usize = 64;
+
+/// Takes those that the log answers out of the submissions that have just arrived, and returns
+/// their load. It reads only memory, and leaves to the checkers whatever it is not sure of.
+pub(super) fn divert(
+    shared: &Arc<Shared>,
+    connection: &Connection,
+    submissions: &mut Vec<(Submission, usize)>,
+) -> Load {
+    let head = shared.waiters.matched();
+    // An id stays in memory until log time has passed its expiry.
+    let in_memory_from_ms = now_ms().max(head.log_time_ms);
+    let (mut indexes, mut load) = (Vec::new(), Load::default());
+    let diverted = Vec::from_iter(submissions.extract_if(.., |(submission, _)| {
+        let id = submission.transaction.id();
+        let found = (id.expiry_ms() >= in_memory_from_ms).then(|| shared.log.index_of(id));
+        let index = found.and_then(|it| it.ok()?).filter(|&index| index < head.end_index);
+        let is_diverted = index.is_some() || id.expiry_ms() < head.log_time_ms;
+        indexes.extend(is_diverted.then_some(index));
+        is_diverted
+    }));
+    let (mut certified, mut expired) = (Vec::new(), Vec::new());
+    for ((submission, _), index) in diverted.into_iter().zip(indexes) {
+        load += Load::of(&submission.transaction);
+        match index {
+            Some(index) => certified.push((index, submission.ticket)),
+            None => expired.push(submission),
+        }
+    }
+    answer_resubmissions(shared, connection, certified);
+    answer_expired(shared, connection, expired);
+    load
+}
 
 /// Answers submissions that had expired by the last batch matched. None of them can go to the
 /// replica, and only the files of old ids know whether they have a position.
@@ -23,37 +61,51 @@ pub(super) fn answer_expired(
     connection: &Connection,
     mut submissions: Vec<Submission>,
 ) {
-    let surplus = submissions.extract_if(.., |it| !it.ticket.move_to_disk());
+    let wait = submissions.first().and_then(|it| it.ticket.wait_for_disk());
+    let surplus = submissions.extract_if(.., |it| wait.is_none() || !it.ticket.move_to_disk());
     answers::refuse(surplus.map(|it| it.ticket), Code::Overloaded);
-    if submissions.is_empty() {
-        return;
-    }
+    let Some(wait) = wait else { return };
     let (shared, connection) = (shared.clone(), connection.clone());
     shared.runtime.clone().spawn(async move {
         let mut certified = Vec::new();
         while !submissions.is_empty() {
             let turn = submissions.split_off(submissions.len().saturating_sub(IDS_PER_TURN));
-            let shared = shared.clone();
-            let found = connection.work(move || Ok(look_up_expired(&shared, turn))).await;
-            certified.extend(found.unwrap_or_default());
+            // Noted first, so that absence is never judged from a log that was still catching up (R7).
+            let expired = shared.expired();
+            let indexes = match look_up(&shared, &connection, &turn, &wait).await {
+                Ok(indexes) => indexes,
+                Err(refusal) => {
+                    let unanswered = turn.into_iter().chain(submissions.drain(..));
+                    answers::refuse(unanswered.map(|it| it.ticket), refusal);
+                    break;
+                }
+            };
+            let Shared { waiters, committee, .. } = &*shared;
+            let index_of = |id: &TxId| indexes[id].clone();
+            let admitted = waiters.admit(index_of, committee, turn, shared.turning_away(), expired);
+            assert!(admitted.fresh.is_empty(), "log time never goes back");
+            certified.extend(admitted.certified);
         }
+        drop(wait);
         answer_resubmissions(&shared, &connection, certified);
     });
 }
 
-/// Refuses those that have no position, and returns the others with their indexes.
-fn look_up_expired(shared: &Shared, mut submissions: Vec<Submission>) -> Vec<(u64, Ticket)> {
-    let now = Instant::now();
-    let overdue = submissions.extract_if(.., |it| it.ticket.deadline() <= now);
-    answers::refuse(overdue.map(|it| it.ticket), Code::Overloaded);
-    let Shared { waiters, log, committee, .. } = shared;
-    let admitted =
-        waiters.admit(log, committee, submissions, shared.turning_away(), shared.expired());
-    assert!(admitted.fresh.is_empty(), "log time never goes back");
-    admitted.certified
+async fn look_up(
+    shared: &Shared,
+    connection: &Connection,
+    submissions: &[Submission],
+    wait: &DiskWait,
+) -> Result<HashMap<TxId, Result<Option<u64>, Refusal>>, Refusal> {
+    let ids = Vec::from_iter(submissions.iter().map(|it| *it.transaction.id()));
+    let read = shared.log.read(connection, move |log| {
+        Ok(ids.into_iter().map(|id| (id, log.index_of(&id))).collect())
+    });
+    timeout_at(wait.deadline(), read).await.map_err(|_| Code::Overloaded)?
 }
 
 /// Answers each ticket with the certified entry that has its index: at once if that is in memory.
+/// One whose proof cannot be had in time is told that it has a position all the same.
 pub(super) fn answer_resubmissions(
     shared: &Arc<Shared>,
     connection: &Connection,
@@ -61,12 +113,14 @@ pub(super) fn answer_resubmissions(
 ) {
     tickets.sort_by_key(|&(index, _)| index);
     while let Some(batch) = tickets.last().and_then(|last| shared.log.recent_with_index(last.0)) {
-        confirm_last(&batch, &mut tickets);
+        let header = batch.header();
+        answers::confirm(&batch, take_from(header.first_index, header, &mut tickets));
     }
-    let surplus = tickets.extract_if(.., |(_, ticket)| !ticket.move_to_disk());
-    answers::refuse(surplus.map(|(_, ticket)| ticket), Code::Pending);
-    if !tickets.is_empty() {
-        shared.runtime.spawn(answer_from_disk(shared.clone(), connection.clone(), tickets));
+    let wait = tickets.first().and_then(|(_, ticket)| ticket.wait_for_disk());
+    let surplus = tickets.extract_if(.., |(_, ticket)| wait.is_none() || !ticket.move_to_disk());
+    answers::refuse(surplus.map(|(_, ticket)| ticket), Code::AlreadySequenced);
+    if let Some(wait) = wait {
+        shared.runtime.spawn(answer_from_disk(shared.clone(), connection.clone(), tickets, wait));
     }
 }
 
@@ -74,27 +128,30 @@ async fn answer_from_disk(
     shared: Arc<Shared>,
     connection: Connection,
     mut tickets: Vec<(u64, Ticket)>,
+    wait: DiskWait,
 ) {
-    let Some(deadline) = tickets.iter().map(|(_, ticket)| ticket.deadline()).min() else { return };
-    while let Some(&(index, _)) = tickets.last() {
-        let read = shared.log.read(&connection, move |log| log.batch_with_index(index));
-        let code = match timeout_at(deadline.into(), read).await {
-            Ok(Ok(batch)) => {
-                confirm_last(&batch, &mut tickets);
-                continue;
-            }
-            // The batch is pruned or unreadable. The rest are older, and would fare no better.
-            Ok(Err(_)) => Code::AlreadySequenced,
-            // The proof is there, so the client must neither give up nor think that it was refused.
-            Err(_) => Code::Pending,
-        };
-        answers::refuse(tickets.drain(..).map(|(_, ticket)| ticket), code);
+    while !tickets.is_empty() {
+        let indexes = Vec::from_iter(tickets.iter().rev().take(ENTRIES_PER_TURN).map(|it| it.0));
+        let shared = shared.clone();
+        let read = connection.work(move || trees::read(&shared, &indexes));
+        // If a batch is pruned or unreadable, the rest are older, and would fare no better.
+        let Ok(Ok(subtrees)) = timeout_at(wait.deadline(), read).await else { break };
+        for subtree in subtrees {
+            let held = take_from(subtree.indexes().start, &subtree.certified.header, &mut tickets);
+            let certified = subtree.certified.clone().into();
+            answers::confirm_by_paths(&certified, |entry| subtree.path(entry), held);
+        }
     }
+    answers::refuse(tickets.into_iter().map(|(_, ticket)| ticket), Code::AlreadySequenced);
 }
 
-/// Confirms the last of `tickets`, which `batch` holds, and any before it that it also holds.
-fn confirm_last(batch: &Batch, tickets: &mut Vec<(u64, Ticket)>) {
-    let from = tickets.partition_point(|&(index, _)| index < batch.header().first_index);
-    let held = tickets.drain(from..).map(|(index, ticket)| (entry_of(batch, index), ticket));
-    answers::confirm(batch, held.collect());
+/// Takes the last tickets, from `first_index` on, and pairs each with its slot in the batch of `header`.
+fn take_from(
+    first_index: u64,
+    header: &Header,
+    tickets: &mut Vec<(u64, Ticket)>,
+) -> Vec<(u32, Ticket)> {
+    let from = tickets.partition_point(|&(index, _)| index < first_index);
+    let in_slot = |(index, ticket)| ((index - header.first_index) as u32, ticket);
+    tickets.drain(from..).map(in_slot).collect()
 }

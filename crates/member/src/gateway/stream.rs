@@ -12,6 +12,7 @@ use super::{
     answers::{self, AnswerQueue, Submission, Ticket},
     credentials::Credential,
     intake::Destination,
+    resubmissions,
     shared::Shared,
     waiters::now_ms,
 };
@@ -111,6 +112,10 @@ impl Stream {
                     answers::refuse([ticket], refusal);
                 }
             }
+        }
+        let diverted = resubmissions::divert(shared, connection, &mut queued);
+        if diverted.transactions > 0 {
+            shared.intake.divert(route, diverted);
         }
         let too_late = shared.intake.enqueue(route, queued).into_iter();
         answers::refuse(too_late.map(|submission| submission.ticket), Code::ShuttingDown);

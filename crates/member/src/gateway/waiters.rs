@@ -58,20 +58,19 @@ impl Waiters {
         Self(Mutex::new(Table { by_id: HashMap::new(), head, earliest_give_up_ms: u64::MAX }))
     }
 
-    /// Decides what becomes of correctly signed submissions. A position, if there is one, comes
+    /// Decides what becomes of submissions that are correctly signed, or expired. A position comes
     /// before any refusal. Expiry is judged by certified log time, so that a wrong clock here
     /// cannot make a client give up on a live transaction.
     pub(super) fn admit(
         &self,
-        log: &Log,
+        index_of: impl FnMut(&TxId) -> Result<Option<u64>, Refusal>,
         committee: &Committee,
         submissions: Vec<Submission>,
         refusing: Option<Code>,
         expired: Code,
     ) -> Admitted {
         let mut admitted = Admitted::default();
-        let (mut table, indexes) = match self.look_up_and_lock(&submissions, |id| log.index_of(id))
-        {
+        let (mut table, indexes) = match self.look_up_and_lock(&submissions, index_of) {
             Ok(found) => found,
             Err(failure) => {
                 answers::refuse(submissions.into_iter().map(|failed| failed.ticket), failure);

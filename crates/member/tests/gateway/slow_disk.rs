@@ -1,6 +1,6 @@
 //! What clients are told while a read from the disk does not return.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, ops::Range, path::PathBuf, time::Duration};
 
 use larkspur_api::Code;
 use larkspur_proof::{Transaction, TransactionDraft, Via};
@@ -90,8 +90,26 @@ async fn a_resubmission_gets_its_proof_from_a_slow_disk() {
 }
 
 #[tokio::test]
-async fn a_resubmission_that_the_disk_never_answers_may_be_sent_again() {
-    assert_eq!(resubmit_behind_a_read(None).await, Err(Code::Pending));
+async fn a_resubmission_that_the_disk_never_answers_is_said_to_have_a_position() {
+    assert_eq!(resubmit_behind_a_read(None).await, Err(Code::AlreadySequenced));
+}
+
+/// The refusal of a repeat overtakes that of the expired transaction, whose wait began first.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_stream_that_has_long_waited_for_the_disk_is_refused_on_arrival() {
+    let (mut rig, old) = with_an_old_id().await;
+    let sent = on_disk_only(&mut rig, 64).await;
+    let (mut stream, _stuck) = (rig.stream().await, StuckFile::of(&rig));
+    stream.send(std::slice::from_ref(&old)).await;
+    until(async || rig.in_flight().await == 1).await;
+    // This takes the second after which a stream counts as waiting for long.
+    let by = Some(crate::read::id(old.id()));
+    rig.client().lookup(larkspur_api::v1::LookupRequest { by }).await.unwrap_err();
+    stream.send(&sent[..1]).await;
+    stream.read(1).await;
+    assert!(stream.answered.contains_key(&1));
+    assert_eq!(stream.outcomes().await, [Err(Code::Overloaded), Err(Code::AlreadySequenced)]);
 }
 
 /// A stranger repeats a transaction of 32 KiB until more than a client's 64 MiB wait for the disk.
@@ -132,21 +150,46 @@ fn read_bytes() -> usize {
     counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
 }
 
-/// The proof of one entry needs the batch's Merkle tree, which the store does not keep.
-#[cfg(target_os = "linux")]
-#[tokio::test]
-#[should_panic(expected = "one repeat read its whole batch")]
-async fn known_issue_a_repeat_of_an_old_transaction_reads_its_whole_batch() {
-    let mut rig = Rig::new();
-    let sent = rig.transactions(2_000);
+/// The transactions of one batch, which has left the gateway's memory.
+async fn on_disk_only(rig: &mut Rig, count: u64) -> Vec<Transaction> {
+    let sent = rig.transactions(count);
     rig.certify(&sent);
     rig.sync();
-    rig.pass_ms(10_000).await;
-    rig.pass_ms(1).await;
+    until(async || {
+        rig.pass_ms(2_001).await;
+        bytes_read_to_repeat(rig, &sent[0]).await > SUBTREE_BYTES.start
+    })
+    .await;
+    sent
+}
 
+/// The least is more than it takes to read the counter.
+const SUBTREE_BYTES: Range<usize> = 2 << 10..8 << 10;
+
+async fn bytes_read_to_repeat(rig: &Rig, transaction: &Transaction) -> usize {
     let (mut stream, before) = (rig.stream().await, read_bytes());
-    stream.send(&sent[..1]).await;
+    stream.send(std::slice::from_ref(transaction)).await;
     assert!(stream.outcomes().await[0].is_ok());
-    let batch_bytes: usize = sent.iter().map(|it| it.bytes().len()).sum();
-    assert!(read_bytes() - before < batch_bytes / 2, "one repeat read its whole batch");
+    read_bytes() - before
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_repeat_of_an_old_transaction_costs_one_small_read() {
+    let mut rig = Rig::new();
+    let sent = on_disk_only(&mut rig, 2_000).await;
+    let bytes = bytes_read_to_repeat(&rig, &sent[1_999]).await;
+    assert!(SUBTREE_BYTES.contains(&bytes), "{bytes}");
+}
+
+/// As in a directory of an earlier version, or after a power cut.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_missing_tree_is_made_again_by_the_first_repeat() {
+    let mut rig = Rig::new();
+    let sent = on_disk_only(&mut rig, 2_000).await;
+    fs::remove_file(rig.dir.path().join("000000000000.trees")).unwrap();
+    assert!(bytes_read_to_repeat(&rig, &sent[0]).await > 2_000 * sent[0].bytes().len());
+    let bytes = bytes_read_to_repeat(&rig, &sent[1_999]).await;
+    assert!(SUBTREE_BYTES.contains(&bytes), "{bytes}");
 }

@@ -240,6 +240,25 @@ async fn a_lane_without_credit_does_not_hold_up_the_answers_of_a_member_that_tak
 }
 
 #[tokio::test]
+async fn repeats_and_expired_transactions_do_not_wait_for_the_lanes_credit() {
+    let mut rig = Rig::new();
+    let expired = rig.transactions(2);
+    rig.certify(&expired[..1]);
+    rig.pass_ms(100_000).await;
+    let live = rig.transactions(2);
+    rig.certify(&live[1..]);
+    rig.pass_ms(1).await;
+    rig.gateway.grant(Credit { cost: 0, room: Default::default() });
+    // More than a light client may overdraw.
+    let (waiting, mut stream) = (rig.transactions(300), rig.stream().await);
+    stream.send(&[waiting, live, expired].concat()).await;
+    stream.read(3).await;
+    // Only log time has passed the expiry.
+    let expected = [(301, Ok(at(0, 2))), (302, Ok(at(0, 0))), (303, Err(Code::ClockAhead))];
+    assert_eq!(stream.answered, expected.into());
+}
+
+#[tokio::test]
 async fn what_a_cancelled_stream_had_queued_does_not_hold_up_the_next_on_its_connection() {
     let mut rig = Rig::new();
     rig.gateway.grant(Credit { cost: 0, ..Credit::UNLIMITED });

@@ -51,6 +51,10 @@ impl Backlog {
         self.period.was_empty |= self.waiting == 0;
     }
 
+    pub fn note_diverted(&mut self, cost: u64) {
+        self.period.offered = self.period.offered.saturating_sub(cost);
+    }
+
     pub fn note_queued(&mut self, cost: u64) {
         self.waiting += cost;
     }

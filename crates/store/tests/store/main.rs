@@ -17,3 +17,4 @@ mod pruning;
 mod safety;
 mod safety_faults;
 mod support;
+mod trees;

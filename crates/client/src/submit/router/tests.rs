@@ -349,3 +349,18 @@ fn what_members_say_of_other_transactions_is_no_reason_to_refuse_a_new_one() {
     assert_eq!(count(Code::Pending), 0);
     assert!(count(Code::Overloaded) > 0);
 }
+
+/// They were with members that died, so they can never be refused.
+#[test]
+fn in_an_overload_transactions_in_doubt_get_free_places_before_newer_ones() {
+    let mut model = Model::new();
+    (model.batch_limit, model.lane_limit) = (200, 100);
+    model.run(2_000, 4 * PER_MS);
+    model.set(WORST_TEN, Conduct::Killed);
+    let killed_ms = model.now_ms;
+    model.run(6_000, 4 * PER_MS);
+    model.finish();
+    let older = model.ended.iter().filter(|(at_ms, ..)| *at_ms <= killed_ms);
+    let longest_ms = older.map(|&(_, wait_ms, _)| wait_ms).max();
+    assert!(longest_ms < Some(0), "{longest_ms:?}");
+}

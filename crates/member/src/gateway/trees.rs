@@ -1,0 +1,55 @@
+//! Keeps the tree of each batch on disk for as long as its ids are known, so that a repeated
+//! transaction costs one small read (W25).
+
+use std::{io, sync::Arc, thread};
+
+use larkspur_api::Refusal;
+use larkspur_store::Subtree;
+
+use super::shared::Shared;
+
+/// Starts the thread that stores the tree of each published batch, until the gateway stops.
+pub(super) fn spawn(shared: Arc<Shared>) -> io::Result<thread::JoinHandle<()>> {
+    let (mut published, mut stored) = (shared.log.watch(), shared.log.head().height);
+    thread::Builder::new().name("trees".into()).spawn(move || {
+        let Shared { log, trees, runtime, stopping, waiters, .. } = &*shared;
+        let mut was_failing = false;
+        while runtime.block_on(stopping.run_until_cancelled(published.changed())).is_some() {
+            let lifetime_ms = shared.committee.parameters().max_lifetime_ms;
+            // The history bound (R18).
+            let mut result = trees.prune(log.closed_ms().saturating_sub(lifetime_ms.into()));
+            for batch in log.published_after(stored) {
+                result = result.and(trees.add(&batch));
+                stored = batch.header().height;
+            }
+            // A batch leaves memory only now, so a repeat always finds the one or the other.
+            log.trim(stored.min(waiters.matched().height));
+            if let Err(error) = &result
+                && !was_failing
+            {
+                tracing::warn!(%error, "cannot store trees: repeats will read whole batches");
+            }
+            was_failing = result.is_err();
+        }
+    })
+}
+
+/// The subtrees that prove the first of these entries, whose indexes are falling, and as many of the
+/// next as one turn at the disk allows. A tree that is not stored is made from its batch, once.
+pub(super) fn read(shared: &Shared, indexes: &[u64]) -> Result<Vec<Subtree>, Refusal> {
+    let mut subtrees = Vec::<Subtree>::new();
+    for &index in indexes {
+        if subtrees.last().is_some_and(|last| last.indexes().contains(&index)) {
+            continue;
+        }
+        let Some(subtree) = shared.trees.subtree(index) else { break };
+        subtrees.push(subtree);
+    }
+    if let Some(&index) = indexes.first().filter(|_| subtrees.is_empty()) {
+        let batch = shared.log.batch_with_index(index)?;
+        // The thread above reports a disk that takes no trees.
+        _ = shared.trees.add(&batch);
+        subtrees.push(Subtree::of(&batch, index));
+    }
+    Ok(subtrees)
+}
