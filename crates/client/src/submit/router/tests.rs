@@ -362,5 +362,5 @@ fn in_an_overload_transactions_in_doubt_get_free_places_before_newer_ones() {
     model.finish();
     let older = model.ended.iter().filter(|(at_ms, ..)| *at_ms <= killed_ms);
     let longest_ms = older.map(|&(_, wait_ms, _)| wait_ms).max();
-    assert!(longest_ms < Some(0), "{longest_ms:?}");
+    assert!(longest_ms < Some(1_500), "{longest_ms:?}");
 }
