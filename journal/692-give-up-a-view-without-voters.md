@@ -1,6 +1,6 @@
 # 692: Give up a view without voters at once
 
-**This is an attempt, and is not in the protocol.**
+**This is an attempt. [781](781-views-after-a-restart.md) has the rule as it is.**
 
 **Problem.** A restarted member abstains for the rest of the view (R12). If others then fail and the quorum needs it, that view cannot commit, and yet everyone waited for its deadline.
 

@@ -204,7 +204,11 @@ These twenty decisions still shape the design. The sections after this one list 
 - [691](691-redial-by-the-length-of-the-outage.md) The pause before dialling again is a hundredth of the outage.
 - [690](690-earlier-retries-cure-restarts-and-hurt-slow-links.md) Under load, a request for batches is never retried. Retrying sooner cures restarts, but hurts slow links.
 - [780](780-quick-refusals-filled-slow-links-with-copies.md) Quick refusals attracted most requests, and copies filled the link. A retry now waits for as long as runs queue.
-- [692](692-give-up-a-view-without-voters.md) Giving up a view that lacks voters at once saves a deadline, with no new message. It is not in.
+- [692](692-give-up-a-view-without-voters.md) Giving up a view that lacks voters at once saves a deadline, with no new message. That attempt is not in.
+- [781](781-views-after-a-restart.md) A view without voters is given up at once, and a leader hands over when a restarted member's nonce is in the log.
+- [782](782-hold-a-start-until-its-nonce-is-in-the-log.md) Members delay their answer to a start, and not their early shares.
+- [783](783-a-quorum-suspects-a-frozen-leader.md) A leader is suspected by its round trips. Acting on f+1 such suspicions let attackers depose it, so it takes a quorum.
+- [784](784-a-repeat-costs-one-small-read.md) Trees are stored in pieces that each prove 64 entries, and a slow disk says `already_sequenced`.
 
 ## Testing
 
