@@ -170,7 +170,7 @@ test("pre-confirmations of several batches are joined to their settlement", asyn
   const verified = proofs.map(({ bytes }) => verifySettlementProof(committee, bytes));
   assert.deepEqual(verified.map(place), held.map(place));
   const moved = { ...held[0], inclusion: held[5].inclusion };
-  await assert.rejects(ledger.settle([moved], { timeoutMs: 2_000 }), { code: "mismatch" });
+  await assert.rejects(ledger.settle([moved], { timeoutMs: 2_000 }), /not in the slot/);
 });
 
 test("a forced transaction settles where its receipt says", async () => {
