@@ -142,6 +142,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [650](650-an-archive-that-nobody-trusts.md) Followers write the log to object storage in chunks of 32 heights, and read each back just before they prune it.
 - [880](880-ethereum-as-the-base-ledger.md) On Ethereum a round is true by the verifier's own node, or under a QC, and the contract's address fixes its code and first state.
 - [860](860-followers-serve-settlement.md) Followers serve the ledger's reads on a second port, and one path for each batch makes settlement proofs in bulk.
+- [861](861-members-prune-by-archives-and-by-room.md) Members prune by their archives, and retention yields to a filling disk.
+- [862](862-the-ledger-prunes-and-is-restored.md) The stand-in prunes by an archive, is restored from it, and never denies an id that it may have forgotten.
 - [651](651-a-contract-that-sees-one-header.md) The contract for Ethereum takes one certified header a post, checks Ed25519 on chain, and has no owner.
 - [017](017-posters-look-in-rotation-and-yield.md) Members take turns to post batches to the ledger, with no coordination.
 - [018](018-pipeline-posts-into-one-writer.md) The ledger checks posts in parallel, and writes them from one thread.

@@ -258,6 +258,18 @@ tests:
               runbook: runbook.md#evidence-appears
   - interval: 1m
     input_series:
+      - { series: 'larkspur_waits_for_archives{instance="bad"}', values: 1x60 }
+      - { series: 'larkspur_waits_for_archives{instance="good"}', values: 0x6 1x3 0x50 }
+    alert_rule_test:
+      - alertname: LarkspurWaitsForArchives
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: This member cannot prune, as too few archives have a batch.
+              runbook: runbook.md#an-archive
+  - interval: 1m
+    input_series:
       - { series: 'larkspur_reaches_ledger{instance="bad"}', values: 0x60 }
       - { series: 'larkspur_reaches_ledger{instance="good"}', values: 1x6 0x3 1x50 }
     alert_rule_test:

@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: Nothing has settled for half an hour, so nothing is pruned.
           runbook: runbook.md#a-stalled-ledger
+      - alert: LarkspurWaitsForArchives
+        expr: larkspur_waits_for_archives == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: This member cannot prune, as too few archives have a batch.
+          runbook: runbook.md#an-archive
       - alert: LarkspurCannotReachLedger
         expr: larkspur_reaches_ledger == 0
         for: 5m

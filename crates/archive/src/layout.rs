@@ -179,6 +179,11 @@ pub fn body_range(rows: &[Row], selected: Range<usize>) -> Range<u64> {
     offset(selected.start)..offset(selected.end)
 }
 
+/// The length of the [`Object::Batches`] that `rows` describe.
+pub fn batches_bytes(rows: &[Row]) -> u64 {
+    body_range(rows, 0..rows.len()).end + CHECKSUM_BYTES as u64
+}
+
 /// How far an archive reaches. It is only a hint: objects beyond it may exist, and one below it
 /// may have been lost since.
 #[derive(Clone, Debug, PartialEq, Eq)]

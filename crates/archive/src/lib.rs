@@ -5,11 +5,13 @@
 //!
 //! Every call here makes one attempt and can be repeated. The caller decides when to try again.
 
+mod archives;
 mod error;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod layout;
 mod location;
+mod pruning;
 mod read;
 mod verify;
 mod write;
@@ -20,9 +22,11 @@ use larkspur_proof::{CertifiedHeader, Committee, Committees, NetworkId};
 use object_store::ObjectStore;
 use parking_lot::RwLock;
 
+pub use archives::Archives;
 pub use error::{Error, Fault};
 pub use layout::{Chunk, Head, Object, SettlingRound};
 pub use location::{Access, Location, LocationError};
+pub use pruning::{PruningGate, Retention, Unneeded};
 pub use verify::Report;
 pub use write::EncodedChunk;
 

@@ -34,6 +34,8 @@ pub enum Location {
 pub enum Access {
     /// A directory must exist.
     Read,
+    /// A directory that is missing counts as empty, as its writer may start later.
+    Await,
     /// A directory is made if it is missing.
     Write,
 }
@@ -102,6 +104,18 @@ impl Location {
             Self::Directory(path) => {
                 let ready = match access {
                     Access::Read => fs::read_dir(path).map(drop),
+                    Access::Await => {
+                        let found = fs::canonicalize(path).or_else(|_| std::path::absolute(path));
+                        let found =
+                            found.map_err(|error| LocationError::Directory(path.clone(), error))?;
+                        // A URL's parser removes any `..`, which an object's name may not have.
+                        let url = Url::from_file_path(found)
+                            .ok()
+                            .and_then(|it| Url::parse(it.as_str()).ok());
+                        let prefix = url.and_then(|it| Path::from_url_path(it.path()).ok());
+                        let prefix = prefix.ok_or(LocationError::Url)?;
+                        return Ok(Arc::new(PrefixStore::new(LocalFileSystem::new(), prefix)));
+                    }
                     Access::Write => create_durably(path),
                 };
                 ready.map_err(|error| LocationError::Directory(path.clone(), error))?;

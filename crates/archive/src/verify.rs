@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use larkspur_chain::Validator;
 use larkspur_proof::{Batch, Committees, Digest, FinalRound, Header, Height, Round, RoundHeader};
 
@@ -78,8 +78,18 @@ impl Archive {
         Ok(check.report)
     }
 
+    /// The batches of each chunk, with their data and certificates checked.
+    pub fn verified_chunks(
+        &self,
+        chunks: impl Iterator<Item = Chunk>,
+    ) -> impl Stream<Item = Result<Vec<Batch>, Error>> {
+        let read =
+            stream::iter(chunks).map(|chunk| self.verified_chunk(chunk)).buffered(CHUNKS_AHEAD);
+        read.map(|batches| Ok(batches?.into_iter().map(|(batch, _)| batch).collect()))
+    }
+
     /// Checks all that needs no other chunk. Each batch comes with the length of its data.
-    async fn verified_chunk(&self, chunk: Chunk) -> Result<Vec<(Batch, u32)>, Error> {
+    pub(crate) async fn verified_chunk(&self, chunk: Chunk) -> Result<Vec<(Batch, u32)>, Error> {
         let (rows, object) = (self.rows(chunk).await?, Object::Batches(chunk));
         let epochs = rows.iter().filter_map(|row| row.certified.header.epoch_of_child());
         self.learn_committee(epochs.map(|(epoch, _)| epoch).max().unwrap_or(0)).await?;

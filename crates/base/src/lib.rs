@@ -3,6 +3,7 @@
 //!
 //! `docs/spec/ledger.md` numbers the rules that the comments cite.
 
+pub mod fallback;
 pub mod refetch;
 
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};

@@ -40,7 +40,7 @@ struct Verify {
 }
 
 /// Opens the archive at `url`, with S3's settings from the environment. It makes no request.
-fn open(url: &str, access: Access, committees: Committees) -> Result<Archive> {
+pub fn open(url: &str, access: Access, committees: Committees) -> Result<Archive> {
     let variable = |name: &str| std::env::var(name).ok();
     match url.parse().and_then(|location: Location| location.open(access, variable)) {
         Ok(store) => Ok(Archive::new(store, committees)),

@@ -1,23 +1,32 @@
 use std::{
     fs::{self, File},
     net::SocketAddr,
+    num::NonZero,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::Context;
 use larkspur_api::server::Tls;
-use larkspur_ledger::{Config, Directories, DiskError, Service, ServiceError};
+use larkspur_archive::Access;
+use larkspur_ledger::{Config, Directories, DiskError, Pruning, Service, ServiceError};
 use larkspur_proof::Round;
 
-use crate::common::{
-    Advise, CommitteeArg, Failure, Result, bind, reload_tls_on_hangup, reserve_descriptors,
-    stop_signal,
+use crate::{
+    archive,
+    common::{
+        Advise, CommitteeArg, Failure, Output, Result, bind, reload_tls_on_hangup,
+        reserve_descriptors, stop_signal,
+    },
+    follower::parse_retention,
 };
 
 /// The longest wait for witnesses after a start: time for members to start again after a power cut,
 /// and less than a client waits for an answer.
 const SIGNING_DELAY: Duration = Duration::from_secs(20);
+/// A week, as only a transaction that expired within it can be proved dead.
+const RETENTION_SECONDS: u64 = 7 * 86_400;
+const MIN_FREE_DISK_MIB: u32 = 512;
 const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
     would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
 const NAME_THE_MIRROR: &str = "name the mirror that the ledger last ran with, or its new place if \
@@ -30,9 +39,48 @@ const CHOICE_FILE: &str =
 
 /// Run the stand-in base ledger, which settles certified batches and takes forced transactions
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     #[command(flatten)]
     committee: CommitteeArg,
+    #[command(flatten)]
+    serve: Option<Serve>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Restore(Restore),
+}
+
+/// Bring old or empty directories up to date from an archive, while the ledger is stopped
+///
+/// Use it only if both directories are lost. Then start the ledger on them: it takes the rest from the
+/// members, and signs nothing until a quorum of them has called. It is safe to run again.
+#[derive(clap::Args)]
+struct Restore {
+    #[command(flatten)]
+    committee: CommitteeArg,
+    /// The ledger's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// A backup of the ledger's directory, of any age, or a new one
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Its second directory, on another disk
+    #[arg(long, value_name = "DIR")]
+    mirror: PathBuf,
+    /// A directory, or s3://BUCKET/PREFIX with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
+    #[arg(long, value_name = "URL")]
+    archive: String,
+    /// Keep only the batches of this long
+    #[arg(long, value_name = "SECONDS", default_value_t = RETENTION_SECONDS, value_parser = parse_retention)]
+    retention_seconds: u64,
+}
+
+#[derive(clap::Args)]
+struct Serve {
     /// The ledger's key file, as `larkspur setup ledger` writes it
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
@@ -59,8 +107,20 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     round_seconds: Duration,
     /// Refuse posts with less room than this, which is kept for forcing and for rounds
-    #[arg(long, value_name = "MIB", default_value_t = 512)]
+    #[arg(long, value_name = "MIB", default_value_t = MIN_FREE_DISK_MIB)]
     min_free_disk_mib: u32,
+    /// Prune the batches that this archive has, and serve them from it. Repeat it to name more
+    // Bounds the disks, which grow by 55 GB an hour at 40,000 transactions a second. Off because it
+    // needs an archive, and old ids are then forgotten. Turn it on in production (journal 862).
+    #[arg(long, value_name = "URL")]
+    archive: Vec<String>,
+    /// How many of the archives must have a batch before it is pruned
+    #[arg(long, value_name = "N", default_value = "1", requires = "archive")]
+    archive_copies: NonZero<usize>,
+    /// With --archive, how long to keep batches and their ids, unless a disk is filling
+    #[arg(long, value_name = "SECONDS", default_value_t = RETENTION_SECONDS)]
+    #[arg(value_parser = parse_retention, requires = "archive")]
+    retention_seconds: u64,
     /// Go on although an abandoned copy of the directory has signed in rounds up to the number in
     /// this file. The start deletes the file, and without it the flag does nothing. Read "The wrong
     /// directory" in docs/operate/ledger.md first
@@ -82,7 +142,45 @@ pub struct Args {
 }
 
 #[tokio::main(worker_threads = 4)]
-pub async fn run(args: Args) -> Result {
+pub async fn run(args: Args, output: Output) -> Result {
+    match (args.command, args.serve) {
+        (Some(Command::Restore(args)), _) => restore(args, output).await,
+        (None, flags) => {
+            serve(&args.committee, flags.context("give --key, --data, --mirror and --listen")?)
+                .await
+        }
+    }
+}
+
+async fn restore(args: Restore, output: Output) -> Result {
+    let committee = args.committee.load()?;
+    let archive = archive::open(&args.archive, Access::Read, committee.clone().into())?;
+    let config = Config {
+        committee,
+        key: larkspur_ledger::load_key(&args.key)?,
+        dirs: Directories { data: args.data, mirror: args.mirror },
+        // It closes no round of its own.
+        round_length: Duration::from_secs(60),
+        signing_delay: SIGNING_DELAY,
+        disowned_through: Round(0),
+        min_free_disk_bytes: u64::from(MIN_FREE_DISK_MIB) << 20,
+        tls: None,
+    };
+    let restored = Service::restore(config, &archive, args.retention_seconds).await;
+    let advice =
+        "correct this and run it again, or name another archive: it goes on from where it is";
+    let (height, round) = restored.map_err(|error| advised(error, advice))?;
+    let text = format!(
+        "Restored up to batch {height} and round {round}. Start the ledger while the members run."
+    );
+    output.print(&serde_json::json!({ "height": height.0, "round": round.0 }), text)
+}
+
+async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
+    if args.archive_copies.get() > args.archive.len().max(1) {
+        return Err(anyhow::anyhow!("--archive-copies is more than the number of archives"))
+            .advise("repeat --archive");
+    }
     let tls_files = args.tls_certificate.zip(args.tls_key);
     let tls = tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?;
     reload_tls_on_hangup(tls.clone())?;
@@ -90,8 +188,13 @@ pub async fn run(args: Args) -> Result {
     let key = larkspur_ledger::load_key(&args.key)?;
     let choice = args.disown_once.as_deref();
     let disowned = choice.map(read_disowned).transpose()?.flatten();
+    let committee = committee.load()?;
+    let open = |url: &String| archive::open(url, Access::Await, committee.clone().into());
+    let archives = args.archive.iter().map(open).collect::<Result<_>>()?;
+    let pruning =
+        Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };
     let service = Service::open(Config {
-        committee: args.committee.load()?,
+        committee,
         key,
         dirs: Directories { data: args.data, mirror },
         round_length: args.round_seconds,
@@ -101,7 +204,8 @@ pub async fn run(args: Args) -> Result {
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         tls,
     })
-    .map_err(|error| advised(error, "check the flags and the disk"))?;
+    .map_err(|error| advised(error, "check the flags and the disk"))?
+    .with_archives(archives, pruning);
     reserve_descriptors(service.max_connections())?;
     let api = bind(args.listen).await?;
     let admin = match args.admin_listen {

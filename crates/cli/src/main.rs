@@ -135,7 +135,7 @@ fn run(command: Command, output: Output) -> Result {
         Command::Archive(args) => archive::run(args, output),
         Command::Watch(args) => watch::run(args, output),
         Command::Ethereum(args) => ethereum::run(args, output),
-        Command::Ledger(args) => ledger::run(args),
+        Command::Ledger(args) => ledger::run(args, output),
         // For trying and testing.
         Command::Demo(args) => demo::run(args, output),
         Command::Dev(args) => dev::run(args, output),

@@ -509,6 +509,7 @@ fn every_key_of_the_configuration_is_documented_with_its_default() {
     let address = "127.0.0.1:1".parse().unwrap();
     let config = json!(Config {
         dial: BTreeMap::from([(0, String::new())]),
+        archives: vec![String::new()],
         tls: Some(TlsFiles { certificate: "c".into(), key: "k".into() }),
         ..Config::new(address, address, address)
     });

@@ -189,6 +189,10 @@ impl Client {
         for key in [Key::Position(certified.position()), Key::Id(certified.id)] {
             let found = match self.ledger_inclusion(key).await {
                 Err(error) if error.code() == Some(Code::Void) => None,
+                // Ids are forgotten sooner than positions.
+                Err(error) if error.code() == Some(Code::Pruned) && matches!(key, Key::Id(_)) => {
+                    None
+                }
                 found => found?,
             };
             match found {

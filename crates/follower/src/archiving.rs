@@ -31,28 +31,11 @@ const CHUNKS_AT_ONCE: usize = 4;
 /// After a failure it waits one poll interval, and twice as long after each further one, up to this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
-/// The arguments of [`larkspur_store::Reader::prune`]: what the follower has no more use for.
-#[derive(Clone, Copy, Default)]
-pub struct Unneeded {
-    pub settled: Height,
-    pub before_log_time_ms: u64,
-    pub before_expiry_ms: u64,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Pruning {
-    unneeded: Unneeded,
-    /// The last height that has been read back, and a log time that only batches up to it are before.
-    confirmed: Height,
-    confirmed_before_ms: u64,
-}
-
 /// An archive, and how far the follower has got with it.
 pub struct Archiving {
     archive: Archive,
     /// `None` until the archive is known to have a chunk.
     written: watch::Sender<Option<Head>>,
-    pruning: watch::Sender<Pruning>,
     failures: Counter,
 }
 
@@ -71,8 +54,8 @@ enum Failure {
 
 impl Archiving {
     pub fn new(archive: Archive) -> Self {
-        let (written, pruning, failures) = Default::default();
-        Self { archive, written, pruning, failures }
+        let (written, failures) = Default::default();
+        Self { archive, written, failures }
     }
 
     pub fn register_metrics(&self, shared: &Shared, registry: &mut Registry) {
@@ -87,35 +70,13 @@ impl Archiving {
             ("height", "The last batch in the archive", header.map_or(0, |it| it.height.0)),
             ("round", "The last round in the archive", head.as_ref().map_or(0, |it| it.round.0)),
             ("lag_seconds", "Log time from the last archived batch to the newest", lag_s),
-            ("confirmed_height", "The last batch read back", self.pruning.borrow().confirmed.0),
+            ("confirmed_height", "The last batch read back", shared.pruning.confirmed().0),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
         let repairs = ConstCounter::new(self.archive.repairs());
         registry.register("repairs", "Missing or damaged objects written again", repairs);
         registry.register("failures", "Attempts that failed", self.failures.clone());
-    }
-}
-
-impl Shared {
-    /// Lets the store prune. With an archive, that is limited to what has been read back (X4).
-    pub(crate) fn prune(&self, unneeded: Unneeded) {
-        match &self.archiving {
-            Some(archiving) => self.update_pruning(archiving, |it| it.unneeded = unneeded),
-            None => self.prune_before(unneeded, u64::MAX),
-        }
-    }
-
-    fn update_pruning(&self, archiving: &Archiving, update: impl FnOnce(&mut Pruning)) {
-        archiving.pruning.send_modify(|pruning| {
-            update(pruning);
-            self.prune_before(pruning.unneeded, pruning.confirmed_before_ms);
-        });
-    }
-
-    fn prune_before(&self, unneeded: Unneeded, log_time_ms: u64) {
-        let log_time_ms = log_time_ms.min(unneeded.before_log_time_ms);
-        self.reader.prune(unneeded.settled, log_time_ms, unneeded.before_expiry_ms);
     }
 }
 
@@ -226,19 +187,14 @@ impl Archiver {
             self.written_when(|header| header.height >= chunk.last()).await;
             self.shared.tip_when(|tip| tip.height >= chunk.last()).await;
             let last = self.until_done(|| self.own_header(chunk.last())).await;
-            let is_due = |Pruning { unneeded, .. }: &Pruning| {
-                last.height <= unneeded.settled && last.log_time_ms < unneeded.before_log_time_ms
-            };
-            _ = self.archiving.pruning.subscribe().wait_for(is_due).await;
+            self.shared.pruning.until_due(&last).await;
             self.until_done(|| self.confirm(chunk)).await;
             last
         };
         let mut confirmed = chunks_from(Chunk::of(oldest)).map(confirm).buffered(CHUNKS_AT_ONCE);
         loop {
             let last = confirmed.next().await.expect("the chunks never end");
-            self.shared.update_pruning(&self.archiving, |it| {
-                (it.confirmed, it.confirmed_before_ms) = (last.height, last.log_time_ms + 1);
-            });
+            self.shared.pruning.confirm(&last);
         }
     }
 

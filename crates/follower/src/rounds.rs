@@ -7,11 +7,12 @@ use std::{
 };
 
 use futures::StreamExt;
+use larkspur_archive::Unneeded;
 use larkspur_chain::slots;
 use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Inbox, Round, codec::Codec};
 use tokio::time::sleep;
 
-use crate::{archiving::Unneeded, claims::Finding, error::Error, shared::Shared};
+use crate::{claims::Finding, error::Error, shared::Shared};
 
 impl Shared {
     /// Checks the newest settlement at once, which needs nothing of the committee.
@@ -66,7 +67,11 @@ impl Shared {
             // After an alarm, what the ledger has settled may not be this chain.
             if self.alarms.is_empty() {
                 let before_log_time_ms = self.retained_from_ms(&self.tip.borrow());
-                self.prune(Unneeded { settled, before_log_time_ms, before_expiry_ms: closed_ms });
+                self.pruning.release(Unneeded {
+                    settled,
+                    before_log_time_ms,
+                    before_expiry_ms: closed_ms,
+                });
             }
             round = round.next();
         }

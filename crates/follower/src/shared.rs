@@ -9,6 +9,7 @@ use std::{
 };
 
 use larkspur_api::{server::Feeds, uptime::Uptime};
+use larkspur_archive::PruningGate;
 use larkspur_base::{Backend, Base, BaseLedger, Batches, Node};
 use larkspur_client::{Certificates, Client, Source};
 use larkspur_logserver::log::Log;
@@ -52,6 +53,8 @@ pub struct Shared {
     pub unseen_ids_before_ms: OnceLock<u64>,
     pub final_round: RwLock<Option<FinalRound>>,
     pub archiving: Option<Arc<Archiving>>,
+    /// With an archive, pruning is limited to what has been read back (X4).
+    pub pruning: PruningGate,
     pub alarms: Alarms,
     pub held: Held,
     /// The newest header that each source has shown, by its index into [`Sources::urls`].
@@ -83,7 +86,11 @@ impl Shared {
         }
         let node = Node { committee, dir: data, url: &committee.file().ledger.url, member: None };
         let Base { ledger, batches } = backend.connect(node)?;
+        let log = reader.clone();
         Ok(Self {
+            pruning: PruningGate::new(config.archive.is_some(), move |it| {
+                log.prune(it.settled, it.before_log_time_ms, it.before_expiry_ms);
+            }),
             client: Client::new(committee.clone(), options)?,
             ledger,
             batches,

@@ -7,13 +7,15 @@ use std::{
     num::NonZero,
     ops::RangeInclusive,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use larkspur_api::{
     dial,
     server::{Tls, TlsError},
 };
-use larkspur_proof::PublicKey;
+use larkspur_archive::{Access, Archive, Archives, Location, LocationError};
+use larkspur_proof::{Committee, PublicKey};
 use larkspur_protocol::Tuning;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +47,14 @@ pub struct Config {
     /// How long to keep batches. Those above the history bound (R18) are kept regardless.
     #[serde(default = "default_retention_seconds")]
     pub retention_seconds: u64,
-    /// With less disk free than this, the member refuses transactions.
+    /// Directories or S3 URLs of archives. They supply what peers and the ledger lack.
+    // Gains a log that outlives the ledger's disks. Off because somebody must keep an archive, and
+    // pruning then waits for it. Turn it on wherever there is one (journal 861).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<String>,
+    /// How many of them must have a batch before it is pruned. Without this, it is one.
+    pub archive_copies: Option<NonZero<usize>>,
+    /// With less disk free than this, the member refuses transactions. Retention yields at twice this.
     #[serde(default = "default_min_free_disk_mib")]
     pub min_free_disk_mib: u64,
     /// Memory that the member takes from the system as it starts, rather than when the load comes.
@@ -165,6 +174,12 @@ pub enum ConfigError {
     /// A time is too short or too long.
     #[error("in the configuration file {0}, {1} must be from {least} to {most}", least = .2.start(), most = .2.end())]
     Range(PathBuf, &'static str, RangeInclusive<u64>),
+    /// Nothing could ever be pruned.
+    #[error("in the configuration file {0}, archive_copies is more than the number of archives")]
+    ArchiveCopies(PathBuf),
+    /// An archive is neither a directory nor an S3 URL.
+    #[error("in the configuration file {0}, one of archives is wrong")]
+    Archive(PathBuf, #[source] Box<LocationError>),
     /// An address can never be dialled.
     #[error("in the configuration file {0}, dial.{1} must be like host:port")]
     Dial(PathBuf, u8),
@@ -194,6 +209,8 @@ impl Config {
             ledger_url: None,
             ethereum_url: None,
             retention_seconds: default_retention_seconds(),
+            archives: Vec::new(),
+            archive_copies: None,
             min_free_disk_mib: default_min_free_disk_mib(),
             warm_memory_mib: default_warm_memory_mib(),
             link_threads: default_link_threads(),
@@ -222,12 +239,34 @@ impl Config {
         if let Some((&member, _)) = config.dial.iter().find(|it| dial::split(it.1).is_none()) {
             return Err(ConfigError::Dial(path.to_owned(), member));
         }
+        if config.archive_copies.is_some_and(|copies| copies.get() > config.archives.len()) {
+            return Err(ConfigError::ArchiveCopies(path.to_owned()));
+        }
+        for url in &mut config.archives {
+            let wrong = |error| ConfigError::Archive(path.to_owned(), Box::new(error));
+            if let Location::Directory(named) = url.parse().map_err(wrong)? {
+                *url = path.parent().unwrap_or(path).join(named).display().to_string();
+            }
+        }
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let own = [&mut config.committee, &mut config.key, &mut config.data];
         for named in tls.chain(own).chain(&mut config.mirror) {
             *named = path.parent().unwrap_or(path).join(&named);
         }
         Ok(config)
+    }
+
+    /// It makes no request, so an archive that is down does not keep the member from starting.
+    pub(crate) fn open_archives(
+        &self,
+        committee: &Arc<Committee>,
+    ) -> Result<Archives, LocationError> {
+        let open = |url: &String| {
+            let store =
+                url.parse::<Location>()?.open(Access::Await, |it| std::env::var(it).ok())?;
+            Ok(Archive::new(store, committee.clone()))
+        };
+        self.archives.iter().map(open).collect()
     }
 
     pub(crate) fn load_tls(&self) -> Result<Option<Tls>, TlsError> {

@@ -1,4 +1,4 @@
-//! What an owner that never prunes keeps outside the store, so that the store can do without any
+//! What an owner keeps outside the store, so that the store can do without any
 //! of its batches (W17).
 
 use larkspur_proof::Height;

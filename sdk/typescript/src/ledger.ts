@@ -184,7 +184,12 @@ export class Ledger {
     for (const options = { signal, timeoutMs: Infinity }; ; await sleep(POLL_MS, signal)) {
       // Asked first, so that the look-up sees at least what this round settled.
       const round = await this.finalRound(options);
-      const status = await this.inclusion(id, options);
+      const status = await this.inclusion(id, options).catch(async (error: unknown) => {
+        // Ids are forgotten sooner than headers.
+        if (!(error instanceof Refusal && error.code === "pruned")) throw error;
+        const [proof] = await this.settle([preconfirmation], options);
+        return proof && { ...proof, stage: "settled" as const };
+      });
       if (status?.stage === "settled" && status.position.equals(position)) return status;
       if (!round || (round.settledHeight < header.height && !rulesOut(round, header))) continue;
       const height = round.settledHeight < header.height ? round.settledHeight : header.height;
@@ -229,7 +234,7 @@ export class Ledger {
           // Either the server has lied, or the committee has.
           const settled = await this.#settledHeader(each.certified.header.height, options);
           await this.#refute(each, settled, options.signal);
-          throw new Refusal("mismatch", "The server's path does not lead to its round.");
+          throw new Refusal("internal", "The server's path does not lead to its round.");
         }
         proofs.set(each, proof);
       }
@@ -445,7 +450,7 @@ export class Ledger {
           const timer = setTimeout(scope.close, ATTEMPT_MS);
           return request(url, scope.signal).finally(() => (clearTimeout(timer), scope.close()));
         }),
-      isFinal: (refusal) => isFinal(refusal) || refusal.code === alsoFinal,
+      isFinal: (refusal) => isFinal(refusal) || [alsoFinal, "pruned"].includes(refusal.code),
       timeoutMs: options.timeoutMs ?? DEFAULT_TIMEOUT_MS,
       signal: options.signal,
     });

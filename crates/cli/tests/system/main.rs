@@ -4,6 +4,7 @@
 //! uses a `Stage` ends by checking every pre-confirmation it was given against the settled log.
 
 mod abuse;
+mod archives;
 mod commands;
 mod committees;
 mod damage;

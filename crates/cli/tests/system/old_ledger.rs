@@ -20,27 +20,27 @@ fn place(stage: &Stage, name: &str) -> PathBuf {
 }
 
 /// Kills the ledger, and copies its whole folder.
-async fn save(stage: &mut Stage, name: &str) {
+pub async fn save(stage: &mut Stage, name: &str) {
     stage.cluster.kill_ledger().await;
     let paths = [stage.cluster.layout().ledger(), place(stage, name)];
     assert!(Command::new("cp").arg("-a").args(paths).status().await.unwrap().success());
 }
 
 /// Kills the ledger, and puts a saved folder in the place of its own.
-async fn restore(stage: &mut Stage, name: &str) {
+pub async fn restore(stage: &mut Stage, name: &str) {
     stage.cluster.kill_ledger().await;
     let folder = stage.cluster.layout().ledger();
     fs::remove_dir_all(&folder).unwrap();
     fs::rename(place(stage, name), folder).unwrap();
 }
 
-async fn start_ledger(stage: &mut Stage) {
+pub async fn start_ledger(stage: &mut Stage) {
     stage.cluster.apply(Action::Restart, Target::Ledger).await.unwrap();
     until("the ledger answers", async || stage.client.ledger_status().await.is_ok()).await;
 }
 
 /// Runs the ledger outside the cluster, with more flags.
-fn ledger_with(stage: &Stage, flags: &[&str]) -> Command {
+pub fn ledger_with(stage: &Stage, flags: &[&str]) -> Command {
     ledger_with_rounds(stage, "1", flags)
 }
 

@@ -196,15 +196,25 @@ async fn a_ledger_that_is_killed_under_load_keeps_its_rounds_and_its_receipts() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "it keeps what the others have pruned")]
-async fn known_issue_a_member_that_alone_cannot_reach_the_ledger_does_not_prune() {
-    let stage = Stage::start(Options { cuttable: true, ..forgetful(10_000) }).await;
-    let cut_off = MemberId(0);
+async fn retention_yields_to_a_filling_disk_also_on_a_member_that_alone_cannot_reach_the_ledger() {
+    let options = Options { cuttable: true, settings: Vec::new(), ..forgetful(10_000) };
+    let mut stage = Stage::start(options).await;
+    let [cut_off, filling, roomy] = [0, 1, 2].map(MemberId);
+    let disk = rustix::fs::statvfs(stage.cluster.layout().dir()).unwrap();
+    let free_mib = (disk.f_bavail * disk.f_frsize) >> 20;
+    for member in [cut_off, filling] {
+        stage.hit(Action::Kill, member).await;
+        stage.configure(member, |config| config.min_free_disk_mib = free_mib * 3 / 4);
+        stage.hit(Action::Restart, member).await;
+        stage.cluster.wait_until_ready().await.unwrap();
+    }
     stage.cluster.cut_from_ledger(MemberSet::from_iter([cut_off])).unwrap();
     let first = fill_files(&stage).await;
     until("it warns", async || stage.log(cut_off).contains("cannot reach the ledger")).await;
-    stage.status_once(MemberId(1), "prunes", |it| it.oldest_height > first).await;
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-    let oldest = stage.status(cut_off).await.oldest_height;
-    assert!(oldest > first, "it keeps what the others have pruned");
+    for member in [filling, cut_off] {
+        let status = stage.status_once(member, "prunes", |it| it.oldest_height > first).await;
+        assert!(status.oldest_height <= stage.round().await.settled_height);
+    }
+    assert!(stage.status(roomy).await.oldest_height <= first);
+    stage.finish().await;
 }

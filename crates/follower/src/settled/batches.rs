@@ -3,12 +3,11 @@
 
 use std::sync::Arc;
 
-use futures::StreamExt;
 use larkspur_api::{Code, Refusal, server::Connection};
-use larkspur_archive::{Archive, Chunk, Fault, Object};
+use larkspur_archive::Archive;
 use larkspur_proof::{Batch, CertifiedHeader, Digest, Header, Height, Position, RoundHeader};
 
-use super::{Settled, first_where, stores::unless_pruned};
+use super::{Settled, first_where, unless_pruned};
 
 impl Settled {
     /// The batch at a height that `newest` settles.
@@ -29,12 +28,7 @@ impl Settled {
         height: Height,
         newest: &RoundHeader,
     ) -> Result<Batch, Refusal> {
-        let digest = self.settled_digest(height, newest).await?;
-        let read = |archive: Archive| async move {
-            let batch = archive.batches(height, 1).next().await.expect("one was asked for")?;
-            require_digest(batch.header(), digest).map(|()| batch)
-        };
-        self.archives.read(read).await
+        self.archives.batch(height, self.settled_digest(height, newest).await?).await
     }
 
     pub(super) async fn archived_header(
@@ -42,12 +36,7 @@ impl Settled {
         height: Height,
         newest: &RoundHeader,
     ) -> Result<Arc<CertifiedHeader>, Refusal> {
-        let digest = self.settled_digest(height, newest).await?;
-        let read = |archive: Archive| async move {
-            let certified = archive.header(height).await?;
-            require_digest(&certified.header, digest).map(|()| certified)
-        };
-        self.archives.read(read).await
+        self.archives.header(height, self.settled_digest(height, newest).await?).await
     }
 
     async fn settled_digest(
@@ -91,12 +80,4 @@ impl Settled {
         }
         Ok(Height(found))
     }
-}
-
-fn require_digest(header: &Header, settled: Digest) -> Result<(), larkspur_archive::Error> {
-    if header.digest() == settled {
-        return Ok(());
-    }
-    let fault = Fault::Foreign(format!("another header is settled at height {}", header.height));
-    Err(larkspur_archive::Error { object: Object::Headers(Chunk::of(header.height)), fault })
 }

@@ -11,7 +11,7 @@ use larkspur_logserver::{
 };
 use larkspur_proof::{Height, Inbox, Round, RoundHeader, codec::Codec};
 
-use super::{Settled, stores::unless_pruned};
+use super::{Settled, unless_pruned};
 
 /// One reader's place in the settled log.
 struct Cursor<T> {

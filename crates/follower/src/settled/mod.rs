@@ -14,25 +14,24 @@ mod feeds;
 mod keeper;
 mod proofs;
 mod rounds;
-mod stores;
 
 use std::{convert::Infallible, sync::Arc};
 
 use futures::future::{self, FutureExt};
-use larkspur_api::{Refusal, server};
-use larkspur_archive::{Access, Archive, Location};
+use larkspur_api::{Code, Refusal, server};
+use larkspur_archive::{Access, Archive, Archives, Location};
 use larkspur_logserver::Host;
 use larkspur_proof::{FinalRound, RoundHeader};
 use tokio::{net::TcpListener, sync::watch};
 
-use self::{rounds::Rounds, stores::Stores};
+use self::rounds::Rounds;
 use crate::{error::Error, shared::Shared};
 
 struct Settled {
     shared: Arc<Shared>,
     rounds: Rounds,
     /// They supply what the follower has skipped or pruned.
-    archives: Arc<Stores>,
+    archives: Archives,
     newest: watch::Sender<Option<Newest>>,
 }
 
@@ -50,8 +49,8 @@ pub async fn run(shared: Arc<Shared>, listener: TcpListener) -> Result<Infallibl
     let config = &shared.config;
     let directory = Location::Directory(config.data.join("settled"));
     let own = Archive::new(directory.open(Access::Write, |_| None)?, config.committee.clone());
-    let archives = config.archive.iter().chain(&config.read_archive).cloned().collect();
-    let (archives, options) = (Arc::new(Stores::new(archives)), config.server.clone());
+    let archives: Archives = config.archive.iter().chain(&config.read_archive).cloned().collect();
+    let options = config.server.clone();
     let rounds = Rounds::new(own, archives.clone());
     let settled = Arc::new(Settled { shared, rounds, archives, newest: watch::Sender::default() });
     let serve = server::serve(listener, api::router(&settled), options, future::pending());
@@ -96,4 +95,12 @@ async fn first_where<F: Future<Output = Result<bool, Refusal>>>(
         if holds(middle).await? { high = middle } else { low = middle + 1 }
     }
     Ok(low)
+}
+
+/// `None` in place of the refusal `pruned`.
+fn unless_pruned<T>(read: Result<T, Refusal>) -> Result<Option<T>, Refusal> {
+    match read {
+        Err(Refusal { code: Code::Pruned, .. }) => Ok(None),
+        read => read.map(Some),
+    }
 }

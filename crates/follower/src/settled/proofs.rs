@@ -11,7 +11,7 @@ use larkspur_proof::{
     SettlementProof, TxId,
 };
 
-use super::{Settled, stores::unless_pruned};
+use super::{Settled, unless_pruned};
 
 impl Settled {
     /// The paths of those of the first `heights` that one round adds to the settled log.

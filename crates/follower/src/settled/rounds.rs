@@ -4,14 +4,11 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use larkspur_api::Refusal;
-use larkspur_archive::{Archive, SettlingRound};
+use larkspur_archive::{Archive, Archives, SettlingRound};
 use larkspur_proof::{Height, Round, RoundHeader, merkle::Suffix};
 use parking_lot::Mutex;
 
-use super::{
-    first_where,
-    stores::{Stores, unless_pruned},
-};
+use super::{first_where, unless_pruned};
 use crate::error::Error;
 
 /// A round of twelve minutes takes about 3 MB, and its forced transactions up to 9 MB more.
@@ -28,16 +25,16 @@ pub struct Proving {
 pub struct Rounds {
     writer: Archive,
     /// Apart from `archives`, so that one of those that hangs holds up nothing recent.
-    own: Stores,
-    archives: Arc<Stores>,
+    own: Archives,
+    archives: Archives,
     rounds: Cache<Arc<Proving>, CACHED_ROUNDS>,
     headers: Cache<RoundHeader, CACHED_HEADERS>,
 }
 
 impl Rounds {
-    pub fn new(own: Archive, archives: Arc<Stores>) -> Self {
+    pub fn new(own: Archive, archives: Archives) -> Self {
         let (rounds, headers) = (Cache(Mutex::default()), Cache(Mutex::default()));
-        Self { writer: own.clone(), own: Stores::new(vec![own]), archives, rounds, headers }
+        Self { writer: own.clone(), own: Archives::from_iter([own]), archives, rounds, headers }
     }
 
     /// A round that this follower has checked, unless its copy is pruned or damaged.

@@ -1,4 +1,4 @@
-//! The ledger's two directories: their history is only appended to, and nothing of it is ever dropped.
+//! The ledger's two directories: their history is only appended to, and only archived batches are dropped.
 //!
 //! | name | holds | if it is damaged |
 //! |---|---|---|
@@ -44,6 +44,7 @@ use larkspur_proof::{FinalRound, Round, Transaction};
 pub(crate) use self::{
     batches::{BatchWriter, Batches},
     rounds::Rounds,
+    validity::create_old_copy,
 };
 use self::{commit_point::CommitPoint, label::VERSION, scrub::Scrubber, small_files::SmallFiles};
 pub use self::{directories::Directories, validity::create_directories};

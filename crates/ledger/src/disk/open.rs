@@ -165,9 +165,8 @@ fn posted_height(
     for store in stores {
         let (reader, newest) = (store.opening.reader(), store.newest());
         // Each header names the one before, so the newest vouches for the whole store.
-        if let Some(heights) = reader.heights()
-            && (*heights.start() > Height(1)
-                || reader.header(newest)? != Some(HeaderRecord::at(headers, newest)?.header))
+        if reader.heights().is_some()
+            && reader.header(newest)? != Some(HeaderRecord::at(headers, newest)?.header)
         {
             return Err(DiskError::Misplaced(store.path.clone()));
         }

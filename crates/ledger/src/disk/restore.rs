@@ -83,13 +83,23 @@ pub(super) fn open_stores(
         let (path, from, to) = (shorter.path.display(), height.next(), source_end);
         tracing::warn!(%path, %from, %to, "restoring batches from the other directory");
     }
+    // A store cannot have a gap where the other has pruned (G28), so it begins again after that.
+    let source_start = source.reader.heights().map_or(Height(1), |it| *it.start());
+    let mut begins_midway = height.next() < source_start;
+    if begins_midway {
+        let path = shorter.path.clone();
+        drop(shorter);
+        Store::set_aside(&path)?;
+        (shorter, height) = (FoundStore::read(&path, committee)?, Height(source_start.0 - 1));
+    }
     // A store passes over a batch only as it is opened, so each gap in the source takes a turn.
     loop {
         while height < posted && intact(&source.reader, height.next())?.is_none() {
             height = if height < source_end { height.next() } else { posted };
         }
         let path = shorter.path.clone();
-        let mut store = shorter.open(headers, height, point)?;
+        let is_empty = std::mem::take(&mut begins_midway) && height.next() == source_start;
+        let mut store = shorter.open(headers, if is_empty { Height(0) } else { height }, point)?;
         // Before anything is appended, as holes are looked for most closely in the newest files.
         fill_holes(&Stores([&source, &store].map(StoreCopy::of)), headers)?;
         height = append_from(&source.reader, &mut store, height, point)?;

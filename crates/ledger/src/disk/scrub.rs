@@ -131,6 +131,8 @@ fn repair_each_other(batches: &Batches, stopped: &Receiver<()>) -> ControlFlow<(
             Some(batch) if *batch.header() == batches.header(height)? => {
                 batches.stores.repair(&batch)
             }
+            // It is pruned there, and soon will be here.
+            None => Ok(()),
             _ => Err(DiskError::Damaged(format!("a store has another batch {height}"))),
         };
         let rest = match repair() {

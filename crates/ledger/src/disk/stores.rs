@@ -2,7 +2,8 @@
 
 use std::thread;
 
-use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
+use larkspur_archive::Unneeded;
+use larkspur_chain::{IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{Batch, Height, TxId, codec::Codec};
 use larkspur_store::{Error, Ids, Reader, Repairer, Store, Writer};
 
@@ -58,6 +59,31 @@ impl Stores {
     /// Whether this batch awaits repair in either store. Does not block.
     pub(crate) fn wants(&self, height: Height) -> bool {
         self.0.iter().any(|copy| copy.repairer.wants(height))
+    }
+
+    /// Whether both are known to lack the same batch after `height`. Does not block.
+    pub(crate) fn both_lack_any_after(&self, height: Height) -> bool {
+        let [first, second] = self.0.each_ref().map(|copy| &copy.repairer);
+        let below =
+            |&above: &Height| first.wanted(above, 1).map(|it| it.0).filter(|&it| it > height);
+        std::iter::successors(below(&Height(u64::MAX)), below).any(|it| second.wants(it))
+    }
+
+    /// The lowest height that each has not pruned. Does not block.
+    pub(crate) fn oldest(&self) -> [Height; 2] {
+        self.0.each_ref().map(|copy| copy.reader.heights().map_or(Height(1), |it| *it.start()))
+    }
+
+    /// Lets both prune these batches, and then forget their ids. Does not block.
+    pub(crate) fn prune(&self, unneeded: Unneeded) {
+        for copy in &self.0 {
+            copy.reader.prune(
+                unneeded.settled,
+                unneeded.before_log_time_ms,
+                unneeded.before_expiry_ms,
+            );
+            copy.ids.may_forget_before(unneeded.before_expiry_ms);
+        }
     }
 
     /// How many batches await repair, in the store that lacks more. Does not block.

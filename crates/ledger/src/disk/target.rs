@@ -8,7 +8,7 @@ use super::{At, CommitPoint, Directories, Disk, DiskError, sync_with_parent};
 use crate::{replace_file, witness::Seen};
 
 /// It needs no checksum, as its signatures are verified.
-const FILE_NAME: &str = "catching-up";
+pub(super) const FILE_NAME: &str = "catching-up";
 
 /// A directory that is about to be restored from an old copy is one too. Without the file it would
 /// pass for the true directory, so it gets that first.
@@ -25,6 +25,11 @@ pub(super) fn pass_on(
         }
     }
     Ok(())
+}
+
+pub(super) fn write(dirs: &Directories, target: &Seen) -> Result<(), DiskError> {
+    let paths = dirs.both().map(|dir| dir.join(FILE_NAME));
+    paths.iter().try_for_each(|path| replace_file(path, &target.to_bytes()).at(path))
 }
 
 impl Disk {
@@ -53,8 +58,7 @@ impl Disk {
     pub(crate) fn save_target(&self, target: &Seen) -> Result<(), DiskError> {
         let mut contents = self.small_files.lock();
         contents.insert(FILE_NAME, target.to_bytes());
-        let paths = self.dirs.both().map(|dir| dir.join(FILE_NAME));
-        paths.iter().try_for_each(|path| replace_file(path, &target.to_bytes()).at(path))
+        write(&self.dirs, target)
     }
 
     pub(crate) fn remove_target(&self) -> Result<(), DiskError> {

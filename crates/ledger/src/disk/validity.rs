@@ -4,6 +4,7 @@
 use std::{
     fs::{self, DirEntry, File},
     io::{self, Write},
+    path::Path,
 };
 
 use larkspur_proof::PublicKey;
@@ -13,6 +14,7 @@ use super::{
     At, Directories, DiskError, STORE,
     label::{self, Kind, Label, LedgerId},
     mirror::Mirror,
+    target,
 };
 
 /// While a file of this name exists, the ledger does not start. It says what was shown.
@@ -26,13 +28,40 @@ const OLD_FORMAT: &str = "rounds.0";
 pub fn create_directories(dirs: &Directories, key: &PublicKey) -> Result<(), DiskError> {
     dirs.create()?;
     for dir in dirs.both() {
-        // A mount point counts as empty, though it has `lost+found`.
-        let is_used = |it: io::Result<DirEntry>| !it.is_ok_and(|it| it.file_name() == "lost+found");
-        if fs::read_dir(dir).at(dir)?.any(is_used) {
+        if !has_only(dir, |_| false)? {
             return Err(DiskError::Io(dir.into(), io::ErrorKind::DirectoryNotEmpty.into()));
         }
     }
-    dirs.both().into_iter().try_for_each(|dir| fs::create_dir(dir.join(STORE)).at(dir))?;
+    create_files(dirs, key)
+}
+
+/// Restoring (G29): if both directories are missing or empty, makes them the oldest possible copy.
+/// They are marked as such before any label is written, so that no start can sign from them.
+pub(crate) fn create_old_copy(dirs: &Directories, key: &PublicKey) -> Result<(), DiskError> {
+    dirs.create()?;
+    for dir in dirs.both() {
+        // An interrupted call may have left these.
+        let has_no_batches = fs::read_dir(dir.join(STORE)).is_ok_and(|mut it| it.next().is_none());
+        if !has_only(dir, |it| {
+            it.starts_with(target::FILE_NAME) || (it == STORE && has_no_batches)
+        })? {
+            return Ok(());
+        }
+    }
+    target::write(dirs, &Default::default())?;
+    create_files(dirs, key)
+}
+
+/// A mount point counts as empty, though it has `lost+found`.
+fn has_only(dir: &Path, is_allowed: impl Fn(&str) -> bool) -> Result<bool, DiskError> {
+    let is_allowed = |name: &str| name == "lost+found" || is_allowed(name);
+    let fits =
+        |it: io::Result<DirEntry>| it.is_ok_and(|it| is_allowed(&it.file_name().to_string_lossy()));
+    Ok(fs::read_dir(dir).at(dir)?.all(fits))
+}
+
+fn create_files(dirs: &Directories, key: &PublicKey) -> Result<(), DiskError> {
+    dirs.both().into_iter().try_for_each(|dir| fs::create_dir_all(dir.join(STORE)).at(dir))?;
     let ledger = LedgerId::new(key);
     for kind in Kind::ALL {
         Mirror::open(dirs, Label { ledger, kind })?.resume_at(0, 0, 0)?;

@@ -11,7 +11,7 @@ use larkspur_api::{
     server::{Buffered, Connection},
 };
 use larkspur_logserver::ledger::{Item, Start};
-use larkspur_proof::{CertifiedHeader, FinalRound, Height, Inbox, Round};
+use larkspur_proof::{CertifiedHeader, FinalRound, Height, Inbox, Round, codec::Codec};
 
 use super::{Ledger, writer::Tip};
 
@@ -72,8 +72,17 @@ impl Ledger {
         let chunks = stream::try_unfold(start, move |(ledger, connection, cursor)| async move {
             let (tip, payer) =
                 (ledger.tip_when(|tip| cursor.has_news(tip)).await?, connection.clone());
-            let read = move |ledger: &Self| cursor.read_chunk(ledger, &tip, &payer);
-            let (chunk, cursor) = ledger.blocking(&connection, read).await?;
+            let (chunk, cursor) = match cursor.next {
+                Start::Height(height)
+                    if cursor.round == tip.round() && ledger.is_pruned(height) =>
+                {
+                    cursor.read_archived(&ledger, height, &connection).await?
+                }
+                _ => {
+                    let read = move |ledger: &Self| cursor.read_chunk(ledger, &tip, &payer);
+                    ledger.blocking(&connection, read).await?
+                }
+            };
             let chunk = stream::iter(chunk.into_iter().map(|(item, _charge)| Ok(item)));
             Ok::<_, Refusal>(Some((chunk, (ledger, connection, cursor))))
         });
@@ -100,7 +109,11 @@ impl Ledger {
             }
             let payer = connection.clone();
             let read = move |ledger: &Self| Ok(payer.hold(ledger.batches.batch_bytes(height)?));
-            let batch = ledger.blocking(&connection, read).await?;
+            let batch = match ledger.is_pruned(height) {
+                true => connection
+                    .hold(ledger.archived_batch(&connection, height).await?.to_bytes().into()),
+                false => ledger.blocking(&connection, read).await?,
+            };
             Ok(Some((batch, (ledger, connection, height.next()))))
         });
         self.capacity.of(party).log_feeds.open(party, batches)
@@ -117,6 +130,23 @@ impl<T> Cursor<T> {
     fn has_news(&self, tip: &Tip) -> bool {
         let has_batch = matches!(self.next, Start::Height(next) if next <= tip.settled_height());
         has_batch || tip.round() > self.round
+    }
+
+    async fn read_archived(
+        mut self,
+        ledger: &Arc<Ledger>,
+        height: Height,
+        payer: &Connection,
+    ) -> Result<(Vec<(T, Buffered)>, Self), Refusal> {
+        let (header, batch) = if self.headers_only {
+            (ledger.archives.header(height, ledger.digest(payer, height).await?).await?, None)
+        } else {
+            let batch = ledger.archived_batch(payer, height).await?;
+            (batch.certified.clone(), Some(Bytes::from(batch.to_bytes())))
+        };
+        let charge = payer.buffer(batch.as_ref().map_or(size_of::<CertifiedHeader>(), Bytes::len));
+        self.next = Start::Height(height.plus(self.stride));
+        Ok((vec![((self.encode)(Item::Batch(&header, batch)), charge)], self))
     }
 
     /// Each item is charged to `payer` until the server takes it.
@@ -140,6 +170,7 @@ impl<T> Cursor<T> {
         let full_len = chunk.len() + CHUNK_BATCHES;
         while let Start::Height(height) = self.next
             && height <= last
+            && !ledger.is_pruned(height)
             && bytes < CHUNK_BYTES
             && chunk.len() < full_len
         {

@@ -10,8 +10,10 @@ mod inbox_shares;
 mod inclusion;
 mod json;
 mod posting;
+mod pruning;
 mod reads;
 mod recent_slots;
+mod restore;
 mod rollback;
 mod witnesses;
 mod writer;
@@ -24,6 +26,7 @@ use larkspur_api::{
     Code, Refusal,
     server::{self, Connection, Tls},
 };
+use larkspur_archive::Archives;
 use larkspur_proof::{Committee, Committees, Height, Round, SecretKey};
 use tokio::{
     net::TcpListener,
@@ -33,6 +36,7 @@ use tokio::{
 };
 use tower_http::cors::CorsLayer;
 
+pub use self::pruning::Pruning;
 pub use self::rollback::{SEEN_RECEIPT_HEADER, SEEN_ROUND_HEADER};
 use self::{
     admin::Metrics,
@@ -83,6 +87,12 @@ pub enum ServiceError {
     /// See [`DiskError`].
     #[error(transparent)]
     Disk(#[from] DiskError),
+    /// The archive that it is being restored from has failed.
+    #[error("the archive's {0}")]
+    Archive(larkspur_archive::Error),
+    /// That archive has a batch that the ledger does not take.
+    #[error("the archive does not continue the ledger's log: {0}")]
+    Refused(Refusal),
     /// The thread that writes has panicked.
     #[error("the ledger's writer has failed")]
     Writer(#[from] JoinError),
@@ -97,6 +107,7 @@ pub struct Service {
     /// When the last round closed that was not early.
     on_schedule_ms: Option<u64>,
     has_test_controls: bool,
+    pruning: Option<Pruning>,
 }
 
 impl Service {
@@ -142,6 +153,7 @@ impl Service {
             disowned_through,
             min_free_disk_bytes,
             batches,
+            archives: Archives::from_iter([]),
             rounds,
             slots: writer.slots(),
             tip: writer.tip(),
@@ -156,6 +168,7 @@ impl Service {
             options,
             on_schedule_ms,
             has_test_controls: false,
+            pruning: None,
         })
     }
 
@@ -163,6 +176,14 @@ impl Service {
     #[must_use]
     pub fn with_test_controls(self, has_test_controls: bool) -> Self {
         Self { has_test_controls, ..self }
+    }
+
+    /// Prunes what these archives have, and serves that from them (G28). With none it prunes nothing.
+    #[must_use]
+    pub fn with_archives(mut self, archives: Archives, pruning: Pruning) -> Self {
+        self.pruning = (!archives.is_empty()).then_some(pruning);
+        Arc::get_mut(&mut self.ledger).expect("nothing serves yet").archives = archives;
+        self
     }
 
     /// The most connections that it keeps open, from the public and from members.
@@ -178,12 +199,14 @@ impl Service {
         admin: Option<TcpListener>,
         stop: impl Future<Output = ()>,
     ) -> Result<(), ServiceError> {
-        let Self { ledger, writer, commands, options, on_schedule_ms, has_test_controls } = self;
+        let Self { ledger, writer, commands, options, on_schedule_ms, has_test_controls, pruning } =
+            self;
         let writer = spawn_blocking(move || writer.run(commands));
         let stopped = async {
             tokio::select! {
                 () = stop => drop(ledger.commands.send(Command::Stop).await),
                 _ = join(ledger.adopt_after_wait(), ledger.close_rounds(on_schedule_ms)) => {}
+                () = ledger.prune(pruning) => {}
                 () = ledger.tick_while_in_doubt() => {}
                 () = ledger.commands.closed() => {}
             }
@@ -214,6 +237,7 @@ struct Ledger {
     disowned_through: Round,
     min_free_disk_bytes: u64,
     batches: Batches,
+    archives: Archives,
     rounds: Arc<Rounds>,
     slots: Arc<RecentSlots>,
     tip: watch::Receiver<Tip>,

@@ -198,8 +198,7 @@ async fn the_gauges_are_not_0_while_damage_from_before_the_start_is_unknown() {
 
 /// A directory under the name of the temporary file holds up the repair until the round has closed.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "a posted batch has missed its round")]
-async fn known_issue_a_round_settles_nothing_while_one_directory_lacks_an_unsettled_batch() {
+async fn a_round_settles_a_batch_that_only_one_directory_lacks() {
     let mut stage = Stage::new().await;
     stage.post().await;
     fs::create_dir(stage.ledger.file("data/batches/000000000003.batch.next")).unwrap();

@@ -484,7 +484,13 @@ class Client:
     async def _honoured(self, held: Preconfirmation) -> SettlementProof | None:
         # Asked first, so that the look-up sees at least what this round settled.
         final, header = await self.final_round(), held.certified.header
-        proof = await self.inclusion(held.id)
+        try:
+            proof = await self.inclusion(held.id)
+        except Refusal as refusal:
+            # Ids are forgotten sooner than headers.
+            if refusal.code != "pruned":
+                raise
+            [proof] = await self.settle([held])
         if isinstance(proof, SettlementProof) and proof.position == held.position:
             return proof
         if final and (final.settled_height >= header.height or final.rules_out(header)):
@@ -608,7 +614,7 @@ async def _poll(ask: Callable[[], Awaitable[T | None]]) -> T:
             if (answer := await ask()) is not None:
                 return answer
         except Refusal as refusal:
-            if refusal.retry.is_final:
+            if refusal.retry.is_final or refusal.code == "pruned":
                 raise
         await asyncio.sleep(_POLL_S)
 

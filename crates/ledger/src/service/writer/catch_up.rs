@@ -49,6 +49,11 @@ impl Writer {
         Ok(Some(target))
     }
 
+    /// Takes the directories for an old copy, on the operator's word (G29).
+    pub(in crate::service) fn begin_catch_up(&mut self) -> Result<(), DiskError> {
+        self.raise_target(Seen::default())
+    }
+
     /// Whether `shown` is beyond all that the directories have. If so, they must catch up with it.
     pub(super) fn lacks(&mut self, shown: Seen) -> Result<bool, DiskError> {
         let (has, signed) = (self.state.next_slot(), shown.next_slot());

@@ -1,0 +1,113 @@
+//! A node's archives together. Any of them may be down, behind or wrong.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use larkspur_api::{Code, Refusal};
+use larkspur_base::{Batches, fallback::Fallback};
+use larkspur_proof::{Batch, CertifiedHeader, Digest, Header, Height};
+use tokio::{sync::Semaphore, time::timeout};
+
+use crate::{Archive, Chunk, Error, Fault, Object, error::About};
+
+/// Each may hold a batch or a round in memory. Further reads wait in turn.
+const READS_AT_ONCE: usize = 8;
+/// For that wait, and again for each archive's answer. Clients wait for 30 s.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Any number of archives of one network, in the order in which they are asked.
+#[derive(Clone, Debug)]
+pub struct Archives {
+    pub(crate) all: Arc<[Archive]>,
+    turns: Arc<Semaphore>,
+}
+
+impl FromIterator<Archive> for Archives {
+    fn from_iter<T: IntoIterator<Item = Archive>>(archives: T) -> Self {
+        Self { all: Arc::from_iter(archives), turns: Semaphore::new(READS_AT_ONCE).into() }
+    }
+}
+
+impl Archives {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    /// A store that asks `first`, and then each archive.
+    pub fn behind(&self, first: Arc<dyn Batches>) -> Arc<dyn Batches> {
+        let archives = self.all.iter().map(|it| Arc::new(Certified(it.clone())) as _);
+        let stores = [first].into_iter().chain(archives).rev();
+        stores.reduce(|later, store| Arc::new(Fallback(store, later))).expect("there is a first")
+    }
+
+    /// For a client: what the first archive that has it gives. It fails with `pruned` if all say that
+    /// they lack it.
+    pub async fn read<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn(Archive) -> F,
+    ) -> Result<T, Refusal> {
+        let _turn = timeout(TIMEOUT, self.turns.acquire()).await.map_err(|_| Code::Overloaded)?;
+        let mut code = Code::Pruned;
+        for archive in &*self.all {
+            match timeout(TIMEOUT, read(archive.clone())).await {
+                Ok(Ok(found)) => return Ok(found),
+                Ok(Err(Error { fault: Fault::Missing, .. })) => continue,
+                Ok(Err(error)) => tracing::warn!(%error, "cannot read an object for a client"),
+                Err(_) => tracing::warn!("an archive does not answer"),
+            }
+            code = Code::Internal;
+        }
+        Err(code.into())
+    }
+
+    /// [`Self::read`]s the batch at `height` whose header has this digest.
+    pub async fn batch(&self, height: Height, digest: Digest) -> Result<Batch, Refusal> {
+        let read = |archive: Archive| async move {
+            let batch = archive.batches(height, 1).next().await.expect("one was asked for")?;
+            require_digest(batch.header(), digest).map(|()| batch)
+        };
+        self.read(read).await
+    }
+
+    /// The same, for its header alone.
+    pub async fn header(
+        &self,
+        height: Height,
+        digest: Digest,
+    ) -> Result<Arc<CertifiedHeader>, Refusal> {
+        let read = |archive: Archive| async move {
+            let certified = archive.header(height).await?;
+            require_digest(&certified.header, digest).map(|()| certified)
+        };
+        self.read(read).await
+    }
+}
+
+pub(crate) fn require_digest(header: &Header, settled: Digest) -> Result<(), Error> {
+    if header.digest() == settled {
+        return Ok(());
+    }
+    let why = format!("another header is settled at height {}", header.height);
+    Err(Fault::Foreign(why).of(Object::Headers(Chunk::of(header.height))))
+}
+
+/// Checks certificates though its caller does too, or an archive with false ones would hide the next.
+struct Certified(Archive);
+
+impl Batches for Certified {
+    fn read(&self, from: Height, count: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
+        let archive = self.0.clone();
+        let verify = move |batch: Batch| {
+            let (archive, certified) = (archive.clone(), batch.certified.clone());
+            async move {
+                archive.learn_committee(certified.header.epoch).await?;
+                let object = Object::Headers(Chunk::of(certified.header.height));
+                let verified =
+                    archive.off_thread(move |it| it.verify_certificate(&certified)).await;
+                verified.map(|()| batch).map_err(Fault::foreign).about(object)
+            }
+        };
+        self.0.batches(from, count).and_then(verify).err_into().boxed()
+    }
+}

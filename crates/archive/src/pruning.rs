@@ -1,0 +1,206 @@
+//! When a node may prune: what it no longer needs, once its archives have that (X4, X10).
+
+use std::{convert::Infallible, time::Duration};
+
+use futures::{StreamExt, future::ready, stream, stream::FuturesUnordered};
+use larkspur_proof::{Header, Height};
+use object_store::ObjectStoreExt;
+use tokio::{sync::watch, time::sleep};
+
+use crate::{
+    Archive, Archives, Chunk, Error, Fault, Object, archives::require_digest, error::About, layout,
+    read::CHUNKS_AHEAD,
+};
+
+/// After a chunk has not been found, the pause doubles from the first of these to the second.
+const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(15)];
+
+/// The batches that a node has no more use for: those that meet all of these.
+#[derive(Clone, Copy, Default)]
+pub struct Unneeded {
+    /// They are at or below this height.
+    pub settled: Height,
+    /// Their log time is before this.
+    pub before_log_time_ms: u64,
+    /// Their ids expire before this.
+    pub before_expiry_ms: u64,
+}
+
+/// Passes on what is unneeded to a store, as far as that is confirmed to be archived.
+pub struct PruningGate {
+    prune: Box<dyn Fn(Unneeded) + Send + Sync>,
+    state: watch::Sender<State>,
+}
+
+#[derive(Default)]
+struct State {
+    unneeded: Unneeded,
+    /// The last height that is confirmed, and a log time that only batches up to it are before.
+    confirmed: Height,
+    confirmed_before_ms: u64,
+    /// The last height of the highest chunk that too few archives had when it was due.
+    missed: Height,
+}
+
+impl PruningGate {
+    /// Without an archive, it passes everything on at once. `prune` must not block.
+    pub fn new(has_archive: bool, prune: impl Fn(Unneeded) + Send + Sync + 'static) -> Self {
+        let confirmed_before_ms = if has_archive { 0 } else { u64::MAX };
+        let state = watch::Sender::new(State { confirmed_before_ms, ..State::default() });
+        Self { prune: Box::new(prune), state }
+    }
+
+    /// Takes the place of what was released before.
+    pub fn release(&self, unneeded: Unneeded) {
+        self.update(|state| state.unneeded = unneeded);
+    }
+
+    /// Waits until the batch with this header is unneeded.
+    pub async fn until_due(&self, last: &Header) {
+        let is_due = |State { unneeded, .. }: &State| {
+            last.height <= unneeded.settled && last.log_time_ms < unneeded.before_log_time_ms
+        };
+        // It fails only without a sender, and `self` has that.
+        _ = self.state.subscribe().wait_for(is_due).await;
+    }
+
+    /// Notes that every batch of the store up to `last` is archived.
+    pub fn confirm(&self, last: &Header) {
+        self.update(|it| {
+            (it.confirmed, it.confirmed_before_ms) = (last.height, last.log_time_ms + 1)
+        });
+    }
+
+    /// The last height that is confirmed.
+    pub fn confirmed(&self) -> Height {
+        self.state.borrow().confirmed
+    }
+
+    /// Whether [`Self::run`] waits for a chunk that too few archives have.
+    pub fn is_held_up(&self) -> bool {
+        let state = self.state.borrow();
+        state.missed > state.confirmed
+    }
+
+    fn update(&self, update: impl FnOnce(&mut State)) {
+        self.state.send_modify(|state| {
+            update(state);
+            let before_log_time_ms =
+                state.unneeded.before_log_time_ms.min(state.confirmed_before_ms);
+            (self.prune)(Unneeded { before_log_time_ms, ..state.unneeded });
+        });
+    }
+
+    /// Confirms each chunk from that of `oldest` on, once it is due and `copies` archives have it.
+    /// That is as late as can be, because a store may forget what it once showed.
+    pub async fn run<F: Future<Output = Option<Header>>>(
+        &self,
+        (archives, copies): (&Archives, usize),
+        oldest: Height,
+        own_header: impl Fn(Height) -> F,
+        reads_whole: impl Fn(Chunk) -> bool,
+    ) -> Infallible {
+        let (own_header, reads_whole) = (&own_header, &reads_whole);
+        let find = |chunk: Chunk| async move {
+            let is_settled = |state: &State| chunk.last() <= state.unneeded.settled;
+            _ = self.state.subscribe().wait_for(is_settled).await;
+            let mut pause = PAUSES[0];
+            loop {
+                if let Some(last) = own_header(chunk.last()).await {
+                    self.until_due(&last).await;
+                    if archives.have(copies, &last, reads_whole(chunk)).await {
+                        return last;
+                    }
+                    self.update(|state| state.missed = state.missed.max(last.height));
+                }
+                sleep(pause).await;
+                pause = PAUSES[1].min(pause * 2);
+            }
+        };
+        let mut found =
+            stream::iter(Chunk::of(oldest).0..).map(Chunk).map(find).buffered(CHUNKS_AHEAD);
+        loop {
+            self.confirm(&found.next().await.expect("the chunks never end"));
+        }
+    }
+}
+
+impl Archives {
+    async fn have(&self, copies: usize, last: &Header, reads_whole: bool) -> bool {
+        let checks = FuturesUnordered::new();
+        for (number, archive) in self.all.iter().enumerate() {
+            checks.push(async move {
+                let Err(error) = archive.check_chunk(last, reads_whole).await else { return true };
+                tracing::warn!(archive = number, %error, "an archive lacks what is due for pruning");
+                false
+            });
+        }
+        checks.filter(|&has| ready(has)).take(copies).count().await == copies
+    }
+}
+
+impl Archive {
+    /// Each header names the one before, so the node's own `last` vouches for the whole chunk.
+    async fn check_chunk(&self, last: &Header, reads_whole: bool) -> Result<(), Error> {
+        let (chunk, mut digest) = (Chunk::of(last.height), last.digest());
+        let (rows, object) = (self.rows(chunk).await?, Object::Batches(chunk));
+        for row in rows.iter().rev() {
+            require_digest(&row.certified.header, digest)?;
+            digest = row.certified.header.parent;
+        }
+        if self.store.head(&object.path()).await.about(object)?.size != layout::batches_bytes(&rows)
+        {
+            return Err(Fault::damaged("its length is not what its headers list").of(object));
+        }
+        if reads_whole {
+            self.verified_chunk(chunk).await?;
+        }
+        Ok(())
+    }
+}
+
+/// How long a node keeps batches that it does not need. It yields to a disk that is filling.
+pub struct Retention {
+    configured_ms: u64,
+    current_ms: u64,
+    wanted_free_bytes: u64,
+}
+
+impl Retention {
+    /// It tries to keep twice `min_free_bytes`, below which the node refuses new data.
+    pub fn new(seconds: u64, min_free_bytes: u64) -> Self {
+        let ms = seconds.saturating_mul(1_000);
+        Self {
+            configured_ms: ms,
+            current_ms: ms,
+            wanted_free_bytes: min_free_bytes.saturating_mul(2),
+        }
+    }
+
+    /// Call it a few times a second, with the age of the oldest batch. While the disk is filling, each
+    /// call gives up an eighth, so that little more goes than must.
+    pub fn update(&mut self, free_bytes: u64, oldest_age_ms: u64) -> u64 {
+        self.current_ms = match free_bytes < self.wanted_free_bytes {
+            true => self.current_ms.min(oldest_age_ms) / 8 * 7,
+            false => self.configured_ms,
+        };
+        self.current_ms
+    }
+
+    /// Whether the disk was filling at the last update.
+    pub fn is_yielding(&self) -> bool {
+        self.current_ms < self.configured_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retention_yields_step_by_step_and_only_while_the_disk_is_filling() {
+        let mut retention = Retention::new(3_600, 100);
+        let kept_ms = [200, 199, 199, 200].map(|free_bytes| retention.update(free_bytes, 64_000));
+        assert_eq!(kept_ms, [3_600_000, 56_000, 49_000, 3_600_000]);
+    }
+}

@@ -1,0 +1,170 @@
+//! Members and the ledger prune by an archive, read from it, and are restored from it.
+
+use std::{fs, time::Duration};
+
+use larkspur_archive::{Chunk, Object};
+use larkspur_client::{Code, Fate, Inclusion, Key};
+use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
+use larkspur_proof::{FinalRound, Height, MemberId, MemberSet, Preconfirmation, Round, SecretKey};
+
+use crate::{
+    followers::start_follower,
+    old_ledger::{ledger_with, restore, save, start_ledger},
+    settlement::{fill_files, forgetful},
+    stage::{Stage, larkspur, metric, until, within},
+};
+
+/// Members that keep nothing longer than they must, and whose archive does not exist yet.
+async fn with_archive() -> Stage {
+    let mut options = Options { cuttable: true, ..forgetful(10_000) };
+    options.settings.push(Setting::new("archives", vec!["../nowhere", "../archive"]));
+    Stage::start(options).await
+}
+
+async fn until_pruned(stage: &Stage, members: impl IntoIterator<Item = u8>, height: Height) {
+    for member in members {
+        stage.status_once(MemberId(member), "prunes", |it| it.oldest_height > height).await;
+    }
+}
+
+#[tokio::test]
+async fn members_prune_only_what_the_archive_has() {
+    let mut stage = with_archive().await;
+    let (dir, away) = (stage.cluster.layout().dir().to_owned(), MemberId(3));
+    let _follower = start_follower(&stage, "--data follower --archive written").await;
+    stage.hit(Action::Kill, away).await;
+    stage.cluster.cut_from_ledger(MemberSet::from_iter([MemberId(2), away])).unwrap();
+    let first = fill_files(&stage).await;
+    let _load = stage.till.keep_paying();
+    let object = dir.join(format!("written/{}", Object::Batches(Chunk(0))));
+    until("the first chunk is archived", async || dir.join("written/head").exists()).await;
+    let good = fs::read(&object).unwrap();
+    fs::remove_file(&object).unwrap();
+
+    let refuses = async |member: u8, fault: &str| {
+        let (member, fault) = (MemberId(member), &format!("/00000000/0000 {fault}"));
+        let lacks = |line: &str| line.contains("archive=1") && line.contains(fault);
+        let seen = stage.log(member).lines().count();
+        until(fault, async || stage.log(member).lines().skip(seen).any(lacks)).await;
+        let waits = async || {
+            metric(stage.config(member).admin_listen, "larkspur_waits_for_archives").await
+                == Some(1)
+        };
+        until("it says that it waits", waits).await;
+        assert_eq!(stage.status(member).await.oldest_height, Height(1));
+    };
+    refuses(1, "is missing").await;
+    std::os::unix::fs::symlink("written", dir.join("archive")).unwrap();
+    fs::write(&object, &good[1..]).unwrap();
+    refuses(1, "is damaged: its length").await;
+    // Only the member whose turn it is reads the bytes.
+    fs::write(&object, vec![0; good.len()]).unwrap();
+    until_pruned(&stage, [1, 2], first).await;
+    refuses(0, "is damaged: its checksum").await;
+    fs::write(&object, good).unwrap();
+    until_pruned(&stage, [0], first).await;
+    stage.finish().await;
+}
+
+/// Nothing can restore a round that only the lost directories had.
+async fn until_witnessed(stage: &Stage, round: Round) {
+    let has_it = |it: &FinalRound| it.header.round >= round;
+    for member in stage.everyone().iter() {
+        stage.status_once(member, "has the round", |it| it.final_round.iter().any(has_it)).await;
+    }
+}
+
+/// The ledger still proves it by its position, and never says that it is absent.
+async fn assert_pruned_and_not_denied(stage: &Stage, old: &Preconfirmation) {
+    let (client, transaction) = (&stage.client, old.transaction.as_ref().unwrap());
+    until("the ledger has pruned", async || {
+        let found = client.ledger_inclusion(Key::Id(old.id)).await;
+        assert_ne!(found, Ok(None));
+        found.is_err_and(|it| it.code() == Some(Code::Pruned))
+    })
+    .await;
+    let mut ledger =
+        larkspur_api::ledger_client(&stage.cluster.committee().file().ledger.url).unwrap();
+    let request = larkspur_api::v1::AbsenceRequest { transaction: transaction.bytes().clone() };
+    let refusal = larkspur_api::Refusal::from(ledger.prove_absence(request).await.unwrap_err());
+    assert_eq!(refusal.code, Code::Pruned);
+    let fate = within("the wait ends", client.wait_fate(transaction)).await;
+    assert_eq!(fate.unwrap_err().code(), Some(Code::Pruned));
+    assert_eq!(client.force(transaction).await.unwrap_err().code(), Some(Code::Expired));
+    let found = client.ledger_inclusion(Key::Position(old.position())).await;
+    assert!(matches!(&found, Ok(Some(Inclusion::Settled(it))) if it.id == old.id), "{found:?}");
+    assert_eq!(client.wait_honoured(old).await.unwrap().id, old.id);
+}
+
+#[tokio::test]
+async fn the_ledger_prunes_by_the_archive_and_is_restored_from_it_with_any_backup_or_none() {
+    let mut stage = with_archive().await;
+    let layout = stage.cluster.layout();
+    let (dir, directories) =
+        (layout.dir().to_owned(), [layout.ledger_data(), layout.ledger_mirror()]);
+    let [key, data, mirror] = [&layout.ledger_key(), &directories[0], &directories[1]]
+        .map(|it| it.strip_prefix(&dir).unwrap().display().to_string());
+    let command =
+        format!("ledger restore --archive archive --key {key} --data {data} --mirror {mirror}");
+    let _follower = start_follower(&stage, "--data follower --archive archive").await;
+    let old = stage.till.confirm(1).await.remove(0);
+    within("it settles", stage.client.wait_honoured(&old)).await.unwrap();
+    save(&mut stage, "backup").await;
+    let archive = dir.join("archive").display().to_string();
+    let start_pruning = |stage: &Stage| {
+        ledger_with(stage, &["--archive", &archive, "--retention-seconds", "1"]).spawn().unwrap()
+    };
+
+    let mut ledger = start_pruning(&stage);
+    let first = fill_files(&stage).await;
+    let _load = stage.till.keep_paying();
+    let forced = stage.till.sign(1, 100).remove(0);
+    stage.till.note(stage.client.force(&forced).await.unwrap().position(), *forced.id());
+    assert_pruned_and_not_denied(&stage, &old).await;
+    let unsent = stage.client.draft(b"", Duration::ZERO).sign(&SecretKey::from_seed(&[1; 32]));
+    assert!(matches!(
+        within("it is dead", stage.client.wait_fate(&unsent)).await,
+        Ok(Fate::Dead(_))
+    ));
+    assert_eq!(larkspur(&dir, &command).await.0, 1, "the ledger runs");
+    for directory in &directories {
+        ledger.kill().await.unwrap();
+        fs::remove_dir_all(directory).unwrap();
+        ledger = start_pruning(&stage);
+        assert_pruned_and_not_denied(&stage, &old).await;
+    }
+    let reader = larkspur_ledger::StandIn::new(
+        &stage.cluster.committee().file().ledger.url,
+        stage.cluster.committee().clone(),
+    )
+    .unwrap();
+    assert!(reader.status().await.unwrap().damaged.is_empty());
+    let mut feed = stage.client.follow_settled(larkspur_client::Start::Height(Height(1)));
+    while !matches!(within("it is served", feed.next()).await.unwrap(), larkspur_client::Update::Batch(it) if it.header() == old.header())
+    {
+    }
+    until_pruned(&stage, 0..4, first).await;
+    let mut before = stage.round().await;
+    until_witnessed(&stage, before.round).await;
+    ledger.kill().await.unwrap();
+
+    restore(&mut stage, "backup").await;
+    for has_backup in [true, false] {
+        if !has_backup {
+            until_witnessed(&stage, before.round).await;
+            stage.cluster.kill_ledger().await;
+            directories.iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+        }
+        let (code, lines) = larkspur(&dir, &command).await;
+        assert!(code == 0 && lines[0]["height"].as_u64() > Some(first.0), "{lines:?}");
+        assert!(directories.iter().all(|it| it.join("catching-up").exists()));
+        start_ledger(&mut stage).await;
+        let mut rounds = stage.client.rounds(before.round);
+        let again = within("it serves its rounds", futures::StreamExt::next(&mut rounds)).await;
+        assert_eq!(again.unwrap().round.header, before);
+        before = stage
+            .round_once("it settles more", |it| it.settled_height > before.settled_height)
+            .await;
+    }
+    stage.finish().await;
+}

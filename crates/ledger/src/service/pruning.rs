@@ -1,0 +1,122 @@
+//! Pruning (G28), and serving what has been pruned from the archives.
+
+use std::{future::pending, num::NonZero, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use larkspur_api::{Code, Refusal, server::Connection};
+use larkspur_archive::{PruningGate, Retention, Unneeded};
+use larkspur_chain::{ChainState, HistoryBound};
+use larkspur_proof::{Batch, Digest, Height, TxId};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::Ledger;
+use crate::disk::DiskError;
+
+const PERIOD: Duration = Duration::from_millis(200);
+
+/// When a ledger that has archives prunes a batch.
+#[derive(Clone, Copy, Debug)]
+pub struct Pruning {
+    /// How many of the archives must have it.
+    pub copies: NonZero<usize>,
+    /// How old it must be, unless a disk is filling.
+    pub retention_seconds: u64,
+}
+
+impl Ledger {
+    /// It never ends. The ledger reads every chunk whole, as members may have pruned theirs long ago.
+    pub(super) fn prune(self: &Arc<Self>, pruning: Option<Pruning>) -> BoxFuture<'static, ()> {
+        let Some(Pruning { copies, retention_seconds }) = pruning else { return pending().boxed() };
+        let (ledger, gate, [first, second]) =
+            (self.clone(), self.gate(), self.batches.stores.oldest());
+        let batches = self.batches.clone();
+        let header = move |height| {
+            let batches = batches.clone();
+            spawn_blocking(move || batches.header(height).ok()).map(|it| it.ok().flatten())
+        };
+        let prune = async move {
+            let confirm =
+                gate.run((&ledger.archives, copies.get()), first.min(second), header, |_| true);
+            tokio::join!(confirm, ledger.release_unneeded(&gate, retention_seconds));
+        };
+        prune.boxed()
+    }
+
+    pub(super) fn gate(&self) -> PruningGate {
+        let stores = self.batches.stores.clone();
+        PruningGate::new(true, move |unneeded| stores.prune(unneeded))
+    }
+
+    /// It never ends.
+    pub(super) async fn release_unneeded(
+        self: &Arc<Self>,
+        gate: &PruningGate,
+        retention_seconds: u64,
+    ) {
+        let mut retention = Retention::new(retention_seconds, self.min_free_disk_bytes);
+        loop {
+            let ledger = self.clone();
+            let look = move || (ledger.unneeded(&mut retention), retention);
+            let Ok((unneeded, updated)) = spawn_blocking(look).await else {
+                return pending().await;
+            };
+            retention = updated;
+            unneeded.into_iter().flatten().for_each(|unneeded| gate.release(unneeded));
+            sleep(PERIOD).await;
+        }
+    }
+
+    /// What is below the members' history bound (R18), and older than the retention.
+    fn unneeded(&self, retention: &mut Retention) -> Result<Option<Unneeded>, DiskError> {
+        let (tip, committee) = (self.tip.borrow().clone(), self.committee());
+        if !tip.is_final(tip.settled_head().round) || tip.is_provisional {
+            return Ok(None);
+        }
+        let closed_ms = self.rounds.get(tip.settled_head().round)?.header.closed_ms;
+        let bound = HistoryBound::new(
+            &committee,
+            &ChainState { closed_ms, ..ChainState::genesis(&committee) },
+        );
+        let oldest = self.batches.header(self.batches.stores.oldest()[0])?;
+        let age_ms = closed_ms.saturating_sub(oldest.log_time_ms);
+        let kept_ms = retention.update(self.batches.free_bytes()?, age_ms);
+        Ok(Some(Unneeded {
+            settled: tip.settled_height(),
+            before_log_time_ms: bound.log_time_ms().min(closed_ms.saturating_sub(kept_ms)),
+            before_expiry_ms: closed_ms,
+        }))
+    }
+
+    /// Fails if a pruned batch could have held `id`. Call it after looking the id up, as pruning may
+    /// come in between. It goes by the stores alone, so no setting of this start can change the answer.
+    pub(super) fn check_not_forgotten(&self, id: &TxId) -> Result<(), Refusal> {
+        let known_from_ms = |last| HistoryBound::released_at_ms(&self.committee(), &last);
+        if id.expiry_ms() < self.batches.last_pruned()?.map_or(0, known_from_ms) {
+            let why = "the ledger has pruned batches that could hold this id: ask by position, or \
+                       ask a follower that keeps the whole log";
+            return Err(Refusal::new(Code::Pruned, why));
+        }
+        Ok(())
+    }
+
+    /// Whether either store has pruned this batch. Does not block.
+    pub(super) fn is_pruned(&self, height: Height) -> bool {
+        self.batches.stores.oldest().iter().any(|&oldest| height < oldest)
+    }
+
+    pub(super) async fn digest(
+        self: &Arc<Self>,
+        connection: &Connection,
+        height: Height,
+    ) -> Result<Digest, Refusal> {
+        self.blocking(connection, move |ledger| Ok(ledger.batches.header(height)?.digest())).await
+    }
+
+    pub(super) async fn archived_batch(
+        self: &Arc<Self>,
+        connection: &Connection,
+        height: Height,
+    ) -> Result<Batch, Refusal> {
+        self.archives.batch(height, self.digest(connection, height).await?).await
+    }
+}
