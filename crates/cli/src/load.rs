@@ -11,7 +11,7 @@ use larkspur_harness::{
 use serde_json::json;
 
 use crate::{
-    common::{Advise, CommitteeArg, Output, Result},
+    common::{AccountArgs, Advise, CommitteeArg, NodeArg, Output, Result, for_client},
     trial::{self, TraceArgs},
 };
 
@@ -22,10 +22,15 @@ const LEAD: Duration = Duration::from_secs(3);
 ///
 /// Give every share of one run the same load, --seed and --start-unix-ms. If the issuer.key that
 /// `init` made is beside the committee file, each of the trace's clients gets a token of its own.
+/// On Ethereum, it needs a node and an account, for the rows that are forced.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     committee: CommitteeArg,
+    #[command(flatten)]
+    node: NodeArg,
+    #[command(flatten)]
+    account: AccountArgs,
     /// Where to record what was sent and what came back
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
@@ -58,8 +63,10 @@ pub async fn run(args: Args, output: Output) -> Result {
     let start = given.unwrap_or_else(|| SystemTime::now() + LEAD);
     let (regions, (part, parts)) = (args.regions, args.part);
     let ours = args.region.map_or(0..=regions - 1, |region| region..=region);
-    let shares =
-        ours.map(|region| (Share { region, part, parts }, args.load.client_options())).collect();
+    let node = args.node.require(&committee)?.map(|node| args.account.pay_for(node)).transpose()?;
+    let client =
+        larkspur_client::Options { ethereum: for_client(node), ..args.load.client_options() };
+    let shares = ours.map(|region| (Share { region, part, parts }, client.clone())).collect();
     let (seconds, ahead_mib) = (trace.duration().as_secs_f64(), args.load.ahead_mib);
     let issuer = layout::issuer_beside(&args.committee.path)?;
     let options = Options { trace, seed, regions, shares, latest_start: start, ahead_mib, issuer };

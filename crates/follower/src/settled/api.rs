@@ -75,7 +75,10 @@ impl SettledLog for Settled {
             fingerprint: self.shared.known().newest().fingerprint(),
             posted: self.shared.tip.borrow().clone(),
             settled_ahead: newest.as_ref().map_or(0, |it| it.settled_ahead),
-            round_ms: newest.as_ref().map_or(0, |it| it.round_ms),
+            round_ms: match self.shared.config.committee.file().ledger.contract() {
+                Some(contract) => u64::from(contract.round_seconds.get()) * 1_000,
+                None => newest.as_ref().map_or(0, |it| it.round_ms),
+            },
             final_round: newest.map(|it| it.round),
         })
     }

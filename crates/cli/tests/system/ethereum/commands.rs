@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path, process::Stdio, time::Duration};
 
+use larkspur_api::v1::LedgerStatusRequest;
 use larkspur_harness::cluster::Anvil;
 use larkspur_proof::{SettlementProof, codec::Codec};
 use rustix::process::{Pid, Signal, kill_process};
@@ -41,6 +42,11 @@ async fn dev_takes_a_payment_to_its_settlement_proof_and_a_forced_transaction_to
     let [url, follower] = ["ethereum_url", "ledger"].map(|key| started[key].as_str().unwrap());
     let with_node =
         async |code, line: &str| run(dir, code, &format!("{line} --ethereum-url {url}")).await;
+
+    // `check` waits by this, also before the first round is final.
+    let status =
+        larkspur_api::ledger_client(follower).unwrap().status(LedgerStatusRequest {}).await;
+    assert_eq!(status.unwrap().into_inner().round_ms, 1_000);
 
     // A merchant needs no node.
     let paid = run(dir, 0, "submit hello --out paid.lkpc --timeout 100").await;
