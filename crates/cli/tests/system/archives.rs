@@ -28,7 +28,7 @@ async fn until_pruned(stage: &Stage, members: impl IntoIterator<Item = u8>, heig
 }
 
 #[tokio::test]
-async fn members_prune_only_what_the_archive_has() {
+async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_the_ledger() {
     let mut stage = with_archive().await;
     let (dir, away) = (stage.cluster.layout().dir().to_owned(), MemberId(3));
     let _follower = start_follower(&stage, "--data follower --archive written").await;
@@ -63,6 +63,13 @@ async fn members_prune_only_what_the_archive_has() {
     refuses(0, "is damaged: its checksum").await;
     fs::write(&object, good).unwrap();
     until_pruned(&stage, [0], first).await;
+
+    let reached = stage.till.confirm(1).await[0].header().height;
+    stage.hit(Action::Restart, away).await;
+    let has_caught_up = |it: &larkspur_client::MemberStatus| {
+        it.certified.as_ref().is_some_and(|it| it.header.height >= reached)
+    };
+    stage.status_once(away, "catches up", has_caught_up).await;
     stage.finish().await;
 }
 
