@@ -19,3 +19,6 @@ With a port of its own, the follower's URL goes wherever the ledger's does. Both
 of a binary search is a call to it. Rounds that the log has not absorbed are stored too, since a silent committee leaves any number of them. A round whose parent is not the stored one makes the follower step back.
 
 **What it may deny.** A client takes `not_found` after a deciding round to mean that the transaction never settles. So a follower says `pruned` of any id that could be in a batch that it lacks.
+
+**Measured** with 10,000 pre-confirmations in 88 batches, against a follower of four members, in a dev build on four cores that a compiler shared. Three calls in a row got and verified 34,000, 58,000 and 66,000 proofs a second
+in Python, and 18,000, 24,000 and 28,000 in TypeScript. `larkspur settle`, which also reads and writes a file for each, did 8,500. The Rust SDK was not timed alone.
