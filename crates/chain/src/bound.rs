@@ -12,18 +12,21 @@ use crate::{ChainState, IdKey};
 /// rounds that settled batches have absorbed count, as a later batch may be lost on every member, and
 /// is then derived again. And no id outlives its batch's log time by more than the greatest lifetime.
 /// So a header alone shows that its batch, and all before it, can be done without.
+///
+/// It also needs the batches that its next share will answer for, however old they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HistoryBound {
     settled: Height,
     closed_ms: u64,
     log_time_ms: u64,
+    lookback: u64,
 }
 
 impl HistoryBound {
     /// The bound that holds once the batch with this state in its checkpoint is settled.
     pub fn new(committee: &Committee, last_settled: &ChainState) -> Self {
         let (settled, closed_ms) = (last_settled.ballot.block.height, last_settled.closed_ms);
-        Self { settled, closed_ms, log_time_ms: 0 }.in_epoch_of(committee)
+        Self { settled, closed_ms, log_time_ms: 0, lookback: 0 }.in_epoch_of(committee)
     }
 
     /// The same bound for the batches of another epoch. The greatest lifetime can only rise, so an
@@ -32,7 +35,7 @@ impl HistoryBound {
     pub fn in_epoch_of(self, committee: &Committee) -> Self {
         let closed_ms = self.closed_ms;
         let log_time_ms = start_of_second(closed_ms).saturating_sub(lifetime_ms(committee));
-        Self { log_time_ms, ..self }
+        Self { log_time_ms, lookback: Self::lookback(committee), ..self }
     }
 
     /// The height of the last settled batch, which is always needed.
@@ -51,9 +54,25 @@ impl HistoryBound {
         self.log_time_ms
     }
 
+    /// An empty log starts no later than this, whatever the log times are.
+    pub fn latest_start(&self) -> Height {
+        Height(self.settled.0.saturating_sub(self.lookback.max(1)))
+    }
+
+    /// How many batches a member that starts midway takes from others before it signs, so that it has
+    /// seen all that it answers for. An idle committee makes a batch a second. A network whose
+    /// greatest lifetime is shorter than that takes has chosen to keep little history, and goes without.
+    pub fn lookback(committee: &Committee) -> u64 {
+        if lifetime_ms(committee) >= Header::MAX_LOOKBACK * 1_000 {
+            Header::MAX_LOOKBACK
+        } else {
+            0
+        }
+    }
+
     /// Whether a member needs the batch with this header.
     pub fn needs(&self, header: &Header) -> bool {
-        header.height >= self.settled || header.log_time_ms >= self.log_time_ms
+        header.height > self.latest_start() || header.log_time_ms >= self.log_time_ms
     }
 
     /// The earliest close of a round after which no id of this batch, or of an earlier one, matters.
@@ -82,7 +101,7 @@ mod tests {
     fn a_batch_is_needed_until_a_close_is_past_the_whole_second_of_its_latest_possible_expiry() {
         let committee = Fixture::new(4).committee;
         let mut state = ChainState::genesis(&committee);
-        state.ballot.block.height = Height(9);
+        state.ballot.block.height = Height(8 + Header::MAX_LOOKBACK);
         // The batch's log time, the close, and whether it is needed. The lifetime is 300 s.
         let table = [
             (1, 0, true),

@@ -140,10 +140,8 @@ fn pair(first: &Claim, second: &Claim) -> Option<Evidence> {
 /// A source whose chain has one of two forked claims has a rival to the other at that one's height,
 /// if it has got that far. If it has not, its settled header is the rival, once that is as late.
 async fn search(claims: &[Claim], committee: &Committee, client: &Client) -> Result<Evidence> {
-    if let Some(closing) = client.committees().closings_from(committee.epoch()).first()
-        && let closing = Claim::from(closing.certified.clone())
-        && let Some(evidence) = claims.iter().find_map(|claim| pair(claim, &closing))
-    {
+    let against_closing = |claim| pair(claim, &client.committees().closing_against(claim)?);
+    if let Some(evidence) = claims.iter().find_map(against_closing) {
         return Ok(evidence);
     }
     let (sources, status) = (sources(client)?, client.ledger_status().await);

@@ -226,12 +226,14 @@ impl ChainSource for Served<'_> {
     async fn header(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
         // Unlike a member, the ledger does not answer with its newest by itself.
         let height = self.source.settled_height().await.map_or(height, |it| it.min(height));
-        match self.source.certified_at(height, self.committee).await {
-            Err(refusal) if refusal.code == Code::Pruned => {
-                self.ledger?.certified_at(height, self.committee).await.ok()
-            }
-            answer => answer.ok(),
-        }
+        let claimed = match self.source.claimed_at(height).await {
+            Err(refusal) if refusal.code == Code::Pruned => self.ledger?.claimed_at(height).await,
+            answer => answer,
+        };
+        // A header of an earlier epoch can only be an opening's parent, whose digest evidence checks.
+        claimed.ok().filter(|it| {
+            it.header.epoch < self.committee.epoch() || it.verify(self.committee).is_ok()
+        })
     }
 
     async fn checkpoint(&self, height: Height) -> Option<Bytes> {

@@ -41,10 +41,7 @@ impl Shared {
     pub(crate) async fn compare(self: &Arc<Self>, claim: Claim) -> Result<Finding, Error> {
         // First, since evidence names culprits only if both claims are of one epoch.
         let known = self.known();
-        if let Some(closing) = known.closings_from(claim.certified.header().epoch).first()
-            && let closing = Claim::from(closing.certified.clone())
-            && closing.conflict_with(&claim).is_some()
-        {
+        if let Some(closing) = known.closing_against(&claim) {
             return self.report_conflict_off_thread(closing, claim).await;
         }
         let (tip, mut finding) = (self.tip.borrow().height, Finding::Consistent);

@@ -142,6 +142,9 @@ impl CertifiedHeader {
         if !self.header.may_lead_to(later) {
             return Err(Error::Malformed("the voucher cannot come after its header"));
         }
+        if later.height > self.header.height.plus(Header::MAX_LOOKBACK) {
+            return Err(Error::Malformed("the voucher is over 256 heights above its header"));
+        }
         Ok(later)
     }
 

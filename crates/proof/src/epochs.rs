@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use bytes::Bytes;
 
 use crate::{
-    Batch, CertifiedHeader, Committee, Digest, Error, Evidence, Header,
+    Batch, CertifiedHeader, Claim, Committee, Digest, Error, Evidence, Header,
     codec::{self, Codec, file_of_fields},
 };
 
@@ -152,6 +152,13 @@ impl Committees {
     /// The closing proof that began the newest epoch, unless that is the pinned one.
     pub fn last_closing(&self) -> Option<&ClosingProof> {
         self.closings.last()
+    }
+
+    /// The closing header of a claim's epoch, if the two conflict. It stands for any rival of a later
+    /// epoch, whose signers need have nobody in common with the claim's.
+    pub fn closing_against(&self, claim: &Claim) -> Option<Claim> {
+        let closing = self.closings_from(claim.certified.header().epoch).first()?;
+        Some(Claim::from(closing.certified.clone())).filter(|it| it.conflict_with(claim).is_some())
     }
 
     /// All that it has learnt, as a `.lkcp` file.

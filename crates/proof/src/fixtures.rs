@@ -28,6 +28,12 @@ impl Fixture {
         Self::with(size, NetworkId(*b"fixture1"), parameters)
     }
 
+    /// The same with another greatest lifetime.
+    pub fn with_lifetime(size: usize, max_lifetime_ms: u32) -> Self {
+        let usual = Self::new(size).committee;
+        Self::with(size, usual.network(), Parameters { max_lifetime_ms, ..*usual.parameters() })
+    }
+
     /// The seed of one of member `member`'s keys, or of the ledger's for member 255.
     pub fn seed(member: u8) -> [u8; 32] {
         [member; 32]

@@ -223,3 +223,16 @@ fn an_old_disk_after_its_first_vote_does_not_make_a_member_vote_twice() {
 fn an_empty_disk_after_its_first_vote_does_not_make_a_member_vote_twice() {
     comes_back_unheard(Fault::Wipe);
 }
+
+/// No voucher crosses an epoch, so it has seen all that its shares answer for, whatever the lifetime.
+#[test]
+fn a_joiner_that_first_starts_long_after_its_epoch_began_skips_none_of_that_epoch() {
+    let mut scenario = changing(0, [Change::to(1..5, 3_000)]);
+    (scenario.prunes, scenario.parameters.max_lifetime_ms) = (true, 1_500);
+    scenario.tuning.block_ms = 5;
+    for (fault, skipped) in [(Fault::Crash(LastWrite::Lost), 0), (Fault::Wipe, 1)] {
+        let outcome = play(&scenario.clone().with(0, 8_000, &[4], fault));
+        let midway_starts = outcome.coverage.count(Path::MidwayStart);
+        assert_eq!((midway_starts, outcome.epochs.skipped_own_epoch), (1, skipped), "{fault:?}");
+    }
+}

@@ -180,9 +180,9 @@ impl Safety {
 
     /// A member that started midway derives nothing up to its floor (R4), and none derives while
     /// its duplicate check is damaged (R9). A Byzantine quorum can answer the search from one chain and
-    /// then serve another, so the member's own log must also show that it lacks no live id (R18).
+    /// then serve another, so the member's own log must also show that it has all that it needs (R18).
     pub(super) fn may_derive(&self, height: Height) -> bool {
-        let is_ready = self.has_joined && !self.signer.lacks_live_ids();
+        let is_ready = self.has_joined && !self.signer.lacks_history();
         is_ready && height > self.signer.floor() && self.log.may_derive(height)
     }
 

@@ -75,18 +75,36 @@ fn batches(closes_ms: &[u64]) -> Vec<Batch> {
 
 #[test]
 fn the_floor_outlives_restarts_and_falls_only_when_the_lacked_ids_have_expired() {
-    let batches = batches(&[0, 0, RELEASED_MS - 1, RELEASED_MS]);
+    floor_falls_at_the_last_of(&[&[0; 258][..], &[RELEASED_MS - 1, RELEASED_MS]].concat());
+}
+
+#[test]
+fn the_floor_falls_only_when_no_later_share_answers_for_a_batch_before_the_log() {
+    floor_falls_at_the_last_of(&[&[0; 2][..], &[RELEASED_MS; 256]].concat());
+}
+
+#[test]
+fn a_state_that_df182bc1_wrote_while_it_lacked_ids_still_keeps_the_member_from_deriving() {
+    let state = [&crate::initial_safety_state()[..], &RELEASED_MS.to_be_bytes()].concat();
+    let mut safety = start(Some(state.into()), batches(&[0]).pop());
+    safety.join();
+    assert!(!safety.may_derive(Height(2)));
+}
+
+/// The log starts at height 2.
+fn floor_falls_at_the_last_of(closes_ms: &[u64]) {
+    let (batches, last) = (batches(closes_ms), closes_ms.len() as u64);
     let mut safety = start(None, None);
-    safety.search_for_start(Height(9));
+    safety.search_for_start(Height(900));
     safety.signer.note_first_batch(&safety.committee, batches[1].header());
-    for (batch, floor) in batches[1..].iter().zip([9, 9, 4].map(Height)) {
+    for (batch, floor) in batches[batches.len() - 3..].iter().zip([900, 900, last].map(Height)) {
         let checkpoint = Checkpoint::from_bytes(batch.checkpoint.clone()).unwrap();
         safety.signer.lower_floor(&checkpoint, Height(0));
         assert_eq!(safety.signer.floor(), floor);
         safety = start(Some(safety.signer.safety_state()), Some(batch.clone()));
         assert_eq!(safety.signer.floor(), floor, "after a restart");
         safety.join();
-        assert_eq!(safety.may_derive(Height(10)), floor == Height(4));
+        assert_eq!(safety.may_derive(Height(901)), floor == Height(last));
     }
 }
 

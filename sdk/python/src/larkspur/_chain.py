@@ -30,6 +30,8 @@ MAX_BATCH_BYTES = 16 << 20
 _MAX_CHECKPOINT_BYTES, _MAX_CLOSING_CHECKPOINT_BYTES = 32 << 10, 128 << 10
 _BATCH_VERSION = 3
 _HEADER_BYTES = 325
+# A header's signers answer for this many headers before it.
+MAX_LOOKBACK = 256
 # A certified header without a voucher.
 _PLAIN_CERTIFIED_BYTES = 390
 # The byte after a header, which is 0 for a final certificate with no voucher.
@@ -232,6 +234,8 @@ class ConfirmedHeader:
             signed.check(committee)
             self.header.check_among(self.voucher.path, signed.height - 1, signed.history_root)
             require(self.header.may_lead_to(signed), "malformed", "the voucher cannot come later")
+            is_near = signed.height - self.header.height <= MAX_LOOKBACK
+            require(is_near, "malformed", "the voucher is too far above its header")
         require(len(self.signers) >= committee.quorum, "too_few_signers", "no quorum signed")
         require(self.signers[-1] < len(committee.members), "bad_signature", "no such member")
         keys = (committee.members[signer].certifying_key for signer in self.signers)

@@ -6,7 +6,7 @@ from enum import StrEnum
 from itertools import product
 from typing import Self
 
-from ._chain import CertificateKind, ConfirmedHeader, Header, Preconfirmation
+from ._chain import MAX_LOOKBACK, CertificateKind, ConfirmedHeader, Header, Preconfirmation
 from ._committee import Committee
 from ._crypto import EntryProof, header_leaf, proves, require_ed25519, tagged, tagged_hash
 from ._encoding import Path, Reader, encode_file, encode_optional, encode_path
@@ -138,12 +138,13 @@ class Opening:
     def check(self, committee: Committee, view: int, rival: Header) -> None:
         header, parent = self.header, self.parent
         header.check(committee)
-        if parent:
+        if parent and not parent.closes_epoch:
             parent.check(committee)
         if header != rival or self.path:
             header.check_among(self.path, rival.height - 1, rival.history_root)
         require(
             header.view > view
+            and rival.height - header.height <= MAX_LOOKBACK
             and (header.parent == parent.digest if parent else header.height == 1)
             and (parent is None or parent.view <= view)
             and header.checkpoint == tagged_hash(b"checkpoint", self.checkpoint),

@@ -62,6 +62,9 @@ export interface CertifiedHeader extends ConfirmedHeader {
   readonly kind: "final";
 }
 
+/** A header's signers answer for this many headers before it. */
+export const MAX_LOOKBACK = 256n;
+
 /** The byte after a header, which is 0 for a final certificate with no voucher. */
 const [VOUCHED, EARLY] = [1, 2];
 
@@ -216,6 +219,8 @@ export function checkCertifiedHeader(committee: Committee, certified: ConfirmedH
     checkHeader(committee, voucher.later);
     checkInHistory(header, voucher.path, voucher.later.height - 1n, voucher.later.historyRoot);
     ensure(mayLeadTo(header, voucher.later), "malformed", "the voucher cannot come later");
+    const isNear = voucher.later.height - header.height <= MAX_LOOKBACK;
+    ensure(isNear, "malformed", "the voucher is too far above its header");
   }
   const { digest } = voucher?.later ?? header;
   committee.checkCertificate(

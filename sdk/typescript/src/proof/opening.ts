@@ -8,7 +8,15 @@ import { Reader, u32, u64 } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { ed25519Holds, hash, tagged } from "./crypto.js";
 import { ensure, ProofError } from "./error.js";
-import { checkHeader, checkInHistory, type Header, readHeader, setBits } from "./header.js";
+import {
+  checkHeader,
+  checkInHistory,
+  closesEpoch,
+  type Header,
+  MAX_LOOKBACK,
+  readHeader,
+  setBits,
+} from "./header.js";
 import type { Path } from "./merkle.js";
 
 /** Where a rival chain first went past the view of an early claim. */
@@ -48,12 +56,13 @@ export function checkOpening(
   rival: Header,
 ): void {
   checkHeader(committee, header);
-  if (parent) checkHeader(committee, parent);
+  if (parent && !closesEpoch(parent)) checkHeader(committee, parent);
   if (header.digest !== rival.digest || path.length > 0) {
     checkInHistory(header, path, rival.height - 1n, rival.historyRoot);
   }
   const opens =
     header.view > view &&
+    rival.height - header.height <= MAX_LOOKBACK &&
     (parent ? header.parent === parent.digest && parent.view <= view : header.height === 1n) &&
     header.checkpoint === hash("checkpoint", checkpoint);
   ensure(opens, "mismatch", "the opening is not where the rival chain left that view");

@@ -186,6 +186,7 @@ impl<'a> Certified<'a> {
             later.check(committee)?;
             ensure!(signed.is_under(path, later.height - 1, later.history_root), "bad voucher");
             ensure!(signed.may_lead_to(later), "the voucher cannot come later");
+            ensure!(later.height - signed.height <= 256, "the voucher is too far above");
             signed = later;
         }
         Ok(if self.is_early { hash("larkspur/early/v1", &signed.digest) } else { signed.digest })

@@ -19,7 +19,7 @@ pub const OTHERS: MemberSet = MemberSet(0b1110);
 pub const SIGNED: Signature = Signature([0; _]);
 /// Expiries are multiples of this, so that blocks often repeat a transaction. It is half the greatest
 /// lifetime, so that a short log reaches past the history bound (R18).
-const EXPIRY_STEP_MS: u64 = 150_000;
+const EXPIRY_STEP_MS: u64 = 125_000;
 
 /// A block, all that it names, and what the peers say that it becomes.
 pub struct Proposal {

@@ -27,6 +27,8 @@ pub struct EpochCounts {
     pub faults_at_steps: u64,
     /// A replica started with a log that had not reached its epoch's origin.
     pub entered_behind: u64,
+    /// An empty log started above its epoch's first batch.
+    pub skipped_own_epoch: u64,
     /// A member learnt of several epochs' ends at once.
     pub slept_through: u64,
     /// A replica learnt of its epoch's end from its process, and not over a link.
@@ -44,6 +46,7 @@ impl AddAssign for EpochCounts {
         self.closed += other.closed;
         self.faults_at_steps += other.faults_at_steps;
         self.entered_behind += other.entered_behind;
+        self.skipped_own_epoch += other.skipped_own_epoch;
         self.slept_through += other.slept_through;
         self.told_by_process += other.told_by_process;
         self.inherited += other.inherited;

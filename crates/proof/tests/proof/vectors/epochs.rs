@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use larkspur_proof::{
     Batch, CertifiedHeader, Claim, ClosingProof, CommitteeFile, Committees, ConfirmedHeader,
-    Digest, Entries, Evidence, Header, Height, NetworkId, Parameters, Preconfirmation, SecretKey,
-    SettlementProof, TransactionDraft, Via,
+    Digest, Entries, Evidence, Header, Height, NetworkId, Opening, Parameters, Preconfirmation,
+    SecretKey, SettlementProof, TransactionDraft, Via, View,
     codec::Codec,
     fixtures::{Fixture, Log},
 };
@@ -385,6 +385,19 @@ fn evidence(story: &Epochs) -> Vec<(&'static str, Case)> {
         it.log_time_ms += 100;
     });
     let reopened = story.forged(1, 1, |it| it.opened_by = it.parent);
+    // The second epoch's first header has an early certificate, and a long rival chain leaves its view.
+    let early = story.fixtures[1].early(batches[3].header(), 0..5);
+    let (mut log, mut long) = (story.logs[3].clone(), batches[..3].to_vec());
+    long.push(log.open(View(1), None, NOW_MS + 300, Vec::new()));
+    long.extend((1..=257).map(|nth| log.append(NOW_MS + 300 + nth, Vec::new())));
+    let opened = |name, above: usize, error| {
+        let path = if above > 0 { history_path(&long[..3 + above], 3) } else { Default::default() };
+        let opening =
+            Some(Opening { path, ..Opening::of(&long[3], Some(long[2].header().clone())) });
+        let (first, second) =
+            (ConfirmedHeader::from(early.clone()).into(), claim(&long[3 + above]).into());
+        case(name, &Evidence { first, second, opening }, error)
+    };
     vec![
         ("1", of("a closing header, and its child in the same epoch", &batches[2], &child, GOOD)),
         ("1_to_3", of("a closing header, and one far above it", &batches[2], &far, GOOD)),
@@ -394,6 +407,14 @@ fn evidence(story: &Epochs) -> Vec<(&'static str, Case)> {
         ("1_to_3", rivals("rival closing headers of the second epoch", 2)),
         ("1_to_3", of("a closing header, and its parent", &batches[2], &batches[1], "no_conflict")),
         ("1_to_3", of("headers of two epochs", &child, &batches[3], "wrong_epoch")),
+        ("1_to_2", opened("an opening whose parent closed the epoch before", 0, GOOD)),
+        ("1_to_2", opened("an opening 256 heights below its rival", 256, GOOD)),
+        ("1_to_2", opened("an opening 257 heights below its rival", 257, "mismatch")),
+        ("1_to_2", of("a voucher 256 heights up", &batches[3], &vouched(&long, 3, 259), GOOD)),
+        (
+            "1_to_2",
+            of("a voucher 257 heights up", &batches[3], &vouched(&long, 3, 260), "malformed"),
+        ),
     ]
 }
 
