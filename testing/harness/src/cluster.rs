@@ -195,6 +195,10 @@ impl Cluster {
             settings.extend(options.topology.settings_of(id));
             // Many clusters may share a machine, and only a benchmark needs its members warm.
             settings.push(Setting::new("warm_memory_mib", 0));
+            if anvil.is_some() {
+                let archive = std::path::absolute(layout.ledger_archive()).map_err(failed)?;
+                settings.push(Setting::new("archives", vec![archive.display().to_string()]));
+            }
             settings.extend(options.settings.clone());
         }
         let ledger_url = network::url(network.ledger);

@@ -5,7 +5,9 @@ use std::{process::Stdio, time::Duration};
 use larkspur_client::{Code, Error, EthereumNode, Inclusion, Key, Route};
 use larkspur_ethereum::{Account, Ethereum};
 use larkspur_harness::{cluster::Anvil, faults::Action};
-use larkspur_proof::{Error::NotOnChain, MemberId, Round, Transaction, TransactionDraft, Via};
+use larkspur_proof::{
+    Error::NotOnChain, Height, MemberId, Round, Transaction, TransactionDraft, Via,
+};
 use serde_json::{Value, json};
 use tokio::process::Command;
 
@@ -284,6 +286,40 @@ async fn a_member_whose_node_lies_fools_no_client_and_stops_serving_until_its_no
     stage.cluster.heal_all().await.unwrap();
     settle_a_payment(&stage).await;
     nodes[3].show(chain(&stage));
+    drop(paying);
+    stage.finish().await;
+}
+
+#[tokio::test]
+async fn only_members_with_an_archive_prune_and_one_that_loses_its_disk_needs_no_watcher() {
+    let mut options = on_ethereum(1);
+    options.parameters.max_lifetime_ms = 4_000;
+    options.settings.push("retention_seconds=1".parse().unwrap());
+    let (mut stage, keeper) = (Stage::start(options).await, MemberId(0));
+    stage.configure(keeper, |config| config.archives.clear());
+    stage.hit(Action::Kill, keeper).await;
+    stage.hit(Action::Restart, keeper).await;
+    stage.cluster.wait_until_ready().await.unwrap();
+    let kept_from =
+        stage.status_once(keeper, "has a batch", |it| it.certified.is_some()).await.oldest_height;
+
+    // Twice, so that the member without an archive has had as long as the others needed.
+    let mut pruned_below = kept_from.max(Height(1));
+    for _ in 0..2 {
+        let before = pruned_below;
+        until("a member with an archive prunes", async || {
+            stage.till.confirm_by(50, 60_000, Route::Nearest).await;
+            pruned_below = stage.status(MemberId(1)).await.oldest_height;
+            pruned_below > before
+        })
+        .await;
+    }
+    assert_eq!(stage.status(keeper).await.oldest_height, kept_from);
+
+    let paying = stage.till.keep_paying();
+    stage.cluster.kill_ledger().await;
+    stage.hit(Action::Wipe, MemberId(2)).await;
+    stage.prove_that_it_signs(MemberId(2)).await;
     drop(paying);
     stage.finish().await;
 }
