@@ -10,7 +10,7 @@ groups:
           summary: Prometheus cannot scrape this process.
           runbook: runbook.md#a-member-is-not-ready
       - alert: LarkspurNotReady
-        expr: larkspur_ready == 0
+        expr: larkspur_ready == 0 unless larkspur_standby == 1
         for: 5m
         labels: { severity: page }
         annotations:
@@ -24,7 +24,7 @@ groups:
           summary: No batch has been certified, not even an empty one.
           runbook: runbook.md#the-committee-has-stopped
       - alert: LarkspurNoMemberToSpare
-        expr: larkspur_connected_members + 1 <= larkspur_quorum
+        expr: larkspur_connected_members + 1 <= larkspur_quorum unless larkspur_standby == 1
         for: 5m
         labels: { severity: page }
         annotations:

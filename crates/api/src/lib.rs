@@ -45,6 +45,9 @@ pub const MAX_SETTLE_HEIGHTS: usize = 256;
 // has the runs, which show only a direction). Off unless asked for, because a client must expect
 // responses without answers. Ask for it in any client that fails over, as the SDKs do.
 pub const HEARTBEATS_HEADER: &str = "larkspur-heartbeats";
+/// A `Follow` call with this key in its metadata is served even by a member that is catching up. It
+/// is for members in standby, whom that one may be waiting for.
+pub const STANDBY_HEADER: &str = "larkspur-standby";
 /// A heartbeat comes this long after the response before it, and never sooner.
 pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(40);
 

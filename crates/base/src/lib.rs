@@ -31,7 +31,7 @@ pub trait Backend: Sync {
 
 /// The member or follower that connects.
 pub struct Node<'a> {
-    /// Whose log it keeps.
+    /// The first committee of the log that it keeps.
     pub committee: &'a Arc<Committee>,
     /// Its data directory.
     pub dir: &'a Path,
@@ -72,6 +72,10 @@ pub trait BaseLedger: Send + Sync {
     /// Compares the ledger with the node's log, keeps its newest round, and reports what it finds.
     /// It outlasts any failure of the ledger.
     fn run_monitor(&self, monitor: Monitor) -> BoxFuture<'static, Infallible>;
+
+    /// Takes the next epoch's committee, with the node's number and identity key in it. The monitor and
+    /// the poster are then started again. A ledger that does not know members by their keys needs neither.
+    fn add_epoch(&self, _committee: Arc<Committee>, _member: Option<(MemberId, SecretKey)>) {}
 
     /// Does this role's part in getting `log` settled. It outlasts any failure of the ledger.
     fn run_poster(&self, log: Reader, role: Role) -> BoxFuture<'static, Infallible>;

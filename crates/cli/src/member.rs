@@ -1,4 +1,8 @@
-use std::path::{Path, PathBuf};
+use std::{
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use anyhow::Context;
 use larkspur_base::Backend;
@@ -51,6 +55,8 @@ pub async fn run(args: Args) -> Result {
         tokio::task::spawn_blocking(move || larkspur_member::run(&settings, &*backend, &stop))
             .await?;
     let advice = match &ended {
+        Err(RunError::Superseded(binary)) => return take_over(binary),
+        Err(RunError::Upgrade(_)) => "see \"Upgrade\" in docs/operate/changes.md",
         Err(RunError::Halt(_)) => "keep the data as it is, and see docs/operate/evidence.md",
         Err(RunError::Disk(_)) => "make room or repair the disk, then start the member again",
         _ => "nothing has been changed on disk: correct this, then start the member again",
@@ -69,12 +75,19 @@ fn backend(config: &Config) -> Result<Box<dyn Backend + Send>> {
     Ok(Box::new(open_node(url, &committee)?))
 }
 
+/// Replaces this process with the staged binary, which keeps its number and its arguments (N13).
+fn take_over(binary: &Path) -> Result {
+    let error = Command::new(std::path::absolute(binary)?).args(std::env::args_os().skip(1)).exec();
+    Err(anyhow::Error::new(error).context(format!("cannot run {}", binary.display())))
+        .advise("start the member with the new binary yourself")
+}
+
 /// `at_start` is the file as it was first read.
 fn reload(path: &Path, at_start: &Config, running: &watch::Sender<Config>) -> anyhow::Result<()> {
     let new = Config::load(path)?;
     if at_start.reloaded(&new)? != new {
         tracing::warn!(
-            "only dial, tls and clients.issuers are reloaded: the other changes take a restart"
+            "only dial, tls, clients.issuers, next_binary and next_key_command are reloaded: the other changes take a restart"
         );
     }
     let reloaded = running.borrow().reloaded(&new)?;

@@ -508,7 +508,10 @@ fn the_ledger_refuses_an_enormous_round_without_a_panic() {
 fn every_key_of_the_configuration_is_documented_with_its_default() {
     let address = "127.0.0.1:1".parse().unwrap();
     let config = json!(Config {
-        dial: BTreeMap::from([(0, String::new())]),
+        dial: BTreeMap::from([("0".into(), String::new())]),
+        key_command: vec![String::new()],
+        next_key_command: vec![String::new()],
+        joins_later: true,
         archives: vec![String::new()],
         tls: Some(TlsFiles { certificate: "c".into(), key: "k".into() }),
         ..Config::new(address, address, address)

@@ -44,6 +44,16 @@ pub struct MemberStatus {
     pub in_flight: u64,
     /// The members that it has a link to.
     pub connected: MemberSet,
+    /// The newest epoch that it knows of. This and the rest are empty for the first release.
+    pub epoch: u64,
+    /// Its release.
+    pub release: String,
+    /// The version of the members' protocol that this release speaks.
+    pub protocol: u32,
+    /// The digest of the plan for a change of committee that it has accepted or been given.
+    pub plan: Option<larkspur_proof::Digest>,
+    /// Whether it has that plan with all the signatures that are needed.
+    pub is_plan_submitted: bool,
 }
 
 impl Client {
@@ -75,6 +85,11 @@ impl Client {
         Ok(MemberStatus {
             answered_in,
             voting: status.voting,
+            epoch: status.epoch,
+            release: status.release,
+            protocol: status.protocol,
+            plan: status.plan[..].try_into().ok().map(larkspur_proof::Digest),
+            is_plan_submitted: status.plan_submitted,
             view: status.view,
             leader: MemberId(status.leader.try_into().unwrap_or(u8::MAX)),
             certified,

@@ -20,6 +20,8 @@ pub struct Options {
     /// Where to reach these members, instead of at their URLs in the pinned committee file. In later
     /// epochs, each applies for as long as a member has that URL.
     pub member_urls: BTreeMap<MemberId, String>,
+    /// The same for members that join later, by their URLs in later committee files.
+    pub later_urls: BTreeMap<String, String>,
     /// Where to reach the ledger, instead of at its URL in the committee file.
     pub ledger_url: Option<String>,
     /// On a network that settles on Ethereum, the node that says what is final. Pre-confirmations and
@@ -65,6 +67,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             member_urls: BTreeMap::new(),
+            later_urls: BTreeMap::new(),
             ledger_url: None,
             ethereum: None,
             is_own_follower: false,

@@ -67,7 +67,8 @@ impl Roster {
             let mut before = self.committee.file().members.iter().zip(&self.members);
             match before.find(|(entry, _)| entry.url == *url) {
                 Some((_, server)) => server.clone(),
-                None => Server::at(url).unwrap_or(Server { url: url.clone(), channel: None }),
+                None => Server::at(options.later_urls.get(url).unwrap_or(url))
+                    .unwrap_or(Server { url: url.clone(), channel: None }),
             }
         };
         let url = options.ledger_url.as_ref().unwrap_or(&committee.file().ledger.url);

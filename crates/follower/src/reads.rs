@@ -239,6 +239,7 @@ impl Member for Service {
             certified_header: newest.unwrap_or_default().into(),
             final_round: shared.final_round().map(|it| it.to_bytes()).unwrap_or_default().into(),
             oldest_height: shared.log.oldest_height().0,
+            epoch: shared.known().newest().epoch(),
             ..Default::default()
         }))
     }

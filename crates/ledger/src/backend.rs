@@ -5,11 +5,12 @@ use std::{convert::Infallible, path::Path, sync::Arc};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::BoxStream};
 use larkspur_api::{ChannelError, Refusal};
 use larkspur_base::{Backend, Base, BaseLedger, Batches, Monitor, Node, Role};
-use larkspur_proof::{Batch, Committee, FinalRound, Height, Inbox, Round};
+use larkspur_proof::{Batch, Committee, FinalRound, Height, Inbox, MemberId, Round, SecretKey};
 use larkspur_store::{Error as StoreError, Reader};
 
 use crate::{
     StandIn, poster,
+    seats::Seat,
     witness::{Memory, Witness},
 };
 
@@ -64,6 +65,11 @@ impl BaseLedger for StandIn {
     fn run_monitor(&self, monitor: Monitor) -> BoxFuture<'static, Infallible> {
         let Monitor { log, peers, pause, finding, posted } = monitor;
         Witness { ledger: self.clone(), log, peers, pause, finding, posted }.run().boxed()
+    }
+
+    fn add_epoch(&self, committee: Arc<Committee>, member: Option<(MemberId, SecretKey)>) {
+        let member = member.map(|(number, identity)| (number, Arc::new(identity)));
+        self.seats().push(Seat { committee, member });
     }
 
     fn run_poster(&self, log: Reader, role: Role) -> BoxFuture<'static, Infallible> {

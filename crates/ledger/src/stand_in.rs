@@ -15,8 +15,8 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use larkspur_api::{
-    Channel, ChannelError, Code, Refusal, ledger_client, member_token,
-    v1::{self, ledger_client::LedgerClient},
+    Channel, ChannelError, Code, MAX_MESSAGE_BYTES, Refusal, channel, ledger_client, member_token,
+    v1::{self, epochs_client::EpochsClient, ledger_client::LedgerClient},
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, Committee, Digest, FinalRound, Height, Inbox, MemberId, Round,
@@ -28,6 +28,7 @@ use tonic::{Request, Streaming};
 use crate::{
     SEEN_ROUND_HEADER,
     excerpt::{Excerpt, Wanted},
+    seats::{Seat, Seats},
     witness::{Challenge, Memory, Seen, optional},
 };
 
@@ -79,10 +80,9 @@ pub(crate) struct Witnessed {
 /// A handle on the stand-in ledger. Every round that it returns has been verified.
 #[derive(Clone)]
 pub struct StandIn {
-    committee: Arc<Committee>,
-    /// The member that it authenticates as, with its identity key.
-    member: Option<(MemberId, Arc<SecretKey>)>,
+    seats: Arc<Mutex<Seats>>,
     client: LedgerClient<Channel>,
+    epochs: EpochsClient<Channel>,
     /// Separate from `client`, so that no small call waits behind batches.
     bulk: Arc<[LedgerClient<Channel>]>,
     bulk_calls: Arc<AtomicUsize>,
@@ -98,14 +98,18 @@ impl StandIn {
     /// Connects on first use, and again after a break. Call it inside a tokio runtime.
     pub fn new(url: &str, committee: Arc<Committee>) -> Result<Self, ChannelError> {
         let bulk = (0..BULK_CONNECTIONS).map(|_| ledger_client(url)).collect::<Result<_, _>>()?;
-        let client = ledger_client(url)?;
+        let shared = channel(url)?;
+        let client = LedgerClient::new(shared.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let (epochs, seats) =
+            (EpochsClient::new(shared), Seats::new(Seat { committee, member: None }));
+        let seats = Arc::new(Mutex::new(seats));
         let (bulk_calls, memory, received, challenge) = Default::default();
-        Ok(Self { committee, member: None, client, bulk, bulk_calls, memory, received, challenge })
+        Ok(Self { seats, client, epochs, bulk, bulk_calls, memory, received, challenge })
     }
 
     /// Keeps its memory in a file in `dir`, and shows what that holds from the first call on (G22a).
     pub fn remembering(self, dir: &Path) -> Self {
-        Self { memory: Arc::new(Memory::open(dir, &self.committee)), ..self }
+        Self { memory: Arc::new(Memory::open(dir, &self.committee())), ..self }
     }
 
     /// What it shows to the ledger.
@@ -115,13 +119,19 @@ impl StandIn {
 
     /// Authenticates every call as `member`, to be served from reserved capacity (rule G16).
     pub fn authenticated(self, member: MemberId, identity: SecretKey) -> Self {
-        Self { member: Some((member, Arc::new(identity))), ..self }
+        let seat = Seat { committee: self.committee(), member: Some((member, Arc::new(identity))) };
+        Self { seats: Arc::new(Mutex::new(Seats::new(seat))), ..self }
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
+        let seat = self.seats().at_the_ledger();
+        self.request_as(&seat, message)
+    }
+
+    fn request_as<T>(&self, seat: &Seat, message: T) -> Request<T> {
         let mut request = Request::new(message);
-        if let Some((member, identity)) = &self.member {
-            let token = member_token::sign(&self.committee, *member, identity);
+        if let Some((member, identity)) = &seat.member {
+            let token = member_token::sign(&seat.committee, *member, identity);
             request.metadata_mut().insert("authorization", token.parse().expect("it is ASCII"));
         }
         if let Some(round) = self.memory.round() {
@@ -131,8 +141,28 @@ impl StandIn {
         request
     }
 
-    pub(crate) fn committee(&self) -> &Committee {
-        &self.committee
+    pub(crate) fn seats(&self) -> MutexGuard<'_, Seats> {
+        self.seats.lock().expect(NO_PANIC)
+    }
+
+    /// The newest committee, whose limits are the highest.
+    pub(crate) fn committee(&self) -> Arc<Committee> {
+        self.seats().nearest(u64::MAX).committee
+    }
+
+    /// Finds out which of the known committees is the ledger's (G26). It answers even while it catches up.
+    pub(crate) async fn find_epoch(&self) -> Result<(), Refusal> {
+        let first = self.seats().nearest(0).committee.epoch();
+        let mut epoch = self.committee().epoch();
+        while epoch > first {
+            let request = self.request(v1::ClosingsRequest { after: epoch - 1 });
+            if !answer(self.epochs.clone().closings(request)).await?.closing_proofs.is_empty() {
+                break;
+            }
+            epoch -= 1;
+        }
+        self.seats().ledger_epoch = epoch;
+        Ok(())
     }
 
     /// Posts encoded batches of consecutive heights. Posts may overlap in time: one that arrives
@@ -183,7 +213,7 @@ impl StandIn {
         if let Some(wanted) = wanted {
             return Ok(Err(wanted.into()));
         }
-        let committee = self.committee.clone();
+        let committee = self.committee();
         off_thread(move || {
             let newest = Seen::decode(newest.unwrap_or_default())?;
             newest.verify(&committee)?;
@@ -199,9 +229,11 @@ impl StandIn {
         request: v1::WitnessRequest,
     ) -> tonic::Result<tonic::Response<v1::WitnessResponse>> {
         let known = || self.challenge.lock().expect(NO_PANIC);
+        let seat = self.seats().at_the_ledger();
         let call = |challenge: Challenge| {
-            let (mut client, mut request) = (self.client.clone(), self.request(request.clone()));
-            self.member.iter().for_each(|it| challenge.sign(&mut request, &self.committee, &it.1));
+            let (mut client, mut request) =
+                (self.client.clone(), self.request_as(&seat, request.clone()));
+            seat.member.iter().for_each(|it| challenge.sign(&mut request, &seat.committee, &it.1));
             async move { client.witness(request).await }
         };
         let last = *known();
@@ -281,7 +313,7 @@ impl StandIn {
         };
         let bytes = call.message().await?.ok_or(Code::Unreachable)?.inbox;
         let inbox = off_thread(|| Ok(Inbox::from_bytes(bytes)?)).await?;
-        inbox.round.verify(&self.committee)?;
+        inbox.round.verify(&self.committee())?;
         if inbox.round.header.round != round {
             return Err(Refusal::new(Code::BadData, "the ledger sent another round"));
         }
@@ -293,7 +325,7 @@ impl StandIn {
 
     pub(crate) fn verify_status(&self, status: v1::LedgerStatus) -> Result<Status, Refusal> {
         let final_round = optional::<FinalRound>(status.final_round)?;
-        final_round.iter().try_for_each(|round| round.verify(&self.committee))?;
+        final_round.iter().try_for_each(|round| round.verify(&self.committee()))?;
         let round_length = Duration::from_millis(status.round_ms);
         let from = Height(status.damaged_from);
         let damaged = from..from.plus(u64::from(status.damaged_count).min(MAX_POST_BATCHES as u64));

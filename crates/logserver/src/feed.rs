@@ -41,6 +41,12 @@ struct Feed {
     round_sent: Round,
 }
 
+/// Fails if a client should rather read another server's feed.
+pub fn check_ready(host: &dyn Host) -> Result<(), Refusal> {
+    host.check_serving()?;
+    host.refuses_feeds().map_or(Ok(()), |code| Err(code.into()))
+}
+
 /// Every `stride`-th batch from `from`, or else from the newest. Its last item is why it ended.
 pub async fn open(
     host: Arc<dyn Host>,
@@ -50,9 +56,6 @@ pub async fn open(
     encoding: Encoding,
 ) -> Result<impl Stream<Item = Result<Item, Refusal>>, Refusal> {
     host.check_serving()?;
-    if let Some(code) = host.refuses_feeds() {
-        return Err(code.into());
-    }
     let (feeds, party) = (host.feeds().clone(), connection.party);
     let cursor = match from.unwrap_or(Cursor::Height(host.log().head().height)) {
         Cursor::Height(height) => Cursor::Height(height.max(Height(1))),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use larkspur_api::{Code, Refusal, server::Connection, v1};
+use larkspur_api::{Code, Refusal, STANDBY_HEADER, server::Connection, v1};
 use larkspur_proof::{Height, TxId, codec::Codec};
 use tonic::{Request, Response, Status};
 
@@ -31,6 +31,9 @@ pub async fn follow(
     request: Request<v1::FollowRequest>,
 ) -> Result<Response<BoxStream<'static, Result<v1::FollowResponse, Status>>>, Status> {
     let connection = Connection::of(&request)?;
+    if !request.metadata().contains_key(STANDBY_HEADER) {
+        feed::check_ready(&*host)?;
+    }
     let v1::FollowRequest { from, headers_only, stride } = request.into_inner();
     let from = from.map(Cursor::from);
     let feed =

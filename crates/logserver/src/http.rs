@@ -93,6 +93,7 @@ pub async fn follow(
 ) -> Result<impl IntoResponse, Refusal> {
     let Query(query) = query.map_err(malformed)?;
     let (from, headers_only) = (query.start(Cursor::Height, Cursor::Position)?, query.headers_only);
+    feed::check_ready(&*host)?;
     let items =
         feed::open(host, connection, from, 1, Encoding { json: true, headers_only }).await?;
     let lines = items.map(|item| {

@@ -15,7 +15,7 @@ use larkspur_api::{
     server::{Tls, TlsError},
 };
 use larkspur_archive::{Access, Archive, Archives, Location, LocationError};
-use larkspur_proof::{Committee, PublicKey};
+use larkspur_proof::{Committee, MemberEntry, PublicKey};
 use larkspur_protocol::Tuning;
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +23,20 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The committee file.
+    /// The network's first committee file. The member learns of later committees from the log.
     pub committee: PathBuf,
     /// This member's key file.
     pub key: PathBuf,
+    /// A program and its arguments, which prints the key file. `key` is then not read.
+    // Keeps the keys off this machine's disks; there is no speed to gain. Off because it needs a
+    // secrets manager. Turn it on wherever there is one (journal 841).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_command: Vec<String>,
+    /// The same for the keys that are to replace those, while they are being rotated.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub next_key_command: Vec<String>,
+    /// The binary that takes over when an epoch of a later protocol begins.
+    pub next_binary: Option<PathBuf>,
     /// The directory of its log.
     pub data: PathBuf,
     /// A directory on another disk, for the second copy of its safety state and newest blocks.
@@ -34,6 +44,11 @@ pub struct Config {
     // speed to measure. Off because it needs a second disk, and each sync then waits for the slower
     // one. Turn it on wherever there is a second disk (journal 189).
     pub mirror: Option<PathBuf>,
+    /// Lets the member start with keys that have no seat in the first committee, as a joiner or a spare.
+    // There is no speed to gain. Off so that a founder's wrong key file is an error, and not a member
+    // that silently never votes. `larkspur setup join --standby` turns it on (journal 840).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joins_later: bool,
     /// Where other members connect.
     pub peer_listen: SocketAddr,
     /// Where clients connect.
@@ -63,9 +78,10 @@ pub struct Config {
     /// Threads for the protocol and the links to other members.
     #[serde(default = "default_link_threads")]
     pub link_threads: NonZero<usize>,
-    /// By member number, addresses that replace those in the committee file.
+    /// Addresses that replace those in the committee file, by a member's name, or by its number in
+    /// the first file.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub dial: BTreeMap<u8, String>,
+    pub dial: BTreeMap<String, String>,
     /// Serves clients over TLS.
     // Gains privacy for transactions and tokens in transit; proofs verify without it. Off because
     // it needs a certificate. Turn it on for any port that is reached over a public network. Its
@@ -182,7 +198,7 @@ pub enum ConfigError {
     Archive(PathBuf, #[source] Box<LocationError>),
     /// An address can never be dialled.
     #[error("in the configuration file {0}, dial.{1} must be like host:port")]
-    Dial(PathBuf, u8),
+    Dial(PathBuf, String),
 }
 
 /// Nothing moves while a client waits for its answer, and the SDKs wait for 30 s.
@@ -201,8 +217,12 @@ impl Config {
         Self {
             committee: "committee.json".into(),
             key: "member.key".into(),
+            key_command: Vec::new(),
+            next_key_command: Vec::new(),
+            next_binary: None,
             data: "data".into(),
             mirror: None,
+            joins_later: false,
             peer_listen,
             api_listen,
             admin_listen,
@@ -236,8 +256,8 @@ impl Config {
         if let Some((key, _, range)) = times.find(|(_, time, range)| !range.contains(time)) {
             return Err(ConfigError::Range(path.to_owned(), key, range));
         }
-        if let Some((&member, _)) = config.dial.iter().find(|it| dial::split(it.1).is_none()) {
-            return Err(ConfigError::Dial(path.to_owned(), member));
+        if let Some((member, _)) = config.dial.iter().find(|it| dial::split(it.1).is_none()) {
+            return Err(ConfigError::Dial(path.to_owned(), member.clone()));
         }
         if config.archive_copies.is_some_and(|copies| copies.get() > config.archives.len()) {
             return Err(ConfigError::ArchiveCopies(path.to_owned()));
@@ -250,7 +270,7 @@ impl Config {
         }
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         let own = [&mut config.committee, &mut config.key, &mut config.data];
-        for named in tls.chain(own).chain(&mut config.mirror) {
+        for named in tls.chain(own).chain(&mut config.mirror).chain(&mut config.next_binary) {
             *named = path.parent().unwrap_or(path).join(&named);
         }
         Ok(config)
@@ -267,6 +287,17 @@ impl Config {
             Ok(Archive::new(store, committee.clone()))
         };
         self.archives.iter().map(open).collect()
+    }
+
+    /// Where to dial a member. Members are numbered afresh in each epoch, so a number stands for the
+    /// member of the `first` committee, for as long as that keeps its name and address.
+    pub(crate) fn address_of(&self, first: &Committee, peer: &MemberEntry) -> String {
+        let is_same =
+            |it: &MemberEntry| it.name == peer.name && it.peer_address == peer.peer_address;
+        let number = first.file().members.iter().position(is_same).map(|it| it.to_string());
+        let name = Some(&peer.name).filter(|name| name.parse::<u8>().is_err());
+        let own = name.into_iter().chain(&number).find_map(|key| self.dial.get(key));
+        own.unwrap_or(&peer.peer_address).clone()
     }
 
     pub(crate) fn load_tls(&self) -> Result<Option<Tls>, TlsError> {
@@ -310,7 +341,7 @@ mod tests {
 
     fn example() -> Config {
         let address = "127.0.0.1:1".parse().unwrap();
-        let dial = BTreeMap::from([(12, "proxy:7".to_owned())]);
+        let dial = BTreeMap::from([("12".to_owned(), "proxy:7".to_owned())]);
         Config { dial, key: "/keys/member.key".into(), ..Config::new(address, address, address) }
     }
 

@@ -1,10 +1,16 @@
-//! A member's two secrets, and the file that holds them.
+//! A member's two secrets, those that are to replace them, and where they come from.
 
-use std::path::Path;
+use std::{
+    io,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
 
-use larkspur_proof::{CertifyingSecret, Committee, MemberEntry, MemberId, SecretKey};
+use larkspur_proof::{CertifyingSecret, Committee, MemberEntry, MemberId, PublicKey, SecretKey};
 use larkspur_store::key_file::{self, KeysError};
 use serde::{Deserialize, Serialize};
+
+use crate::Config;
 
 /// A member's secrets. It has no `Debug`, so that it cannot end up in a log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -14,6 +20,62 @@ pub struct Keys {
     identity_seed: [u8; 32],
     #[serde(with = "hex")]
     certifying_seed: [u8; 32],
+    /// If these keys replace others: the identity key that the member had at first.
+    first_identity: Option<PublicKey>,
+}
+
+/// A member's number in one committee, and the keys that it has there.
+pub struct Seat {
+    /// The number.
+    pub me: MemberId,
+    /// The keys.
+    pub keys: Keys,
+}
+
+/// A member's keys, and then any that are to replace them.
+#[derive(Clone)]
+pub struct KeyRing(Vec<Keys>);
+
+impl KeyRing {
+    /// Reads the keys from the files or the commands that `config` names.
+    pub fn load(config: &Config) -> Result<Self, KeysError> {
+        let current =
+            Keys::printed_by(&config.key_command).unwrap_or_else(|| Keys::load(&config.key));
+        let path = Self::next_file(config);
+        let next = Keys::printed_by(&config.next_key_command);
+        let next = next.or_else(|| path.exists().then(|| Keys::load(&path)));
+        [current].into_iter().chain(next).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Where the keys are kept that are to replace those of `key`.
+    pub fn next_file(config: &Config) -> PathBuf {
+        config.key.with_added_extension("next")
+    }
+
+    /// The keys of `key` or `key_command`.
+    pub fn current(&self) -> &Keys {
+        &self.0[0]
+    }
+
+    /// The seat that any of the keys have in `committee`.
+    pub fn seat_in(&self, committee: &Committee) -> Option<Seat> {
+        self.0
+            .iter()
+            .find_map(|keys| Some(Seat { me: keys.member_in(committee)?, keys: keys.clone() }))
+    }
+
+    pub(crate) fn extend(&mut self, mut other: Self) {
+        other.0.retain(|new| self.0.iter().all(|old| old.identity_seed != new.identity_seed));
+        self.0.extend(other.0);
+    }
+
+    /// The number by which a store knows its owner in every epoch (W14). A member that joined later
+    /// has one that no seat has, drawn from its first key.
+    pub(crate) fn owner(&self, first: &Committee) -> MemberId {
+        let seats = Committee::MAX_SIZE as u8;
+        let drawn = seats + self.current().first_identity().0[0] % (u8::MAX - seats);
+        self.current().first_seat(first).unwrap_or(MemberId(drawn))
+    }
 }
 
 impl Keys {
@@ -24,12 +86,49 @@ impl Keys {
 
     /// The keys for two secret random seeds.
     pub fn from_seeds(identity_seed: [u8; 32], certifying_seed: [u8; 32]) -> Self {
-        Self { identity_seed, certifying_seed }
+        Self { identity_seed, certifying_seed, first_identity: None }
+    }
+
+    /// Fresh keys for the same member, which open the same data.
+    #[must_use]
+    pub fn successor(&self) -> Self {
+        Self { first_identity: Some(self.first_identity()), ..Self::generate() }
+    }
+
+    /// The member's number in the network's first committee, whatever keys it has now.
+    pub fn first_seat(&self, first: &Committee) -> Option<MemberId> {
+        let Some(identity) = self.first_identity else { return self.member_in(first) };
+        first.ids().find(|&id| first.member(id).is_some_and(|it| it.identity_key == identity))
+    }
+
+    fn first_identity(&self) -> PublicKey {
+        self.first_identity.unwrap_or_else(|| self.identity().public())
+    }
+
+    /// The text of a key file.
+    pub fn secret_text(&self) -> String {
+        toml::to_string(self).expect("strings are valid TOML")
+    }
+
+    /// Runs a command, if there is one. What it writes to stderr goes to this process's.
+    fn printed_by(command: &[String]) -> Option<Result<Self, KeysError>> {
+        let (program, arguments) = command.split_first()?;
+        let run = || {
+            let mut command = Command::new(program);
+            let output =
+                command.args(arguments).stdin(Stdio::null()).stderr(Stdio::inherit()).output()?;
+            if !output.status.success() {
+                return Err(io::Error::other(output.status.to_string()));
+            }
+            toml::from_slice(&output.stdout)
+                .map_err(|_| io::Error::other("it did not print a key file"))
+        };
+        Some(run().map_err(|error| KeysError::Command(program.clone(), error)))
     }
 
     /// Writes a new file that only its owner can read. It never replaces one.
     pub fn save(&self, path: &Path) -> Result<(), KeysError> {
-        key_file::create(path, &toml::to_string(self).expect("two strings are valid TOML"))
+        key_file::create(path, &self.secret_text())
     }
 
     /// Reads a key file, unless every user can.

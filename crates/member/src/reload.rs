@@ -1,9 +1,10 @@
-//! The settings that change while a member runs: `dial`, `tls` and `clients.issuers`.
+//! The settings that change while a member runs: `dial`, `tls`, `clients.issuers`, `next_binary` and
+//! `next_key_command`.
 
 use larkspur_api::server::TlsError;
 use tokio::{sync::watch, task::spawn_blocking};
 
-use crate::{Clients, Config, gateway::Reloader, links::Links};
+use crate::{Clients, Config, gateway::Reloader};
 
 /// Why a running member cannot take a new configuration.
 #[derive(Debug, thiserror::Error)]
@@ -27,15 +28,15 @@ impl Config {
         }
         new.load_tls()?;
         let clients = Clients { issuers: new.clients.issuers.clone(), ..self.clients.clone() };
-        Ok(Self { dial: new.dial.clone(), tls: new.tls.clone(), clients, ..self.clone() })
+        let Self { dial, tls, next_binary, next_key_command, .. } = new.clone();
+        Ok(Self { dial, tls, clients, next_binary, next_key_command, ..self.clone() })
     }
 }
 
 /// Passes each new configuration on to the parts that use it.
-pub async fn apply(mut settings: watch::Receiver<Config>, links: Links, gateway: Reloader) {
+pub async fn apply(mut settings: watch::Receiver<Config>, gateway: Reloader) {
     while settings.changed().await.is_ok() {
         let (config, gateway) = (settings.borrow_and_update().clone(), gateway.clone());
-        links.reload(&config);
         match spawn_blocking(move || gateway.reload(&config)).await {
             Ok(Ok(())) => tracing::info!("reloaded the configuration"),
             Ok(Err(error)) => tracing::error!(%error, "cannot reload the TLS certificate"),

@@ -1,12 +1,54 @@
 //! What the replica tells the gateway about itself.
 
 use larkspur_api::{Code, uptime::Uptime};
-use larkspur_proof::{FinalRound, MemberId, MemberSet};
+use larkspur_proof::{Digest, FinalRound, MemberId, MemberSet};
 use larkspur_protocol::Load;
+
+/// The release of this build.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// How a member stands that has no seat in the newest epoch that it knows of (N10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standby {
+    /// Its last epoch has not settled, so it must stay up.
+    Leaving,
+    /// Its log is not as new as a working committee's.
+    Behind,
+    /// It keeps up with the log, and can take a seat.
+    Level,
+}
+
+impl Standby {
+    /// Its name in the API.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Leaving => "leaving",
+            Self::Behind => "behind",
+            Self::Level => "level",
+        }
+    }
+}
+
+/// A plan to close the epoch, which the member has accepted or been given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlanStatus {
+    /// Names it.
+    pub digest: Digest,
+    /// The last log time at which it can be carried out.
+    pub expiry_ms: u64,
+    /// Whether the member has it with all the signatures that it needs.
+    pub is_submitted: bool,
+}
 
 /// A member's state, as far as clients and operators need it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
+    /// Its number in the newest committee that it knows of, if it has a seat there.
+    pub member: Option<MemberId>,
+    /// How it stands if it has none.
+    pub standby: Option<Standby>,
+    /// The plan that it holds.
+    pub plan: Option<PlanStatus>,
     /// Why it takes no transactions: `catching_up`, `stalled`, `disk_full`, `segment_full`,
     /// `ledger_mismatch` or `shutting_down`.
     pub refusing: Option<Code>,
@@ -44,6 +86,9 @@ impl Status {
 impl Default for Status {
     fn default() -> Self {
         Self {
+            member: None,
+            standby: None,
+            plan: None,
             refusing: Some(Code::CatchingUp),
             voting: false,
             abstaining: false,

@@ -11,12 +11,11 @@ use larkspur_proof::{CertifiedHeader, Committee, MemberId};
 use larkspur_protocol::Event;
 use larkspur_store::Reader;
 use tokio::{
-    runtime::Handle,
     sync::{mpsc, watch},
     time::timeout,
 };
 
-use crate::input::Input;
+use crate::{input::Input, tasks::Tasks};
 
 /// How long a start waits for the ledger. The committee must be able to restart without it.
 const FIRST_ANSWER_TIME: Duration = Duration::from_secs(2);
@@ -28,16 +27,14 @@ pub struct Reports {
     pub first_answer: Arc<OnceLock<()>>,
 }
 
-/// Starts the witness. Joining (R5): it returns once the ledger's last posted header is in `inputs`,
-/// or the ledger has taken too long.
+/// Starts the witness. `me` is `None` in standby.
 pub fn start(
-    runtime: &Handle,
-    (committee, me): (&Committee, MemberId),
+    tasks: &Tasks,
+    (committee, me): (&Committee, Option<MemberId>),
     ledger: &dyn BaseLedger,
     log: Reader,
-    inputs: mpsc::Sender<Input>,
-) -> Reports {
-    let peers = committee.ids().filter(|&id| id != me).filter_map(|id| committee.member(id));
+) -> (Reports, Posted) {
+    let peers = committee.ids().filter(|&id| Some(id) != me).filter_map(|id| committee.member(id));
     let monitor = Monitor {
         log,
         peers: peers.map(|peer| peer.url.clone()).collect(),
@@ -47,28 +44,43 @@ pub fn start(
     };
     let reports = Reports { finding: monitor.finding.subscribe(), first_answer: Arc::default() };
     let first_answer = reports.first_answer.clone();
-    let mut posted = Posted { answers: monitor.posted.subscribe(), inputs, first_answer };
-    runtime.spawn(ledger.run_monitor(monitor));
-    if runtime.block_on(async { timeout(FIRST_ANSWER_TIME, posted.pass_on()).await }).is_err() {
-        tracing::warn!("the ledger does not answer, so this member joins by its peers alone");
-    }
-    runtime.spawn(async move { while posted.pass_on().await.is_some() {} });
-    reports
+    let posted = Posted { answers: monitor.posted.subscribe(), first_answer };
+    tasks.spawn(ledger.run_monitor(monitor));
+    (reports, posted)
 }
 
-struct Posted {
+/// The last posted header of each of the ledger's answers.
+pub struct Posted {
     answers: watch::Receiver<Option<CertifiedHeader>>,
-    inputs: mpsc::Sender<Input>,
     first_answer: Arc<OnceLock<()>>,
 }
 
 impl Posted {
-    /// Waits for the ledger's next answer, and gives its header to the replica.
-    async fn pass_on(&mut self) -> Option<()> {
-        self.answers.changed().await.ok()?;
-        let header = self.answers.borrow_and_update().clone().map(Box::new);
-        self.inputs.send(header.map_or(Event::NothingPosted, Event::Posted).into()).await.ok()?;
+    /// Joining (R5): returns once there is an answer to take, or the ledger has taken too long.
+    pub async fn wait_for_the_first(&self) {
+        if timeout(FIRST_ANSWER_TIME, self.answers.clone().changed()).await.is_err() {
+            tracing::warn!("the ledger does not answer, so this member joins by its peers alone");
+        }
+    }
+
+    /// The answer that has come, if any. The caller must give it to the replica before its first step.
+    pub fn take(&mut self) -> Option<Event> {
+        self.answers.has_changed().ok().filter(|&has_changed| has_changed)?;
         _ = self.first_answer.set(());
-        Some(())
+        Some(self.event())
+    }
+
+    /// Gives the replica each later answer.
+    pub async fn pass_on(mut self, inputs: mpsc::Sender<Input>) -> Option<()> {
+        loop {
+            self.answers.changed().await.ok()?;
+            inputs.send(self.event().into()).await.ok()?;
+            _ = self.first_answer.set(());
+        }
+    }
+
+    fn event(&mut self) -> Event {
+        let header = self.answers.borrow_and_update().clone().map(Box::new);
+        header.map_or(Event::NothingPosted, Event::Posted)
     }
 }

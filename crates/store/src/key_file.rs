@@ -19,6 +19,9 @@ pub enum KeysError {
     /// Says what it should be. The parser's own error is left out, as it would quote the secret.
     #[error("{0} is not {1}")]
     Malformed(PathBuf, &'static str),
+    /// The program that was to print it did not.
+    #[error("the key command {0} failed")]
+    Command(String, #[source] io::Error),
     /// Any user of the machine can read or change it.
     #[error("the key file {0} is open to every user: run `chmod 600 {0}`")]
     Exposed(PathBuf),

@@ -17,6 +17,7 @@ const RETRY = {
   lifetime_too_long: "check_fate",
   ledger_only: "check_fate",
   committee_only: "check_fate",
+  bad_plan: "never",
   token_missing: "never",
   token_expired: "never",
   token_invalid: "never",

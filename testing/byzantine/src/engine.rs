@@ -180,6 +180,14 @@ impl Engine for ByzantineEngine {
         let refusing = status.refusing.or(self.is_taking_head_start.then_some(Reason::CatchingUp));
         Status { refusing, ..status }
     }
+
+    fn inherit(&mut self, lane: larkspur_protocol::OldLane) {
+        self.replica.inherit(lane);
+    }
+
+    fn leave(self) -> larkspur_protocol::Departure {
+        self.replica.leave()
+    }
 }
 
 #[cfg(test)]

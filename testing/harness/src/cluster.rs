@@ -7,6 +7,7 @@
 mod admin;
 mod anvil;
 mod attackers;
+mod changes;
 mod disk;
 mod machine;
 mod network;
@@ -73,6 +74,8 @@ pub struct Options {
     pub topology: Topology,
     /// Sends members' traffic through the proxy even without delays, so that it can be cut.
     pub cuttable: bool,
+    /// How many times members can be replaced. Ports and routes are set aside for each.
+    pub replacements: usize,
     /// Members whose disks should really lose unsynced writes with the power. They are slower.
     pub may_lose_power: MemberSet,
     /// Ports as [`Endpoints::numbered`](crate::layout::Endpoints::numbered) gives them, or else
@@ -99,6 +102,7 @@ impl Options {
             settings: Vec::new(),
             topology: Topology::default(),
             cuttable: false,
+            replacements: 0,
             may_lose_power: MemberSet::default(),
             base_port: None,
             dir: Self::fresh_dir_in(&std::env::temp_dir()),
@@ -133,11 +137,12 @@ impl Options {
 /// A running cluster.
 pub struct Cluster {
     // Fields drop in this order: processes are killed, then reaped, and then their files go.
-    _killer: ExitGuard,
+    killer: ExitGuard,
     servers: BTreeMap<Node, Server>,
     anvil: Option<Anvil>,
     /// That chain, with the account for clients.
     ethereum: Option<Ethereum>,
+    changes: changes::Changes,
     /// The ports and the proxy, if the whole network is here.
     network: Option<Network>,
     /// On a host that is dedicated to its one process.
@@ -234,10 +239,11 @@ impl Cluster {
         servers.keys().for_each(|&node| log.note(node, What::Boot));
         servers.values_mut().for_each(|server| server.process.is_new = true);
         Ok(Self {
-            _killer: killer,
+            killer,
             servers,
             anvil,
             ethereum: None,
+            changes: changes::Changes::new(&committee, &options.binary),
             network: Some(network),
             machine: None,
             _snapshots: None,
@@ -269,7 +275,7 @@ impl Cluster {
         self.attackers
     }
 
-    /// The committee. Its addresses lead straight to the members and the ledger.
+    /// The first committee. Its addresses lead straight to the members and the ledger.
     pub fn committee(&self) -> &Arc<Committee> {
         &self.committee
     }

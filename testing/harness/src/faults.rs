@@ -52,6 +52,10 @@ pub enum Action {
     LedgerStall,
     /// It carries on.
     LedgerResume,
+    /// Begins an epoch in which new members, with new keys and empty disks, have the targets' numbers.
+    Replace,
+    /// Begins an epoch in which the targets have new keys.
+    Rotate,
 }
 
 const SKEW_CLOCK: &str = "skew_clock";
@@ -83,6 +87,8 @@ const SPELLINGS: &[(Action, &str, &str)] = &[
     (Action::ExternalEnd, "external_end", ""),
     (Action::LedgerStall, "ledger_stall", ""),
     (Action::LedgerResume, "ledger_resume", ""),
+    (Action::Replace, "replace", ""),
+    (Action::Rotate, "rotate", ""),
 ];
 
 impl Action {
@@ -112,6 +118,11 @@ impl Action {
 
     pub(crate) fn is_of_ledger(self) -> bool {
         matches!(self, Self::LedgerStall | Self::LedgerResume)
+    }
+
+    /// Whether it is a change of committee, which takes no member down.
+    pub(crate) fn begins_epoch(self) -> bool {
+        matches!(self, Self::Replace | Self::Rotate)
     }
 
     pub(crate) fn has_target(self) -> bool {

@@ -3,6 +3,7 @@
 //! Each member and the ledger get a folder that stands alone, to be copied to their machine.
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::{Ipv4Addr, SocketAddr},
     num::NonZero,
@@ -62,7 +63,7 @@ impl Endpoints {
     }
 
     /// A member that is reached over loopback is kept off the network.
-    fn config(&self) -> Config {
+    pub(crate) fn config(&self) -> Config {
         let local = self.host == "localhost" || self.host == "127.0.0.1";
         let public = if local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         let admin = SocketAddr::from((Ipv4Addr::LOCALHOST, self.admin_port));
@@ -121,6 +122,8 @@ pub struct Plan {
 #[derive(Clone, Debug)]
 pub struct Layout {
     dir: PathBuf,
+    /// The names of the members that have replaced the first ones.
+    replaced: BTreeMap<MemberId, String>,
 }
 
 impl Layout {
@@ -130,12 +133,12 @@ impl Layout {
         if fs::read_dir(dir).doing_to("read", dir)?.next().is_some() {
             return Err(Error::Input(format!("{} is not empty", dir.display())));
         }
-        Ok(Self { dir: dir.to_owned() })
+        Ok(Self::at(dir))
     }
 
     /// A directory that has been laid out already.
     pub fn at(dir: &Path) -> Self {
-        Self { dir: dir.to_owned() }
+        Self { dir: dir.to_owned(), replaced: BTreeMap::new() }
     }
 
     /// Copies one node's folder from another layout, changes a member's settings, and syncs it all.
@@ -166,7 +169,17 @@ impl Layout {
     }
 
     pub(crate) fn folder(&self, node: Node) -> PathBuf {
-        self.dir.join(node.to_string())
+        self.dir.join(self.name_of(node))
+    }
+
+    /// Names a node's folder and log, and a member in the committee file.
+    pub(crate) fn name_of(&self, node: Node) -> String {
+        node.member().and_then(|id| self.replaced.get(&id).cloned()).unwrap_or(node.to_string())
+    }
+
+    /// From now on, the member with this number is the one called `name`.
+    pub(crate) fn replace(&mut self, id: MemberId, name: String) {
+        self.replaced.insert(id, name);
     }
 
     /// Reads the committee file.
@@ -247,7 +260,7 @@ impl Layout {
         Ok(committee)
     }
 
-    fn write_member(
+    pub(crate) fn write_member(
         &self,
         id: MemberId,
         keys: &Keys,

@@ -41,6 +41,8 @@ pub struct Report {
     pub settled: u64,
     /// `ordered` rows that settled before the row that they follow, or without it.
     pub out_of_order: u64,
+    /// How many epochs the settled log has.
+    pub epochs: u64,
     /// Forced transactions that the ledger accepted.
     pub forced: u64,
     /// Those settled.
@@ -167,6 +169,7 @@ impl Report {
             counts,
             settled: tally.settled,
             out_of_order: tally.out_of_order,
+            epochs: tally.epochs,
             forced: forced.accepted,
             forced_settled: forced.settled,
             forced_max_rounds: forced.max_rounds,

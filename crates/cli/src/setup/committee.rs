@@ -127,7 +127,7 @@ fn invalid(error: impl Into<anyhow::Error>) -> Failure {
 }
 
 /// What no verifier needs, but people and members do.
-fn require_legible(file: &CommitteeFile) -> anyhow::Result<()> {
+pub fn require_legible(file: &CommitteeFile) -> anyhow::Result<()> {
     entry::url(&file.ledger.url).context("the ledger's entry is wrong")?;
     for (number, member) in file.members.iter().enumerate() {
         (entry::name(&member.name).and(entry::address(&member.peer_address)))

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use futures::future::join_all;
 use larkspur_client::{Client, Code, Error, Options};
 use larkspur_member::{Config, Keys};
@@ -24,7 +24,7 @@ const JOIN_AGAIN: &str = "fix that, and join again with the same flags. An https
 
 /// Step 4, for a member: write its configuration, and make its founding disk
 ///
-/// Keys get one founding disk, before the network first runs. A second could fork the log, and is
+/// Keys get one founding disk, before they first sign. A second could fork the log, and is
 /// refused.
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,6 +43,11 @@ pub struct Args {
     // disks to start. Turn it on whenever the network is already running (journal 042).
     #[arg(long)]
     empty_disk: bool,
+    /// Follow a running network, to get a seat in a later epoch. Give its FIRST committee file
+    // There is no gain to measure. Off because founders have their seats from the start. Turn it on for
+    // a new member, and for a spare (journal 840).
+    #[arg(long)]
+    standby: bool,
     /// The directory of the member's log [default: data, in --dir]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -71,10 +76,16 @@ pub fn run(args: &Args, output: Output) -> Result {
     require_fingerprint(&committee, &args.committee, args.fingerprint)?;
     let key = args.dir.join("member.key");
     let keys = Keys::load(&key).advise("pass the directory of `larkspur setup member`")?;
-    let me = (keys.member_in(&committee).context("these keys are no member's in this committee"))
-        .advise("tell all the other operators, and have the file assembled again")?;
+    larkspur_member::require_first(&committee)?;
+    let me = keys.first_seat(&committee);
+    if me.is_none() && !args.standby {
+        return Err(anyhow!("these keys are no member's in this committee")).advise(
+            "tell all the other operators, and have the file assembled again. To join a network \
+             that is running, pass --standby",
+        );
+    }
     if !args.empty_disk {
-        require_unused(&key, &committee)?;
+        require_unused((&key, &keys), &committee)?;
     }
 
     let path = args.dir.join("member.toml");
@@ -86,11 +97,9 @@ pub fn run(args: &Args, output: Output) -> Result {
     } else {
         found(&key, &config, &committee)?;
     }
-    let text = format!(
-        "You are member {me}. Start it with:\n\n  larkspur member --config {}",
-        path.display()
-    );
-    output.print(&json!({ "member": me.0, "config": path, "founded": !args.empty_disk }), text)
+    let seat = me.map_or("Your member will stand by".into(), |me| format!("You are member {me}"));
+    let text = format!("{seat}. Start it with:\n\n  larkspur member --config {}", path.display());
+    output.print(&json!({ "member": me, "config": path, "founded": !args.empty_disk }), text)
 }
 
 fn require_fingerprint(committee: &Committee, path: &Path, agreed: Digest) -> Result {
@@ -103,9 +112,14 @@ fn require_fingerprint(committee: &Committee, path: &Path, agreed: Digest) -> Re
 }
 
 /// The permit decides. Asking the network catches one that came back with a backup.
-fn require_unused(key: &Path, committee: &Arc<Committee>) -> Result {
+fn require_unused((key, keys): (&Path, &Keys), committee: &Arc<Committee>) -> Result {
     let reason = if !permit::exists(key) {
         "these keys have joined before"
+    } else if keys.first_seat(committee).is_none() {
+        if !has_had_a_seat(keys, committee).advise(JOIN_AGAIN)? {
+            return Ok(());
+        }
+        "these keys already have a seat"
     } else if has_begun(committee).advise(JOIN_AGAIN)? {
         "this network has already certified batches"
     } else {
@@ -130,6 +144,12 @@ async fn has_begun(committee: &Arc<Committee>) -> Result<bool> {
     Ok(ledger_has_begun || members.into_iter().flatten().any(|status| status.certified.is_some()))
 }
 
+#[tokio::main(flavor = "current_thread")]
+async fn has_had_a_seat(keys: &Keys, first: &Arc<Committee>) -> Result<bool> {
+    let known = Client::new(first.clone(), Options::default())?.refresh_committees().await?;
+    Ok(known.all().iter().any(|committee| keys.member_in(committee).is_some()))
+}
+
 /// Keeps the files that are there, so an operator may write its own, or try again.
 fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> {
     if !path.exists() {
@@ -139,6 +159,7 @@ fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> 
             config.data = path::absolute(data)?;
         }
         config.mirror = args.mirror.as_ref().map(path::absolute).transpose()?;
+        config.joins_later = args.standby;
         create(path, &config.to_toml()?)?;
     }
     let config = Config::load(path).advise("see docs/operate/configuration.md")?;

@@ -10,6 +10,7 @@ use std::{fs, io::Write, path::Path};
 use anyhow::Context;
 use serde::{Serialize, de::DeserializeOwned};
 
+pub use self::committee::require_legible;
 use crate::common::{Output, Result};
 
 const ENTRY_FILE: &str = "entry.json";
@@ -43,7 +44,7 @@ pub fn run(args: Args, output: Output) -> Result {
     }
 }
 
-fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
+pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
     let text = larkspur_store::small_file::read(path)
         .with_context(|| format!("cannot read {}", path.display()))?;
     let wrong = || format!("{} is not {what}", path.display());
@@ -52,7 +53,7 @@ fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> 
     serde_json::from_slice(&text).with_context(wrong)
 }
 
-fn create_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+pub fn create_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     create(path, &(serde_json::to_string_pretty(value)? + "\n"))
 }
 

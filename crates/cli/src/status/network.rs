@@ -3,7 +3,7 @@
 use anyhow::anyhow;
 use futures::future::join_all;
 use larkspur_client::{Client, Error, LedgerStatus, MemberStatus};
-use larkspur_proof::{MemberEntry, MemberId};
+use larkspur_proof::{Committee, MemberEntry, MemberId};
 use serde_json::{Value, json};
 
 use crate::common::{Advise, Output, Result};
@@ -31,8 +31,9 @@ pub async fn show(client: &Client, output: Output) -> Result {
     let (epoch, size, quorum) = (committee.epoch(), committee.size(), committee.quorum());
     let ready = members.iter().flatten().filter(|status| status.refusing.is_none()).count();
     let rows = committee.ids().zip(&committee.file().members).zip(&members);
-    let (member_values, member_lines): (Vec<_>, Vec<_>) =
-        rows.map(|((member, entry), status)| describe_member(member, entry, status)).unzip();
+    let (member_values, member_lines): (Vec<_>, Vec<_>) = rows
+        .map(|((member, entry), status)| describe_member(&committee, member, entry, status))
+        .unzip();
     let (ledger_value, ledger_line) = describe_ledger(&ledger);
     output.print(
         &json!({
@@ -56,6 +57,7 @@ pub async fn show(client: &Client, output: Output) -> Result {
 }
 
 fn describe_member(
+    committee: &Committee,
     member: MemberId,
     entry: &MemberEntry,
     status: &Answer<MemberStatus>,
@@ -80,7 +82,12 @@ fn describe_member(
     let height = header.map(|header| header.height).unwrap_or_default();
     let head = header.map(|header| header.end()).unwrap_or_default();
     let (peers, answered_ms) = (status.connected.len(), status.answered_in.as_millis());
+    let others = committee.ids().zip(&committee.file().members).filter(|(id, _)| *id != member);
+    let down = others.filter(|(id, _)| !status.connected.contains(*id));
+    let down = Vec::from_iter(down.map(|(_, peer)| peer.name.as_str()));
     let value = json!({
+        "epoch": status.epoch, "release": status.release, "protocol": status.protocol,
+        "plan": status.plan, "plan_submitted": status.is_plan_submitted, "peers_down": down,
         "member": member, "name": name, "url": url, "state": state, "voting": status.voting,
         "view": status.view, "leader": status.leader, "height": height, "certified_head": head,
         "connected": peers, "in_flight": status.in_flight, "answered_ms": answered_ms,
@@ -92,7 +99,21 @@ fn describe_member(
     };
     let line =
         format!("{label} {state:<13} batch {height}, certified before {head}, {peers} links{role}");
-    (value, line)
+    (value, line + &describe_details(committee, status, &down))
+}
+
+fn describe_details(committee: &Committee, status: &MemberStatus, down: &[&str]) -> String {
+    let MemberStatus { epoch, protocol, .. } = *status;
+    // The member has chosen this text.
+    let release = String::from_iter(status.release.chars().filter(char::is_ascii_graphic).take(32));
+    let stage = if status.is_plan_submitted { "submitted" } else { "accepted" };
+    let details = [
+        (!release.is_empty()).then(|| format!(", release {release} (protocol {protocol})")),
+        (![0, committee.epoch()].contains(&epoch)).then(|| format!(", in epoch {epoch}")),
+        status.plan.map(|plan| format!(", plan {:.8} {stage}", plan.to_string())),
+        (!down.is_empty()).then(|| format!(", no link to {}", down.join(", "))),
+    ];
+    details.into_iter().flatten().collect()
 }
 
 fn describe_ledger(status: &Answer<LedgerStatus>) -> (Value, String) {

@@ -53,7 +53,9 @@ async fn a_member_that_goes_down_with_its_name_servers_is_only_one_fault() {
         names.set(&name(peer), &["127.0.99.1", &ip]);
         let address = format!("{}:{}", name(peer), peer_port(&stage, peer));
         for member in stage.everyone().iter() {
-            stage.configure(member, |config| _ = config.dial.insert(peer.0, address.clone()));
+            stage.configure(member, |config| {
+                _ = config.dial.insert(peer.to_string(), address.clone())
+            });
         }
     }
     stage.hit_all(Action::Kill).await;
@@ -121,7 +123,7 @@ async fn a_member_says_why_it_cannot_dial_and_takes_a_new_address_on_sighup() {
     let right = stage.config(member);
     let nowhere = format!("127.0.99.1:{}", peer_port(&stage, MemberId(3)));
     stage.configure(member, |config| {
-        config.dial.insert(3, nowhere.clone());
+        config.dial.insert("3".into(), nowhere.clone());
         config.ledger_url = Some(format!("http://{nowhere}"));
     });
     stage.hit(Action::Kill, member).await;

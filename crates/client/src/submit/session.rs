@@ -74,6 +74,9 @@ impl From<tonic::Status> for Fault {
     }
 }
 
+/// How long a member that is shutting down has to name its successors.
+const SUCCESSORS_TIME: Duration = Duration::from_secs(1);
+
 /// An event, with the link and the session that it belongs to.
 pub struct Report {
     pub link: usize,
@@ -184,7 +187,7 @@ impl Session {
         call: tonic::Request<ReceiverStream<v1::SubmitRequest>>,
     ) -> Result<Infallible, Fault> {
         let mut member = self.member.client()?.max_decoding_message_size(MAX_RESPONSE_BYTES);
-        let mut next_heartbeat_at = Instant::now();
+        let (mut next_heartbeat_at, mut has_asked_why) = (Instant::now(), false);
         let mut responses = member.submit(call).await?.into_inner();
         while let Some(response) = responses.message().await? {
             if response.confirmed.is_empty() && response.refused.is_empty() {
@@ -195,10 +198,19 @@ impl Session {
                 next_heartbeat_at += HEARTBEAT_INTERVAL / 2;
                 self.report(Event::Heartbeat).await;
             }
+            has_asked_why &= response.confirmed.is_empty();
             for batch in response.confirmed {
                 self.confirmed(batch).await?;
             }
             for refused in response.refused {
+                let is_leaving = |it: &v1::Refusal| it.code == Code::ShuttingDown.name();
+                // It may have lost its seat, as may all the others. Its status then leads to their
+                // successors, before the transactions have run out of members to try.
+                if refused.refusal.as_ref().is_some_and(is_leaving)
+                    && !std::mem::replace(&mut has_asked_why, true)
+                {
+                    _ = tokio::time::timeout(SUCCESSORS_TIME, self.status()).await;
+                }
                 self.refused(refused).await?;
             }
         }

@@ -55,6 +55,20 @@ impl Witness {
         tokio::select! {
             never = self.call_ledger() => never,
             never = self.ask_peers() => never,
+            never = self.follow_epoch() => never,
+        }
+    }
+
+    /// A ledger that was not reached may come back as an old copy, with an earlier committee.
+    async fn follow_epoch(&self) -> Infallible {
+        let (mut finding, mut is_sure) = (self.finding.subscribe(), false);
+        loop {
+            let (newest, found) =
+                (self.ledger.committee().epoch(), self.ledger.seats().ledger_epoch);
+            is_sure &= finding.has_changed().is_ok_and(|has_changed| !has_changed);
+            is_sure &= finding.borrow_and_update().is_reached && found == newest;
+            is_sure = is_sure || self.ledger.find_epoch().await.is_ok();
+            sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -142,11 +156,12 @@ impl Witness {
     /// Mismatch (G22d): whether the log has another header at the height of this posted one.
     async fn is_rival(&self, posted: Option<CertifiedHeader>) -> Result<bool, Refusal> {
         let Some(posted) = posted else { return Ok(false) };
-        let (log, ledger) = (self.log.clone(), self.ledger.clone());
+        let log = self.log.clone();
+        let committee = self.ledger.seats().nearest(posted.header.epoch).committee;
         off_thread(move || {
             let own = log.certified_header(posted.header.height).ok().flatten();
             Ok(own.is_some_and(|own| own.header != posted.header)
-                && posted.verify(ledger.committee()).is_ok())
+                && posted.verify(&committee).is_ok())
         })
         .await
     }
@@ -205,7 +220,7 @@ impl Witness {
         let mut peer = member_client(url).map_err(|_| Code::Unreachable)?;
         let status = peer.status(v1::StatusRequest::default()).await?.into_inner();
         let round = optional::<FinalRound>(status.final_round)?.ok_or(Code::NotFound)?;
-        round.verify(self.ledger.committee())?;
+        round.verify(&self.ledger.committee())?;
         let newest = self.newest_header().await.ok_or(Code::NotFound)?;
         let digest = round.header.digest();
         offers.insert(url, digest);

@@ -86,7 +86,7 @@ fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: Vec<&mut Slice>) {
     let place = reserve(shared, replica);
     let refusing = place.as_ref().err().copied();
     let (expired, mut fresh) = (shared.expired(), Vec::new());
-    let log_time_ms = shared.waiters.matched().log_time_ms;
+    let (committee, log_time_ms) = (shared.committee(), shared.waiters.matched().log_time_ms);
     for slice in slices {
         let Some(connection) = slice.items.first().map(|first| first.ticket.connection().clone())
         else {
@@ -97,8 +97,7 @@ fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: Vec<&mut Slice>) {
             .partition(|it| it.transaction.id().expiry_ms() < log_time_ms);
         resubmissions::answer_expired(shared, &connection, old);
         let index_of = |id: &_| shared.log.index_of(id);
-        let admitted =
-            shared.waiters.admit(index_of, &shared.committee, submissions, refusing, expired);
+        let admitted = shared.waiters.admit(index_of, &committee, submissions, refusing, expired);
         admitted.fresh.iter().for_each(|transaction| slice.handed_over += Load::of(transaction));
         fresh.extend(admitted.fresh);
         resubmissions::answer_resubmissions(shared, &connection, admitted.certified);

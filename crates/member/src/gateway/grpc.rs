@@ -20,6 +20,7 @@ use larkspur_proof::codec::Codec;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 
 use super::{shared::Shared, stream::Stream};
+use crate::{PROTOCOL, RELEASE, Standby};
 
 pub(super) fn router(shared: &Arc<Shared>) -> Router {
     let service =
@@ -73,9 +74,16 @@ impl Member for Service {
         _: Request<v1::StatusRequest>,
     ) -> Result<Response<v1::MemberStatus>, Status> {
         let (shared, status) = (&self.0, self.0.status.borrow().clone());
+        let committee = shared.committee();
         Ok(Response::new(v1::MemberStatus {
-            member: shared.me.0.into(),
-            fingerprint: shared.committee.fingerprint().to_bytes().into(),
+            member: status.member.map_or(0, |me| me.0.into()),
+            fingerprint: committee.fingerprint().to_bytes().into(),
+            epoch: committee.epoch(),
+            release: RELEASE.into(),
+            protocol: PROTOCOL,
+            standby: status.standby.map_or("", Standby::name).into(),
+            plan: status.plan.map(|it| it.digest.to_bytes()).unwrap_or_default().into(),
+            plan_submitted: status.plan.is_some_and(|it| it.is_submitted),
             refusing: shared.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
             view: status.view,

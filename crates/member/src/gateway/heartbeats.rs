@@ -20,13 +20,12 @@ pub(super) struct Contact {
     started_at: Instant,
     /// Until when each peer counts as heard, in milliseconds from `started_at`.
     heard_until_ms: Vec<AtomicU64>,
-    max_faulty: usize,
 }
 
 impl Contact {
-    pub(super) fn new(committee: &Committee) -> Self {
-        let heard_until_ms = committee.ids().map(|_| AtomicU64::default()).collect();
-        Self { started_at: Instant::now(), heard_until_ms, max_faulty: committee.max_faulty() }
+    pub(super) fn new() -> Self {
+        let heard_until_ms = (0..Committee::MAX_SIZE).map(|_| AtomicU64::default()).collect();
+        Self { started_at: Instant::now(), heard_until_ms }
     }
 
     pub(super) fn heard_from(&self, peer: MemberId, at: Instant) {
@@ -34,9 +33,9 @@ impl Contact {
         self.heard_until_ms[peer.index()].store(until_ms, Relaxed);
     }
 
-    pub(super) fn is_in_touch(&self, now: Instant) -> bool {
+    pub(super) fn is_in_touch(&self, committee: &Committee, now: Instant) -> bool {
         let now_ms = (now - self.started_at).as_millis() as u64;
         let heard = self.heard_until_ms.iter().filter(|until_ms| until_ms.load(Relaxed) > now_ms);
-        heard.count() >= self.max_faulty
+        heard.count() >= committee.max_faulty()
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{recent::RecentWait, shared::Shared};
+use crate::{PROTOCOL, RELEASE, Standby};
 
 /// A transaction to sequence.
 #[derive(Deserialize, ToSchema)]
@@ -28,10 +29,22 @@ pub(super) struct SubmitBody {
 /// What a member says of itself.
 #[derive(Serialize, ToSchema)]
 pub(super) struct MemberStatus {
-    /// Its number in the committee file.
+    /// Its number in the newest committee that it knows of, or 0 in standby.
     member: u32,
-    /// The fingerprint of that file, in hexadecimal.
+    /// The fingerprint of that committee, in hexadecimal.
     fingerprint: String,
+    /// The epoch of that committee.
+    epoch: u64,
+    /// Its release.
+    release: &'static str,
+    /// The version of the members' protocol that this release speaks.
+    protocol: u32,
+    /// Null while it has a seat. Otherwise `behind`, `level` or `leaving`.
+    standby: Option<&'static str>,
+    /// The digest of the plan for a change of committee that it has accepted or been given, or null.
+    plan: Option<String>,
+    /// Whether it has that plan with all the signatures that are needed.
+    plan_submitted: bool,
     /// Why it takes no transactions, or is not in sync. Null while all is well.
     refusing: Option<ErrorBody>,
     /// False while it catches up, recovers from a lost disk, or is stalled and lacks blocks.
@@ -57,9 +70,16 @@ pub(super) struct MemberStatus {
 impl From<&Shared> for MemberStatus {
     fn from(shared: &Shared) -> Self {
         let status = shared.status.borrow().clone();
+        let committee = shared.committee();
         Self {
-            member: shared.me.0.into(),
-            fingerprint: shared.committee.fingerprint().to_string(),
+            member: status.member.map_or(0, |me| me.0.into()),
+            fingerprint: committee.fingerprint().to_string(),
+            epoch: committee.epoch(),
+            release: RELEASE,
+            protocol: PROTOCOL,
+            standby: status.standby.map(Standby::name),
+            plan: status.plan.map(|plan| plan.digest.to_string()),
+            plan_submitted: status.plan.is_some_and(|plan| plan.is_submitted),
             refusing: shared.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
             view: status.view,

@@ -80,7 +80,7 @@ pub(super) fn answer_expired(
                     break;
                 }
             };
-            let Shared { waiters, committee, .. } = &*shared;
+            let (waiters, committee) = (&shared.waiters, &shared.committee());
             let index_of = |id: &TxId| indexes[id].clone();
             let admitted = waiters.admit(index_of, committee, turn, shared.turning_away(), expired);
             assert!(admitted.fresh.is_empty(), "log time never goes back");

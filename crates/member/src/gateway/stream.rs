@@ -95,10 +95,10 @@ impl Stream {
         let route = (refusing.map_or(Destination::Lane, |_| Destination::LookUp), flow);
         let (count, excess) =
             shared.intake.admit(route, terms, transactions.iter().map(Bytes::len));
-        let mut queued = Vec::with_capacity(count);
+        let (committee, mut queued) = (shared.committee(), Vec::with_capacity(count));
         for (number, bytes) in (*received..).zip(&transactions[..count]) {
             let ticket = Ticket::new(answers, route, number, bytes.len(), (arrived, kind));
-            match parse(bytes, &shared.committee) {
+            match parse(bytes, &committee) {
                 Ok(transaction) => {
                     *excess_malformed = excess_malformed.saturating_sub(1);
                     queued.push((Submission { transaction, ticket, refusing }, bytes.len()));
@@ -149,7 +149,11 @@ impl Stream {
             if let Ok(response) = tokio::time::timeout_at(due, self.answers.next()).await {
                 break response;
             }
-            if self.shared.contact.is_in_touch(tokio::time::Instant::now()) {
+            if self
+                .shared
+                .contact
+                .is_in_touch(&self.shared.committee(), tokio::time::Instant::now())
+            {
                 break v1::SubmitResponse::default();
             }
             self.put_off_heartbeat();

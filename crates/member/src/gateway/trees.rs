@@ -15,7 +15,7 @@ pub(super) fn spawn(shared: Arc<Shared>) -> io::Result<thread::JoinHandle<()>> {
         let Shared { log, trees, runtime, stopping, waiters, .. } = &*shared;
         let mut was_failing = false;
         while runtime.block_on(stopping.run_until_cancelled(published.changed())).is_some() {
-            let lifetime_ms = shared.committee.parameters().max_lifetime_ms;
+            let lifetime_ms = shared.committee().parameters().max_lifetime_ms;
             // The history bound (R18).
             let mut result = trees.prune(log.closed_ms().saturating_sub(lifetime_ms.into()));
             for batch in log.published_after(stored) {

@@ -7,11 +7,13 @@ use larkspur_protocol::{Bundle, Cursor, Rank};
 use prometheus_client::registry::Registry;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
+    net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::Notify,
     time::timeout,
 };
 
-use super::*;
+use super::{handshake::Hello, *};
 
 const DEADLINE: Duration = Duration::from_secs(30);
 /// The proxy stalls a connection for good once the caller has sent this much on it.
@@ -21,6 +23,7 @@ const ANSWERER: MemberId = MemberId(3);
 
 struct End {
     links: Links,
+    _port: Port,
     inputs: mpsc::Receiver<Input>,
     metrics: Arc<Metrics>,
 }
@@ -29,12 +32,15 @@ impl End {
     fn start(me: MemberId, listener: TcpListener, proxy: SocketAddr) -> Self {
         let committee = &Fixture::new(4).committee;
         let keys = &Keys::from_seeds(Fixture::seed(me.0), Fixture::seed(me.0));
-        let dial = [(ANSWERER.0, proxy.to_string())].into();
-        let config = &Config { dial, ..Config::new(proxy, proxy, proxy) };
+        let dial = [(ANSWERER.to_string(), proxy.to_string())].into();
+        let settings = &watch::channel(Config { dial, ..Config::new(proxy, proxy, proxy) }).1;
         let (sender, inputs) = mpsc::channel(WAITING_MESSAGES);
         let metrics = &Arc::new(Metrics::new(&mut Registry::default()));
-        let context = Context { committee, me, keys, config, inputs: &sender, metrics };
-        Self { links: Links::start(listener, &context), inputs, metrics: metrics.clone() }
+        let context =
+            Context { committee, pinned: committee, me, keys, settings, inputs: &sender, metrics };
+        let port = Port::open(listener);
+        let links = Links::start(&port, &Tasks::on(&Handle::current()), &context);
+        Self { links, _port: port, inputs, metrics: metrics.clone() }
     }
 
     async fn next(&mut self) -> Input {
@@ -150,7 +156,12 @@ async fn a_connection_left_from_an_earlier_attempt_is_not_paired() {
     let (caller, answerer) = (handshaker(CALLER), handshaker(ANSWERER));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let answer = async || answerer.accept(listener.accept().await.unwrap().0).await.unwrap();
+    let answer = async || {
+        answerer
+            .accept(Hello::read(listener.accept().await.unwrap().0).await.unwrap())
+            .await
+            .unwrap()
+    };
     let attempt = async || {
         let (_, one, other) = tokio::join!(caller.dial(ANSWERER, &address, 0), answer(), answer());
         if one.channel == Channel::Control { [one, other] } else { [other, one] }

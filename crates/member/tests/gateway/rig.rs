@@ -78,13 +78,17 @@ impl Rig {
         let any_port = "127.0.0.1:0".parse().unwrap();
         let mut config = Config::new(any_port, any_port, any_port);
         edit(&mut config);
-        let status =
-            watch::Sender::new(Status { refusing: None, voting: true, ..Status::default() });
+        let status = watch::Sender::new(Status {
+            member: Some(MemberId(2)),
+            refusing: None,
+            voting: true,
+            ..Status::default()
+        });
         let (sender, submissions) = mpsc::channel(1 << 16);
         let context = Context {
             openings: Default::default(),
-            committee: fixture.committee.clone(),
-            me: MemberId(2),
+            committees: watch::channel(std::sync::Arc::new(fixture.committee.clone().into())).1,
+            routes: Default::default(),
             config,
             reader: store.reader.clone(),
             ids: store.ids.clone(),

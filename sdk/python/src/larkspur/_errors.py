@@ -39,7 +39,7 @@ class Retry(StrEnum):
 
 
 _CODES = {
-    Retry.NEVER: """malformed oversized bad_signature wrong_network
+    Retry.NEVER: """malformed oversized bad_signature wrong_network bad_plan
         void bad_certificate fork bad_data wrong_inbox bad_void token_missing
         token_expired token_invalid unknown_path wrong_method""",
     Retry.CHECK_FATE: """expired clock_ahead lifetime_too_long ledger_only committee_only

@@ -100,6 +100,12 @@ impl Engine for Listener {
     fn status(&self) -> Status {
         self.0
     }
+
+    fn inherit(&mut self, _: larkspur_protocol::OldLane) {}
+
+    fn leave(self) -> larkspur_protocol::Departure {
+        unreachable!("it closes no epoch")
+    }
 }
 
 struct Setup {

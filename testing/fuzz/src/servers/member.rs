@@ -52,13 +52,18 @@ pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
     let mut store = open_store(dir.path()).expect("it is empty");
     SAMPLE.batches.iter().for_each(|batch| append(&mut store, batch));
     let any_port = ([127, 0, 0, 1], 0).into();
-    let status = watch::Sender::new(Status { refusing: None, voting: true, ..Status::default() });
+    let status = watch::Sender::new(Status {
+        member: Some(MemberId(0)),
+        refusing: None,
+        voting: true,
+        ..Status::default()
+    });
     let (submissions, mut taken) = mpsc::channel::<Vec<Transaction>>(256);
     let clients = Clients { issuers: vec![issuer().public()], ..Clients::default() };
     let context = Context {
         openings: Default::default(),
-        committee: committee().clone(),
-        me: MemberId(0),
+        committees: watch::channel(std::sync::Arc::new(committee().clone().into())).1,
+        routes: Default::default(),
         config: Config { clients, ..Config::new(any_port, any_port, any_port) },
         reader: store.reader.clone(),
         ids: store.ids.clone(),

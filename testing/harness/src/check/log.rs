@@ -10,8 +10,8 @@ use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use hashbrown::{HashMap, HashSet};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Committee, Header, Height, Inbox, Position, Round, RoundHeader,
-    Transaction, TxId, codec::Codec, merkle::History,
+    Batch, CertifiedHeader, ClosingProof, Committee, Committees, Header, Height, Inbox, Position,
+    Round, RoundHeader, Transaction, TxId, codec::Codec, merkle::History,
 };
 use rayon::prelude::*;
 
@@ -25,7 +25,8 @@ const SIGNATURES_A_CHECK: usize = 1024;
 
 /// The settled log, at eight bytes a transaction.
 pub struct Log {
-    committee: Arc<Committee>,
+    /// Those of the epochs that the log has reached.
+    pub(super) committees: Committees,
     /// From round 1, each with what it forced.
     rounds: Vec<(RoundHeader, Vec<ShortId>)>,
     /// From height 1, each with a prefix of the id of every entry.
@@ -52,7 +53,7 @@ impl Log {
     /// An empty log.
     pub fn new(committee: Arc<Committee>) -> Self {
         Self {
-            committee,
+            committees: committee.into(),
             rounds: Vec::new(),
             batches: Vec::new(),
             history: History::default(),
@@ -67,8 +68,8 @@ impl Log {
     /// must compare the last with the contract's.
     pub fn push_round(&mut self, inbox: Bytes) -> Result<(), Error> {
         let Inbox { round, entries } = Inbox::from_bytes(inbox).map_err(unreadable)?;
-        if self.committee.file().ledger.key().is_some() {
-            round.verify(&self.committee).map_err(unreadable)?;
+        if self.committee().file().ledger.key().is_some() {
+            round.verify(self.committee()).map_err(unreadable)?;
         }
         let (header, last) = (round.header, self.last_round());
         let chained = header.round.0 == self.rounds.len() as u64 + 1
@@ -78,7 +79,7 @@ impl Log {
             let case = format_args!("round {} does not follow the one before", header.round);
             self.violations.add(Promise::Settled, case);
         }
-        for why in faults_of(&self.committee, entries.transactions()) {
+        for why in faults_of(self.committee(), entries.transactions()) {
             self.violations
                 .add(Promise::Authentic, format_args!("in round {}, {why}", header.round));
         }
@@ -90,14 +91,25 @@ impl Log {
 
     /// Takes the next batches, checking their certificates and signatures on every core.
     pub fn push_batches(&mut self, batches: Vec<Bytes>) -> Result<(), Error> {
-        let verify = |bytes| {
-            let batch = Batch::from_bytes(bytes).map_err(unreadable)?;
-            let certified = batch.certified.verify(&self.committee);
-            let faults = faults_of(&self.committee, batch.entries.transactions());
-            Ok((batch, certified, faults))
+        let batches: Result<Vec<_>, _> = batches.into_par_iter().map(Batch::from_bytes).collect();
+        let batches = batches.map_err(unreadable)?;
+        for proof in batches.iter().filter_map(ClosingProof::of) {
+            if let Err(why) = self.committees.learn(&proof) {
+                let case = format_args!(
+                    "settled batch {} is no closing proof: {why}",
+                    proof.header().height
+                );
+                self.violations.add(Promise::Settled, case);
+            }
+        }
+        let verify = |batch: Batch| {
+            let (known, header) = (&self.committees, batch.header());
+            let certified = known.of(header).and_then(|it| batch.certified.verify(it));
+            let faults = faults_of(known.nearest(header.epoch), batch.entries.transactions());
+            (batch, certified, faults)
         };
-        let verified: Result<Vec<_>, Error> = batches.into_par_iter().map(verify).collect();
-        for (batch, certified, faults) in verified? {
+        let verified: Vec<_> = batches.into_par_iter().map(verify).collect();
+        for (batch, certified, faults) in verified {
             let height = batch.header().height;
             if let Err(why) = certified {
                 let case = format_args!("settled batch {height} is not certified: {why}");
@@ -116,7 +128,7 @@ impl Log {
 
     /// The header must extend the log, and be what any round that settled up to it committed to.
     fn check_chain(&mut self, header: &Header) {
-        let genesis = Header::genesis(&self.committee);
+        let genesis = Header::genesis(self.committee());
         let previous = self.batches.last().map_or(&genesis, |(last, _)| &last.header);
         if !header.follows(previous) || header.history_root != self.history.root() {
             let case = format_args!("settled batch {} does not extend the log", header.height);
@@ -153,8 +165,9 @@ impl Log {
 
     fn check_entries(&mut self, batch: &Batch) -> Vec<Option<IdPrefix>> {
         let header = batch.header();
+        let committee = self.committees.nearest(header.epoch);
         let latest_expiry_ms =
-            header.log_time_ms.saturating_add(self.committee.parameters().max_lifetime_ms.into());
+            header.log_time_ms.saturating_add(committee.parameters().max_lifetime_ms.into());
         self.live = self.live.split_off(&(header.log_time_ms / 1000));
         let mut id_prefixes = Vec::with_capacity(header.count as usize);
         for (entry, transaction) in (0..).zip(batch.entries.transactions()) {
@@ -193,8 +206,15 @@ impl Log {
             || self.live.get(&(id.expiry_ms() / 1000)).is_some_and(|ids| ids.contains(&short))
     }
 
+    /// The first committee.
     pub(super) fn committee(&self) -> &Committee {
-        &self.committee
+        self.committees.pinned()
+    }
+
+    /// How many epochs have a batch in the log.
+    pub(super) fn epochs(&self) -> u64 {
+        let last = self.batches.last().map(|(last, _)| last.header.epoch);
+        last.map_or(0, |last| last.saturating_sub(self.committee().epoch()) + 1)
     }
 
     pub(super) fn last_round(&self) -> Option<&RoundHeader> {

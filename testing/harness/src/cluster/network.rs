@@ -45,11 +45,19 @@ impl Reserved {
     }
 }
 
+/// The addresses of a member that may come to replace the one with this number, in the same region.
+pub(super) struct Spare {
+    pub member: MemberId,
+    pub name: String,
+    pub endpoints: Endpoints,
+}
+
 pub(super) struct Network {
     pub ledger: SocketAddr,
     pub ledger_admin: SocketAddr,
     /// Each member, with the settings that send its traffic through the proxy.
     pub members: Vec<(Endpoints, Vec<Setting>)>,
+    pub spares: Vec<Spare>,
     /// For each region, how a client there reaches everyone.
     pub clients: Vec<larkspur_client::Options>,
     peer_cuts: BTreeMap<(MemberId, MemberId), Cut>,
@@ -73,18 +81,24 @@ impl Network {
         let mut reserve = |port| reserved.add(options.base_port.map_or(0, |_| port));
         let (ledger, ledger_admin) =
             (local(reserve(base)?), local(reserve(base.saturating_add(1))?));
-        let mut members = Vec::new();
-        for member in options.ids() {
+        let mut machine = |member, replacement: usize| {
+            let base = base.saturating_add(Endpoints::PORTS.saturating_mul(replacement as u16));
             let mut endpoints = Endpoints::numbered("127.0.0.1", base, member);
             for port in
                 [&mut endpoints.peer_port, &mut endpoints.api_port, &mut endpoints.admin_port]
             {
                 *port = reserve(*port)?;
             }
-            members.push((
-                endpoints,
-                Vec::from_iter(node.map(|it| Setting::new("ethereum_url", url(it)))),
-            ));
+            Ok::<_, Error>(endpoints)
+        };
+        let (mut members, mut spares) = (Vec::new(), Vec::new());
+        for member in options.ids() {
+            let settings = Vec::from_iter(node.map(|it| Setting::new("ethereum_url", url(it))));
+            members.push((machine(member, 0)?, settings));
+            for nth in 1..=options.replacements {
+                let name = format!("member-{member}-{nth}");
+                spares.push(Spare { member, name, endpoints: machine(member, nth)? });
+            }
         }
         let clients = vec![larkspur_client::Options::default(); options.topology.regions()];
         let (peer_cuts, ledger_cuts, proxy) = Default::default();
@@ -92,6 +106,7 @@ impl Network {
             ledger,
             ledger_admin,
             members,
+            spares,
             clients,
             peer_cuts,
             ledger_cuts,
@@ -123,6 +138,12 @@ impl Network {
                 let address = local(self.members[to.index()].0.peer_port);
                 let route = route(topology, region, topology.region_of(to), address);
                 self.peer_cuts.insert((from, to), route.cut.clone());
+                for Spare { name, endpoints, .. } in self.spares.iter().filter(|it| it.member == to)
+                {
+                    let address =
+                        routes.add(Route { to: local(endpoints.peer_port), ..route.clone() })?;
+                    settings.push(Setting::new(&format!("dial.{name}"), address.to_string()));
+                }
                 settings.push(Setting::new(&format!("dial.{to}"), routes.add(route)?.to_string()));
             }
             let (key, ledger) = node.map_or(("ledger_url", self.ledger), |it| ("ethereum_url", it));
@@ -141,6 +162,11 @@ impl Network {
                 let route =
                     route(topology, region, topology.region_of(member), local(endpoints.api_port));
                 client.member_urls.insert(member, url(routes.add(route)?));
+            }
+            for Spare { member, endpoints, .. } in &self.spares {
+                let address = local(endpoints.api_port);
+                let route = route(topology, region, topology.region_of(*member), address);
+                client.later_urls.insert(url(address), url(routes.add(route)?));
             }
             let route = route(topology, region, Topology::LEDGER_REGION, self.ledger);
             client.ledger_url = Some(url(routes.add(route)?));

@@ -149,6 +149,7 @@ impl Cluster {
     pub async fn watch(&mut self) -> Result<(), Error> {
         self.note_exits();
         if self.is_whole() {
+            self.watch_change().await?;
             let free_mib = disk::free_mib(self.layout.dir())?;
             if free_mib < MIN_FREE_MIB {
                 return Err(Error::DiskNearlyFull { free_mib });
@@ -196,7 +197,10 @@ impl Cluster {
     }
 
     pub(super) fn note_exits(&mut self) {
-        for (&node, server) in &mut self.servers {
+        let standing_by = self.changes.servers().map(|(id, server)| (Node::Member(id), server));
+        for (node, server) in
+            self.servers.iter_mut().map(|(&node, it)| (node, it)).chain(standing_by)
+        {
             if let Some((status, report)) = server.process.reap() {
                 (server.health, server.exited_at) = (Health::Down, Some(Instant::now().into()));
                 self.unexpected_exits.push(report.clone());
@@ -217,7 +221,7 @@ impl Cluster {
         std::mem::take(&mut self.unexpected_exits)
     }
 
-    fn fail_on_exits(&mut self) -> Result<(), Error> {
+    pub(super) fn fail_on_exits(&mut self) -> Result<(), Error> {
         self.unexpected_exits().first().map_or(Ok(()), |exit| Err(Error::Cluster(exit.clone())))
     }
 

@@ -118,7 +118,8 @@ impl Cluster {
             return Err(Error::Input("a host needs a layout that was made without --data".into()));
         }
         Ok(Self {
-            _killer: killer,
+            killer,
+            changes: super::changes::Changes::new(&committee, &options.binary),
             servers: [(node, server)].into(),
             anvil: None,
             ethereum: None,

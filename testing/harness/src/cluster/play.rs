@@ -64,7 +64,7 @@ impl Cluster {
         };
         let is_hit = |&node: &Node| is_named(node) && self.has_work_for(action, node);
         let nodes: Vec<_> = self.nodes().into_iter().filter(is_hit).collect();
-        if !action.undoes() && action != Action::Partition {
+        if !action.undoes() && action != Action::Partition && !action.begins_epoch() {
             nodes.iter().for_each(|&node| self.note_down(node, action));
         }
         match action {
@@ -73,6 +73,7 @@ impl Cluster {
             }
             Action::External(_) | Action::ExternalEnd => {}
             _ if nodes.is_empty() => {}
+            Action::Replace | Action::Rotate => self.begin_change(action, members).await?,
             Action::Kill => self.kill(&nodes).await,
             Action::PowerLoss => {
                 self.kill(&nodes).await;
@@ -130,7 +131,7 @@ impl Cluster {
         if !self.has_quorum() {
             self.apply(Action::Restart, Target::All).await?;
         }
-        Ok(())
+        self.finish_change().await
     }
 
     /// Whether a quorum is awake, has recovered, and is on one side of any partition.

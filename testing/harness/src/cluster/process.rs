@@ -88,7 +88,8 @@ pub(super) struct Process {
     log: PathBuf,
     group: i32,
     running: Option<Running>,
-    earlier: Usage,
+    /// What it used before this start, with what the member that it replaced had used.
+    pub(super) earlier: Usage,
     /// Whether its keys were made by this program, and have not run yet.
     pub(super) is_new: bool,
 }

@@ -59,7 +59,11 @@ impl Server {
         let (node, path) = (Node::Member(id), surroundings.layout.config(id));
         let config = Config::load(&path).map_err(failed)?;
         command.extend(["--config".into(), path.into()]);
-        let disk = Disk { data: config.data, snapshot: snapshots.join(node.to_string()), volume };
+        let disk = Disk {
+            data: config.data,
+            snapshot: snapshots.join(surroundings.layout.name_of(node)),
+            volume,
+        };
         let url = network::url(network::local(config.api_listen.port()));
         let api = Some(larkspur_api::member_client(&url).map_err(failed)?);
         Ok(Self { api, ..Self::new(node, command, disk, config.admin_listen, surroundings) })
@@ -120,8 +124,8 @@ impl Server {
         admin: SocketAddr,
         surroundings: &Surroundings,
     ) -> Self {
-        let process =
-            Process::new(node.to_string(), command, surroundings.logs, surroundings.group);
+        let name = surroundings.layout.name_of(node);
+        let process = Process::new(name, command, surroundings.logs, surroundings.group);
         Self {
             process,
             disk,

@@ -103,6 +103,9 @@ pub struct Tally {
     pub(crate) max_preconfirmation_bytes: u64,
     pub(crate) log_entries: u64,
     pub(crate) out_of_order: u64,
+    /// Epochs in the settled log.
+    #[serde(default)]
+    pub(crate) epochs: u64,
     pub(crate) violations: Violations,
 }
 
@@ -125,6 +128,7 @@ impl Tally {
             max_preconfirmation_bytes: 0,
             log_entries: 0,
             out_of_order: 0,
+            epochs: 0,
             violations: Violations::default(),
         }
     }
@@ -196,6 +200,7 @@ impl Tally {
         self.log_entries = self.log_entries.max(other.log_entries);
         // Every share is checked against the whole log.
         self.out_of_order = self.out_of_order.max(other.out_of_order);
+        self.epochs = self.epochs.max(other.epochs);
         self.violations.merge(other.violations);
         Ok(())
     }

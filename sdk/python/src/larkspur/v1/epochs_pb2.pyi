@@ -15,3 +15,19 @@ class ClosingsResponse(_message.Message):
     CLOSING_PROOFS_FIELD_NUMBER: _ClassVar[int]
     closing_proofs: bytes
     def __init__(self, closing_proofs: _Optional[bytes] = ...) -> None: ...
+
+class PlanRequest(_message.Message):
+    __slots__ = ("plan",)
+    PLAN_FIELD_NUMBER: _ClassVar[int]
+    plan: bytes
+    def __init__(self, plan: _Optional[bytes] = ...) -> None: ...
+
+class SubmitPlanResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class PrepareResponse(_message.Message):
+    __slots__ = ("nonce",)
+    NONCE_FIELD_NUMBER: _ClassVar[int]
+    nonce: bytes
+    def __init__(self, nonce: _Optional[bytes] = ...) -> None: ...

@@ -1,0 +1,175 @@
+//! Changes of committee: docs/operate/changes.md.
+
+mod keys;
+mod plan;
+mod show;
+mod sign;
+mod submit;
+
+use std::{fmt, path::PathBuf, time::SystemTime};
+
+use anyhow::Context;
+use larkspur_client::{Client, Options};
+use larkspur_member::{Config, KeyRing, PROTOCOL, operator};
+use larkspur_proof::{Committees, Digest, Height, Plan, codec::Codec};
+use serde::Serialize;
+
+use crate::{
+    common::{Advise, CommitteeArg, Exit, Failure, Output, Result, TrustArgs},
+    user::{self, OutArgs},
+};
+
+/// Change the committee's members, keys, addresses, limits or protocol, and follow such changes
+///
+/// Anyone runs `plan`. Each operator of the current and of the next committee runs `show`, and then
+/// `sign`. Anyone runs `submit` on the signed copies.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Fetch(FetchArgs),
+    Plan(plan::Args),
+    Show(show::Args),
+    Sign(sign::Args),
+    Submit(submit::Args),
+    NewKeys(keys::NewArgs),
+    RetireKeys(keys::RetireArgs),
+    /// Print the version of the members' protocol that this binary speaks
+    Protocol,
+}
+
+/// Fetch and verify the closing proofs that lead from the committee file to the newest committee
+///
+/// It asks the ledger and the members, and lists the epochs. With --out, it saves the proofs, for
+/// `larkspur verify --closing-proofs` and other offline verifiers.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  larkspur epoch fetch --out epochs.lkcp --overwrite")]
+struct FetchArgs {
+    #[command(flatten)]
+    out: OutArgs,
+    #[command(flatten)]
+    committee: TrustArgs,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args, output: Output) -> Result {
+    match args.command {
+        Command::Fetch(args) => fetch(args, output).await,
+        Command::Plan(args) => plan::run(args, output).await,
+        Command::Show(args) => show::run(args, output).await,
+        Command::Sign(args) => sign::run(args, output).await,
+        Command::Submit(args) => submit::run(args, output).await,
+        Command::NewKeys(args) => keys::make(args, output).await,
+        Command::RetireKeys(args) => keys::retire(args, output).await,
+        Command::Protocol => output.print(&PROTOCOL, PROTOCOL),
+    }
+}
+
+/// A client, and all the committees that the network knows of now.
+async fn ask_network(trusted: &TrustArgs) -> Result<(Client, Committees)> {
+    let client = user::connect(trusted, Options::default())?;
+    let known = client.refresh_committees().await.map_err(user::explain)?;
+    Ok((client, known))
+}
+
+/// An operator's own member, which must be running.
+#[derive(clap::Args)]
+struct MemberArgs {
+    /// Your member's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl MemberArgs {
+    async fn load(&self) -> Result<(Config, KeyRing, Committees)> {
+        let config = Config::load(&self.config).advise("see docs/operate/configuration.md")?;
+        let keys = KeyRing::load(&config).advise("run this as the user that runs the member")?;
+        let mut known = CommitteeArg { path: config.committee.clone() }.load()?.into();
+        (operator::learn_from_member(&config, &mut known).await)
+            .with_context(|| format!("cannot ask your member at {}", config.admin_listen))
+            .advise("start the member, and run this on its machine")?;
+        Ok((config, keys, known))
+    }
+}
+
+/// One plan, with the signatures of all its copies.
+fn read_plan(copies: &[PathBuf]) -> Result<Plan> {
+    let mut merged = None::<Plan>;
+    for path in copies {
+        let (bytes, name) = (user::read(path)?, path.display());
+        let copy = Plan::from_bytes(bytes).with_context(|| format!("{name} is not a plan"));
+        let copy = copy.map_err(invalid).advise("give a .lkpl file, which is binary")?;
+        let merge = merged.get_or_insert_with(|| copy.clone()).merge(&copy);
+        (merge.with_context(|| format!("{name} does not go with {}", copies[0].display())))
+            .map_err(invalid)
+            .advise("give only the signed copies of one plan")?;
+    }
+    Ok(merged.context("no plan was given")?)
+}
+
+fn invalid(error: impl Into<anyhow::Error>) -> Failure {
+    Failure::new(Exit::Invalid, error)
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+async fn fetch(args: FetchArgs, output: Output) -> Result {
+    args.out.check()?;
+    let (_, known) = ask_network(&args.committee).await?;
+    if args.out.is_given() {
+        args.out.write(None, "lkcp", &known.closing_proofs())?;
+    }
+    let listing = Listing::of(&known);
+    output.print(&listing, &listing)
+}
+
+/// Every known epoch, from the pinned one.
+#[derive(Serialize)]
+pub struct Listing {
+    epochs: Vec<Row>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    epoch: u64,
+    fingerprint: Digest,
+    members: usize,
+    protocol: Option<u32>,
+    closed_at_height: Option<Height>,
+}
+
+impl Listing {
+    pub fn of(known: &Committees) -> Self {
+        let row = |epoch| {
+            let committee = known.nearest(epoch);
+            Row {
+                epoch,
+                fingerprint: committee.fingerprint(),
+                members: committee.size(),
+                protocol: committee.file().protocol,
+                closed_at_height: known.closings_from(epoch).first().map(|it| it.header().height),
+            }
+        };
+        Self { epochs: (known.pinned().epoch()..=known.newest().epoch()).map(row).collect() }
+    }
+}
+
+impl fmt::Display for Listing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.epochs.iter().try_for_each(
+            |Row { epoch, fingerprint, members, closed_at_height, .. }| {
+                write!(f, "epoch {epoch}: committee {fingerprint} of {members} members, ")?;
+                match closed_at_height {
+                    Some(height) => writeln!(f, "closed by batch {height}"),
+                    None => write!(f, "the newest known"),
+                }
+            },
+        )
+    }
+}

@@ -1,0 +1,142 @@
+//! Writing a plan. Whoever does so needs no key, and is not trusted.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use larkspur_member::PROTOCOL;
+use larkspur_proof::{CommitteeFile, MemberEntry, Plan, codec::Codec};
+
+use super::{ask_network, invalid, now_ms, show::Summary};
+use crate::{
+    common::{Advise, Output, Result, TrustArgs},
+    setup::read_json,
+    user::OutArgs,
+};
+
+/// Step 1, for anyone: write a plan, which names the next committee
+///
+/// An entry is the entry.json of `larkspur setup member`, or the file of `larkspur epoch new-keys`.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  larkspur epoch plan --replace acme=globex.json")]
+#[command(mut_arg("out", |it| it.help("Write the plan to this file [default: plan.lkpl]")))]
+pub struct Args {
+    /// Add a member
+    #[arg(long, value_name = "ENTRY")]
+    add: Vec<PathBuf>,
+    /// Remove the member of this name
+    #[arg(long, value_name = "NAME")]
+    remove: Vec<String>,
+    /// Give the seat of the member of this name to a new one
+    #[arg(long, value_name = "NAME=ENTRY", value_parser = assignment)]
+    replace: Vec<(String, String)>,
+    /// Give the member that this entry names the entry's keys
+    #[arg(long, value_name = "ENTRY")]
+    rotate: Vec<PathBuf>,
+    /// Change where other members reach a member
+    #[arg(long, value_name = "NAME=HOST:PORT", value_parser = assignment)]
+    peer_address: Vec<(String, String)>,
+    /// Change where clients reach a member
+    #[arg(long, value_name = "NAME=URL", value_parser = assignment)]
+    url: Vec<(String, String)>,
+    /// Change where the ledger is reached
+    #[arg(long, value_name = "URL")]
+    ledger_url: Option<String>,
+    /// Raise the limit on a payload
+    #[arg(long, value_name = "N")]
+    max_payload_bytes: Option<u32>,
+    /// Raise how far ahead a transaction's expiry may be
+    #[arg(long, value_name = "MS")]
+    max_lifetime_ms: Option<u32>,
+    /// Raise the number of positions in one segment
+    #[arg(long, value_name = "N")]
+    max_segment_length: Option<u32>,
+    /// Raise the number of transactions that the ledger accepts in one round
+    #[arg(long, value_name = "N")]
+    max_forced_per_round: Option<u32>,
+    /// Switch to this version of the members' protocol, as the new release's `larkspur epoch protocol` prints it
+    #[arg(long, value_name = "N")]
+    protocol: Option<u32>,
+    /// How long the plan can be carried out. Once signed, it cannot be withdrawn before then
+    #[arg(long, value_name = "SECONDS", default_value_t = 3_600)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    expires_in: u32,
+    #[command(flatten)]
+    out: OutArgs,
+    #[command(flatten)]
+    committee: TrustArgs,
+}
+
+fn assignment(text: &str) -> anyhow::Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("a member's name and = must come first")?;
+    Ok((name.into(), value.into()))
+}
+
+pub async fn run(args: Args, output: Output) -> Result {
+    let (_, known) = ask_network(&args.committee).await?;
+    let (current, advice) = (known.newest(), "`larkspur status` lists the current members");
+    let file = args.next_file(current.file()).advise(advice)?;
+    let expiry_ms = now_ms() + u64::from(args.expires_in) * 1_000;
+    let plan = Plan::new(current, serde_json::to_vec(&file)?.into(), expiry_ms).map_err(invalid)?;
+    let (summary, out) = (Summary::of(&plan, current)?, args.out.or("plan.lkpl"));
+    out.check()?;
+    let path = out.write(None, "lkpl", &plan.to_bytes())?;
+    let next = format!("Send {} to every operator of both committees.", path.display());
+    output.print(&summary, format_args!("{summary}\n{next}"))
+}
+
+impl Args {
+    fn next_file(&self, current: &CommitteeFile) -> anyhow::Result<CommitteeFile> {
+        let protocol = current.protocol.unwrap_or(self.protocol.unwrap_or(PROTOCOL));
+        ensure!(
+            self.protocol.is_none_or(|it| it >= protocol),
+            "the protocol is already {protocol}"
+        );
+        let mut file = CommitteeFile {
+            version: CommitteeFile::VERSION_WITH_PROTOCOL,
+            epoch: current.epoch.saturating_add(1),
+            protocol: self.protocol.or(Some(protocol)),
+            ..current.clone()
+        };
+        self.change_members(&mut file.members)?;
+        file.ledger.url = self.ledger_url.clone().unwrap_or(file.ledger.url);
+        let limits = &mut file.parameters;
+        for (limit, raised) in [
+            (&mut limits.max_payload_bytes, self.max_payload_bytes),
+            (&mut limits.max_lifetime_ms, self.max_lifetime_ms),
+            (&mut limits.max_segment_length, self.max_segment_length),
+            (&mut limits.max_forced_per_round, self.max_forced_per_round),
+        ] {
+            *limit = raised.unwrap_or(*limit);
+        }
+        Ok(file)
+    }
+
+    fn change_members(&self, members: &mut Vec<MemberEntry>) -> anyhow::Result<()> {
+        let entry = |path: &Path| read_json::<MemberEntry>(path, "a member's entry");
+        for path in &self.rotate {
+            let new = entry(path)?;
+            let old = named(members, &new.name)?;
+            *old =
+                MemberEntry { peer_address: old.peer_address.clone(), url: old.url.clone(), ..new };
+        }
+        for (name, address) in &self.peer_address {
+            named(members, name)?.peer_address.clone_from(address);
+        }
+        for (name, url) in &self.url {
+            named(members, name)?.url.clone_from(url);
+        }
+        for name in &self.remove {
+            named(members, name)?;
+            members.retain(|member| member.name != *name);
+        }
+        for (name, path) in &self.replace {
+            *named(members, name)? = entry(path.as_ref())?;
+        }
+        self.add.iter().try_for_each(|path| entry(path).map(|new| members.push(new)))
+    }
+}
+
+fn named<'a>(members: &'a mut [MemberEntry], name: &str) -> anyhow::Result<&'a mut MemberEntry> {
+    let found = members.iter_mut().find(|member| member.name == name);
+    found.with_context(|| format!("the committee has no member called {name:?}"))
+}

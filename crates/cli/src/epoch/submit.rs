@@ -1,0 +1,92 @@
+//! Giving a signed plan to the members, and waiting until they have carried it out.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::anyhow;
+use larkspur_client::{Client, Code};
+use larkspur_member::operator;
+use larkspur_proof::{Committee, Committees, Plan};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use super::{ask_network, invalid, now_ms, read_plan, show::Summary};
+use crate::{
+    common::{Exit, Failure, Output, Result, TrustArgs},
+    user,
+};
+
+const POLL: Duration = Duration::from_millis(500);
+
+/// Step 4, for anyone: give a signed plan to the members, and wait until its epoch has closed
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  larkspur epoch submit signed/*.lkpl")]
+pub struct Args {
+    /// The signed copies of the plan
+    #[arg(value_name = "PLAN", required = true)]
+    copies: Vec<PathBuf>,
+    /// Go ahead with the acceptances of a quorum of the next committee, instead of all of it
+    // There is no gain to measure. Off because a member that has not accepted may not be ready, and then
+    // uses up one of the f faults from the start. Use it when a member is known to be down (journal 841).
+    #[arg(long)]
+    quorum: bool,
+    /// Stop waiting after this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+    #[command(flatten)]
+    committee: TrustArgs,
+}
+
+pub async fn run(args: Args, output: Output) -> Result {
+    let plan = read_plan(&args.copies)?;
+    let (client, known) = ask_network(&args.committee).await?;
+    let next = plan
+        .verify(known.newest(), now_ms())
+        .map_err(|error| invalid(error).advise("nothing was submitted"))?;
+    let lacking = Summary::of(&plan, known.newest())?.lacks_acceptances.join(", ");
+    if !lacking.is_empty() && !args.quorum {
+        let error =
+            anyhow!("these members of the next committee have not accepted the plan: {lacking}");
+        return Err(
+            invalid(error).advise("get their signatures, or go on without them with --quorum")
+        );
+    }
+    let closing = carry_out(&client, known.newest(), &plan);
+    let known =
+        timeout(Duration::from_secs(args.timeout.into()), closing).await.map_err(|_| {
+            Failure::new(Exit::Unknown, anyhow!("the epoch has not closed yet"))
+                .advise("the plan holds until it expires; `larkspur status` shows who has it")
+        })??;
+    let (epoch, height) = (next.epoch(), known.closings_from(plan.epoch)[0].header().height);
+    if known.nearest(epoch).file() != next.file() {
+        let error = anyhow!("another plan has closed epoch {}", plan.epoch);
+        return Err(
+            Failure::new(Exit::Refused, error).advise("see `larkspur status`, and plan again")
+        );
+    }
+    let fingerprint = next.fingerprint();
+    output.print(
+        &json!({ "epoch": epoch, "fingerprint": fingerprint, "closed_at_height": height }),
+        format_args!("Batch {height} has handed over to committee {fingerprint} of epoch {epoch}."),
+    )
+}
+
+/// A member that restarts forgets the plan, so it is submitted until the epoch has closed.
+async fn carry_out(client: &Client, current: &Committee, plan: &Plan) -> Result<Committees> {
+    loop {
+        let answers = operator::submit(plan, &current.file().members).await;
+        sleep(POLL).await;
+        let known = client.refresh_committees().await.map_err(user::explain)?;
+        if known.newest().epoch() > plan.epoch {
+            return Ok(known);
+        }
+        if answers.iter().all(|answer| answer.is_err()) {
+            let mut refusals = answers.into_iter().filter_map(|answer| answer.err());
+            if let Some(refusal) = refusals.find(|it| it.code != Code::Unreachable) {
+                return Err(
+                    Failure::new(Exit::Refused, refusal).context("no member took the plan".into())
+                );
+            }
+        }
+    }
+}

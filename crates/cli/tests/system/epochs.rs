@@ -1,0 +1,135 @@
+//! Changes of committee under load, with members that fail around them.
+
+use std::{fs, time::Duration};
+
+use larkspur_client::{Inclusion, Outcome, Route};
+use larkspur_harness::{
+    cluster::Options,
+    faults::{Action, Target},
+};
+use larkspur_proof::{MemberId, Preconfirmation};
+use tokio::{task::JoinSet, time::sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    stage::{Stage, committee_of},
+    till::Till,
+};
+
+async fn change(stage: &mut Stage, action: Action, target: Target) {
+    stage.cluster.apply(action, target).await.unwrap();
+    stage.cluster.switch_off_leavers().await.unwrap();
+}
+
+async fn until_in_epoch(stage: &Stage, member: MemberId, epoch: u64) {
+    stage.client.refresh_committees().await.unwrap();
+    stage
+        .status_once(member, "votes in the newest epoch", |it| it.epoch == epoch && it.voting)
+        .await;
+}
+
+/// Submits each payment once, until `stop`. All must be confirmed.
+async fn pay_without_fail(till: Till, stop: CancellationToken) -> Vec<Preconfirmation> {
+    let mut payments = JoinSet::new();
+    while stop.run_until_cancelled(sleep(Duration::from_millis(20))).await.is_some() {
+        let till = till.clone();
+        payments.spawn(async move { till.submit(&till.sign(10, 100), Route::Nearest).await });
+    }
+    let confirmed = |outcome| match outcome {
+        Outcome::Confirmed(confirmed) => confirmed,
+        other => panic!("a payment ended as {other:?}"),
+    };
+    payments.join_all().await.into_iter().flatten().map(confirmed).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_three_changes_no_first_member_remains_and_every_payment_has_been_confirmed() {
+    let mut stage = Stage::start(Options { replacements: 2, ..committee_of(4) }).await;
+    let stop = CancellationToken::new();
+    let paying = tokio::spawn(pay_without_fail(stage.till.clone(), stop.clone()));
+    let mut held = stage.till.confirm(1).await;
+    for (action, target) in [
+        (Action::Replace, Target::members([0, 1])),
+        (Action::Rotate, Target::All),
+        (Action::Replace, Target::All),
+    ] {
+        change(&mut stage, action, target).await;
+        held.extend(stage.till.confirm(1).await);
+    }
+    stop.cancel();
+    let paid = paying.await.unwrap();
+    assert!((1..=4).all(|epoch| paid.iter().any(|it| it.header().epoch == epoch)));
+
+    // It has only the first committee file, and all the members in that are off.
+    let newcomer = stage.cluster.client().unwrap();
+    for (proof, epoch) in held.iter().zip(1..) {
+        assert_eq!(proof.header().epoch, epoch);
+        newcomer.wait_honoured(proof).await.unwrap();
+        assert!(matches!(newcomer.check(proof).await, Ok(Inclusion::Settled(_))));
+    }
+    stage.prove_that_it_signs(MemberId(2)).await;
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_slept_while_all_its_peers_were_replaced_comes_back_unaided() {
+    let mut stage = Stage::start(Options { replacements: 2, ..committee_of(4) }).await;
+    let (sleeper, _paying) = (MemberId(3), stage.till.keep_paying());
+    stage.till.confirm(10).await;
+    stage.hit(Action::Kill, sleeper).await;
+    change(&mut stage, Action::Replace, Target::members([0])).await;
+    change(&mut stage, Action::Replace, Target::members([1, 2])).await;
+    stage.hit(Action::Restart, sleeper).await;
+    until_in_epoch(&stage, sleeper, 3).await;
+    stage.prove_that_it_signs(sleeper).await;
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_that_are_old_empty_or_without_closing_proofs_find_the_newest_epoch_without_the_ledger()
+ {
+    let mut stage = Stage::start(Options { replacements: 1, ..committee_of(4) }).await;
+    let _paying = stage.till.keep_paying();
+    let [joiner, wiped, old, damaged] = [0, 1, 2, 3].map(MemberId);
+    stage.till.confirm(10).await;
+    stage.hit(Action::SnapshotDisk, old).await;
+    change(&mut stage, Action::Replace, Target::members([joiner.0])).await;
+    // The second rotation erases the first keys.
+    change(&mut stage, Action::Rotate, Target::All).await;
+    change(&mut stage, Action::Rotate, Target::All).await;
+    stage.cluster.kill_ledger().await;
+    for (action, member) in
+        [(Action::Wipe, joiner), (Action::Wipe, wiped), (Action::RollbackDisk, old)]
+    {
+        stage.hit(action, member).await;
+        until_in_epoch(&stage, member, 4).await;
+        stage.cluster.wait_until_ready().await.unwrap();
+    }
+    stage.hit_all(Action::Kill).await;
+    fs::remove_file(stage.config(damaged).data.join("closing-proofs")).unwrap();
+    stage.hit_all(Action::Restart).await;
+    stage.prove_that_it_signs(damaged).await;
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn everyone_may_be_killed_while_a_plan_is_signed_submitted_or_just_carried_out() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let _paying = stage.till.keep_paying();
+    let moments = ["is_submitted=false", "is_submitted=true", "an epoch has closed"];
+    for (moment, epoch) in moments.into_iter().zip(2..) {
+        let count = |stage: &Stage| stage.log(MemberId(0)).matches(moment).count();
+        let before = count(&stage);
+        stage.hit_all(Action::Rotate).await;
+        crate::stage::until(moment, async || count(&stage) > before).await;
+        stage.hit_all(Action::Kill).await;
+        stage.hit_all(Action::Restart).await;
+        stage.cluster.finish_change().await.unwrap();
+        for member in stage.everyone().iter() {
+            until_in_epoch(&stage, member, epoch).await;
+        }
+        stage.cluster.wait_until_ready().await.unwrap();
+        assert_eq!(stage.till.confirm(1).await[0].header().epoch, epoch);
+    }
+    stage.finish().await;
+}

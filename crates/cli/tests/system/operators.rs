@@ -1,0 +1,269 @@
+//! The commands of docs/operate/changes.md, as operators run them.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use larkspur_client::Route;
+use larkspur_harness::faults::Action;
+use larkspur_member::{Config, PROTOCOL};
+use larkspur_proof::{Height, MemberId};
+use rustix::process::{Signal, kill_process};
+use serde_json::Value;
+use tokio::{
+    net::TcpSocket,
+    process::{Child, Command},
+};
+
+use crate::stage::{BINARY, Stage, committee_of, http_get, larkspur, metric, until};
+
+const FOUNDERS: [&str; 4] = ["member-0", "member-1", "member-2", "member-3"];
+
+async fn run(dir: &Path, arguments: &str) -> Value {
+    let (code, mut printed) = larkspur(dir, arguments).await;
+    assert_eq!(code, 0, "{arguments}: {printed:?}");
+    printed.remove(0)
+}
+
+async fn assert_refused(dir: &Path, arguments: &str, exit_code: i32, why: &str) {
+    let (code, printed) = larkspur(dir, arguments).await;
+    let error = printed[0]["error"].as_str().unwrap_or_default();
+    assert!(code == exit_code && error.contains(why), "{arguments}: {code}, {printed:?}");
+}
+
+/// Writes plan.lkpl, and returns its digest.
+async fn plan(dir: &Path, changes: &str) -> String {
+    let plan = run(dir, &format!("epoch plan --overwrite {changes}")).await;
+    plan["digest"].as_str().unwrap().to_owned()
+}
+
+fn signing(operator: &str, digest: &str) -> String {
+    format!("epoch sign plan.lkpl --config {operator}/member.toml --digest {digest}")
+}
+
+async fn sign(dir: &Path, operators: &[&str], digest: &str) {
+    for operator in operators {
+        run(dir, &signing(operator, digest)).await;
+    }
+}
+
+async fn until_readyz_says(config: &Config, word: &str) {
+    let says = |text: String| text.trim_end().ends_with(word);
+    until(word, async || http_get(config.admin_listen, "/readyz").await.is_some_and(says)).await;
+}
+
+/// A member that is set up by the commands, in the folder `joiner`.
+struct Joiner {
+    config: Config,
+    dir: PathBuf,
+    _ports: [TcpSocket; 3],
+}
+
+impl Joiner {
+    async fn set_up(stage: &Stage) -> Self {
+        let ports = [(); 3].map(|()| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            socket
+        });
+        let [peer, api, admin] = ports.each_ref().map(|it| it.local_addr().unwrap());
+        let (dir, first) = (stage.cluster.layout().dir(), stage.cluster.committee().fingerprint());
+        let entry = format!("--name joiner --peer-address {peer} --url http://{api}");
+        run(dir, &format!("setup member --dir joiner {entry}")).await;
+        let join = format!(
+            "setup join --dir joiner --committee committee.json --fingerprint {first} \
+             --peer-listen {peer} --api-listen {api} --admin-listen {admin}"
+        );
+        assert_refused(dir, &join, 1, "no member's").await;
+        run(dir, &format!("{join} --standby")).await;
+        let config = Config::load(&dir.join("joiner/member.toml")).unwrap();
+        Self { config, dir: dir.into(), _ports: ports }
+    }
+
+    fn start(&self) -> Child {
+        let log = File::options().create(true).append(true).open(self.dir.join("logs/joiner.log"));
+        let mut command = Command::new(BINARY);
+        command.args(["member", "--config", "joiner/member.toml"]).current_dir(&self.dir);
+        command.stderr(log.unwrap()).kill_on_drop(true).spawn().unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_joins_a_pruned_log_and_another_leaves_once_its_last_batch_has_settled() {
+    let mut options = committee_of(4);
+    options.parameters.max_lifetime_ms = 4_000;
+    options.settings.push("retention_seconds=1".parse().unwrap());
+    let mut stage = Stage::start(options).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    for member in stage.everyone().iter() {
+        until("the members have pruned", async || {
+            stage.till.confirm_by(50, 60_000, Route::Nearest).await;
+            stage.status(member).await.oldest_height > Height(1)
+        })
+        .await;
+    }
+    let (joiner, _paying) = (Joiner::set_up(&stage).await, stage.till.keep_paying());
+    let mut process = joiner.start();
+    for is_wiped in [false, true] {
+        until_readyz_says(&joiner.config, "standby").await;
+        process.kill().await.unwrap();
+        if is_wiped {
+            fs::remove_dir_all(&joiner.config.data).unwrap();
+        }
+        process = joiner.start();
+    }
+    until_readyz_says(&joiner.config, "standby").await;
+    assert!(metric(joiner.config.admin_listen, "larkspur_oldest_height").await > Some(1));
+
+    // Every member that stays gets another number.
+    let changes = "--remove member-0 --add joiner/entry.json --max-payload-bytes 70000 --max-lifetime-ms 60000";
+    let digest = plan(dir, changes).await;
+    sign(dir, &FOUNDERS, &digest).await;
+    assert_refused(dir, "epoch submit plan.lkpl", 3, "have not accepted the plan: joiner").await;
+    run(dir, &format!("{} --out joiner.lkpl", signing("joiner", &digest))).await;
+    assert_eq!(run(dir, "status").await["members"][1]["plan"], *digest);
+    stage.hit_all(Action::LedgerStall).await;
+    assert_eq!(run(dir, "epoch submit plan.lkpl joiner.lkpl").await["epoch"], 2);
+    let leaver = stage.config(MemberId(0));
+    until_readyz_says(&leaver, "leaving").await;
+    stage.hit_all(Action::LedgerResume).await;
+    until_readyz_says(&leaver, "standby").await;
+
+    // The ledger starts only once a quorum of its present committee has vouched for it.
+    stage.hit(Action::Kill, MemberId(0)).await;
+    until_readyz_says(&joiner.config, "ok").await;
+    stage.cluster.kill_ledger().await;
+    stage.cluster.heal_all().await.unwrap();
+    stage.hit(Action::Kill, MemberId(1)).await;
+    stage.client.refresh_committees().await.unwrap();
+    let large = stage.till.confirm_by(1, 70_000, Route::Nearest).await.remove(0);
+    assert!(large.certified.certificate().signers.contains(MemberId(3)));
+    let metrics = http_get(joiner.config.admin_listen, "/metrics").await.unwrap();
+    for line in ["larkspur_epoch 2", "larkspur_peer_up{peer=\"member-1\"} 0"] {
+        assert!(metrics.lines().any(|it| it == line), "{line} is not in {metrics}");
+    }
+    stage.till.audit().await;
+    process.kill().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_that_is_malformed_expired_short_of_signatures_or_replayed_changes_nothing() {
+    let stage = Stage::start(committee_of(4)).await;
+    let dir = stage.cluster.layout().dir();
+    for (changes, code, why) in [
+        ("--remove nobody", 1, "no member called \"nobody\""),
+        ("--max-lifetime-ms 1000", 3, "max_lifetime_ms may not fall"),
+        ("--url member-1=ftp://x", 3, "a URL is http"),
+        ("--add committee.json", 1, "is not a member's entry"),
+    ] {
+        assert_refused(dir, &format!("epoch plan {changes}"), code, why).await;
+    }
+    assert_refused(dir, "epoch submit committee.json", 3, "is not a plan").await;
+    let expired = plan(dir, "--expires-in 1").await;
+    until("the plan expires", async || {
+        larkspur(dir, "epoch submit plan.lkpl").await.1[0].to_string().contains("expired")
+    })
+    .await;
+    assert_refused(dir, &signing("member-0", &expired), 3, "expired").await;
+
+    let digest = plan(dir, "").await;
+    assert_refused(dir, &signing("member-0", &expired), 3, "not the plan with that digest").await;
+    sign(dir, &FOUNDERS[..2], &digest).await;
+    assert_refused(dir, "epoch submit plan.lkpl --quorum", 3, "have not: member-2, member-3").await;
+    // The members check for themselves.
+    let assert_members_refuse = async |why: &str| {
+        let plan =
+            larkspur_proof::codec::Codec::from_bytes(fs::read(dir.join("plan.lkpl")).unwrap());
+        let members = &stage.cluster.committee().file().members;
+        for answer in larkspur_member::operator::submit(&plan.unwrap(), members).await {
+            assert!(answer.as_ref().is_err_and(|it| it.message.contains(why)), "{answer:?}");
+        }
+    };
+    assert_members_refuse("it needs 3").await;
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 1);
+
+    sign(dir, &FOUNDERS[2..3], &digest).await;
+    run(dir, "epoch submit plan.lkpl --quorum").await;
+    assert_refused(dir, "epoch submit plan.lkpl --quorum", 3, "has closed already").await;
+    for member in stage.everyone().iter() {
+        stage.status_once(member, "is in the next epoch", |it| it.epoch == 2).await;
+    }
+    assert_members_refuse("has closed already").await;
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 2);
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_are_rotated_in_files_and_into_a_secrets_manager() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let (dir, [in_file, managed]) =
+        (&stage.cluster.layout().dir().to_owned(), [0, 1].map(MemberId));
+    let old = fs::read(stage.config(in_file).key).unwrap();
+    run(dir, "epoch new-keys --config member-0/member.toml --out 0.json").await;
+    let mut printing = Command::new(BINARY);
+    printing.args(
+        "epoch new-keys --config member-1/member.toml --out 1.json --print-secret".split(' '),
+    );
+    let secret = String::from_utf8(printing.current_dir(dir).output().await.unwrap().stdout);
+    let command = vec!["printf".into(), "%s".into(), secret.unwrap()];
+
+    let digest = plan(dir, "--rotate 0.json --rotate 1.json").await;
+    assert_refused(dir, &signing("member-1", &digest), 3, "but not with your keys").await;
+    stage.configure(managed, |config| config.next_key_command = command.clone());
+    assert_refused(dir, &signing("member-1", &digest), 4, "does not have the keys").await;
+    kill_process(stage.pid(managed), Signal::HUP).unwrap();
+    until("it has reloaded", async || stage.log(managed).contains("reloaded")).await;
+    sign(dir, &FOUNDERS, &digest).await;
+    let retiring = "epoch retire-keys --config member-0/member.toml";
+    assert_refused(dir, retiring, 1, "no new keys of this member's have a seat").await;
+    stage.hit_all(Action::LedgerStall).await;
+    run(dir, "epoch submit plan.lkpl").await;
+    stage.status_once(in_file, "is in the next epoch", |it| it.epoch == 2).await;
+    assert_refused(dir, retiring, 1, "has not settled yet").await;
+    stage.hit_all(Action::LedgerResume).await;
+    until("the keys retire", async || larkspur(dir, retiring).await.0 == 0).await;
+    assert_ne!(fs::read(stage.config(in_file).key).unwrap(), old);
+
+    fs::remove_file(stage.config(managed).key).unwrap();
+    stage.configure(managed, |it| it.key_command = std::mem::take(&mut it.next_key_command));
+    stage.hit_all(Action::Kill).await;
+    stage.hit_all(Action::Restart).await;
+    stage.prove_that_it_signs(in_file).await;
+    stage.prove_that_it_signs(managed).await;
+    stage.finish().await;
+}
+
+/// No release speaks a later protocol, so a script stands in for one, and says how it was run.
+#[tokio::test(flavor = "multi_thread")]
+async fn at_the_end_of_an_epoch_each_member_becomes_the_binary_that_speaks_the_next_protocol() {
+    let stage = Stage::start(committee_of(4)).await;
+    let (dir, next) = (stage.cluster.layout().dir(), PROTOCOL + 1);
+    let script = "#!/bin/sh\n[ $1 = epoch ] && exec cat $0.protocol\necho \"process $$ ran $*\" >&2\nexec sleep 600\n";
+    fs::write(dir.join("next"), script).unwrap();
+    fs::set_permissions(dir.join("next"), fs::Permissions::from_mode(0o755)).unwrap();
+    fs::write(dir.join("next.protocol"), PROTOCOL.to_string()).unwrap();
+
+    let digest = plan(dir, &format!("--protocol {next}")).await;
+    assert_refused(dir, &signing("member-0", &digest), 4, "stage one as `next_binary`").await;
+    for member in stage.everyone().iter() {
+        stage.configure(member, |config| config.next_binary = Some(dir.join("next")));
+        kill_process(stage.pid(member), Signal::HUP).unwrap();
+        until("it has reloaded", async || stage.log(member).contains("reloaded")).await;
+    }
+    assert_refused(dir, &signing("member-0", &digest), 4, "is not ready for protocol").await;
+    fs::write(dir.join("next.protocol"), next.to_string()).unwrap();
+    sign(dir, &FOUNDERS, &digest).await;
+    let has_taken_over = async |member| {
+        let (pid, config) =
+            (stage.cluster.pid(member).unwrap(), stage.cluster.layout().config(member));
+        let said = format!("process {pid} ran member --config {}", config.display());
+        until("the next binary runs", async || stage.log(member).contains(&said)).await;
+        assert!(stage.config(member).data.join("closing-proofs").exists());
+    };
+    let taking_over = futures::future::join_all(stage.everyone().iter().map(has_taken_over));
+    // The scripts serve no closing proof, so the command cannot see the end.
+    tokio::join!(larkspur(dir, "epoch submit plan.lkpl --timeout 5"), taking_over);
+}

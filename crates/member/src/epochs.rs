@@ -1,0 +1,151 @@
+//! The committees that a member knows of. It keeps their closing proofs, and asks for those that it
+//! has missed.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use larkspur_api::{
+    Channel, Code, MAX_CLOSINGS_BYTES, Refusal,
+    v1::{ClosingsRequest, epochs_client::EpochsClient},
+};
+use larkspur_proof::{ClosingProof, Committee, Committees};
+use larkspur_protocol::Halt;
+use larkspur_store::Reader;
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use tokio::{
+    sync::watch,
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{RunError, Status};
+
+/// How often the member looks whether its log has grown.
+const WATCH_PERIOD: Duration = Duration::from_millis(100);
+/// While a plan is being carried out, a log that stands still for this long may have missed its end.
+const PATIENCE_WITH_A_PLAN: Duration = Duration::from_millis(300);
+/// For one page of closing proofs.
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+
+/// The pinned committee, and all that the closing proofs on this member's disk lead to.
+pub struct Epochs {
+    known: watch::Sender<Arc<Committees>>,
+    log: Reader,
+    /// Held while a closing proof is checked and saved.
+    learning: Mutex<()>,
+}
+
+impl Epochs {
+    /// Reads each copy of the file as far as it is intact. What none has is fetched again.
+    pub fn load(pinned: Arc<Committee>, log: Reader) -> Result<Self, larkspur_store::Error> {
+        let (mut known, copies) = (Committees::from(pinned), log.closing_proofs()?);
+        for copy in &copies {
+            if let Err(error) = known.learn_file(copy.clone()) {
+                tracing::warn!(%error, "a closing proof on the disk is damaged");
+            }
+        }
+        let whole = known.closing_proofs();
+        if !whole.is_empty() && copies.iter().any(|copy| *copy != whole) {
+            log.save_closing_proofs(&whole)?;
+        }
+        Ok(Self { known: watch::Sender::new(Arc::new(known)), log, learning: Mutex::default() })
+    }
+
+    pub fn known(&self) -> Arc<Committees> {
+        self.known.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<Committees>> {
+        self.known.subscribe()
+    }
+
+    /// Waits for the closing proof of `epoch`.
+    pub async fn closing_of(&self, epoch: u64) -> ClosingProof {
+        let mut known = self.subscribe();
+        let known = known.wait_for(|known| known.newest().epoch() > epoch).await;
+        known.expect("this has the sender").closings_from(epoch)[0].clone()
+    }
+
+    /// Entering (N6): nothing acts on a closing proof until it is synced. It blocks until then, and
+    /// returns false for a proof that does not verify.
+    pub fn learn(&self, proof: &ClosingProof) -> Result<bool, RunError> {
+        let _learning = self.learning.lock();
+        let mut known = Committees::clone(&self.known());
+        match known.learn(proof) {
+            Ok(true) => self.log.save_closing_proofs(&known.closing_proofs())?,
+            Ok(false) => return Ok(true),
+            Err(_) if known.rivals().is_none() => return Ok(false),
+            Err(_) => {
+                let (height, rival) = (proof.header().height, Some(proof.certified.clone()));
+                return Err(Halt::Forked { height, rival }.into());
+            }
+        }
+        let (epoch, height) = (proof.header().epoch, proof.header().height.0);
+        tracing::info!(epoch, height, next = %known.newest().fingerprint(), "an epoch has closed");
+        self.known.send_replace(Arc::new(known));
+        Ok(true)
+    }
+
+    /// A sleeper (N12): asks the ledger and one member for closing proofs at the start, and then for
+    /// as long as the log has stood still for `patience`.
+    pub async fn keep_up(
+        self: Arc<Self>,
+        ledger_url: String,
+        patience: Duration,
+        status: watch::Receiver<Status>,
+    ) -> Infallible {
+        let newest = || self.log.heights().map(|heights| *heights.end());
+        // A server that hangs holds up no other, and its calls time out.
+        let mut calls = JoinSet::new();
+        loop {
+            let known = self.known();
+            let member = known.newest().file().members.choose(&mut rand::rng());
+            for url in member.map(|it| &it.url).into_iter().chain([&ledger_url]) {
+                calls.spawn(self.clone().ask(url.clone()));
+            }
+            let (mut height, mut since) = (newest(), Instant::now());
+            let is_closing = || status.borrow().plan.is_some_and(|plan| plan.is_submitted);
+            while since.elapsed() < if is_closing() { PATIENCE_WITH_A_PLAN } else { patience } {
+                sleep(WATCH_PERIOD).await;
+                if height != newest() {
+                    (height, since) = (newest(), Instant::now());
+                }
+                while calls.try_join_next().is_some() {}
+            }
+        }
+    }
+
+    async fn ask(self: Arc<Self>, url: String) -> Option<()> {
+        let source = dial(url).await.ok()?;
+        loop {
+            let after = self.known().newest().epoch();
+            let (page, epochs) = (closings(source.clone(), after).await.ok()?, self.clone());
+            let learn = move |proof| {
+                let learnt = epochs.learn(&proof);
+                learnt.inspect_err(|error| tracing::error!(%error, "cannot keep a closing proof"))
+            };
+            let learn_all = move || page.into_iter().all(|proof| learn(proof).unwrap_or(false));
+            spawn_blocking(learn_all).await.ok()?;
+            (self.known().newest().epoch() > after).then_some(())?;
+        }
+    }
+}
+
+/// A connection that is closed when it is dropped.
+pub async fn dial(url: String) -> Result<Channel, Refusal> {
+    // For `https`, this reads the system's roots from the disk.
+    let channel = spawn_blocking(move || larkspur_api::channel(&url)).await;
+    let channel = channel.map_err(|_| Code::ShuttingDown)?;
+    channel.map_err(|error| Refusal::new(Code::Unreachable, error.to_string()))
+}
+
+/// One page of the closing proofs that `source` has from epoch `after` on. They are not verified.
+pub async fn closings(source: Channel, after: u64) -> Result<Vec<ClosingProof>, Refusal> {
+    let mut source = EpochsClient::new(source).max_decoding_message_size(2 * MAX_CLOSINGS_BYTES);
+    let page = timeout(ANSWER_TIME, source.closings(ClosingsRequest { after })).await;
+    let page = page.map_err(|_| Code::Unreachable)??.into_inner().closing_proofs;
+    let proofs = ClosingProof::all_from_bytes(page)?.into_iter().zip(after..);
+    Ok(proofs
+        .map_while(|(proof, epoch)| (proof.header().epoch == epoch).then_some(proof))
+        .collect())
+}

@@ -1,0 +1,100 @@
+//! An operator's side of a change of committee. Only [`sign`] needs keys, and only its own member's.
+
+use std::{net::Ipv4Addr, time::Duration};
+
+use futures::future::join_all;
+use larkspur_api::{
+    Channel, Code, Refusal,
+    v1::{PlanRequest, operator_client::OperatorClient, plans_client::PlansClient},
+};
+use larkspur_proof::{Committees, MemberEntry, Plan, PlanError, codec::Codec};
+use tokio::time::timeout;
+
+use crate::{
+    Config, KeyRing,
+    epochs::{closings, dial},
+};
+
+const ANSWER_TIME: Duration = Duration::from_secs(10);
+
+/// Why an operator cannot sign a plan.
+#[derive(Debug, thiserror::Error)]
+pub enum SignError {
+    /// It is not a plan for the current committee.
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    /// The member is not running, or is not ready for the plan.
+    #[error("your member did not accept the plan")]
+    Member(#[from] Refusal),
+    /// There is nothing to sign.
+    #[error("your keys belong to no member of the current committee, or of the next")]
+    NoSeat,
+    /// The operator would sign its own seat away, and probably does not mean to.
+    #[error("the next committee has a member called {0}, as yours is, but not with your keys")]
+    OtherKeys(String),
+}
+
+/// Brings `known` as far as the operator's own running member has got.
+pub async fn learn_from_member(config: &Config, known: &mut Committees) -> Result<(), Refusal> {
+    let member = admin_port(config).await?;
+    loop {
+        let page = closings(member.clone(), known.newest().epoch()).await?;
+        if page.is_empty() {
+            return Ok(());
+        }
+        page.iter().try_for_each(|proof| known.learn(proof).map(drop))?;
+    }
+}
+
+/// Adds the approval of a current member, and the acceptance of a next one whose process is ready.
+/// Unless it `gives_up_seat`, it refuses a plan that has the member's name with others' keys.
+pub async fn sign(
+    (config, keys): (&Config, &KeyRing),
+    known: &Committees,
+    mut plan: Plan,
+    gives_up_seat: bool,
+) -> Result<Plan, SignError> {
+    let (current, next) = (known.newest(), plan.next(known.newest())?);
+    let (old_seat, new_seat) = (keys.seat_in(current), keys.seat_in(&next));
+    if let Some(seat) = &old_seat {
+        let name = &current.file().members[seat.me.index()].name;
+        let is_named = next.file().members.iter().any(|member| member.name == *name);
+        if is_named && new_seat.is_none() && !gives_up_seat {
+            return Err(SignError::OtherKeys(name.clone()));
+        }
+        plan.approve(current, &seat.keys.identity())?;
+    }
+    let Some(seat) = new_seat else { return old_seat.map(|_| plan).ok_or(SignError::NoSeat) };
+    plan.accept(current, &seat.keys.identity(), 0)?;
+    let mut member = OperatorClient::new(admin_port(config).await?);
+    let nonce = answer(member.prepare(request(&plan))).await?.nonce;
+    plan.accept(current, &seat.keys.identity(), u128::from_bytes(nonce).map_err(Refusal::from)?)?;
+    Ok(plan)
+}
+
+/// Gives a plan that has its signatures to each of `members`, and returns their answers in order.
+pub async fn submit(plan: &Plan, members: &[MemberEntry]) -> Vec<Result<(), Refusal>> {
+    let submit = |url: String| async move {
+        let mut member = PlansClient::new(dial(url).await?);
+        answer(member.submit(request(plan))).await.map(drop)
+    };
+    join_all(Vec::from_iter(members.iter().map(|member| submit(member.url.clone())))).await
+}
+
+async fn admin_port(config: &Config) -> Result<Channel, Refusal> {
+    let mut address = config.admin_listen;
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    dial(format!("http://{address}")).await
+}
+
+fn request(plan: &Plan) -> PlanRequest {
+    PlanRequest { plan: plan.to_bytes().into() }
+}
+
+async fn answer<T>(
+    call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
+) -> Result<T, Refusal> {
+    Ok(timeout(ANSWER_TIME, call).await.map_err(|_| Code::Unreachable)??.into_inner())
+}

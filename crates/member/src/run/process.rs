@@ -1,0 +1,234 @@
+//! The parts of a member that outlast an epoch, and the loop that goes from one epoch to the next.
+
+use std::{io, sync::Arc, time::Duration};
+
+use larkspur_base::{Base, Node};
+use larkspur_proof::Committees;
+use larkspur_protocol::{Load, OldLane, Recovered};
+use larkspur_store::{Ids, OpeningsFile, Reader, Store, Writer};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::{
+    net::TcpListener,
+    runtime::{self, Handle, Runtime},
+    sync::{mpsc, watch},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{Member, RunError, Start};
+use crate::{
+    Engine, Status, background,
+    connector::Connector,
+    driver::Submissions,
+    epochs::Epochs,
+    feeds::Feeds,
+    gateway::{self, Gateway},
+    links::Port,
+    metrics::{Metrics, UnmirroredBatches},
+    plans::Plans,
+    reload, upgrade,
+    witnessing::Reports,
+    workers::cores,
+};
+
+/// Chunks of checked transactions on their way to the replica. Beyond this, the gateway refuses. The
+/// checker makes 500 a second, which must all fit while they are held for a new replica.
+const WAITING_SUBMISSIONS: usize = 2_048;
+
+/// What one epoch hands to the next.
+pub(super) struct Handover {
+    pub recovered: Recovered,
+    pub submissions: Submissions,
+    /// What the member had taken in, and is not sequenced yet.
+    pub lane: Option<OldLane>,
+    /// Whether this process has kept its log up to the end of the epoch before. It then waits neither
+    /// for the ledger, nor turns clients away.
+    pub is_level: bool,
+}
+
+pub(super) struct Process<'a> {
+    pub member: &'a Member<'a>,
+    pub stop: &'a CancellationToken,
+    /// Runs the replica and the links.
+    pub main: &'a Handle,
+    /// Runs all that must never hold up a vote.
+    pub side: &'a Handle,
+    pub writer: Arc<Mutex<Writer>>,
+    pub reader: Reader,
+    pub ids: Ids,
+    pub openings: Arc<OpeningsFile>,
+    pub base: Base,
+    pub epochs: Arc<Epochs>,
+    pub plans: Arc<Plans>,
+    pub gateway: Arc<Gateway>,
+    pub status: watch::Sender<Status>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Member<'_> {
+    /// Returns only once every thread has ended, and the store is unlocked.
+    pub(super) fn run<E: Engine>(
+        &self,
+        store: Store,
+        stop: &CancellationToken,
+        start: &Start<'_, E>,
+    ) -> Result<(), RunError> {
+        let Self { config, pinned, settings, .. } = self;
+        let main = threads("replica", config.link_threads.get(), cores().min(4))?;
+        let side = threads("background", 1, 2)?;
+        let (main, side) = (main.handle(), side.handle());
+        let openings = self.openings(&store)?;
+        let Store { writer, reader, ids, recovered } = store;
+        let epochs = Arc::new(Epochs::load(pinned.clone(), reader.clone())?);
+        let mut registry = Registry::default();
+        let metrics = Arc::new(Metrics::new(&mut registry));
+        registry.register_collector(Box::new(UnmirroredBatches(reader.clone())));
+        let (submitter, queue) = mpsc::channel(WAITING_SUBMISSIONS);
+        let member = self.keys.seat_in(epochs.known().newest()).map(|seat| seat.me);
+        let status = watch::Sender::new(Status { member, ..Status::default() });
+
+        let listed_url = epochs.known().newest().file().ledger.url.clone();
+        let ledger_url = config.ledger_url.clone().unwrap_or(listed_url);
+        let base = self.connect(side, &ledger_url)?;
+        let listener = main.block_on(TcpListener::bind(config.peer_listen));
+        let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
+        let plans = Arc::new(Plans {
+            epochs: epochs.clone(),
+            connector: Connector {
+                port: Port::open(listener),
+                runtime: main.clone(),
+                pinned: pinned.clone(),
+                settings: (*settings).clone(),
+                metrics: metrics.clone(),
+                ahead: Mutex::default(),
+            },
+            keys: Mutex::new(self.keys.clone()),
+            status: status.clone(),
+            nonce: self.nonce.lock().get(),
+            submitted: watch::Sender::default(),
+            changing: Mutex::default(),
+        });
+        let gateway = Arc::new(Gateway::start(gateway::Context {
+            committees: epochs.subscribe(),
+            config: (*config).clone(),
+            reader: reader.clone(),
+            ids: ids.clone(),
+            openings: openings.kept().clone(),
+            submissions: submitter,
+            status: status.subscribe(),
+            registry,
+            routes: plans.routes(),
+        })?);
+        side.spawn(reload::apply((*settings).clone(), gateway.reloader()));
+        side.spawn(plans.clone().drop_expired());
+        side.spawn(epochs.clone().keep_up(ledger_url, self.quiet(), status.subscribe()));
+        let writer = Arc::new(Mutex::new(writer));
+        let submissions = Submissions { queue, received: Load::default() };
+        let process = Process {
+            member: self,
+            stop,
+            main,
+            side,
+            writer,
+            reader,
+            ids,
+            openings,
+            base,
+            epochs,
+            plans,
+            gateway,
+            status,
+            metrics,
+        };
+        process.run(Handover { recovered, submissions, lane: None, is_level: false }, start)
+    }
+
+    fn connect(&self, runtime: &Handle, url: &str) -> Result<Base, RunError> {
+        let _inside = runtime.enter();
+        let member = self.keys.seat_in(&self.pinned).map(|seat| (seat.me, seat.keys.identity()));
+        let node = Node { committee: &self.pinned, dir: &self.config.data, url, member };
+        let base = self.backend.connect(node)?;
+        Ok(Base { batches: self.archives.behind(base.batches), ..base })
+    }
+
+    /// The longest time between two batches of a working committee, with one failed view.
+    fn quiet(&self) -> Duration {
+        Duration::from_millis(self.config.tuning.idle_ms + 2 * self.config.tuning.timeout_ms)
+    }
+}
+
+impl Process<'_> {
+    /// A replica sees only its own epoch. So the member takes part in the newest one that it knows
+    /// of, or stands by if it has no seat there, until that has closed too.
+    fn run<E: Engine>(&self, mut handover: Handover, start: &Start<'_, E>) -> Result<(), RunError> {
+        let mut told_ledger = 1;
+        loop {
+            self.plans.forget();
+            let known = self.epochs.known();
+            let (epoch, seat) = (known.newest().epoch(), self.plans.seat_in(known.newest()));
+            for committee in &known.all()[std::mem::replace(&mut told_ledger, known.all().len())..]
+            {
+                let seat = self.plans.keys.lock().seat_in(committee);
+                let seat = seat.map(|seat| (seat.me, seat.keys.identity()));
+                self.base.ledger.add_epoch(committee.clone(), seat);
+            }
+            let protocol = upgrade::protocol_of(known.newest());
+            let next = match seat {
+                _ if larkspur_protocol::epoch_of_disk(&handover.recovered) > epoch => {
+                    tracing::warn!(epoch, "the data is of a later epoch: fetching closing proofs");
+                    self.wait_for_the_end_of(epoch).map(|()| handover)
+                }
+                Some(_) if protocol > upgrade::PROTOCOL => {
+                    let config = self.member.settings.borrow().clone();
+                    upgrade::check_staged(&config, known.newest())?;
+                    return Err(RunError::Superseded(config.next_binary.unwrap_or_default()));
+                }
+                Some(_) if protocol < upgrade::PROTOCOL => {
+                    tracing::warn!(
+                        epoch,
+                        protocol,
+                        "this binary is too new: waiting for a later epoch"
+                    );
+                    self.wait_for_the_end_of(epoch).map(|()| handover)
+                }
+                Some(seat) => self.take_part(&known, &seat, handover, start)?,
+                None => self.stand_by(&known, handover)?,
+            };
+            let Some(next) = next else { return Ok(()) };
+            handover = next;
+        }
+    }
+
+    /// `None` if the member is stopped first.
+    pub fn wait_for_the_end_of(&self, epoch: u64) -> Option<()> {
+        self.main.block_on(self.stop.run_until_cancelled(self.epochs.closing_of(epoch))).map(drop)
+    }
+
+    pub fn feeds(&self, known: &Arc<Committees>) -> Feeds {
+        Feeds::new(known.clone(), self.base.batches.clone(), self.member.quiet())
+    }
+
+    pub fn upkeep<'a>(
+        &'a self,
+        known: &'a Arc<Committees>,
+        witness: Reports,
+    ) -> background::Context<'a> {
+        background::Context {
+            committees: known,
+            config: self.member.config,
+            base: Base { batches: Arc::new(self.feeds(known)), ..self.base.clone() },
+            archives: &self.member.archives,
+            witness,
+            reader: &self.reader,
+            repairer: self.writer.lock().repairer(),
+            status: &self.status,
+            metrics: &self.metrics,
+        }
+    }
+}
+
+fn threads(name: &str, workers: usize, blocking: usize) -> io::Result<Runtime> {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(workers).max_blocking_threads(blocking);
+    builder.enable_all().build()
+}

@@ -1,0 +1,149 @@
+//! One epoch in which the member has a seat: its replica, and all that ends with it.
+
+use std::{sync::Arc, time::Duration};
+
+use larkspur_api::uptime::Uptime;
+use larkspur_proof::Committees;
+use larkspur_protocol::{Departure, Load, Recovered, Setup, Verifier};
+use tokio::time::timeout;
+
+use super::{
+    FIRST_START, RunError, Start,
+    process::{Handover, Process},
+};
+use crate::{
+    Engine,
+    background::Background,
+    connector::Connected,
+    driver::{Clocks, Disk, Driver},
+    hold::{HOLD_MS, Hold},
+    keys::Seat,
+    witnessing,
+    workers::Workers,
+};
+
+/// How long the links of a closed epoch stay up, so that its closing proof reaches slower peers (N5).
+const LINGER: Duration = Duration::from_secs(5);
+
+impl Process<'_> {
+    /// Runs the newest epoch's replica until the epoch has closed, or else until the member is stopped.
+    pub(super) fn take_part<E: Engine>(
+        &self,
+        known: &Arc<Committees>,
+        seat: &Seat,
+        Handover { recovered, submissions, lane, is_level }: Handover,
+        start: &Start<'_, E>,
+    ) -> Result<Option<Handover>, RunError> {
+        let Self { base, status, metrics, .. } = self;
+        let (committee, me) = (known.newest(), seat.me);
+        let (epoch, fingerprint) = (committee.epoch(), committee.fingerprint());
+        tracing::info!(member = %me, epoch, %fingerprint, "starting");
+        status.send_modify(|status| (status.member, status.standby) = (Some(me), None));
+
+        let tasks = crate::tasks::Tasks::on(self.side);
+        let (witness, mut posted) =
+            witnessing::start(&tasks, (committee, Some(me)), &*base.ledger, self.reader.clone());
+        if !is_level {
+            self.side.block_on(posted.wait_for_the_first());
+        }
+        let clocks = Clocks::start();
+        let mut replica = start(self.setup(known, seat, recovered), clocks.now())?;
+        lane.into_iter().for_each(|lane| replica.inherit(lane));
+        posted.take().into_iter().for_each(|event| replica.handle(event, clocks.now()));
+
+        let Connected { links, inputs, input_sender, tasks: link_tasks } =
+            self.plans.connector.connect(committee, seat);
+        tasks.spawn(posted.pass_on(input_sender.clone()));
+        tasks.spawn(self.plans.clone().pass_on(epoch, input_sender.clone()));
+        let peers = (me, &links, &input_sender);
+        let background = Background::start(
+            &tasks,
+            self.upkeep(known, witness),
+            peers,
+            replica.status().absorbed,
+        );
+        let (writer, ledger, openings) =
+            (self.writer.clone(), base.ledger.clone(), self.openings.clone());
+        let (disk, disk_threads) =
+            Disk::start(writer, ledger, openings, input_sender.clone(), metrics.clone())?;
+        let (workers, worker_threads) = Workers::start(input_sender, metrics.clone())?;
+        let mut driver = Driver {
+            me,
+            replica,
+            clocks,
+            inputs,
+            submissions,
+            lane_limit: Load::lane_limit(committee),
+            links,
+            gates: Default::default(),
+            disk,
+            workers,
+            background,
+            gateway: self.gateway.clone(),
+            status: status.clone(),
+            status_lifetime: Duration::from_millis(self.member.config.tuning.status_lifetime_ms()),
+            metrics: metrics.clone(),
+            is_clock_wrong: false,
+            hold: if is_level { Hold::AT_A_SWITCH } else { Hold::default() },
+            failed_views: 0,
+            closing_proof: None,
+        };
+        // As a task, the replica shares a thread with the links, and a message wakes no other.
+        let stop = self.stop.clone();
+        let running = self.main.spawn(async move {
+            let ended = driver.run(stop).await;
+            (ended, driver.replica, driver.submissions, driver.inputs)
+        });
+        let ran = self.main.block_on(running).expect("a panic ends the process");
+        let (ended, replica, submissions, mut inputs) = ran;
+        let is_level = status.borrow().refusing.is_none();
+        if is_level && matches!(ended, Ok(Some(_))) {
+            self.hold_clients();
+        }
+        tasks.cancel();
+        self.main.spawn(async move {
+            _ = timeout(LINGER, async { while inputs.recv().await.is_some() {} }).await;
+            link_tasks.cancel();
+        });
+        let threads = disk_threads.into_iter().chain(worker_threads);
+        threads.for_each(|it| it.join().expect("a panic ends the process"));
+
+        let Some(proof) = ended? else { return Ok(None) };
+        if !self.epochs.learn(&proof)? {
+            return Err(RunError::NoSuccessor(epoch));
+        }
+        let Departure { recovered, lane } = replica.leave();
+        Ok(Some(Handover { recovered, submissions, lane: Some(lane), is_level }))
+    }
+
+    /// Takes transactions in until the next replica has a status of its own.
+    pub(super) fn hold_clients(&self) {
+        let until = Uptime::now() + Duration::from_millis(HOLD_MS);
+        self.status.send_modify(|status| {
+            (status.refusing, status.stale_at) = (None, Some(until));
+            status.fresh_until = Some(Uptime::now());
+        });
+    }
+
+    fn setup(&self, known: &Committees, Seat { me, keys }: &Seat, recovered: Recovered) -> Setup {
+        if recovered.safety_state.is_none() {
+            tracing::warn!(
+                "the disk holds no safety state: this member will sign nothing until it has recovered"
+            );
+        }
+        let is_new_network = known.last_closing().is_none()
+            && std::env::var_os(FIRST_START).is_some_and(|it| it == "true");
+        let (identity, certifying) = (keys.identity(), keys.certifying());
+        Setup {
+            committees: known.clone(),
+            me: *me,
+            tuning: self.member.config.tuning,
+            keys: Box::new(larkspur_protocol::Keys { identity, certifying }),
+            verify: Box::new(Verifier::new(known.newest().clone(), rand::random())),
+            ids: Box::new(self.ids.clone()),
+            recovered,
+            is_first_start: self.member.nonce.lock().is_first_start(known) || is_new_network,
+            seed: rand::random(),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! One epoch in which the member has no seat (N10). It follows the log, serves it and posts it.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::StreamExt;
+use larkspur_api::Code;
+use larkspur_proof::{Batch, ClosingProof, Committees, Height, Transaction};
+use larkspur_protocol::{Load, Standby, Verified, Verifier, Wanted, admission::Credit};
+use tokio::time::sleep;
+
+use super::{
+    RunError,
+    process::{Handover, Process},
+};
+use crate::{
+    Status, background, driver::Submissions, feeds::Feeds, status, tasks::Tasks, upgrade,
+    witnessing,
+};
+
+/// The most batches in one write.
+const WRITE_BATCHES: usize = 32;
+/// After no source has had what is wanted, and between two looks at the status.
+const PAUSE: Duration = Duration::from_millis(250);
+
+impl Process<'_> {
+    /// Stands by until the newest epoch has closed, or else until the member is stopped.
+    pub(super) fn stand_by(
+        &self,
+        known: &Arc<Committees>,
+        Handover { recovered, mut submissions, lane, .. }: Handover,
+    ) -> Result<Option<Handover>, RunError> {
+        let (committee, ids) = (known.newest(), Box::new(self.ids.clone()));
+        let verifier = Box::new(Verifier::new(committee.clone(), rand::random()));
+        let mut standby = Standby::new(Committees::clone(known), verifier, ids, recovered)?;
+        if standby.has_taken_part() {
+            let epoch = committee.epoch();
+            tracing::error!(
+                epoch,
+                "the keys with which this data took part are missing: waiting for a later epoch"
+            );
+            let handover =
+                Handover { recovered: standby.leave(), submissions, lane, is_level: false };
+            return Ok(self.wait_for_the_end_of(epoch).map(|()| handover));
+        }
+        tracing::info!(epoch = committee.epoch(), "standing by, with no seat in this epoch");
+        self.plans.connector.close_ahead();
+        self.write_and_publish(&mut standby, Vec::new())?;
+        let had_a_seat = known.all().iter().any(|it| self.plans.keys.lock().seat_in(it).is_some());
+        let code = if had_a_seat { Code::ShuttingDown } else { Code::CatchingUp };
+        self.status.send_modify(|status| {
+            let (final_round, plan) = (status.final_round.take(), status.plan);
+            let (refusing, standby) = (Some(code), Some(status::Standby::Behind));
+            *status = Status { refusing, standby, final_round, plan, ..Status::default() };
+        });
+        self.gateway.grant(Credit::UNLIMITED);
+        lane.iter().for_each(|lane| self.refuse(lane.transactions(), code));
+
+        let tasks = Tasks::on(self.side);
+        let (witness, _) =
+            witnessing::start(&tasks, (committee, None), &*self.base.ledger, self.reader.clone());
+        background::start_in_standby(&tasks, &self.upkeep(known, witness));
+        let feeds = self.feeds(known);
+        // This thread has nothing else to do, so it also writes. That never awaits, and so is never cut short.
+        let ended = self.main.block_on(self.stop.run_until_cancelled(async {
+            tokio::select! {
+                biased;
+                _ = self.epochs.closing_of(committee.epoch()) => Ok(()),
+                ended = self.follow(known, &mut standby, &feeds) => ended,
+                () = self.turn_away(&mut submissions, code) => unreachable!("the gateway is running"),
+                never = self.report(known, &feeds) => match never {},
+            }
+        }));
+        tasks.cancel();
+        let Some(()) = ended.transpose()? else { return Ok(None) };
+        let is_level = standby.newest().is_some_and(|newest| feeds.is_recent(newest));
+        if is_level && self.plans.keys.lock().seat_in(self.epochs.known().newest()).is_some() {
+            // Nothing more goes to the lane than its replica will allow.
+            self.gateway.grant_none(submissions.received);
+            self.hold_clients();
+        }
+        Ok(Some(Handover { recovered: standby.leave(), submissions, lane: None, is_level }))
+    }
+
+    /// Returns once the log has the epoch's closing batch.
+    async fn follow(
+        &self,
+        known: &Committees,
+        standby: &mut Standby,
+        feeds: &Feeds,
+    ) -> Result<(), RunError> {
+        // A later protocol's checkpoints may have another form.
+        let is_outdated = upgrade::protocol_of(known.newest()) > upgrade::PROTOCOL;
+        let closing = known.last_closing().filter(|_| is_outdated);
+        let last = closing.map_or(Height(u64::MAX), |closing| closing.header().height);
+        loop {
+            let batch = match standby.wanted() {
+                Wanted::Newest => feeds.newest(self.settled_height()).await,
+                Wanted::Probe(height) => feeds.follow(height, 1).next().await,
+                Wanted::From(height) => {
+                    let count = last.0.saturating_sub(height.0 - 1).try_into().unwrap_or(u32::MAX);
+                    let mut runs = feeds.follow(height, count).ready_chunks(WRITE_BATCHES);
+                    while let Some(run) = runs.next().await
+                        && standby.wanted() == Wanted::From(run[0].header().height)
+                    {
+                        if self.append(known, standby, run)? {
+                            return Ok(());
+                        }
+                    }
+                    None
+                }
+                Wanted::Repair => None,
+            };
+            if let Some(batch) = batch {
+                standby.take(&batch)?;
+            } else {
+                standby.pass_over();
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// Writes a run of batches, and says whether it closes the newest epoch.
+    fn append(
+        &self,
+        known: &Committees,
+        standby: &mut Standby,
+        mut run: Vec<Verified<Batch>>,
+    ) -> Result<bool, RunError> {
+        run.iter().try_for_each(|batch| standby.take(batch))?;
+        run.retain(|batch| Some(batch.header().height) <= standby.newest().map(|it| it.height));
+        let epoch = known.newest().epoch();
+        let closing = run.last().and_then(|last| ClosingProof::of(last));
+        let closing = closing.filter(|proof| proof.header().epoch == epoch);
+        // First, so that a start never finds a closing batch without its committee.
+        if closing.as_ref().map(|proof| self.epochs.learn(proof)).transpose()? == Some(false) {
+            return Err(RunError::NoSuccessor(epoch));
+        }
+        self.write_and_publish(standby, run.iter().map(|batch| Batch::clone(batch)).collect())?;
+        Ok(closing.is_some())
+    }
+
+    /// `adopted` are the newest batches of the write. Any before them are read back.
+    fn write_and_publish(
+        &self,
+        standby: &mut Standby,
+        adopted: Vec<Batch>,
+    ) -> Result<(), RunError> {
+        let Some((number, write)) = standby.take_write() else { return Ok(()) };
+        let before = self.reader.heights().map_or(0, |heights| heights.end().0);
+        self.writer.lock().commit_version(number, &write)?;
+        let newest = standby.newest().map_or(Height(0), |newest| newest.height);
+        if adopted.is_empty() {
+            for height in (before + 1..=newest.0).map(Height) {
+                self.reader.batch(height)?.into_iter().for_each(|it| self.gateway.publish(it));
+            }
+        }
+        adopted.into_iter().for_each(|batch| self.gateway.publish(batch));
+        Ok(self.openings.forget_up_to(newest)?)
+    }
+
+    /// Refuses what was on its way to the replica when the member lost its seat.
+    async fn turn_away(&self, submissions: &mut Submissions, code: Code) {
+        while let Some(transactions) = submissions.queue.recv().await {
+            transactions.iter().for_each(|it| submissions.received += Load::of(it));
+            self.refuse(transactions.iter(), code);
+        }
+    }
+
+    fn refuse<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>, code: Code) {
+        self.gateway.dropped(transactions.map(|it| *it.id()).collect(), code);
+    }
+
+    /// Tells a joiner's operator when it may accept a plan, and a leaver's when it may switch off.
+    async fn report(&self, known: &Committees, feeds: &Feeds) -> std::convert::Infallible {
+        let has_seat = |epoch| self.plans.keys.lock().seat_in(known.nearest(epoch)).is_some();
+        let mut closings = known.closings_from(0).iter().map(ClosingProof::header);
+        let last_signed = closings.rfind(|it| has_seat(it.epoch)).map_or(Height(0), |it| it.height);
+        loop {
+            let standby = Some(if self.settled_height() < last_signed {
+                status::Standby::Leaving
+            } else if self.gateway.newest().is_some_and(|it| feeds.is_recent(&it.header)) {
+                status::Standby::Level
+            } else {
+                status::Standby::Behind
+            });
+            let update = |it: &mut Status| std::mem::replace(&mut it.standby, standby) != standby;
+            if self.status.send_if_modified(update) {
+                tracing::info!(?standby, "the member's status changed");
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    fn settled_height(&self) -> Height {
+        self.base.ledger.kept_round().map_or(Height(0), |round| round.header.settled_height)
+    }
+}

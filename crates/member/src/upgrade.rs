@@ -1,0 +1,54 @@
+//! A release speaks one version of the members' protocol. An epoch of another version is taken over
+//! by the binary that the operator has staged as `next_binary` (N13).
+
+use std::{
+    io,
+    path::PathBuf,
+    process::{Command, Stdio},
+};
+
+use larkspur_proof::Committee;
+use larkspur_protocol::PROTOCOL_VERSION;
+
+use crate::Config;
+
+/// The version of the members' protocol that this build speaks.
+pub const PROTOCOL: u32 = PROTOCOL_VERSION as u32;
+
+/// Why a member cannot take part in an epoch of some protocol.
+#[derive(Debug, thiserror::Error)]
+pub enum UpgradeError {
+    /// No other binary is named.
+    #[error(
+        "the committee speaks protocol {0}, and this binary protocol {PROTOCOL}: install a release \
+         that speaks it, or stage one as `next_binary`"
+    )]
+    NotStaged(u32),
+    /// The one that is named does not start.
+    #[error("cannot run `next_binary`, {0}: {1}")]
+    Run(PathBuf, io::Error),
+    /// It speaks yet another protocol, or refuses the member's configuration.
+    #[error("`next_binary`, {0}, is not ready for protocol {1}. It says: {2}")]
+    Unfit(PathBuf, u32, String),
+}
+
+/// The protocol of a committee. A first epoch's file need not name one.
+pub fn protocol_of(committee: &Committee) -> u32 {
+    committee.file().protocol.unwrap_or(PROTOCOL)
+}
+
+/// Checks that this binary speaks the committee's protocol, or that `next_binary` says it does.
+pub fn check_staged(config: &Config, committee: &Committee) -> Result<(), UpgradeError> {
+    let needed = protocol_of(committee);
+    if needed == PROTOCOL {
+        return Ok(());
+    }
+    let binary = config.next_binary.clone().ok_or(UpgradeError::NotStaged(needed))?;
+    let ask = |path| Command::new(path).args(["epoch", "protocol"]).stdin(Stdio::null()).output();
+    // A bare name would be looked for in PATH.
+    let output = std::path::absolute(&binary).and_then(ask);
+    let output = output.map_err(|error| UpgradeError::Run(binary.clone(), error))?;
+    let said = if output.status.success() { output.stdout } else { output.stderr };
+    let said = String::from_utf8_lossy(&said).trim().to_owned();
+    if said == needed.to_string() { Ok(()) } else { Err(UpgradeError::Unfit(binary, needed, said)) }
+}
