@@ -25,3 +25,14 @@ In *swap*, f are killed 3 s after f others return. In *roll* all restart, 900 ms
 | roll | 737/1,679, 557/1,745, 578/1,827 | 162/293, 164/328, 162/281 |
 | loop | 175/305, 163/218, 170/223 | 162/232, 175/222, 166/258 |
 | early certificates in those | 63 to 88% | 96 to 99% |
+
+Each change alone, in the simulator: ten members, a light load, four seeds. A cell has the least, median and greatest p99 of the worst 5 s. Here *swap* leaves 2 s, and in *heels* the others crash 0.2 to 0.9 s after the first f return.
+
+| | swap | heels | loop | early in loop, with 10 and with 31 |
+|---|---|---|---|---|
+| with 780 | 268, 623, 631 | 241, 600, 689 | 182, 196, 232 | 86% |
+| and T8 | 188, 280, 292 | 191, 280, 287 | 176, 204, 214 | 86% |
+| and E6 | 180, 260, 324 | 182, 281, 294 | 188, 202, 211 | 86%, 54% |
+| and [held starts](782-hold-a-start-until-its-nonce-is-in-the-log.md) | 180, 322, 349 | 176, 304, 459 | 187, 198, 214 | 99%, 95% |
+
+So T8 has all of that gain. E6 gains no latency that four seeds can show, and is kept because a restarted member is then ready at once. Holding starts made *heels* worse at one seed, which we did not trace.
