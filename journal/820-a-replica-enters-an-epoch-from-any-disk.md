@@ -24,7 +24,7 @@ Each is a planted bug, and most are also rules that the models can leave out.
 
 | variant | harm in the simulator |
 |---|---|
-| Descendants of Z become headers | Two certificates for the height after Z |
+| Descendants of Z become headers | A fork after Z, at which a member halts |
 | The epoch closes on Z's QC | Honest members derive different batches |
 | Z may have no descendants, or members stop voting once they have signed Z | The committee is stuck |
 | Only members that were given the plan vote for it | Stuck, once an attacker has helped to make its QC |
