@@ -7,7 +7,7 @@ use super::{Safety, WRITE_BATCHES};
 use crate::{Durable, PendingSync, SyncKind, Synced};
 
 impl Safety {
-    /// Hands over a write for the disk. It panics unless the [`WriteBuffer`] is ready for one of
+    /// Hands over a write for the disk. It panics unless the [`crate::WriteBuffer`] is ready for one of
     /// this kind.
     pub fn begin_sync(&mut self, kind: SyncKind) -> PendingSync {
         if self.halt.is_none() {
