@@ -5,11 +5,14 @@ use std::{sync::mpsc, thread};
 
 use larkspur_proof::{CertificateKind, MemberId};
 use larkspur_protocol::Tuning;
-use larkspur_sim::{Answer, Attack, Fault, Options, Outcome, Scenario, Traffic, run};
+use larkspur_sim::{Answer, Attack, Fault, Options, Outcome, Scenario, Target, Traffic, Work, run};
 use parking_lot::Mutex;
 
 /// Left out of the figures, as members refuse until they have found each other.
 const WARM_UP_MS: u64 = 2_000;
+
+/// How long members stay frozen. Their rows are for that time, and a second on each side.
+const FROZEN_MS: u64 = 3_000;
 
 /// Attacks that do more harm together than apart.
 const MIXES: &[&[Attack]] = {
@@ -36,6 +39,9 @@ pub fn parse_mix(names: &str) -> Result<Mix, String> {
 /// What every row of a table has in common.
 #[derive(clap::Args)]
 pub struct Table {
+    /// The size of the committee.
+    #[arg(long, default_value_t = 31, value_parser = clap::value_parser!(u8).range(4..=100))]
+    members: u8,
     /// How long to measure each row, in simulated time.
     #[arg(long, default_value_t = 40)]
     seconds: u64,
@@ -54,9 +60,9 @@ pub struct Table {
 }
 
 impl Table {
-    /// With ten Byzantine members, for each of `mixes`, or else for each attack and each known mix.
+    /// With f Byzantine members, for each of `mixes`, or else for each attack and each known mix.
     pub fn of_attacks(&self, mixes: &[Mix], threads: usize) -> bool {
-        let byzantine = (0..10).map(|nth| MemberId(3 * nth)).collect();
+        let byzantine = (0..(self.members - 1) / 3).map(|nth| MemberId(3 * nth)).collect();
         let attacked = |attacks: &[Attack]| {
             let name = Vec::from_iter(attacks.iter().map(Attack::to_string)).join(",");
             (name, Scenario { byzantine, attacks: attacks.to_vec(), ..self.continent() })
@@ -68,28 +74,42 @@ impl Table {
         self.measure(known.chain(mixes.iter().map(Vec::as_slice)).map(attacked), threads)
     }
 
-    /// With ten down, for each region: all of it, and the lowest numbers of the others.
-    pub fn of_outages(&self, threads: usize) -> bool {
-        let without = |region| {
-            let mut members = Vec::from_iter(0..31);
-            members.sort_by_key(|member| member % 4 != region);
-            let scenario = self.continent().with(500, 1, &members[..10], Fault::Death);
-            (format!("region {region}"), scenario)
+    /// With f down, for each region: all of it, and the lowest numbers of the others. Then with as
+    /// many frozen in mid-run, the leader first.
+    pub fn of_outages(&self, regions: &[u8], threads: usize) -> bool {
+        let faulty = |first: &[u8], region| {
+            let mut members = Vec::from_iter(0..self.members);
+            members.sort_by_key(|member| (!first.contains(member), member % 4 != region));
+            members[..self.continent().max_faulty()].to_vec()
         };
-        self.measure((0..4).map(without), threads)
+        let down = |region| {
+            let scenario = self.continent().with(500, 1, &faulty(&[], region), Fault::Death);
+            (format!("region {region} down"), scenario)
+        };
+        let frozen = |region| {
+            let short = Scenario { healed_ms: WARM_UP_MS + FROZEN_MS + 2_000, ..self.continent() };
+            let members = faulty(&short.leaders([1]), region);
+            let scenario = short.with(WARM_UP_MS + 1_000, FROZEN_MS, &members, Fault::Pause);
+            (format!("region {region} frozen"), scenario)
+        };
+        let regions = regions.iter().copied();
+        self.measure(regions.clone().map(down).chain(regions.map(frozen)), threads)
     }
 
     /// Prints the table, and says whether every promise held.
     fn measure(&self, cases: impl Iterator<Item = (String, Scenario)>, threads: usize) -> bool {
         let cases = [("none".into(), self.continent())].into_iter().chain(cases);
-        let with_channel = |(name, scenario)| {
+        let with_channel = |(name, scenario): (String, Scenario)| {
             let (sender, receiver) = mpsc::sync_channel(1);
-            ((scenario, sender), (name, receiver))
+            ((scenario.clone(), sender), (name, scenario, receiver))
         };
-        let (runs, rows): (Vec<_>, Vec<(String, _)>) = cases.map(with_channel).unzip();
+        let (runs, rows): (Vec<_>, Vec<_>) = cases.map(with_channel).unzip();
         let runs = Mutex::new(runs.into_iter());
-        println!("| fault | p50 ms | p99 ms | most ms | healthy leaders replaced |");
-        println!("|---|---|---|---|---|");
+        println!(
+            "| fault | p50 ms | p99 ms | most ms | healthy leaders replaced | blocks a second | \
+             a member's steps for each block | syncs | messages | writes |"
+        );
+        println!("|---|---|---|---|---|---|---|---|---|---|");
         thread::scope(|scope| {
             for _ in 0..threads {
                 scope.spawn(|| {
@@ -98,19 +118,32 @@ impl Table {
                     }
                 });
             }
-            rows.into_iter().fold(true, |have_held, (name, receiver)| {
+            rows.into_iter().fold(true, |have_held, (name, scenario, receiver)| {
                 let outcome = receiver.recv().expect("a panic has been reported");
-                self.print_row(&name, &outcome);
+                self.print_row(&name, &scenario, &outcome);
                 have_held && outcome.violation.is_none()
             })
         })
     }
 
-    fn print_row(&self, name: &str, outcome: &Outcome) {
-        let measured = WARM_UP_MS..WARM_UP_MS + self.seconds * 1_000;
-        let answers = outcome.answers.iter().filter(|answer| measured.contains(&answer.sent_ms));
+    fn print_row(&self, name: &str, scenario: &Scenario, outcome: &Outcome) {
+        // Real clients leave a frozen member, and these do not.
+        let is_spared = |answer: &&Answer| {
+            let member = MemberId(answer.host as u8);
+            let hits = |target| matches!(target, Target::Members(all) if all.contains(member));
+            !scenario.faults.iter().any(|planned| hits(planned.target))
+        };
+        let measured = WARM_UP_MS..scenario.healed_ms;
+        let answers = outcome.answers.iter().filter(is_spared);
+        let answers = answers.filter(|answer| measured.contains(&answer.sent_ms));
         let [p50, p99, most] = percentiles(answers, self.certificate, [50, 99, 100]);
-        println!("| {name} | {p50} | {p99} | {most} | {} |", outcome.deposed.len());
+        let (deposed, blocks) =
+            (outcome.deposed.len(), outcome.height.0 * 1_000 / scenario.healed_ms);
+        let Work { steps, syncs, messages, writes, batches } = outcome.work;
+        let work = [steps, syncs, messages, writes]
+            .map(|count| format!("{:.1}", count as f64 / batches as f64))
+            .join(" | ");
+        println!("| {name} | {p50} | {p99} | {most} | {deposed} | {blocks} | {work} |");
         if let Some(violation) = &outcome.violation {
             println!("FAILED {violation}");
         }

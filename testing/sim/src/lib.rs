@@ -20,6 +20,7 @@ mod oracle;
 mod rng;
 mod scenario;
 mod search;
+mod work;
 mod world;
 
 pub use attacks::{Attack, Attacker, AttackerSetup, policy};
@@ -31,6 +32,7 @@ pub use network::Kind;
 pub use oracle::{Circumstances, Duty, LivenessBound, Promise, Stall, Violation};
 pub use scenario::{Damage, Fault, Flood, LastWrite, Planned, Scenario, Target, Traffic};
 pub use search::{Candidate, Search, Trial};
+pub use work::Work;
 pub use world::{EpochCounts, Options, Outcome, run};
 
 /// The name that a value has on a command line.

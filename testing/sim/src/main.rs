@@ -73,7 +73,7 @@ enum Command {
         #[arg(long)]
         trace: bool,
     },
-    /// Measures latency under each attack, by 10 of 31 members on one continent.
+    /// Measures latency under each attack, by f members on one continent.
     Attacks {
         #[command(flatten)]
         table: Table,
@@ -84,11 +84,14 @@ enum Command {
         #[arg(long)]
         threads: Option<NonZero<usize>>,
     },
-    /// Measures latency with 10 of 31 members down, for each region of one continent.
+    /// Measures latency and work with f members down or frozen, for each region of one continent.
     #[command(mut_arg("seconds", |it| it.default_value("30")))]
     Outages {
         #[command(flatten)]
         table: Table,
+        /// Only the rows of these regions.
+        #[arg(default_values_t = [0, 1, 2, 3], value_parser = clap::value_parser!(u8).range(..4))]
+        regions: Vec<u8>,
     },
 }
 
@@ -155,7 +158,9 @@ fn main() -> ExitCode {
         Command::Attacks { table, mixes, threads } => {
             table.of_attacks(&mixes, or_one_for_each_core(threads))
         }
-        Command::Outages { table } => table.of_outages(or_one_for_each_core(None)),
+        Command::Outages { table, regions } => {
+            table.of_outages(&regions, or_one_for_each_core(None))
+        }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

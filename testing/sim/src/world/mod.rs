@@ -26,7 +26,7 @@ use larkspur_protocol::{Event, Job, Message, Rank, SyncKind, View};
 pub use self::epochs::EpochCounts;
 use self::{epochs::Epochs, healing::Goal, host::Host, liveness::Timely};
 use crate::{
-    Answer, Coverage, Duty, Planned, Promise, Scenario, Stall, Violation,
+    Answer, Coverage, Duty, Planned, Promise, Scenario, Stall, Violation, Work,
     bandwidth::Bandwidth,
     clients::Clients,
     keys::Keyring,
@@ -88,6 +88,8 @@ pub struct Outcome {
     pub checkpoints: BTreeMap<Digest, Bytes>,
     /// For each lane and height, the honest members that said they had checked it.
     pub checkers: BTreeMap<(MemberId, Height), MemberSet>,
+    /// How much the members did.
+    pub work: Work,
     /// How often a log was damaged.
     pub damaged_logs: u64,
     /// How many damaged batches were replaced.

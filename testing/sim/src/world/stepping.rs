@@ -66,6 +66,7 @@ impl World<'_> {
         let (status, wait_ms) = (process.status, process.replica.wake_ms() - now.steady_ms);
         let wait_ms = if process.entry.grant(&status) { 1 } else { wait_ms };
         self.watch_step(host, (&before, &status), now.steady_ms);
+        self.outcome.work.note_step(status.connected, &actions);
         self.fingerprint(host, actions.len() as u64 ^ wait_ms << 16);
         self.wake(host, wait_ms.max(1));
         let is_early_share = |it: &Action| matches!(it, Action::Send(_, Message::EarlyShare(..)));

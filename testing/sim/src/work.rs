@@ -1,0 +1,43 @@
+//! Counts the work that costs a real member CPU, which takes no time in a simulation.
+
+use larkspur_proof::MemberSet;
+use larkspur_protocol::{Action, Recipient};
+
+/// What the members did in a run, all together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// Steps of their replicas.
+    pub steps: u64,
+    /// Messages, counted once for each linked peer that they went to.
+    pub messages: u64,
+    /// Writes to connections. All that one step sends on a connection takes one.
+    pub writes: u64,
+    /// Syncs of either kind.
+    pub syncs: u64,
+    /// Batches that were given their final certificates.
+    pub batches: u64,
+}
+
+impl Work {
+    pub(crate) fn note_step(&mut self, linked: MemberSet, actions: &[Action]) {
+        let mut written = [MemberSet::default(); 2];
+        for action in actions {
+            match action {
+                Action::Send(to, message) => {
+                    let peers = among(linked, *to);
+                    written[usize::from(message.is_bulk())].0 |= peers.0;
+                    self.messages += peers.len() as u64;
+                }
+                Action::Sync(_) => self.syncs += 1,
+                Action::Publish(_) => self.batches += 1,
+                _ => {}
+            }
+        }
+        self.steps += 1;
+        self.writes += written.iter().map(|peers| peers.len() as u64).sum::<u64>();
+    }
+}
+
+fn among(linked: MemberSet, to: Recipient) -> MemberSet {
+    linked.iter().filter(|&peer| to.includes(peer)).collect()
+}
