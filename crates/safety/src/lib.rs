@@ -49,6 +49,7 @@ mod crypto;
 mod jobs;
 mod own_start;
 mod process_nonce;
+mod recent_votes;
 mod recovery;
 mod roll_call;
 mod safety;
