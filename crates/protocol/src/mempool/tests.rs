@@ -45,7 +45,7 @@ fn a_bundle_becomes_due_although_a_later_incarnation_of_its_lane_never_does() {
     });
     for (nth, &peer) in peers[..5].iter().enumerate() {
         let overdue = if nth < 4 { vec![new] } else { Vec::new() };
-        let said = Acknowledgements { held: vec![new, old], overdue, queue_ms: 0 };
+        let said = Acknowledgements { held: vec![new, old], overdue, ..Default::default() };
         member.mempool.on_acknowledgements(&member.cx, &member.safety, peer, said);
     }
     member.set_time(200);
