@@ -11,6 +11,7 @@ use crate::{
     cadence::Cadence,
     clock::Clock,
     disk::SyncTimer,
+    limits::PIPELINE_BLOCKS,
     message::NonVoting,
     outbox::Outbox,
     pace::Pace,
@@ -68,9 +69,10 @@ impl Context {
         self.pace.stretch(self.tuning.bundle_ms + self.tuning.linger_ms)
     }
 
-    /// The least time between blocks that are not full.
+    /// The least time between blocks that are not full (E2). A round trip takes at most half of the
+    /// pipeline, or blocks would come in bursts, with a pause after each.
     pub fn block_ms(&self) -> u64 {
-        self.pace.stretch(self.tuning.block_ms)
+        self.pace.stretch(self.tuning.block_ms).max(2 * self.round_trip_ms / PIPELINE_BLOCKS)
     }
 
     /// Whether blocks are streaming (Q1), so that work can wait for the next.

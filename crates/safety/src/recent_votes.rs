@@ -8,7 +8,7 @@ use larkspur_proof::{MemberId, MemberSet, Signature};
 use crate::{Vote, tally::Recent};
 
 /// How many of each member's votes are kept. It is several times what a leader has in flight.
-const KEPT_VOTES: usize = 32;
+const KEPT_VOTES: usize = 64;
 
 pub struct RecentVotes {
     votes: Recent<Vote>,
