@@ -66,13 +66,20 @@ impl Context {
     /// The tick (Q1): the longest that a transaction waits for its bundle, and that a message which
     /// is not urgent waits for the next block's.
     pub fn tick_ms(&self) -> u64 {
-        self.pace.stretch(self.tuning.bundle_ms + self.tuning.linger_ms)
+        self.bundle_ms() + self.linger_ms()
+    }
+
+    /// The least time between bundles that are not full.
+    pub fn bundle_ms(&self) -> u64 {
+        self.pace.stretch_interval(self.tuning.bundle_ms)
     }
 
     /// The least time between blocks that are not full (E2). A round trip takes at most half of the
     /// pipeline, or blocks would come in bursts, with a pause after each.
     pub fn block_ms(&self) -> u64 {
-        self.pace.stretch(self.tuning.block_ms).max(2 * self.round_trip_ms / PIPELINE_BLOCKS)
+        self.pace
+            .stretch_interval(self.tuning.block_ms)
+            .max(2 * self.round_trip_ms / PIPELINE_BLOCKS)
     }
 
     /// Whether blocks are streaming (Q1), so that work can wait for the next.

@@ -19,7 +19,7 @@ pub struct Tuning {
     /// How long a message that is not urgent waits for another to travel with.
     pub linger_ms: u64,
     /// A member that is woken later than this on average is short of CPU. It stretches the
-    /// times above and `check_grace_ms`, up to fivefold.
+    /// times above and `check_grace_ms`, up to fivefold, or a short interval by up to 128 ms.
     pub prompt_ms: u64,
     /// How long a leader keeps the lead, unless it is slow. With 0, it changes at every block.
     pub term_ms: u64,
@@ -47,7 +47,7 @@ impl Default for Tuning {
         Self {
             bundle_ms: 10,
             block_ms: 12,
-            per_member_us: 500,
+            per_member_us: 650,
             linger_ms: 6,
             prompt_ms: 2,
             term_ms: 10_000,
