@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::MemberArgs;
 use crate::{
-    common::{Advise, Output, Result},
+    common::{Advise, Output, Result, for_client, open_node},
     setup::create_json,
     user,
 };
@@ -80,8 +80,9 @@ pub async fn retire(args: RetireArgs, output: Output) -> Result {
     let mut closings = known.closings_from(0).iter().map(|proof| proof.header());
     let last = closings.rfind(|it| has_old_keys(it.epoch)).map(|it| it.height).unwrap_or_default();
     let (first, certificates) = (known.pinned().clone(), Some(Certificates::new(known.clone())));
-    let options =
-        Options { certificates, ledger_url: config.ledger_url.clone(), ..Options::default() };
+    let node = config.ethereum_url.as_deref().map(|url| open_node(url, &first)).transpose()?;
+    let (ledger_url, ethereum) = (config.ledger_url.clone(), for_client(node));
+    let options = Options { certificates, ledger_url, ethereum, ..Options::default() };
     let ledger = Client::new(first, options)?.ledger_status().await.map_err(user::explain)?;
     if ledger.final_round.is_none_or(|round| round.header.settled_height < last) {
         return Err(anyhow!("batch {last}, the last of the old keys' epoch, has not settled yet"))

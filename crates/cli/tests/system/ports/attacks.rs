@@ -18,7 +18,8 @@ use larkspur_api::{
     v1::{self, follow_request},
 };
 use larkspur_proof::{
-    ForcedReceipt, NetworkId, SecretKey, Transaction, TransactionDraft, codec::Codec,
+    Endorsement, ForcedReceipt, MemberId, NetworkId, Plan, SecretKey, Transaction,
+    TransactionDraft, codec::Codec,
 };
 use serde_json::json;
 use tokio::runtime::{self, Runtime};
@@ -158,6 +159,21 @@ fn forged(network: &Network) -> Transaction {
     Transaction::from_bytes([body, &signed.signature().0].concat()).unwrap()
 }
 
+/// A long plan for the current epoch, which must be hashed before its approval is found false.
+fn forged_plan(network: &Network) -> Request {
+    let current = network.client.committee();
+    let signature = network.sign(0).signature();
+    let plan = Plan {
+        epoch: current.epoch(),
+        current: current.fingerprint(),
+        expiry_ms: u64::MAX,
+        next_file: vec![b' '; 60_000].into(),
+        approvals: vec![Endorsement { member: MemberId(0), nonce: 0, signature }],
+        acceptances: Vec::new(),
+    };
+    Request::grpc("/larkspur.v1.Plans/Submit", &v1::PlanRequest { plan: plan.to_bytes().into() })
+}
+
 fn of_a_member(network: &Network) -> Vec<Attack> {
     let path = Server::Member.method("Submit");
     let full_of = |transaction: &Transaction| {
@@ -188,6 +204,7 @@ fn of_a_member(network: &Network) -> Vec<Attack> {
         Attack::new(Kind::Served, "a repeat from disk", post.clone()),
         Attack::new(Kind::Refused, "a forgery", in_json("/v1/transactions", &forged(network))),
         Attack::new(Kind::Garbage, "a false token", Request { authorization, ..post }),
+        Attack::new(Kind::Refused, "a false approval", forged_plan(network)),
     ]
 }
 
