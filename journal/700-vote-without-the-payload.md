@@ -1,6 +1,6 @@
 # 700. Vote without the payload
 
-**Members follow none of this yet.** This entry is the design to build from. It marks each claim: **[X]** explored exhaustively in `testing/model/src/lanes`, **[M]** measured on a prototype's
+**Members do not vote like this yet.** [800](800-derive-from-manifests.md) built the manifest and version 3 of the batch, with some changes. This entry is the design to build from. It marks each claim: **[X]** explored exhaustively in `testing/model/src/lanes`, **[M]** measured on a prototype's
 processes, **[S]** played in the simulator, **[R]** only reasoned. The prototypes were thrown away, each of their figures is one run, and pairs are p50/p99 in ms.
 
 We sketched how members could order bundles without waiting for their payloads, and modelled the sketch before building it. Four things changed:

@@ -32,6 +32,24 @@ fn a_lane_that_is_overtaken_sends_again_only_what_the_batch_neither_placed_nor_e
     assert_eq!(refused, [*too_long_lived.id()]);
 }
 
+#[test]
+fn a_lane_takes_a_bundle_only_if_it_is_named_by_its_manifest() {
+    let mut peer = Member::leader_of(2);
+    let new = peer.safety.sign_bundle(Cursor { incarnation: 1, sequence: 0 }, &[]);
+    let without_version = [&new.bytes()[..17], &new.bytes()[18..]].concat();
+    let old: Bundle = larkspur_proof::codec::Codec::from_bytes(without_version).unwrap();
+    let are_taken = [new, old].map(Arc::new).map(|bundle| {
+        let Member { cx, safety, mempool, .. } = &mut Member::leader_of(1);
+        mempool.hold(
+            cx,
+            safety,
+            super::Arrival { from: peer.cx.me, bundle: bundle.clone(), at_ms: 0 },
+        );
+        mempool.bundle(bundle.name()).is_some()
+    });
+    assert_eq!(are_taken, [true, false]);
+}
+
 /// A member restarted with its clock set back. Attackers show their acknowledgements of its old
 /// bundle to some members only, so too few report that one.
 #[test]
