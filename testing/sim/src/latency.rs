@@ -151,7 +151,7 @@ impl Table {
 
     /// Default settings. The default load keeps every lane busy.
     fn continent(&self) -> Scenario {
-        let light = Scenario::continent(0, 31, WARM_UP_MS / 1_000 + self.seconds);
+        let light = Scenario::continent(0, self.members.into(), WARM_UP_MS / 1_000 + self.seconds);
         let traffic = Traffic { clients: 4, gap_ms: self.gap_ms, ..light.traffic };
         let tuning = Tuning { spare_checkers: self.spare_checkers, ..light.tuning };
         Scenario { traffic, tuning, bandwidth_mbit: self.mbit, ..light }
