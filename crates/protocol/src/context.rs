@@ -11,6 +11,7 @@ use crate::{
     cadence::Cadence,
     clock::Clock,
     disk::SyncTimer,
+    final_demand::FinalDemand,
     limits::PIPELINE_BLOCKS,
     message::NonVoting,
     outbox::Outbox,
@@ -27,6 +28,7 @@ pub struct Context {
     pub rng: ChaCha20Rng,
     pub pace: Pace,
     pub cadence: Cadence,
+    pub final_demand: FinalDemand,
     pub disk: SyncTimer,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,

@@ -76,3 +76,16 @@ fn a_streaming_block_takes_about_two_syncs_and_under_four_writes_to_each_peer() 
     assert!(outcome.height.0 > 300, "only {} blocks", outcome.height);
     assert!(2 * work.syncs < 5 * work.batches && work.writes < 4 * 6 * work.batches, "{work:?}");
 }
+
+/// A final share would otherwise wait half a block, on average, for the next vote (Q4, Q5).
+#[test]
+fn final_certificates_come_sooner_for_clients_that_wait_for_them() {
+    let [unasked_ms, asked_ms] = [false, true].map(|wants_final| {
+        mean_latency_ms(|seed| {
+            let mut scenario = Scenario { wants_final, ..Scenario::continent(seed, 4, 3) };
+            (scenario.traffic.gap_ms, scenario.tuning.block_ms) = (3, 16);
+            scenario
+        })
+    });
+    assert!(asked_ms + 2 < unasked_ms, "{asked_ms} and {unasked_ms} ms");
+}
