@@ -4,7 +4,7 @@
 //! committing, it first lets the start's nonce into the log, after which the answer costs nothing.
 //! To the rules of safety, the request has merely been slow to arrive.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
@@ -12,16 +12,23 @@ use larkspur_safety::Safety;
 use super::joining::{START_BIT, serve_report};
 use crate::{context::Context, pacemaker::Pacemaker, proposer::Proposer};
 
-/// Each peer's unanswered start nonce, and when it came.
+struct Held {
+    nonce: u128,
+    since_ms: u64,
+    /// Whether this member has led since, and so has given the nonce to its proposer.
+    is_proposed: bool,
+}
+
+/// Each peer's unanswered start.
 #[derive(Default)]
-pub struct HeldStarts(BTreeMap<MemberId, (u128, u64)>);
+pub struct HeldStarts(BTreeMap<MemberId, Held>);
 
 impl HeldStarts {
     /// Answers a request for a report, or holds it if it tells of a new start.
     pub fn on_request(
         &mut self,
         cx: &mut Context,
-        (safety, pacemaker, proposer): (&mut Safety, &Pacemaker, &mut Proposer),
+        (safety, pacemaker): (&mut Safety, &Pacemaker),
         (from, nonce): (MemberId, u128),
     ) {
         if nonce & START_BIT == 0 {
@@ -29,24 +36,28 @@ impl HeldStarts {
         } else if !is_worth_holding(cx, safety, pacemaker, (from, nonce)) {
             self.0.remove(&from);
             answer(cx, safety, from, nonce);
-        } else if self.0.get(&from).is_none_or(|&(held, _)| held != nonce) {
-            self.0.insert(from, (nonce, cx.clock.now_ms));
-            if pacemaker.leader() == cx.me {
-                proposer.on_recovery_nonce(from, nonce);
-            }
+        } else if self.0.get(&from).is_none_or(|held| held.nonce != nonce) {
+            self.0.insert(from, Held { nonce, since_ms: cx.clock.now_ms, is_proposed: false });
             // This report answers no start, but the peer can begin to catch up by it.
             serve_report(cx, safety, from, 0);
         }
     }
 
-    /// Answers the starts that need wait no longer. A leader can keep one waiting for a deadline.
-    pub fn release(&mut self, cx: &mut Context, safety: &mut Safety, pacemaker: &Pacemaker) {
-        self.0.retain(|&peer, &mut (_, since_ms)| cx.peers.is_linked_since(peer, since_ms));
-        self.0.retain(|&peer, &mut (nonce, since_ms)| {
-            let is_held = is_worth_holding(cx, safety, pacemaker, (peer, nonce))
-                && !cx.clock.passed(since_ms, pacemaker.measured_ms());
+    /// Answers the starts that need wait no longer, and proposes the others if this member leads. A
+    /// leader can keep one waiting for a deadline.
+    pub fn step(
+        &mut self,
+        cx: &mut Context,
+        (safety, pacemaker, proposer): (&mut Safety, &Pacemaker, &mut Proposer),
+    ) {
+        self.0.retain(|&peer, held| cx.peers.is_linked_since(peer, held.since_ms));
+        self.0.retain(|&peer, held| {
+            let is_held = is_worth_holding(cx, safety, pacemaker, (peer, held.nonce))
+                && !cx.clock.passed(held.since_ms, pacemaker.measured_ms());
             if !is_held {
-                answer(cx, safety, peer, nonce);
+                answer(cx, safety, peer, held.nonce);
+            } else if pacemaker.leader() == cx.me && !mem::replace(&mut held.is_proposed, true) {
+                proposer.on_recovery_nonce(peer, held.nonce);
             }
             is_held
         });

@@ -105,3 +105,23 @@ fn a_frozen_leader_is_replaced_before_it_counts_as_silent() {
     let lost_ms = first_view_change_ms(&calm.with(3_000, 2_000, &leader, Fault::Pause));
     assert!(lost_ms < silence_ms, "the next view began {lost_ms} ms after the last block");
 }
+
+/// The second starts just as the leader hands over for the first, so the next leader must propose its nonce.
+#[test]
+fn a_start_during_a_handover_costs_no_early_certificates() {
+    let mut calm = Scenario::continent(0, 7, 4);
+    calm.traffic.gap_ms = 5;
+    let restarted = calm.leaders([5, 6]);
+    let (mut late, mut all) = (0, 0);
+    for later_ms in (50..=250).step_by(20) {
+        let scenario = calm.clone().with(1_000, 500, &restarted[..1], CRASH);
+        let mut answers =
+            play(&scenario.with(1_000, 500 + later_ms, &restarted[1..], CRASH)).answers;
+        answers.retain(|it| {
+            (1_500..2_500).contains(&it.sent_ms) && !restarted.contains(&(it.host as u8))
+        });
+        late += answers.iter().filter(|it| it.confirmed_early_ms.is_none()).count();
+        all += answers.len();
+    }
+    assert!(all > 1_000 && 200 * late < all, "{late} of {all}");
+}
