@@ -35,4 +35,5 @@ Each change alone, in the simulator: ten members, a light load, four seeds. A ce
 | and E6 | 180, 260, 324 | 182, 281, 294 | 188, 202, 211 | 86%, 54% |
 | and [held starts](782-hold-a-start-until-its-nonce-is-in-the-log.md) | 180, 322, 349 | 176, 304, 459 | 187, 198, 214 | 99%, 95% |
 
-So T8 has all of that gain. E6 gains no latency that four seeds can show, and is kept because a restarted member is then ready at once. Holding starts made *heels* worse at one seed, which we did not trace.
+So T8 has all of that gain. E6 gains no latency that four seeds can show, and is kept because a restarted member is then ready at once. In the run of 459 ms the starts were over, the new leader was among those that crashed, and one voter waited 160 ms before it asked for a dead member's bundle.
+Having no patience (L7) for silent members' bundles moved the mean of 24 seeds only from 280 to 272 ms, and is not in. With no restart at all, a crash of f members gives up to 448 ms in those seeds.

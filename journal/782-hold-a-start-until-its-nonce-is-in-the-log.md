@@ -14,4 +14,6 @@ A leader that leaves the nonce out delays the start by one deadline.
 
 **Numbers.** With three of ten real members in a crash loop, 97 to 99% of certificates were early, and 81 to 88% before ([781](781-views-after-a-restart.md)).
 
+**A mistake.** At first only the leader at the time of the request proposed the nonce. Members that restart together cause a handover just then (E6), so the later ones waited for the deadline.
+
 **What is left.** A Byzantine member can still tell of a start to all but the leader. After a deadline they answer, and withhold their early shares, so clients get final certificates.
