@@ -36,4 +36,7 @@ Each change alone, in the simulator: ten members, a light load, four seeds. A ce
 | and [held starts](782-hold-a-start-until-its-nonce-is-in-the-log.md) | 180, 322, 349 | 176, 304, 459 | 187, 198, 214 | 99%, 95% |
 
 So T8 has all of that gain. E6 gains no latency that four seeds can show, and is kept because a restarted member is then ready at once. In the run of 459 ms the starts were over, the new leader was among those that crashed, and one voter waited 160 ms before it asked for a dead member's bundle.
-Having no patience (L7) for silent members' bundles moved the mean of 24 seeds only from 280 to 272 ms, and is not in. With no restart at all, a crash of f members gives up to 448 ms in those seeds.
+Having no patience (L7) for silent members' bundles moved the mean of 24 seeds only from 280 to 272 ms, so we dropped it. With no restart at all, a crash of f members gives up to 448 ms in those seeds.
+
+**With frequent blocks**, which came after all these numbers, three tests of restarts failed. Under load a member that had rejoined waited 750 ms for a dead member's bundle, so the rule for patience is in after all.
+And a restarted member now often lacks a batch that it has signed. It wanted that before any link was up, and did not ask again for a second. It now asks once it hears a peer.
