@@ -1,0 +1,63 @@
+# 740. Make a block cheap, and then frequent
+
+Pairs are p50/p99 in ms, for 31 members on `continent` at 40,000 a second unless stated. **[S]** is one run of `larkspur-sim outages` or `attacks`, where CPU is free and the load is 4,000 a second.
+**[M]** is `larkspur bench` on one idle 32-core machine. **[P]** is one run of a prototype that was thrown away, with every clock slowed 3.5 times.
+
+## The problem
+
+The network allows 81/116, and members gave 151/201 on 31 machines. The largest part of the difference was the wait for a bundle and then for a block, at 16 and 32 ms.
+Blocks every 12 ms gave 113/154 in place of 136/186, but took 62 µs of CPU a transaction in place of 38 [P]. A block cost each member 157 steps, four syncs, 6.4 writes to each peer, and 37 signatures verified singly.
+
+## What we built
+
+| change | the prototype's gain alone, from 136/186 and 38.4 µs [P] | what f Byzantine members can make it do |
+|---|---|---|
+| More spare checkers (K1) | 126/172, 37.3 µs | By seeming down, they lower the number to the old two. |
+| Steps only for what completes something (Q2), and running counts of names and voters | 137/187, 32.3 µs | They can have a step for each of their messages, as before. L4's bound on names stays. |
+| Bundles' signatures in one batch (Q3) | 136/187, 35.4 µs | One wasted batch for each ban. A leader whose block stays incomplete has them verified singly, as before. |
+| Two syncs a block (Q4) | 136/187, 31.2 µs | Withheld claims hold an order vote for `linger_ms`. They can ask for the third sync (Q5). |
+| One vector of acknowledgements a tick, with delays (Q1) | not in it | A false delay changes only the reading of the liar's own queue. |
+| Blocks every 12 ms, or 0.65 ms a member (E2) | 113/154, 62.2 µs | Nothing new: voters' limit of 48 uncertified blocks stays. |
+
+Work waits only while blocks are streaming. In a quiet committee there is no next block to share it with.
+
+| [S] | all up | region 1 down | region 1 frozen | blocks a second | steps, syncs, messages and writes of a member, for each block |
+|---|---|---|---|---|---|
+| before | 126/168 | 128/179 | 128/518 | 31 | 37, 3.9, 362, 188 |
+| all but frequent blocks | 118/155 | 128/179 | 126/536 | 32 | 18, 2.5, 314, 171 |
+| and blocks every 15 ms | 105/136 | 114/162 | 113/525 | 68 | 13, 2.4, 255, 115 |
+| every 20 ms, the default | 113/147 | 126/172 | 121/397 | 50 | 14, 2.1, 253, 102 |
+| 100 members, every 65 ms, for 1 s | 150/212 | | | 16 | 44, 2.7, 1,069, 636 |
+
+The simulator steps at most about once a millisecond, so it understates the steps before. The rows are of different commits: from the third on, deriving is off the replica's task, and the fourth's gain
+with ten frozen is that of suspecting a leader sooner. A member of 100 gets about 17,000 messages a second, where it got 36,900. But it still writes 6.4 times a block to each peer, and with f Byzantine members abstaining, clients wait 211/270.
+
+## On real processes
+
+Runs of 7 s with terms of 1.5 s, alternately, on a machine **without AVX-512 IFMA, which this load overloads** [M]. Nearly all broke the promise of latency, and none any other. The new code was the first version: blocks every 15 ms, five spare checkers always, and the old `Pace`.
+
+| | `df182bc1` | first version | CPU a transaction, µs |
+|---|---|---|---|
+| all up | 377/602, 531/1,147, 464/1,267 | 570/1,115, 493/1,164, 366/628 | 18.9 to 19.3; 19.2 to 20.1 |
+| ten down | 269/385, 281/439, 272/418 | **321/581, 341/506, 317/580** | 26.5 to 27.0; 26.2 to 27.1 |
+| ten frozen | 511/1,313, 515/1,661, 439/1,284 | **1,069/3,717, 592/1,591, 655/2,134** | 19.2 to 19.7; 20.3 to 22.1 |
+| final certificates | 391/647, 413/602, 561/1,543 | 605/1,810, 551/1,371, 427/669 | 18.9 to 19.5; 19.2 to 19.9 |
+| all up, blocks every 21 ms | | 483/1,522, 476/1,406, 368/895 | 19.0 to 19.3 |
+| all up, blocks every 31 ms | | 373/546, 367/694, 332/518 | 18.9 to 19.3 |
+
+So it lost on a full machine. We made three changes for that. `Pace` adds as much to a short interval as to one of 32 ms: five times 15 ms was still too often.
+Spare checkers fall to two when members are down or CPU is short. And 31 members make a block every 20 ms.
+
+**The result has not been timed on real processes, and nor has each change alone.**
+
+## What we guessed wrong
+
+- **That clients of final certificates would gain more than they lost.** They went from 139/172 to 147/177 [S]. Members now say when such a client waits (Q5), which gave 137/166, with three syncs a block.
+- **That only the pipeline counted in blocks.** So did being behind, and catching up: a member 600 ms away no longer rejoined in time. R11 now counts frequent batches by log time, and a run has up to 40.
+- **That members could keep twice as many certified blocks**, to cover as much time. A seed with damaged disks broke the simulator's bound on memory at rest, so it is still 16.
+
+## What we did not build
+
+- **Sparser final shares** saved 4.2 µs [P]. But a voucher adds a header and a path to a pre-confirmation, which takes an ordinary one over 1 KiB. Signing on demand does not help a look-up, a repeat or an upgrade, which come later.
+- **One frame for a tick.** All that a step sends is one write already, and separate messages let the simulator lose each kind alone.
+- **Bundles on the control connection** saved 2.9 µs [P], but a lost packet of one would hold up votes, which we could not test.
