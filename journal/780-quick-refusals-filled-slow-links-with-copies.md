@@ -33,3 +33,5 @@ The queue is the time by which the fastest recent run exceeded a round trip. On 
 **What f Byzantine members can do.** They can put off a retry by delivering earlier runs slowly, but never beyond the second that a silent peer has. One that declines and still sends can cause a copy, as it could by being late.
 
 **Still open.** Some of that scenario's other seeds miss the bound, as lanes fill while members catch up. That known issue stays.
+The figures above are for blocks every 32 ms. At 12 ms the test's third seed misses the bound. There the committee resumes without the third member, which rejoins 2.5 s after the others and is behind again a second later.
+Its runs then hold only two batches each, and the honest uplinks are nearly full. Copies were an eighth of its batches until it rejoined.
