@@ -227,8 +227,6 @@ impl Client {
         let held = Claim::from(certified.clone());
         let Some(conflict) = held.conflict_with(&rival) else { return Ok(()) };
         let committee = &self.network.certificates.nearest(certified.header());
-        let is_later = rival.certified.header().epoch > committee.epoch();
-        let rival = self.committees().closing_against(&held).filter(|_| is_later).unwrap_or(rival);
         let evidence = Evidence::new(held, rival);
         let mut evidence = name_culprits(evidence, committee, &SettledLog(self)).await;
         if evidence.lacks_opening().is_some() {

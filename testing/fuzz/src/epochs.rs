@@ -1,8 +1,10 @@
-//! Closing proofs, and the committee files that they hold.
+//! Plans and closing proofs, and the committee files that they hold.
 
 use std::sync::LazyLock;
 
-use larkspur_proof::{ClosingProof, CommitteeFile, Committees, codec::Codec, fixtures::Fixture};
+use larkspur_proof::{
+    ClosingProof, CommitteeFile, Committees, Plan, codec::Codec, fixtures::Fixture,
+};
 
 use crate::{
     Target,
@@ -61,5 +63,20 @@ pub const SUCCESSOR: Target = Target {
         assert!(new.parameters.max_lifetime_ms >= old.parameters.max_lifetime_ms);
         assert!(new.parameters.max_segment_length >= old.parameters.max_segment_length);
         true
+    },
+};
+
+/// The only plan that has been signed.
+static SIGNED: LazyLock<Plan> = LazyLock::new(|| SAMPLE.fixture.plan(&SUCCESSORS[0], START_MS));
+
+pub const PLAN: Target = Target {
+    name: "plan",
+    seeds: || vec![SIGNED.to_bytes()],
+    run: |input| {
+        let Ok(plan) = Plan::from_bytes(input.to_vec()) else { return false };
+        assert_eq!(plan.to_bytes(), input, "a second encoding");
+        let is_valid = plan.verify(committee(), START_MS).is_ok();
+        assert!(!is_valid || plan.digest() == SIGNED.digest(), "a forged plan");
+        is_valid
     },
 };

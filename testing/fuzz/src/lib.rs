@@ -42,6 +42,7 @@ pub const TARGETS: &[Target] = &[
     formats::EVIDENCE,
     epochs::CLOSING_PROOFS,
     epochs::SUCCESSOR,
+    epochs::PLAN,
     texts::COMMITTEE_FILE,
     texts::NAMES,
     texts::SETTINGS,
