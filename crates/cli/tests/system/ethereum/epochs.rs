@@ -1,4 +1,4 @@
-//! A watcher's poster, on a log of three epochs.
+//! Changes of committee, which the contract must follow.
 
 use std::{num::NonZero, time::Duration};
 
@@ -6,12 +6,15 @@ use larkspur_base::{Backend, Node, Role};
 use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
 use larkspur_client::EthereumNode;
 use larkspur_ethereum::{Account, Error, Ethereum, contract_for};
-use larkspur_harness::cluster::Anvil;
+use larkspur_harness::{
+    cluster::{Anvil, Options},
+    faults::{Action, Target},
+};
 use larkspur_proof::{Batch, Round, fixtures::Fixture};
 use larkspur_store::Store;
 
-use super::ANVIL;
-use crate::stage::until;
+use super::{ANVIL, on_ethereum};
+use crate::stage::{Stage, larkspur, until, within};
 
 #[tokio::test]
 async fn a_poster_that_is_two_epochs_ahead_of_the_contract_posts_each_closing_header_in_turn() {
@@ -63,4 +66,23 @@ async fn a_poster_that_is_two_epochs_ahead_of_the_contract_posts_each_closing_he
         async |pinned: Fixture| Ethereum::new(&chain.url(), pinned.committee)?.check().await;
     assert_eq!(check(third).await, Ok(()));
     assert!(matches!(check(second.successor(20..24, |_| ())).await, Err(Error::Mismatch(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payments_settle_while_members_are_replaced_and_rotate_their_keys() {
+    let mut stage = Stage::start(Options { replacements: 1, ..on_ethereum(1) }).await;
+    let paying = stage.till.keep_paying();
+    let changes = [(Action::Replace, Target::members([2, 3])), (Action::Rotate, Target::All)];
+    for ((action, target), epoch) in changes.into_iter().zip(2..) {
+        stage.cluster.apply(action, target).await.unwrap();
+        stage.cluster.switch_off_leavers().await.unwrap();
+        let paid = stage.till.confirm(1).await.remove(0);
+        let proof = within("it settles", stage.client.wait_honoured(&paid)).await.unwrap();
+        assert_eq!(proof.header.epoch, epoch);
+    }
+    drop(paying);
+    let retire = "epoch retire-keys --config member-0/member.toml";
+    let (code, printed) = larkspur(stage.cluster.layout().dir(), retire).await;
+    assert_eq!(code, 0, "{printed:?}");
+    stage.finish().await;
 }
