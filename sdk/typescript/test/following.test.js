@@ -138,7 +138,8 @@ test("a false ledger's answer does not keep a client from the true one", async (
   epochs.watchLedger();
   // Half an hour in all, and an answer is good for a whole one.
   for (let polls = 0; polls < 180 && !fooled.rivals; polls++) {
-    await (await fetch(urls[1])).text();
+    // Checking closing proofs can block for so long that the server closes a kept connection.
+    await (await fetch(urls[1], { headers: { connection: "close" } })).text();
     t.mock.timers.tick(10_000);
   }
   assert.throws(() => epochs.throwIfStopped(), ForkError);
