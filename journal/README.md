@@ -184,6 +184,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [641](641-names-and-logs-get-threads-of-their-own.md) Name look-ups and logs share no thread with the protocol.
 - [642](642-reloading-and-a-key-that-runs-twice.md) What SIGHUP reloads, and how peers notice a key that runs twice.
 - [715](715-an-operator-tried-names-signals-and-twins.md) A test from the guides: name servers are asked in order, and what else held or did not.
+- [840](840-one-process-for-every-epoch.md) One process goes through every epoch, with links that belong to one, and stands by when it has no seat.
+- [841](841-operators-sign-with-their-own-command.md) An operator's command signs a plan, and never the admin port. Keys can come from any command.
 
 ## Performance
 
@@ -444,6 +446,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [586](586-three-mistakes-on-the-command-line.md) The command line refuses an enormous round, a lifetime of 0, and a second key in one directory.
 - [590](590-a-nonce-for-the-posted-height.md) The ledger signs its posted height with the caller's nonce, so a mirror can follow it down to an old copy.
 - [591](591-a-stale-record-of-the-last-start-was-believed.md) A record that says "never started" is not believed of directories with a history, and set-up removes an earlier key's.
+- [842](842-bug-a-client-gave-up-when-every-member-had-left.md) A Rust client gave up when every member that it knew had left.
+- [843](843-bug-an-old-disk-with-rotated-keys-would-not-start.md) A member with an old disk and rotated keys would not start.
 
 ## The old words
 
