@@ -7,7 +7,7 @@ use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
 };
-use larkspur_proof::{MemberId, Preconfirmation};
+use larkspur_proof::{MemberId, MemberSet, Preconfirmation};
 use tokio::{task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -114,7 +114,18 @@ async fn disks_that_are_old_empty_or_without_closing_proofs_find_the_newest_epoc
 
 #[tokio::test(flavor = "multi_thread")]
 async fn everyone_may_be_killed_while_a_plan_is_signed_submitted_or_just_carried_out() {
-    let mut stage = Stage::start(committee_of(4)).await;
+    hit_everyone_at_each_moment_of_a_change(Action::Kill, committee_of(4)).await;
+}
+
+/// Where the host cannot drop unsynced writes, the power loss is a kill.
+#[tokio::test(flavor = "multi_thread")]
+async fn everyone_may_lose_power_at_the_same_moments() {
+    let options = Options { may_lose_power: MemberSet(0b1111), ..committee_of(4) };
+    hit_everyone_at_each_moment_of_a_change(Action::PowerLoss, options).await;
+}
+
+async fn hit_everyone_at_each_moment_of_a_change(fault: Action, options: Options) {
+    let mut stage = Stage::start(options).await;
     let _paying = stage.till.keep_paying();
     let moments = ["is_submitted=false", "is_submitted=true", "an epoch has closed"];
     for (moment, epoch) in moments.into_iter().zip(2..) {
@@ -122,7 +133,7 @@ async fn everyone_may_be_killed_while_a_plan_is_signed_submitted_or_just_carried
         let before = count(&stage);
         stage.hit_all(Action::Rotate).await;
         crate::stage::until(moment, async || count(&stage) > before).await;
-        stage.hit_all(Action::Kill).await;
+        stage.hit_all(fault).await;
         stage.hit_all(Action::Restart).await;
         stage.cluster.finish_change().await.unwrap();
         for member in stage.everyone().iter() {
