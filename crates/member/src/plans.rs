@@ -68,6 +68,7 @@ impl Plans {
             public: Router::new().route_service(&path(PlansServer::<Service>::NAME), public),
             admin: larkspur_api::server::epochs::router(move || epochs.known())
                 .route_service(&path(OperatorServer::<Service>::NAME), admin),
+            shutter: None,
         }
     }
 

@@ -61,6 +61,8 @@ pub(super) struct Process<'a> {
     pub epochs: Arc<Epochs>,
     pub plans: Arc<Plans>,
     pub gateway: Arc<Gateway>,
+    /// Keeps clients from a log that the first replica may yet find to be forked (C1).
+    pub shutter: CancellationToken,
     pub status: watch::Sender<Status>,
     pub metrics: Arc<Metrics>,
 }
@@ -108,6 +110,7 @@ impl Member<'_> {
             submitted: watch::Sender::default(),
             changing: Mutex::default(),
         });
+        let shutter = CancellationToken::new();
         let gateway = Arc::new(Gateway::start(gateway::Context {
             committees: epochs.subscribe(),
             config: (*config).clone(),
@@ -117,7 +120,7 @@ impl Member<'_> {
             submissions: submitter,
             status: status.subscribe(),
             registry,
-            routes: plans.routes(),
+            routes: gateway::Routes { shutter: Some(shutter.clone()), ..plans.routes() },
         })?);
         side.spawn(reload::apply((*settings).clone(), gateway.reloader()));
         side.spawn(plans.clone().drop_expired());
@@ -137,6 +140,7 @@ impl Member<'_> {
             epochs,
             plans,
             gateway,
+            shutter,
             status,
             metrics,
         };
@@ -192,7 +196,10 @@ impl Process<'_> {
                     self.wait_for_the_end_of(epoch).map(|()| handover)
                 }
                 Some(seat) => self.take_part(&known, &seat, handover, start)?,
-                None => self.stand_by(&known, handover)?,
+                None => {
+                    self.shutter.cancel();
+                    self.stand_by(&known, handover)?
+                }
             };
             let Some(next) = next else { return Ok(()) };
             handover = next;
@@ -201,6 +208,7 @@ impl Process<'_> {
 
     /// `None` if the member is stopped first.
     pub fn wait_for_the_end_of(&self, epoch: u64) -> Option<()> {
+        self.shutter.cancel();
         self.main.block_on(self.stop.run_until_cancelled(self.epochs.closing_of(epoch))).map(drop)
     }
 

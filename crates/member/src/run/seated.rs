@@ -48,6 +48,7 @@ impl Process<'_> {
         }
         let clocks = Clocks::start();
         let mut replica = start(self.setup(known, seat, recovered), clocks.now())?;
+        self.shutter.cancel();
         lane.into_iter().for_each(|lane| replica.inherit(lane));
         posted.take().into_iter().for_each(|event| replica.handle(event, clocks.now()));
 
