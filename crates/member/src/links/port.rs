@@ -39,15 +39,21 @@ struct Answerer {
 /// Dropping it closes the port.
 pub struct Port {
     answerers: Answerers,
+    /// Until it is cancelled, callers wait: the port is bound some time before the first links start.
+    shutter: CancellationToken,
     _listening: Listening,
 }
 
 impl Port {
     /// Anyone can ask for handshakes, so they get a thread that the replica does not share.
     pub fn open(listener: TcpListener) -> Self {
-        let answerers = Answerers::default();
-        let shared = answerers.clone();
-        Self { answerers, _listening: Listening::start(listener, move |it| accept(it, shared)) }
+        let (answerers, shutter) = (Answerers::default(), CancellationToken::new());
+        let (shared, opened) = (answerers.clone(), shutter.clone().cancelled_owned());
+        let listening = Listening::start(listener, move |callers| async move {
+            opened.await;
+            accept(callers, shared).await
+        });
+        Self { answerers, shutter, _listening: listening }
     }
 
     /// Passes on the calls for the epoch of `handshaker`, until `tasks` are cancelled.
@@ -62,6 +68,7 @@ impl Port {
         let mut answerers = self.answerers.lock();
         answerers.retain(|_, answerer| answerer.strong_count() > 0);
         answerers.insert(name, Arc::downgrade(&answerer));
+        self.shutter.cancel();
         tasks.spawn(async move {
             let _answerer = answerer;
             std::future::pending::<()>().await;
