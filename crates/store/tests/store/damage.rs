@@ -112,10 +112,14 @@ proptest! {
     #[test]
     fn one_flipped_bit_costs_at_most_one_batch_or_body(history in history(), file: Index, at: Index) {
         let Played { disk, after, .. } = play(&history);
+        let intact = disk.copy();
         inflict(&disk, (Harm::Flip(0), file, at));
         let store = disk.open();
         assert_eq!(store.recovered.safety_state, after.safety_state);
-        let certified = store.reader.heights().map_or(0, |heights| heights.end().0 as usize);
+        // A store with no batch left has lost those that it held, and not those that it had pruned.
+        let pruned = || intact.open().reader.heights().map_or(0, |it| it.start().0 as usize - 1);
+        let newest = store.reader.heights().map(|heights| heights.end().0 as usize);
+        let certified = newest.unwrap_or_else(|| pruned().min(after.settled));
         let kept = bodies(&store.recovered.bodies);
         let lost_bodies = bodies(&after.bodies).iter().filter(|it| !kept.contains(it)).count();
         assert!(read_all(&store, after.settled) + (after.certified - certified) + lost_bodies <= 1);
