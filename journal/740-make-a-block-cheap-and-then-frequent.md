@@ -48,7 +48,30 @@ Runs of 7 s with terms of 1.5 s, alternately, on a machine **without AVX-512 IFM
 So it lost on a full machine. We made three changes for that. `Pace` adds as much to a short interval as to one of 32 ms: five times 15 ms was still too often.
 Spare checkers fall to two when members are down or CPU is short. And 31 members make a block every 20 ms.
 
-**The result has not been timed on real processes, and nor has each change alone.**
+With those and Q5, in runs of 5 s with terms of 1 s, on the same kind of machine [M]:
+
+| | `df182bc1` | second version | CPU a transaction, µs |
+|---|---|---|---|
+| all up | 417/698, 405/591, 527/1,192 | 393/573, 509/1,236, 383/677 | 19.2 to 19.6; 19.5 to 20.1 |
+| ten down | 264/370, 283/416, 253/352 | **292/442, 281/445, 289/436** | 26.8 to 27.3; 27.3 to 27.4 |
+| ten frozen | 768/2,521, 527/1,480, 395/1,097 | 749/2,734, 492/1,358, 393/1,045 | 20.0 to 22.3; 20.0 to 22.4 |
+
+A full machine hides what each change costs. So we also ran 16 members at 10,000 a second for 3 s, all up, with each commit in turn [M]. These are single runs, whose CPU varies by about 2%.
+
+| | p50/p99 | CPU a transaction, µs |
+|---|---|---|
+| `df182bc1` | 136/190, 133/184 | 66, 65 |
+| the parent of these changes | 139/185 | 71 |
+| more checkers, which adds none to 16 members | 140/188 | 73 |
+| fewer steps | 138/185 | 67 |
+| running counts | 135/183 | 65 |
+| bundles in one batch | 141/189 | 66 |
+| two syncs | 138/192 | 61 |
+| the vector, and blocks every 12 ms | 129/169, 128/174 | **96, 94** |
+| final certificates: `df182bc1`; all of the changes | 156/188; 160/191 | 68; 101 |
+
+**So members use about a seventh less CPU, which does not pay for blocks every 12 ms.** They gain 6 ms at the median and 15 at p99, for 45% more CPU than `df182bc1` uses, and gain clients of final certificates nothing.
+The batch of signatures showed no gain with 16 lanes and no IFMA. Frequent blocks also made fault tests of the simulator fail, on slow links and with members far behind. Nothing was timed on a machine with IFMA, or on separate machines.
 
 ## What we guessed wrong
 
