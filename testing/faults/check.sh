@@ -83,6 +83,10 @@ declare -A runs=(
   [upgrade]="$upgrade --episodes long_upgrade,mirror_all_lose_data,wipe,rolling_restart"
   [upgrade-without-data]="$upgrade --episodes long_upgrade_without_data,mirror_all_lose_data,wipe,rolling_restart"
 
+  # Changes of committee, each with a fault.
+  [epochs]="--members 4 --spares 1 --seconds 270 --rate 4000 --recorders 1 --fault-seconds 3 --gap-seconds 1 --episodes
+            epoch_replace,epoch_rotate,epoch_replace_by_a_newcomer,epoch_add,epoch_rotate_all,epoch_remove"
+
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
   [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"
   [attacks-on-seven]="--members 7 --seconds 400 $byzantine --fault-seconds 8 --attacks all

@@ -11,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -30,10 +31,8 @@ class Cluster:
         """Files that are needed only during the run go in `work` and `memory`."""
         self.args, self.out, self.tools, self.work, self.memory = args, args.out, args.tools, work, memory
         self.node_cpus = args.node_cpus or ",".join(map(str, os.sched_getaffinity(0)))
-        self.n = args.members
-        self.f = (self.n - 1) // 3
-        self.quorum = (self.n + self.f) // 2 + 1
         self.start_ms, self.rows, self.is_over = now_ms(), 0, False
+        self.fingerprint = None
         self.logging = threading.RLock()
         os.makedirs(f"{self.out}/logs")
         names = ("events", "faults.csv", "metrics", "cpu")
@@ -46,25 +45,38 @@ class Cluster:
             suffixes = ["", "-mirror"] if args.mirrors else [""]
             return Node(self, m, f"member-{m}", [disk(f"member-{m}{it}") for it in suffixes])
 
-        self.members = [member(m) for m in range(self.n)]
-        self.follower = Node(self, self.n, "follower", [disk("follower")])
+        # All that run `larkspur member`, with or without a seat.
+        self.hosts = [member(m) for m in range(args.members + args.spares)]
+        self.seat(self.hosts[: args.members])
+        self.follower = Node(self, len(self.hosts), "follower", [disk("follower")])
         # The ledger never prunes. Its disks are in memory too if they fit, where other programs cannot slow them.
         log_bytes = args.rate * args.seconds * (args.payload_bytes + TRANSACTION_OVERHEAD_BYTES)
         images = memory if log_bytes < MAX_LOG_BYTES_IN_MEMORY else work
-        self.ledger = Node(self, self.n + 1, "ledger", [disk("ledger", images), disk("ledger-mirror", images)])
-        self.nodes = [*self.members, self.follower, self.ledger]
+        self.ledger = Node(self, len(self.hosts) + 1, "ledger", [disk("ledger", images), disk("ledger-mirror", images)])
+        self.nodes = [*self.hosts, self.follower, self.ledger]
         self.attackers = self.members[self.n - self.f :] if args.attacks else []
         # This thread stays in the clients' namespace, so the threads that it starts from here on are there too.
-        _, self.clients_tun = enter_new_namespace(self.n + 2)
+        _, self.clients_tun = enter_new_namespace(len(self.nodes))
         self.pool, self.spawner = ThreadPoolExecutor(2 * self.n + 8), ThreadPoolExecutor(1)
         self.network = Network(f"{memory}/switch")
+
+    def seat(self, members):
+        """Notes who the members are from now on, in the committee's order."""
+        self.members, self.spares = members, [it for it in self.hosts if it not in members]
+        self.n = len(members)
+        self.f = (self.n - 1) // 3
+        self.quorum = (self.n + self.f) // 2 + 1
 
     def start(self):
         self._start_switch()
         self._lay_out()
-        self.log_event("ledger", "plan", start_unix_ms=self.start_ms, attackers=[it.id for it in self.attackers])
+        attackers, spares = [it.id for it in self.attackers], [it.url for it in self.spares]
+        self.log_event("ledger", "plan", start_unix_ms=self.start_ms, attackers=attackers, spares=spares)
         threading.Thread(target=self._watch_cpu, daemon=True).start()
-        for node in self.nodes:
+        for node in [*self.members, self.follower, self.ledger, *self.spares]:
+            if node in self.spares:  # Joining needs a network that runs.
+                self.wait_ready([*self.members, self.ledger], 60)
+                self.set_up_spare(node)
             node.log("boot")
             node.start()
             threading.Thread(target=node.watch, daemon=True).start()
@@ -85,7 +97,7 @@ class Cluster:
                 self.network.add_round_trip(
                     sender, receiver, CONTINENT[a][b] if self.args.topology == "continent" else 1
                 )
-        for member in self.members:
+        for member in self.hosts:
             self.network.limit_uplink(member, self.args.mbit)
         tuns = [node.tun for node in self.nodes] + [self.clients_tun]
         threads = 1 + self.n // 10 + self.n // 7
@@ -120,12 +132,15 @@ class Cluster:
                     sh("cp", "-a", net / node.name / directory, disk.data)
                     disk.sync()
 
-        for member in self.members:
-            member.url = f"http://{member.ip}:{BASE_PORT + 200 + member.index}"
+        for member, entry in zip(self.members, json.loads(Path(self.committee).read_text())["members"]):
+            member.url, member.entry = entry["url"], net / member.name / "entry.json"
+            member.entry.write_text(json.dumps(entry))
             member.config = net / member.name / "member.toml"
             data = "\n".join(f'{key} = "{disk.data}"' for key, disk in zip(["data", "mirror"], member.disks))
             member.config.write_text(re.sub(r"(?m)^data = .*", data, member.config.read_text()))
             member.command = [larkspur, "member", "--config", member.config]
+        for spare in self.spares:
+            spare.url = f"http://{spare.ip}:{BASE_PORT + 200 + spare.index}"
 
         def server(role, node):
             ports = [f"--listen=0.0.0.0:{BASE_PORT}", f"--admin-listen=0.0.0.0:{ADMIN_PORT}"]
@@ -143,6 +158,28 @@ class Cluster:
             f"--round-seconds={args.round_seconds}",
             "--min-free-disk-mib=256",
         ]
+
+    def set_up_spare(self, node):
+        """Gives a host that is not running new keys, empty disks, and the first member's settings."""
+        directory, first = Path(tempfile.mkdtemp(prefix=node.name, dir=self.work)), Path(self.work, "net/member-0")
+        node.config, node.entry = directory / "member.toml", directory / "entry.json"
+        peer_port, api_port = (BASE_PORT + it + node.index for it in (100, 200))
+        node.command = [self.args.larkspur, "member", "--config", node.config]
+        setup = [self.args.larkspur, "--json", "setup"]
+        addresses = [f"--peer-address={node.ip}:{peer_port}", f"--url={node.url}"]
+        sh(*setup, "member", f"--dir={directory}", f"--name={node.name}", *addresses)
+        own = {"peer_listen": f"0.0.0.0:{peer_port}", "api_listen": f"0.0.0.0:{api_port}"}
+        settings = (first / "member.toml").read_text()
+        for key, value in [*own.items(), *zip(["data", "mirror"], (it.data for it in node.disks))]:
+            settings = re.sub(rf"(?m)^{key} = .*", f'{key} = "{value}"', settings)
+        node.config.write_text("joins_later = true\n" + settings)
+        # Asked only once, as the first member's keys may be retired later.
+        self.fingerprint = self.fingerprint or json.loads(
+            subprocess.check_output([*setup, "check", f"--dir={first}", f"--committee={self.committee}"])
+        )["fingerprint"]
+        self.each(node.disks, Disk.wipe)
+        trust = [f"--committee={self.committee}", f"--fingerprint={self.fingerprint}"]
+        sh(*setup, "join", "--standby", f"--dir={directory}", *trust)
 
     def _watch_cpu(self):
         """Notes how idle our cores were in each second, which tells a slow system from a busy machine."""
@@ -403,7 +440,7 @@ class Cluster:
 
     def heal(self):
         self.network.lose_nothing()
-        self.play("heal", self.members, lambda node: node.faults.discard("network"))
+        self.play("heal", self.hosts, lambda node: node.faults.discard("network"))
         self.follower.faults.discard("network")
 
     def lengthen_routes(self, nodes, ms):

@@ -8,6 +8,7 @@ import struct
 import threading
 import time
 from collections import Counter
+from pathlib import Path
 
 from network import address, enter_new_namespace
 from system import DIES_WITH_US, http, now_ms, shared_memory
@@ -19,13 +20,19 @@ SHIM_FIELDS = ["skew_ms", "sync_ms", "read_us"]
 
 
 class Node:
+    # A member's or a spare's configuration, and the entry that has its newest keys.
+    config: Path
+    entry: Path
+
     def __init__(self, cluster, index, name, disks):
         self.cluster, self.index, self.name, self.disks = cluster, index, name, disks
-        # As the schedule and the event log name it. The follower comes after the last member.
+        # As the schedule and the event log name it. The follower comes after the last member or spare.
         self.id = "ledger" if name == "ledger" else index
         self.ip = address(index)
         self.admin = f"http://{self.ip}:{ADMIN_PORT}"
         self.namespace, self.tun = enter_new_namespace(index)
+        # Put before a command, so that it runs at this node's address.
+        self.inside = ["nsenter", f"--net=/proc/{os.getpid()}/fd/{self.namespace}", *DIES_WITH_US]
         self.shim_path = f"{cluster.memory}/{name}.shim"
         self.shim = shared_memory(self.shim_path, 8 * len(SHIM_FIELDS))
         self.command = None
@@ -55,9 +62,8 @@ class Node:
 
     def spawn(self, *command):
         """Runs a command at this node's address, with this node's log."""
-        inside = ["nsenter", f"--net=/proc/{os.getpid()}/fd/{self.namespace}", *DIES_WITH_US]
         with open(f"{self.cluster.out}/logs/{self.name}.log", "ab") as log:
-            return self.cluster.spawn([*inside, *command], stdout=log, stderr=log)
+            return self.cluster.spawn([*self.inside, *command], stdout=log, stderr=log)
 
     def start(self):
         with self.lock:
@@ -113,7 +119,7 @@ class Node:
                 may_be_ready = process and not self.faults and not self.ready
             # A member that abstains serves clients, so it must not excuse a slow answer.
             status, reason = http(f"{self.admin}/readyz") if may_be_ready else (0, "")
-            if status == 200 or reason.strip() == "abstaining":
+            if status == 200 or reason.strip() in ("abstaining", "standby"):
                 with self.lock:
                     if generation == self.generation and not self.faults:
                         self.ready, self.lacks_safety_state = True, False

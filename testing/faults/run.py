@@ -13,9 +13,9 @@ import time
 
 from cluster import Cluster
 from episodes import SHUFFLED
+from epochs import EpochEpisodes
 from summary import PROMISE_BROKEN, summarise
-from system import DIES_WITH_US, http, now_ms
-from upgrade import UpgradeEpisodes
+from system import DIES_WITH_US, http, now_ms, sh
 
 # No episode begins in the last seconds of the load, so that all nodes can return.
 CALM_END_SECONDS = 45
@@ -34,6 +34,7 @@ def parse_arguments():
     flag("--larkspur", required=True, type=path)
     flag("--byzantine", type=path, help="larkspur-byzantine, which --attacks needs")
     flag("--released", type=path, help="the larkspur that starts the network, for the episodes `long_upgrade...`")
+    flag("--afterwards", help="a shell command to run while the ledger is still up, with AUDIT_RUN set")
     flag("--seed", type=int, default=random.randrange(1 << 30), help="repeats the faults, though not the timing")
     flag("--seconds", type=int, default=600, help="of load")
 
@@ -53,6 +54,7 @@ def parse_arguments():
     flag("--overload", type=int, default=150_000, help="the rate of an overload")
 
     flag("--members", type=int, default=4)
+    flag("--spares", type=int, default=0, help="members in standby, for the episodes `epoch_...`")
     flag("--mirrors", action="store_true", help="gives each member a mirror, for the episodes `mirror_...`")
     flag("--archive", action="store_true", help="has the follower write an archive, which no fault touches")
     flag("--term-ms", type=int, default=10_000)
@@ -73,7 +75,7 @@ def say(cluster, text):
 def audit(cluster, command, flags, **options):
     flags = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
     program = [*DIES_WITH_US, f"{cluster.tools}/audit", "--committee", cluster.committee]
-    return cluster.spawn([*program, command, *flags], **options)
+    return cluster.spawn([*program, *command, *flags], **options)
 
 
 def start_recorder(cluster, args, number, until):
@@ -91,7 +93,7 @@ def start_recorder(cluster, args, number, until):
     }
     if args.released:  # It would refuse them, so they wait until the episodes are over.
         flags["ordered_from"] = until - CALM_END_SECONDS
-    return audit(cluster, "record", flags)
+    return audit(cluster, ["record", *(f"--spare={it.url}" for it in cluster.spares)], flags)
 
 
 def play(cluster, args, episodes, until):
@@ -145,7 +147,11 @@ def archive_faults(cluster, args):
 
 def check(cluster, args, histories):
     """Checks the recorders' records and the SDK's histories against the ledger, and writes the reports."""
-    checks = []
+    checks, command = [], ["check"]
+    if args.spares:  # The audit verifies them itself.
+        proofs = f"{args.out}/epochs.lkcp"
+        sh(args.larkspur, "epoch", "fetch", f"--committee={cluster.committee}", f"--out={proofs}")
+        command = [f"--closing-proofs={proofs}", "check"]
     for number in range(args.recorders):
         flags = {
             "record": f"{cluster.work}/record-{number}",
@@ -154,7 +160,7 @@ def check(cluster, args, histories):
             "timeout_seconds": int(30 + 3 * args.round_seconds),
         }
         with open(f"{args.out}/report-{number}.json", "w") as report:
-            checks.append(audit(cluster, "check", flags, stdout=report))
+            checks.append(audit(cluster, command, flags, stdout=report))
     time.sleep(min(2 * args.round_seconds + 2, 130))
     statuses = []
     for number, history in enumerate(histories):
@@ -171,7 +177,7 @@ def run(cluster, args):
     until = int(time.time()) + args.seconds
     clients = [start_recorder(cluster, args, number, until) for number in range(args.recorders)]
     time.sleep(6)
-    episodes = UpgradeEpisodes(cluster, args, random.Random(args.seed))
+    episodes = EpochEpisodes(cluster, args, random.Random(args.seed))
     if args.sdk_rate:
         steady = episodes.start_load(f"--rate={args.sdk_rate}", f"--seconds={int(until - time.time()) - 20}")
     played = play(cluster, args, episodes, until)
@@ -193,6 +199,9 @@ def run(cluster, args):
         json.dump(facts, file)
     say(cluster, "checking")
     check(cluster, args, episodes.histories)
+    if args.afterwards:
+        os.symlink(f"{cluster.work}/record-0", f"{args.out}/record")
+        subprocess.run(args.afterwards, shell=True, check=True, env={**os.environ, "AUDIT_RUN": args.out})
 
 
 def main():

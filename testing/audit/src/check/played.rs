@@ -22,7 +22,7 @@ impl Checker<'_> {
 
     pub(super) fn check_faults_played(&mut self) {
         let (faults, report) = (self.faults, &mut self.report);
-        let members = (0..self.committee.members.len() as u8).map(Host::Member);
+        let members = (0..faults.urls.len() as u8).map(Host::Member);
         let is_on_time = |due_ms, at_ms| {
             (due_ms..=due_ms + MAX_LATE_MS + CLOCK_SLACK_MS).contains(&(at_ms + CLOCK_SLACK_MS))
         };

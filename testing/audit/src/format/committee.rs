@@ -59,7 +59,7 @@ pub struct Member {
     #[serde(with = "hex")]
     identity_key: [u8; 32],
     #[serde(with = "hex")]
-    certifying_key: Vec<u8>,
+    pub certifying_key: Vec<u8>,
     #[serde(with = "hex")]
     possession: Vec<u8>,
     pub url: String,
@@ -86,7 +86,7 @@ impl Committee {
     }
 
     /// The fingerprint of a file of version 2, which is all that a closing header can name.
-    pub(super) fn fingerprint(&self) -> Option<Digest> {
+    pub fn fingerprint(&self) -> Option<Digest> {
         let mut details = [&self.protocol?.to_be_bytes()[..], &[0], &self.ledger.key].concat();
         for Member { name, identity_key, .. } in &self.members {
             details.extend(
@@ -100,6 +100,11 @@ impl Committee {
         fields.extend(hash("larkspur/committee-details/v1", &details));
         fields.extend(self.members.iter().flat_map(|member| &member.certifying_key));
         Some(hash("larkspur/committee/v3", &fields))
+    }
+
+    /// The number of the member that has this URL.
+    pub fn seat(&self, url: &str) -> Option<u32> {
+        (0..).zip(&self.members).find(|(_, member)| member.url == url).map(|(number, _)| number)
     }
 
     pub fn f(&self) -> usize {

@@ -58,6 +58,17 @@ impl Committee {
         }
     }
 
+    /// Each earlier committee with its closing header, newest first.
+    pub fn closings(&self) -> impl Iterator<Item = &(Self, Header)> {
+        std::iter::successors(self.before.as_deref(), |(closed, _)| closed.before.as_deref())
+    }
+
+    /// The committee whose epoch was open then.
+    pub fn at_log_time(&self, ms: u64) -> &Self {
+        let later = self.closings().take_while(|(_, closing)| closing.log_time_ms > ms);
+        later.last().map_or(self, |(closed, _)| closed)
+    }
+
     /// That `header` can lie between the closing headers on either side of its epoch.
     pub(super) fn check_inside(&self, header: &Header) -> Result<()> {
         let Some((earlier, closing)) = self.before.as_deref() else { return Ok(()) };

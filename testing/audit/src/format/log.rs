@@ -154,7 +154,8 @@ impl<'a> Batch<'a> {
         });
         ensure!(merkle::root(leaves) == header.entries_root, "wrong entries");
         ensure!(
-            hash_signatures(&self.transactions, header.forced, self.parts.as_deref()) == header.signatures,
+            hash_signatures(&self.transactions, header.forced, self.parts.as_deref())
+                == header.signatures,
             "wrong signatures"
         );
         ensure!(

@@ -69,9 +69,16 @@ async fn early_rounds_excuse_no_mutation() -> Result<()> {
     assert_caught(mutations::AMONG_EARLY_ROUNDS).await
 }
 
+#[tokio::test]
+async fn changes_of_committee_excuse_no_mutation() -> Result<()> {
+    assert_caught(mutations::ACROSS_EPOCHS).await
+}
+
 async fn assert_caught(mutations: &[mutations::Mutation]) -> Result<()> {
     let dir = PathBuf::from(env::var("AUDIT_RUN")?);
     let committee = Committee::from_json(&fs::read_to_string(dir.join("committee.json"))?)?;
+    let proofs = dir.join("epochs.lkcp");
+    let committee = if proofs.exists() { committee.learn(&fs::read(proofs)?)? } else { committee };
     let honest = Run::load(dir, &committee).await?;
     let mut certificates = Certificates::default();
     let violations =
