@@ -1,11 +1,11 @@
 //! Members and the ledger prune by an archive, read from it, and are restored from it.
 
-use std::{fs, time::Duration};
+use std::{cmp::Reverse, fs, time::Duration};
 
 use larkspur_archive::{Chunk, Object};
 use larkspur_client::{Code, Fate, Inclusion, Key};
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
-use larkspur_proof::{FinalRound, Height, MemberId, MemberSet, Preconfirmation, Round, SecretKey};
+use larkspur_proof::{Height, MemberId, MemberSet, Preconfirmation, RoundHeader, SecretKey};
 
 use crate::{
     followers::start_follower,
@@ -73,12 +73,15 @@ async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_th
     stage.finish().await;
 }
 
-/// Nothing can restore a round that only the lost directories had.
-async fn until_witnessed(stage: &Stage, round: Round) {
-    let has_it = |it: &FinalRound| it.header.round >= round;
+/// The newest round that f+1 members have. Every quorum has one of those, so a restored ledger must
+/// never sign it again (G22f). Nothing can restore a later one, unless its holder calls in time.
+async fn newest_witnessed(stage: &Stage) -> RoundHeader {
+    let mut rounds = Vec::new();
     for member in stage.everyone().iter() {
-        stage.status_once(member, "has the round", |it| it.final_round.iter().any(has_it)).await;
+        rounds.push(stage.status(member).await.final_round.unwrap().header);
     }
+    rounds.sort_by_key(|it| Reverse(it.round));
+    rounds.swap_remove(stage.cluster.committee().max_faulty())
 }
 
 /// The ledger still proves it by its position, and never says that it is absent.
@@ -151,27 +154,23 @@ async fn the_ledger_prunes_by_the_archive_and_is_restored_from_it_with_any_backu
     {
     }
     until_pruned(&stage, 0..4, first).await;
-    let mut before = stage.round().await;
-    until_witnessed(&stage, before.round).await;
     ledger.kill().await.unwrap();
 
     restore(&mut stage, "backup").await;
     for has_backup in [true, false] {
         if !has_backup {
-            until_witnessed(&stage, before.round).await;
             stage.cluster.kill_ledger().await;
             directories.iter().for_each(|it| fs::remove_dir_all(it).unwrap());
         }
         let (code, lines) = larkspur(&dir, &command).await;
         assert!(code == 0 && lines[0]["height"].as_u64() > Some(first.0), "{lines:?}");
         assert!(directories.iter().all(|it| it.join("catching-up").exists()));
+        let before = newest_witnessed(&stage).await;
         start_ledger(&mut stage).await;
         let mut rounds = stage.client.rounds(before.round);
         let again = within("it serves its rounds", futures::StreamExt::next(&mut rounds)).await;
         assert_eq!(again.unwrap().round.header, before);
-        before = stage
-            .round_once("it settles more", |it| it.settled_height > before.settled_height)
-            .await;
+        stage.round_once("it settles more", |it| it.settled_height > before.settled_height).await;
     }
     stage.finish().await;
 }

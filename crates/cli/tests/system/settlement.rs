@@ -218,3 +218,18 @@ async fn retention_yields_to_a_filling_disk_also_on_a_member_that_alone_cannot_r
     assert!(stage.status(roomy).await.oldest_height <= first);
     stage.finish().await;
 }
+
+/// It has no archive, and its disk has room.
+#[tokio::test]
+#[should_panic(expected = "it keeps what the others have pruned")]
+async fn known_issue_a_member_that_alone_cannot_reach_the_ledger_does_not_prune() {
+    let stage = Stage::start(Options { cuttable: true, ..forgetful(10_000) }).await;
+    let cut_off = MemberId(0);
+    stage.cluster.cut_from_ledger(MemberSet::from_iter([cut_off])).unwrap();
+    let first = fill_files(&stage).await;
+    until("it warns", async || stage.log(cut_off).contains("cannot reach the ledger")).await;
+    stage.status_once(MemberId(1), "prunes", |it| it.oldest_height > first).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let oldest = stage.status(cut_off).await.oldest_height;
+    assert!(oldest > first, "it keeps what the others have pruned");
+}

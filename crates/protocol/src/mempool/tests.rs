@@ -373,3 +373,22 @@ fn at_most_128_bundles_wait_to_be_verified() {
         assert_eq!(mempool.has_unverified(), count < 128);
     }
 }
+
+/// Every voter writes a block's bundles to its disk (V7), and keeps them at least until the history bound (R18).
+#[test]
+#[should_panic(expected = "members write a lane's copies to disk")]
+fn known_issue_a_lane_full_of_copies_is_written_to_every_members_disk() {
+    let (mut leader, mut attacker) = (Member::leader_of(1), Member::leader_of(2));
+    let copies = vec![Fixture::new(SIZE).transaction(0, 9_000); Load::BUNDLE_LIMIT.transactions];
+    leader.set_time(1_000);
+    let Member { cx, safety, mempool, .. } = &mut leader;
+    for sequence in 0..4 {
+        let bundle = attacker.safety.sign_bundle(Cursor { incarnation: 1, sequence }, &copies);
+        mempool.on_bundle(cx, safety, attacker.cx.me, Arc::new(bundle));
+    }
+    mempool.acknowledge(cx, safety, 200);
+    let blocks = leader.propose();
+    let names = blocks.iter().flat_map(|block| &block.bundles);
+    let proposed: usize = names.map(|name| name.load.transactions).sum();
+    assert!(proposed <= copies.len(), "members write a lane's copies to disk: {proposed}");
+}
