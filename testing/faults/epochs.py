@@ -19,7 +19,7 @@ from system import http
 from upgrade import UpgradeEpisodes
 
 # Submits the signed plan, and returns at a random moment near the close.
-Submit = Callable[[], Future[dict[str, Any]]]
+Submit = Callable[[], Future[None]]
 # A close takes about this long, from when a member has the plan.
 CLOSE_SECONDS = 0.3
 PATIENCE_SECONDS = 60
@@ -95,11 +95,11 @@ class EpochEpisodes(UpgradeEpisodes):
         copies = {node: f"{plan}-{node.name}" for node in [*c.members, *seated]}
         c.each(copies, lambda node: self._run(*sign, f"--out={copies[node]}", on=node))
 
-        def submit() -> Future[dict[str, Any]]:
+        def submit() -> Future[None]:
             keys = [json.loads(Path(it.entry).read_text())["certifying_key"] for it in seated]
             c.log_event("ledger", "change", certifying_keys=keys)
             watched = next(it for it in c.members if it.ready)
-            closed: Future[dict[str, Any]] = c.pool.submit(self._run, "submit", *copies.values())
+            closed: Future[None] = c.pool.submit(self._carry_out, *copies.values())
             while not closed.done() and not self._has_had_the_plan(watched):
                 time.sleep(0.01)
             time.sleep(delay := self.random.uniform(0, CLOSE_SECONDS))
@@ -125,6 +125,19 @@ class EpochEpisodes(UpgradeEpisodes):
         c.seat(seated)
         self._expect_roles("after the change")
         self._depend_on([])
+
+    def _carry_out(self, *copies: str) -> None:
+        """`submit` gives up if every node is down. The guide then has it run again."""
+        end, was_all_down = time.time() + PATIENCE_SECONDS, False
+        while not any(self.c.status(it).get("epoch", 0) > self.epoch for it in self.c.members):
+            try:
+                self._run("submit", *copies)
+                return
+            except AssertionError as error:
+                was_all_down |= '"error":"unreachable' in str(error)
+                if not was_all_down or time.time() > end:
+                    raise
+                time.sleep(0.5)
 
     def _has_had_the_plan(self, member: Node) -> bool:
         status = self.c.status(member)
