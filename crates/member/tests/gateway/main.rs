@@ -4,6 +4,7 @@
 mod abuse;
 mod credentials;
 mod early;
+mod epochs;
 mod heartbeats;
 mod http;
 mod read;

@@ -56,6 +56,7 @@ pub fn at(round: u64, offset: u32) -> Position {
 pub struct Rig {
     pub gateway: Gateway,
     pub fixture: Fixture,
+    pub committees: watch::Sender<std::sync::Arc<larkspur_proof::Committees>>,
     pub status: watch::Sender<Status>,
     pub submissions: mpsc::Receiver<Vec<Transaction>>,
     pub log_time_ms: u64,
@@ -85,9 +86,10 @@ impl Rig {
             ..Status::default()
         });
         let (sender, submissions) = mpsc::channel(1 << 16);
+        let committees = watch::Sender::new(std::sync::Arc::new(fixture.committee.clone().into()));
         let context = Context {
             openings: Default::default(),
-            committees: watch::channel(std::sync::Arc::new(fixture.committee.clone().into())).1,
+            committees: committees.subscribe(),
             routes: Default::default(),
             config,
             reader: store.reader.clone(),
@@ -104,6 +106,7 @@ impl Rig {
             unsynced: Vec::new(),
             dir,
             fixture,
+            committees,
             status,
             submissions,
             store,
