@@ -247,6 +247,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [160](160-hold-the-simulator-to-the-proof.md) The simulator limits bandwidth, attacks acknowledgements and fetching, and holds each run to the proven bound.
 - [670](670-give-each-timed-check-its-own-cores.md) Each timed check has cores of its own, and the computing moves to the rest.
 - [705](705-an-outside-check-of-the-upgrade-and-two-old-runs.md) An outside check of the upgrade and the history bound, and two old failed runs played again on cores of their own.
+- [900](900-an-outside-check-of-epochs.md) An outside check of 14 changes of committee and of the upgrade. Nothing was lost, a leaver's status mixes two epochs, and six tests had been eased.
 - [720](720-a-review-of-the-contract-epochs-and-archive.md) A review of the contract, epochs and the archive: `archive verify` now takes closing proofs, and a false ledger can delay a client.
 - [693](693-script-the-vote-before-its-sync.md) A scripted power loss at a handover finds a vote that leaves before its sync. Campaigns seldom did.
 
