@@ -1,5 +1,8 @@
 # 740. Make a block cheap, and then frequent
 
+**Members follow none of this: it was built, and then reverted**, as every version of it failed fault tests. Only the simulator's counts remain. Rules Q1 to Q5, and the changes to K1, E2, R10 and R11, exist only in the reverted commits.
+They run from "protocol: have half of f spare checkers by default" to "protocol: sync final shares at once while a client waits for them".
+
 Pairs are p50/p99 in ms, for 31 members on `continent` at 40,000 a second unless stated. **[S]** is one run of `larkspur-sim outages` or `attacks`, where CPU is free and the load is 4,000 a second.
 **[M]** is `larkspur bench` on one idle 32-core machine. **[P]** is one run of a prototype that was thrown away, with every clock slowed 3.5 times.
 
@@ -26,7 +29,7 @@ Work waits only while blocks are streaming. In a quiet committee there is no nex
 | before | 126/168 | 128/179 | 128/518 | 31 | 37, 3.9, 362, 188 |
 | all but frequent blocks | 118/155 | 128/179 | 126/536 | 32 | 18, 2.5, 314, 171 |
 | and blocks every 15 ms | 105/136 | 114/162 | 113/525 | 68 | 13, 2.4, 255, 115 |
-| every 20 ms, the default | 113/147 | 126/172 | 121/397 | 50 | 14, 2.1, 253, 102 |
+| every 20 ms, the second version | 113/147 | 126/172 | 121/397 | 50 | 14, 2.1, 253, 102 |
 | 100 members, every 65 ms, for 1 s | 150/212 | | | 16 | 44, 2.7, 1,069, 636 |
 
 The simulator steps at most about once a millisecond, so it understates the steps before. The rows are of different commits: from the third on, deriving is off the replica's task, and the fourth's gain
@@ -73,10 +76,23 @@ A full machine hides what each change costs. So we also ran 16 members at 10,000
 **So members use about a seventh less CPU, which does not pay for blocks every 12 ms.** They gain 6 ms at the median and 15 at p99, for 45% more CPU than `df182bc1` uses, and gain clients of final certificates nothing.
 The batch of signatures showed no gain with 16 lanes and no IFMA. Frequent blocks also made fault tests of the simulator fail, on slow links and with members far behind. Nothing was timed on a machine with IFMA, or on separate machines.
 
+## Why it was reverted
+
+Frequent blocks cost too much CPU for their gain. We then tried to keep only the savings, and each version failed other tests of the simulator:
+
+| version | the tests that failed |
+|---|---|
+| all of it | `large_bundles_that_half_of_the_members_lack_do_not_choke_slow_links`, `a_committee_that_needs_members_which_are_far_behind_recovers_within_the_bound`, `slow_disks_at_every_member_cost_no_view`. Also `every_staged_seed_reopens_a_lane`, which checks coverage. |
+| with the old intervals, 16 and 32 ms | The second of those (11,500 ms of 11,452), `a_member_recovers_within_the_bound_under_a_load_of_a_third_of_a_slow_link`, `an_early_share_that_made_no_certificate_is_abandoned_without_blame`, `every_log_is_lost_just_after_the_closing_header` |
+| only checkers, steps, counts and the batch | `at_twice_the_capacity_a_light_client_is_fast_and_the_committee_stays_busy`, `a_slow_but_timely_network_confirms_although_attackers_hand_over` |
+
+We did not find the causes. Some of these tests pass narrowly, so any change of timing may expose an older weakness, but a real regression is not ruled out.
+Our mistake was to merge all the changes together, before any version had passed the simulator's whole suite. A second attempt should begin with the running counts, which change no timing, and then the steps.
+
 ## What we guessed wrong
 
-- **That clients of final certificates would gain more than they lost.** They went from 139/172 to 147/177 [S]. Members now say when such a client waits (Q5), which gave 137/166, with three syncs a block.
-- **That only the pipeline counted in blocks.** So did being behind, and catching up: a member 600 ms away no longer rejoined in time. R11 now counts frequent batches by log time, and a run has up to 40.
+- **That clients of final certificates would gain more than they lost.** They went from 139/172 to 147/177 [S]. Members then said when such a client waits (Q5), which gave 137/166, with three syncs a block.
+- **That only the pipeline counted in blocks.** So did being behind, and catching up: a member 600 ms away no longer rejoined in time. R11 had to count frequent batches by log time, and a run needed up to 40.
 - **That members could keep twice as many certified blocks**, to cover as much time. A seed with damaged disks broke the simulator's bound on memory at rest, so it is still 16.
 
 ## What we did not build

@@ -216,7 +216,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [782](782-hold-a-start-until-its-nonce-is-in-the-log.md) Members delay their answer to a start, and not their early shares.
 - [783](783-a-quorum-suspects-a-frozen-leader.md) A leader is suspected by its round trips. Acting on f+1 such suspicions let attackers depose it, so it takes a quorum.
 - [784](784-a-repeat-costs-one-small-read.md) Trees are stored in pieces that each prove 64 entries, and a slow disk says `already_sequenced`.
-- [740](740-make-a-block-cheap-and-then-frequent.md) Fewer steps, syncs and writes for each block, and then more blocks. That saved a seventh of the CPU, which did not pay for blocks every 12 ms.
+- [740](740-make-a-block-cheap-and-then-frequent.md) Reverted: fewer steps, syncs and writes for each block, and then more blocks. That saved a seventh of the CPU, which did not pay for blocks every 12 ms, and each version failed fault tests.
 
 ## Testing
 
