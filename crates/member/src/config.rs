@@ -305,14 +305,13 @@ impl Config {
     }
 
     /// Each time that is bounded, with its key and its bounds.
-    fn times(&self) -> [(&'static str, u64, RangeInclusive<u64>); 12] {
+    fn times(&self) -> [(&'static str, u64, RangeInclusive<u64>); 11] {
         let (idle_timeout, tuning) = (self.limits.idle_timeout_seconds.get().into(), &self.tuning);
         [
             ("retention_seconds", self.retention_seconds, RETENTION_SECONDS),
             ("limits.idle_timeout_seconds", idle_timeout, IDLE_TIMEOUT_SECONDS),
             ("tuning.bundle_ms", tuning.bundle_ms, TUNING_MS),
             ("tuning.block_ms", tuning.block_ms, TUNING_MS),
-            ("tuning.per_member_us", tuning.per_member_us, TUNING_MS),
             ("tuning.linger_ms", tuning.linger_ms, TUNING_MS),
             ("tuning.prompt_ms", tuning.prompt_ms, TUNING_MS),
             ("tuning.term_ms", tuning.term_ms, TUNING_MS),

@@ -8,11 +8,8 @@ use rand_chacha::{ChaCha20Rng, rand_core::Rng};
 
 use crate::{
     Recipient, Tuning,
-    cadence::Cadence,
     clock::Clock,
     disk::SyncTimer,
-    final_demand::FinalDemand,
-    limits::PIPELINE_BLOCKS,
     message::NonVoting,
     outbox::Outbox,
     pace::Pace,
@@ -27,8 +24,6 @@ pub struct Context {
     pub clock: Clock,
     pub rng: ChaCha20Rng,
     pub pace: Pace,
-    pub cadence: Cadence,
-    pub final_demand: FinalDemand,
     pub disk: SyncTimer,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
@@ -55,38 +50,9 @@ impl Context {
     }
 
     /// Whether to broadcast what has been ready since `since_ms`: with another broadcast, or alone
-    /// once it has waited `wait_ms`.
-    pub fn should_broadcast(&self, since_ms: u64, wait_ms: u64) -> bool {
-        self.outbox.is_broadcasting() || self.clock.passed(since_ms, wait_ms)
-    }
-
-    /// The longest that a message waits for another that is about to leave.
-    pub fn linger_ms(&self) -> u64 {
-        self.pace.stretch(self.tuning.linger_ms)
-    }
-
-    /// The tick (Q1): the longest that a transaction waits for its bundle, and that a message which
-    /// is not urgent waits for the next block's.
-    pub fn tick_ms(&self) -> u64 {
-        self.bundle_ms() + self.linger_ms()
-    }
-
-    /// The least time between bundles that are not full.
-    pub fn bundle_ms(&self) -> u64 {
-        self.pace.stretch_interval(self.tuning.bundle_ms)
-    }
-
-    /// The least time between blocks that are not full (E2). A round trip takes at most half of the
-    /// pipeline, or blocks would come in bursts, with a pause after each.
-    pub fn block_ms(&self) -> u64 {
-        self.pace
-            .stretch_interval(self.tuning.block_ms)
-            .max(2 * self.round_trip_ms / PIPELINE_BLOCKS)
-    }
-
-    /// Whether blocks are streaming (Q1), so that work can wait for the next.
-    pub fn is_streaming(&self) -> bool {
-        self.cadence.is_streaming(self.clock.now_ms, self.block_ms())
+    /// once it has waited `linger_ms`.
+    pub fn should_broadcast(&self, since_ms: u64, linger_ms: u64) -> bool {
+        self.outbox.is_broadcasting() || self.clock.passed(since_ms, self.pace.stretch(linger_ms))
     }
 
     /// Whether a peer is reachable, and says that it has caught up.

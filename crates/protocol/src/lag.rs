@@ -3,29 +3,15 @@
 use larkspur_safety::Safety;
 
 /// This many batches behind, a member stops taking part until it has caught up.
-const BEHIND_BATCHES: u64 = crate::limits::VOTED_UNCERTIFIED_BLOCKS;
-/// The most heights that this can be.
-pub const BEHIND_HEIGHTS: u64 = most_heights(BEHIND_BATCHES);
+pub const BEHIND_BATCHES: u64 = 2 * crate::limits::UNCERTIFIED_BLOCKS;
 /// This many behind, it does not even keep the bundles and blocks that it is sent.
 const FAR_BEHIND_BATCHES: u64 = 500;
-/// A busy committee with the default timing makes a batch at most this often.
-const BATCH_MS: u64 = 12;
-/// Batches that are more frequent than this count as one for each so much log time (R11). They are
-/// small, and a pause or a round trip must not put a member further behind because they are many.
-const COUNTED_BATCH_MS: u64 = 32;
+/// A busy committee with the default timing makes a batch this often.
+const BATCH_MS: u64 = 32;
 
 /// About how far the committee moves on in this time.
 pub fn batches_made_in(ms: u64) -> u64 {
     ms / BATCH_MS
-}
-
-/// The same, as [`is_behind_by`] counts it.
-pub fn batches_counted_in(ms: u64) -> u64 {
-    ms / COUNTED_BATCH_MS
-}
-
-const fn most_heights(counted_batches: u64) -> u64 {
-    counted_batches * COUNTED_BATCH_MS / BATCH_MS
 }
 
 /// Whether the member follows consensus block by block, rather than by fetching batches.
@@ -52,8 +38,5 @@ pub fn is_far_behind(safety: &Safety) -> bool {
 }
 
 pub fn is_behind_by(safety: &Safety, batches: u64) -> bool {
-    let (last, awaited) = (safety.log().last(), safety.awaited_height());
-    let shown_ms = safety.highest_shown().map_or(0, |shown| shown.header.log_time_ms);
-    let is_long_ago = shown_ms.saturating_sub(last.log_time_ms) > batches * COUNTED_BATCH_MS;
-    awaited > last.height.plus(if is_long_ago { batches } else { most_heights(batches) })
+    safety.awaited_height() > safety.log().last().height.plus(batches)
 }

@@ -4,13 +4,9 @@
 /// The most unsequenced bundles in one lane. Further transactions wait for a bundle.
 pub const LANE_BUNDLES: usize = 256;
 /// How far a leader proposes past its highest QC. Voters allow twice as much.
-pub const PIPELINE_BLOCKS: u64 = 16;
+pub const PIPELINE_BLOCKS: u64 = 8;
 /// How many blocks the next leader proposes before the QC that starts its view.
-pub const EARLY_BLOCKS: usize = 8;
-/// How far past the certified log a leader proposes bundles.
-pub const UNCERTIFIED_BLOCKS: u64 = 32;
-/// The same for a voter, whose log may be a round trip behind the leader's. It waits beyond that, so
-/// that ordering cannot run away from certification.
-pub const VOTED_UNCERTIFIED_BLOCKS: u64 = UNCERTIFIED_BLOCKS + PIPELINE_BLOCKS;
-/// The widest window (L6), in full blocks.
-pub const WINDOW_BLOCKS: u64 = 24;
+pub const EARLY_BLOCKS: usize = 4;
+/// How far past the certified log a leader proposes bundles. Voters allow twice as much, and wait
+/// beyond that, so that ordering cannot run away from certification.
+pub const UNCERTIFIED_BLOCKS: u64 = 24;

@@ -11,7 +11,7 @@ use larkspur_proof::{
 };
 use larkspur_safety::{EarlyShare, Progress, Standing, Timeout, Vote, VotingMessage};
 
-use crate::{Acknowledgements, Complaint};
+use crate::Complaint;
 
 /// The longest that a message may be, unless its kind says otherwise. A full proposal in the largest
 /// committee takes about half. Decoding multiplies a message's memory, so this is checked first.
@@ -155,8 +155,6 @@ messages! {
     32 => RollCall(number: u128),
     /// The answer.
     33 => Standing(number: u128, standing: Standing),
-    /// "A client of mine waits for a final certificate" (Q5).
-    38 => FinalWanted,
     /// "This epoch has closed, and I have left it" (N5).
     40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
 }
@@ -198,6 +196,24 @@ impl Message {
         out.push(20);
         out.extend_from_slice(batch);
     }
+}
+
+/// What a member has to add about the bundles that it knows of.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Acknowledgements {
+    /// "These came from their own members, and I will keep them until my log passes them" (L4).
+    pub held: Vec<BundleRef>,
+    /// "A quorum acknowledged these half a deadline ago, and they are not committed" (L5).
+    pub overdue: Vec<BundleRef>,
+    /// How long work waits for the sender's CPU or disk (L6).
+    pub queue_ms: u64,
+}
+
+codec_of_fields!(Acknowledgements { held, overdue, queue_ms });
+
+impl Acknowledgements {
+    /// The most names in either list, so that the message is small.
+    pub const MAX_NAMES: usize = 1024;
 }
 
 /// How far the committee is, as far as one member can prove it.

@@ -1,6 +1,6 @@
 //! Making fewer, larger blocks and bundles while the member is short of CPU.
 //!
-//! Each block costs two pairings, two syncs and three writes to each peer, however little it holds. A member
+//! Each block costs a pairing, three syncs and three broadcasts, however little it holds. A member
 //! cannot see its machine, but it can see how late it is woken.
 
 /// The most by which an interval is multiplied.
@@ -9,9 +9,6 @@ const MAX_STRETCH: u64 = 5;
 const STEP_US: u64 = 500;
 /// The mean follows about this many wake-ups, which is a few tenths of a second under load.
 const MEMORY: u64 = 32;
-/// A shorter interval grows by as much as one of this length. Otherwise it would take a fuller machine
-/// to bring frequent blocks down to the rate that it can carry.
-const SHORT_INTERVAL_MS: u64 = 32;
 const MAX_LATE_MS: u64 = 20;
 
 pub struct Pace {
@@ -39,20 +36,10 @@ impl Pace {
         }
     }
 
-    pub fn is_short_of_cpu(&self) -> bool {
-        self.mean_late_us > self.prompt_us
-    }
-
     /// `wait_ms`, multiplied according to how late the member has been woken.
     pub fn stretch(&self, wait_ms: u64) -> u64 {
         let excess_us = self.mean_late_us.saturating_sub(self.prompt_us);
         wait_ms.saturating_mul((STEP_US + excess_us).min(STEP_US * MAX_STRETCH)) / STEP_US
-    }
-
-    /// The same for the time between blocks, or between bundles.
-    pub fn stretch_interval(&self, interval_ms: u64) -> u64 {
-        let least_ms = interval_ms.max(SHORT_INTERVAL_MS);
-        interval_ms + self.stretch(least_ms).saturating_sub(least_ms)
     }
 }
 
@@ -73,7 +60,6 @@ mod tests {
         assert_eq!(wake(pace, 1, 60_000), 20);
         assert_eq!(wake(pace, 300, 3), 58);
         assert_eq!(wake(pace, 200, 1_000), 20 * MAX_STRETCH);
-        assert_eq!([12, 50].map(|ms| pace.stretch_interval(ms)), [140, 250]);
         assert_eq!(wake(pace, 100, 1), 20);
     }
 }

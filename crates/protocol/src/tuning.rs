@@ -13,13 +13,10 @@ pub struct Tuning {
     pub bundle_ms: u64,
     /// The least time between blocks, unless they are full.
     pub block_ms: u64,
-    /// Each member sends and takes a few messages for every block and bundle. So blocks are at
-    /// least this many microseconds apart for each member, and bundles five sixths of that.
-    pub per_member_us: u64,
     /// How long a message that is not urgent waits for another to travel with.
     pub linger_ms: u64,
-    /// A member that is woken later than this on average is short of CPU. It stretches the
-    /// times above and `check_grace_ms`, up to fivefold, or a short interval by up to 128 ms.
+    /// A member that is woken later than this on average is short of CPU. It stretches the three
+    /// times above and `check_grace_ms`, up to fivefold.
     pub prompt_ms: u64,
     /// How long a leader keeps the lead, unless it is slow. With 0, it changes at every block.
     pub term_ms: u64,
@@ -35,9 +32,8 @@ pub struct Tuning {
     pub timeout_ms: u64,
     /// How long a peer may go unheard, though asked, before it counts as silent.
     pub silence_ms: u64,
-    /// How many members beyond the f+1 needed check each transaction's signature. The default
-    /// follows how many members are up (K1).
-    pub spare_checkers: Option<usize>,
+    /// How many members beyond the f+1 needed check each transaction's signature.
+    pub spare_checkers: usize,
     /// The least that others have for their checks of a block, before this member steps in.
     pub check_grace_ms: u64,
 }
@@ -45,9 +41,8 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            bundle_ms: 10,
-            block_ms: 12,
-            per_member_us: 650,
+            bundle_ms: 16,
+            block_ms: 32,
             linger_ms: 6,
             prompt_ms: 2,
             term_ms: 10_000,
@@ -55,22 +50,13 @@ impl Default for Tuning {
             idle_ms: 1_000,
             timeout_ms: 500,
             silence_ms: 300,
-            spare_checkers: None,
+            spare_checkers: 2,
             check_grace_ms: 35,
         }
     }
 }
 
 impl Tuning {
-    /// The same, with the intervals that `per_member_us` calls for. Bundles stay a little more
-    /// frequent than blocks, so that one is due whenever a vote leaves.
-    #[must_use]
-    pub fn for_members(self, members: usize) -> Self {
-        let least_ms = self.per_member_us.saturating_mul(members as u64) / 1_000;
-        let bundle_ms = self.bundle_ms.max(least_ms * 5 / 6);
-        Self { block_ms: self.block_ms.max(least_ms), bundle_ms, ..self }
-    }
-
     /// Terms (E2): how long this member keeps the lead. It is the operator who says that a member is
     /// remote, since Byzantine members could make any other look so.
     pub fn own_term_ms(&self) -> u64 {

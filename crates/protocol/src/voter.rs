@@ -10,7 +10,7 @@ use crate::{
     context::Context,
     disk::is_backed_up,
     lag::is_far_behind,
-    limits::{EARLY_BLOCKS, PIPELINE_BLOCKS, VOTED_UNCERTIFIED_BLOCKS},
+    limits::{EARLY_BLOCKS, PIPELINE_BLOCKS, UNCERTIFIED_BLOCKS},
     pacemaker::Pacemaker,
     sync::Fetcher,
 };
@@ -127,7 +127,7 @@ impl Voter {
             // may still bring a commit, but not much faster than an idle leader proposes them.
             let pace_ms = cx.tuning.idle_ms.min(cx.tuning.timeout_ms) / 2;
             let has_room = id.height
-                <= safety.log().certified_height().plus(VOTED_UNCERTIFIED_BLOCKS)
+                <= safety.log().certified_height().plus(2 * UNCERTIFIED_BLOCKS)
                 || (block.bundles.is_empty()
                     && block.round.is_none()
                     && cx.clock.passed(self.voted_ms, pace_ms));

@@ -72,10 +72,6 @@ impl Certifier {
         Some(EarlyBatch { certified: Arc::new(EarlyHeader { header, certificate }), entries })
     }
 
-    pub fn has_early_quorum(&self, height: Height) -> bool {
-        self.wanted_early.contains_key(&height) && self.early_shares.has_quorum(height)
-    }
-
     pub fn highest_shown(&self) -> Option<&Arc<CertifiedHeader>> {
         self.highest_shown.as_ref()
     }
@@ -165,15 +161,10 @@ impl Shares {
         }
     }
 
-    /// Whether a quorum has sent shares for this height. They need not agree, or be good.
-    fn has_quorum(&self, height: Height) -> bool {
-        self.by_height.count(height) >= self.quorum
-    }
-
     /// Aggregation (C3): a quorum's shares over one header are added up and verified once.
     fn sum(&mut self, authenticator: &mut Authenticator, header: &Header) -> Option<Certificate> {
         let height = header.height;
-        if !self.has_quorum(height) {
+        if self.by_height.at(height).count() < self.quorum {
             return None;
         }
         let digest = header.digest();
@@ -191,7 +182,7 @@ impl Shares {
             }
             // Checking one by one is twenty times the work, so a member that sent a bad share is
             // banned.
-            let before = self.by_height.count(height);
+            let before = self.by_height.at(height).count();
             for (member, share) in members.into_iter().zip(shares) {
                 if !authenticator.is_share_of(member, &message, share) {
                     self.by_height.forget(member);
@@ -199,7 +190,7 @@ impl Shares {
                 }
             }
             // Good shares have no good sum if a Byzantine quorum chose keys that add up to zero.
-            if self.by_height.count(height) == before {
+            if self.by_height.at(height).count() == before {
                 return None;
             }
         }

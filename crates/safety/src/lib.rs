@@ -49,7 +49,6 @@ mod crypto;
 mod jobs;
 mod own_start;
 mod process_nonce;
-mod recent_votes;
 mod recovery;
 mod roll_call;
 mod safety;
@@ -76,5 +75,5 @@ pub use tree::{BlockTree, Gap, Node};
 pub use verdicts::{Check, Checked};
 pub use votes::{EarlyShare, Progress, Qc, Vote};
 pub use write_buffer::{
-    Durable, PendingSync, SyncKind, Synced, Unsynced, VotingMessage, Waiting, WriteBuffer,
+    Durable, PendingSync, SyncKind, Synced, Unsynced, VotingMessage, WriteBuffer,
 };

@@ -7,12 +7,13 @@ use larkspur_proof::{Committee, Height, MemberId, MemberSet};
 
 use crate::{
     Authenticator, Misbehaviour, Qc, Tc, Timeout, Verified, Vote,
-    recent_votes::RecentVotes,
     tally::{Recent, nth_highest},
 };
 
 /// How many QCs are kept. Older ones are not needed to commit, as a later commit covers them.
 const KEPT_QCS: usize = 64;
+/// How many of each member's votes are kept. It is several times what a leader has in flight.
+const KEPT_VOTES: usize = 32;
 
 pub struct Views {
     committee: Arc<Committee>,
@@ -23,7 +24,7 @@ pub struct Views {
     /// Recent QCs, for blocks that the log has not passed.
     qcs: BTreeMap<Rank, Verified<Qc>>,
     /// Not verified until a quorum agree.
-    votes: RecentVotes,
+    votes: Recent<Vote>,
     /// Each member's newest timeout, verified.
     timeouts: Recent<Timeout>,
 }
@@ -34,7 +35,7 @@ impl Views {
             current: high_qc.view_after(),
             tc: None,
             qcs: [(high_qc.ballot.rank(), high_qc)].into(),
-            votes: RecentVotes::new(committee.size()),
+            votes: Recent::new(committee.size(), KEPT_VOTES),
             timeouts: Recent::new(committee.size(), 1),
             committee,
         }
@@ -66,7 +67,7 @@ impl Views {
     }
 
     pub fn voters_for(&self, block: BlockId) -> MemberSet {
-        self.votes.voters_for(block)
+        self.votes.find(|vote| vote.ballot.block == block).map(|(member, _)| member).collect()
     }
 
     pub fn newest_timeout(&self, member: MemberId) -> Option<&Timeout> {
@@ -104,9 +105,11 @@ impl Views {
         if ballot.rank() <= high {
             return Ok(None);
         }
-        let Some(votes) = self.votes.signatures(ballot, self.committee.quorum()) else {
+        let agreeing = self.votes.find(|vote| vote.ballot == ballot);
+        let votes: Vec<_> = agreeing.map(|(member, vote)| (member, vote.signature)).collect();
+        if votes.len() < self.committee.quorum() {
             return Ok(None);
-        };
+        }
         let (signers, signatures): (Vec<_>, _) = votes.iter().copied().unzip();
         let qc = Qc { ballot, signers: signers.into_iter().collect(), signatures };
         if let Some(qc) = authenticator.qc(Arc::new(qc)) {
@@ -115,7 +118,7 @@ impl Views {
         let mut members = MemberSet::default();
         for (member, signature) in votes {
             if !authenticator.all_signed([(member, Statement::Vote(ballot), signature)]) {
-                self.votes.forget(member);
+                self.votes.of(member).clear();
                 members.insert(member);
             }
         }

@@ -54,9 +54,9 @@ pub struct Table {
     /// The kind of certificate that clients ask for: `early` or `final`.
     #[arg(long, default_value_t)]
     certificate: CertificateKind,
-    /// How many members beyond the f+1 needed check each signature [default: by how many are up].
-    #[arg(long)]
-    spare_checkers: Option<usize>,
+    /// How many members beyond the f+1 needed check each signature.
+    #[arg(long, default_value_t = Tuning::default().spare_checkers)]
+    spare_checkers: usize,
 }
 
 impl Table {
@@ -154,8 +154,7 @@ impl Table {
         let light = Scenario::continent(0, self.members.into(), WARM_UP_MS / 1_000 + self.seconds);
         let traffic = Traffic { clients: 4, gap_ms: self.gap_ms, ..light.traffic };
         let tuning = Tuning { spare_checkers: self.spare_checkers, ..light.tuning };
-        let wants_final = self.certificate == CertificateKind::Final;
-        Scenario { traffic, tuning, wants_final, bandwidth_mbit: self.mbit, ..light }
+        Scenario { traffic, tuning, bandwidth_mbit: self.mbit, ..light }
     }
 }
 

@@ -6,7 +6,6 @@
 
 use std::{
     iter, mem,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -20,8 +19,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::answers::{self, Submission, Ticket};
 
-/// The table, and whether a new waiter wants a final certificate.
-pub(super) struct Waiters(Mutex<Table>, AtomicBool);
+pub(super) struct Waiters(Mutex<Table>);
 
 struct Table {
     /// Bounded by what may be in flight.
@@ -57,10 +55,7 @@ pub(super) struct Admitted {
 
 impl Waiters {
     pub(super) fn new(head: Head) -> Self {
-        Self(
-            Mutex::new(Table { by_id: HashMap::new(), head, earliest_give_up_ms: u64::MAX }),
-            AtomicBool::new(false),
-        )
+        Self(Mutex::new(Table { by_id: HashMap::new(), head, earliest_give_up_ms: u64::MAX }))
     }
 
     /// Decides what becomes of submissions that are correctly signed, or expired. A position comes
@@ -90,7 +85,6 @@ impl Waiters {
         let mut refuse = |code, ticket| refused.entry(code).or_default().push(ticket);
         for (submission, index) in submissions.into_iter().zip(indexes) {
             let Submission { transaction, ticket, refusing: on_arrival } = submission;
-            let wants_final = ticket.kind == CertificateKind::Final;
             let (id, expiry_ms) = (*transaction.id(), transaction.id().expiry_ms());
             match (index, on_arrival.or(refusing)) {
                 (Some(index), _) if index < head.end_index => {
@@ -106,9 +100,6 @@ impl Waiters {
                 _ => {
                     table.add(id, ticket, expiry_ms);
                     admitted.fresh.push(transaction);
-                    if wants_final {
-                        self.1.store(true, Relaxed);
-                    }
                 }
             }
         }
@@ -141,10 +132,6 @@ impl Waiters {
             }
             (head, final_before_ms) = (table.head, head.log_time_ms);
         }
-    }
-
-    pub(super) fn take_final_wanted(&self) -> bool {
-        self.1.swap(false, Relaxed)
     }
 
     /// The last batch that has been matched.

@@ -14,7 +14,7 @@ use crate::{
     Recipient,
     clock::Repeat,
     context::Context,
-    lag::{batches_counted_in, is_behind_by, is_caught_up},
+    lag::{batches_made_in, is_behind_by, is_caught_up},
     message::NonVoting,
 };
 
@@ -58,7 +58,7 @@ impl Withholding {
                 self.repeats.get_or_insert_default();
             }
         }
-        let close = CLOSE_BATCHES + batches_counted_in(cx.round_trip_ms);
+        let close = CLOSE_BATCHES + batches_made_in(cx.round_trip_ms);
         let is_over = |_: &mut Repeat| {
             is_caught_up(safety)
                 && (!is_behind_by(safety, close) || cx.clock.passed(self.outrun_ms, CLOSING_MS))

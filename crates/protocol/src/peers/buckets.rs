@@ -85,9 +85,7 @@ impl Buckets {
     pub fn on_message(&mut self, from: MemberId, message: &Message) {
         let bytes = match message {
             Message::Bundle(bundle) | Message::FetchedBundle(_, bundle) => bundle.load().bytes,
-            Message::Acknowledgements(it) => {
-                size_of_val(&*it.held) + size_of_val(&*it.overdue) + it.delays_ms.len()
-            }
+            Message::Acknowledgements(it) => size_of_val(&*it.held) + size_of_val(&*it.overdue),
             Message::Vote(_) | Message::Share(..) | Message::EarlyShare(..) => 0,
             Message::Batch(batch) => batch_bytes(batch),
             _ => message.to_bytes().len(),

@@ -56,12 +56,7 @@ struct Attempt {
 
 /// Has every attacker acknowledge and report these bundles to `to`. The others read `to` from `queue_ms`.
 fn acknowledge(context: &mut Context, delay_ms: u64, held: Vec<BundleRef>, to: MemberSet) {
-    let said = Acknowledgements {
-        overdue: held.clone(),
-        held,
-        queue_ms: to.0 as u64,
-        delays_ms: Vec::new(),
-    };
+    let said = Acknowledgements { overdue: held.clone(), held, queue_ms: to.0 as u64 };
     let me = context.me;
     for to in to.iter().chain(context.attackers().iter().filter(|&it| it != me)) {
         context.send_after(delay_ms, to, Message::Acknowledgements(said.clone()));

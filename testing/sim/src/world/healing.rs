@@ -36,9 +36,6 @@ impl World<'_> {
         for (host, process) in honest.filter_map(|h| Some((h.address.host, h.process.as_ref()?))) {
             let held = process.replica.footprint();
             self.outcome.most_bundles = self.outcome.most_bundles.max(held.bundles);
-            if self.now_ms <= self.scenario.healed_ms {
-                self.outcome.most_bundles_in_faults = self.outcome.most_bundles;
-            }
             ensure!(fits(held, MOST), Promise::Bounded, "{host} holds {held:?}");
         }
         Ok(())

@@ -80,8 +80,6 @@ pub struct Outcome {
     pub oldest_proof_ms: u64,
     /// The most unsequenced bundles of one lane that an honest member ever held.
     pub most_bundles: usize,
-    /// The same until the faults healed.
-    pub most_bundles_in_faults: usize,
     /// Each different header that an honest member published.
     pub published: BTreeMap<(Height, Digest), Arc<CertifiedHeader>>,
     /// The same for early certificates.

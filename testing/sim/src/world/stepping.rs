@@ -44,20 +44,13 @@ impl World<'_> {
             return;
         }
         let now = process.now(now_ms, unix_ms);
-        if (process.status.voting || now_ms >= process.holds_until_ms)
-            && let Some(submitted) = process.entry.hand_over(now_ms)
-        {
-            process.mailbox.push(submitted);
-            process.mailbox.extend(self.scenario.wants_final.then_some(Event::FinalWanted));
+        if process.status.voting || now_ms >= process.holds_until_ms {
+            process.mailbox.extend(process.entry.hand_over(now_ms));
         }
         for mut event in process.mailbox.drain(..) {
             if target.attacker.as_mut().is_none_or(|it| it.on_event(&mut event, unix_ms)) {
                 process.replica.handle(event, now);
             }
-        }
-        if now.steady_ms < process.replica.wake_ms() && target.attacker.is_none() {
-            let wait_ms = process.replica.wake_ms() - now.steady_ms;
-            return self.wake(host, wait_ms);
         }
         let actions = match process.replica.step(now) {
             Ok(actions) => actions,

@@ -8,8 +8,6 @@ use crate::play;
 fn most_batches(work_ms: u64) -> usize {
     let mut idle = Scenario { work_ms, healed_ms: 8_000, ..Scenario::calm(0, 4) };
     (idle.traffic.clients, idle.delays_ms) = (0, vec![vec![1]]);
-    // A round comes up to 50 ms late. With this interval it is in the same block in every second.
-    idle.tuning.block_ms = 32;
     let published = play(&idle).published;
     let made_ms = Vec::from_iter(published.values().map(|it| it.header.log_time_ms));
     // Clients come at the end, to see that the committee works.
