@@ -40,11 +40,7 @@ fn a_lane_takes_a_bundle_only_if_it_is_named_by_its_manifest() {
     let old: Bundle = larkspur_proof::codec::Codec::from_bytes(without_version).unwrap();
     let are_taken = [new, old].map(Arc::new).map(|bundle| {
         let Member { cx, safety, mempool, .. } = &mut Member::leader_of(1);
-        mempool.hold(
-            cx,
-            safety,
-            super::Arrival { from: peer.cx.me, bundle: bundle.clone(), at_ms: 0 },
-        );
+        mempool.on_bundle(cx, safety, peer.cx.me, bundle.clone());
         mempool.bundle(bundle.name()).is_some()
     });
     assert_eq!(are_taken, [true, false]);
