@@ -1,6 +1,8 @@
 //! What campaigns and searches have found. A change to the protocol changes how a seed plays, so each
 //! is played with other random delays too.
 
+use std::{panic::resume_unwind, thread};
+
 use clap::Parser;
 use larkspur_protocol::Tuning;
 use larkspur_sim::{Candidate, Fault, Promise, Scenario};
@@ -21,6 +23,16 @@ fn searched(arguments: &str) -> Scenario {
 /// The scenario, and then the same with twenty other seeds.
 fn reseeded(scenario: &Scenario) -> impl Iterator<Item = Scenario> {
     (0..=20).map(|shift| Scenario { seed: scenario.seed.wrapping_add(shift), ..scenario.clone() })
+}
+
+/// Plays the scenarios side by side, as together they take minutes.
+fn assert_all_live(scenarios: impl Iterator<Item = Scenario>, message: &str) {
+    thread::scope(|scope| {
+        let play = |it| scope.spawn(move || assert_keeps(Promise::Liveness, &it, message));
+        for run in Vec::from_iter(scenarios.map(play)) {
+            run.join().unwrap_or_else(|panic| resume_unwind(panic));
+        }
+    });
 }
 
 /// A member lacks 200 heights, and is sent the leader's false block for each and then the true one (R8).
@@ -50,18 +62,14 @@ fn a_member_recovers_within_the_bound_under_a_load_of_a_third_of_a_slow_link() {
 /// up, and then each has megabytes to send, on an uplink that also serves batches and both of each twin.
 #[test]
 fn a_committee_that_needs_members_which_are_far_behind_recovers_within_the_bound() {
-    for scenario in reseeded(&loaded(5_000_000_290, 3)).take(5) {
-        assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
-    }
+    assert_all_live(reseeded(&loaded(5_000_000_290, 3)).take(5), "a member caught up too late");
 }
 
 /// The same with other random delays, of which about a quarter miss the bound.
 #[test]
 #[should_panic(expected = "a member caught up too late")]
 fn known_issue_a_committee_that_needs_members_which_are_far_behind_recovers_beyond_the_bound() {
-    for scenario in reseeded(&loaded(5_000_000_290, 3)).skip(5) {
-        assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
-    }
+    assert_all_live(reseeded(&loaded(5_000_000_290, 3)).skip(5), "a member caught up too late");
 }
 
 /// The quorum needs a member that is hundreds of batches behind, and the fourth member is a pair of twins.
@@ -156,8 +164,8 @@ fn a_lane_that_has_lost_full_bundles_sends_them_again_within_the_bound() {
 
 #[test]
 fn a_lane_that_has_lost_megabytes_of_bundles_recovers_within_the_bound() {
-    for seed in 37..137 {
-        assert_keeps(Promise::Liveness, &after_lost_bundles(seed), "a lane recovered too late");
+    for seeds in Vec::from_iter(37..137).chunks(10) {
+        assert_all_live(seeds.iter().copied().map(after_lost_bundles), "a lane recovered too late");
     }
 }
 
