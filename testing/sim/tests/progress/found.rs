@@ -58,18 +58,11 @@ fn a_member_recovers_within_the_bound_under_a_load_of_a_third_of_a_slow_link() {
     }
 }
 
-/// Three twins and three honest members of ten were cut off for 13 s. Lanes go on filling while those catch
-/// up, and then each has megabytes to send, on an uplink that also serves batches and both of each twin.
+/// Three twins and three honest members of ten were cut off for 13 s. Lanes must not go on filling while those
+/// catch up, or each has megabytes to send, on an uplink that also serves batches and both of each twin.
 #[test]
 fn a_committee_that_needs_members_which_are_far_behind_recovers_within_the_bound() {
-    assert_all_live(reseeded(&loaded(5_000_000_290, 3)).take(5), "a member caught up too late");
-}
-
-/// The same with other random delays, of which about a quarter miss the bound.
-#[test]
-#[should_panic(expected = "a member caught up too late")]
-fn known_issue_a_committee_that_needs_members_which_are_far_behind_recovers_beyond_the_bound() {
-    assert_all_live(reseeded(&loaded(5_000_000_290, 3)).skip(5), "a member caught up too late");
+    assert_all_live(reseeded(&loaded(5_000_000_290, 3)), "a member caught up too late");
 }
 
 /// The quorum needs a member that is hundreds of batches behind, and the fourth member is a pair of twins.
