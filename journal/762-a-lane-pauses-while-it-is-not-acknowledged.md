@@ -9,7 +9,7 @@ In a trace of the one with ten members, a member's uplink was full of the batche
 
 ## The rule
 
-A lane takes nothing more while one of its bundles has lacked a quorum's acknowledgements for 250 ms, or for three round trips (L6). The rest waits in admission, where light clients go first.
+A lane takes only light clients' overdrafts while one of its bundles has lacked a quorum's acknowledgements for 250 ms, or for three round trips (L6). The rest waits in admission, where light clients go first.
 Honest members are a quorum, so f others cannot pause a lane by withholding theirs.
 
 | seeds that miss the bound | without the rule | with it |
@@ -22,4 +22,4 @@ Before [the present retries](780-quick-refusals-filled-slow-links-with-copies.md
 ## What this does not show
 
 One seed in 21 is weak evidence, and the rule may only have moved that run. Its trace has a second cause, which the rule does not touch: for its last three seconds, batches filled the whole downlink of the member that was behind,
-some of them from the ledger. We did not count how many were copies, or how much margin is left. The rule has not been timed on real processes.
+some of them from the ledger. We did not count how many were copies, or how much margin is left. The rule has not been timed on real processes, and has no test but those runs. A leader that stalls can pause a busy lane, whose clients may then get `overloaded`.
