@@ -36,5 +36,5 @@ pub use links::tls_endpoints;
 pub use reload::ReloadError;
 pub use run::{FIRST_START, RunError, init_data, require_first, run, run_with};
 pub use stages::STAGES;
-pub use status::{PlanStatus, RELEASE, Standby, Status};
+pub use status::{PlanStatus, RELEASE, Role, Standby, Status};
 pub use upgrade::{PROTOCOL, UpgradeError};

@@ -104,7 +104,7 @@ impl Plans {
         let config = self.connector.settings.borrow().clone();
         upgrade::check_staged(&config, &next).map_err(refusal)?;
         let status = self.status.borrow().clone();
-        if !status.voting && status.standby != Some(Standby::Level) {
+        if !status.voting && status.standby() != Some(Standby::Level) {
             let why = "the member has not caught up, or its clock is wrong: see its /readyz";
             return Err(Refusal::new(Code::CatchingUp, why));
         }

@@ -1,11 +1,22 @@
 //! What the replica tells the gateway about itself.
 
+use std::sync::Arc;
+
 use larkspur_api::{Code, uptime::Uptime};
-use larkspur_proof::{Digest, FinalRound, MemberId, MemberSet};
+use larkspur_proof::{Committee, Digest, FinalRound, MemberId, MemberSet};
 use larkspur_protocol::Load;
 
 /// The release of this build.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// What a member is to one committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It has the seat with this number.
+    Seated(MemberId),
+    /// It has none.
+    Standby(Standby),
+}
 
 /// How a member stands that has no seat in the newest epoch that it knows of (N10).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,12 +52,12 @@ pub struct PlanStatus {
 }
 
 /// A member's state, as far as clients and operators need it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Status {
-    /// Its number in the newest committee that it knows of, if it has a seat there.
-    pub member: Option<MemberId>,
-    /// How it stands if it has none.
-    pub standby: Option<Standby>,
+    /// The committee that it goes by. Every member's number here is one of that committee's.
+    pub committee: Arc<Committee>,
+    /// Its part in that committee.
+    pub role: Role,
     /// The plan that it holds.
     pub plan: Option<PlanStatus>,
     /// Why it takes no transactions: `catching_up`, `stalled`, `disk_full`, `segment_full`,
@@ -73,21 +84,11 @@ pub struct Status {
 }
 
 impl Status {
-    pub(crate) fn is_stale(&self) -> bool {
-        self.stale_at.is_some_and(|stale_at| stale_at <= Uptime::now())
-    }
-
-    pub(crate) fn is_log_old(&self) -> bool {
-        self.fresh_until.is_some_and(|until| until <= Uptime::now())
-    }
-}
-
-/// Every start begins by catching up.
-impl Default for Status {
-    fn default() -> Self {
+    /// Every start begins by catching up.
+    pub fn new(committee: Arc<Committee>, seat: Option<MemberId>) -> Self {
         Self {
-            member: None,
-            standby: None,
+            committee,
+            role: seat.map_or(Role::Standby(Standby::Behind), Role::Seated),
             plan: None,
             refusing: Some(Code::CatchingUp),
             voting: false,
@@ -101,6 +102,65 @@ impl Default for Status {
             fresh_until: None,
         }
     }
+
+    /// Goes on to another committee, and drops all that was said of the old one. Clients that are
+    /// being held for the new replica stay so (N9).
+    pub fn enter(&mut self, committee: Arc<Committee>, seat: Option<MemberId>) {
+        let Self { refusing, view, stale_at, .. } = *self;
+        let (final_round, fresh_until) = (self.final_round.take(), Some(Uptime::now()));
+        let new = Self::new(committee, seat);
+        *self = Self { refusing, view, stale_at, fresh_until, final_round, ..new };
+    }
+
+    /// Its number, if it has a seat.
+    pub fn member(&self) -> Option<MemberId> {
+        let Role::Seated(me) = self.role else { return None };
+        Some(me)
+    }
+
+    /// How it stands, if it has none.
+    pub fn standby(&self) -> Option<Standby> {
+        let Role::Standby(standby) = self.role else { return None };
+        Some(standby)
+    }
+
+    /// Why no transaction is taken now.
+    pub(crate) fn refusal(&self) -> Option<Code> {
+        self.refusing.or(self.is_stale().then_some(Code::Stalled))
+    }
+
+    /// Freshness (R7): why an absence from its log proves nothing.
+    pub(crate) fn behind(&self) -> Option<Code> {
+        let refusal = self.refusal().filter(|&code| code != Code::SegmentFull);
+        refusal.or(self.is_log_old().then_some(Code::Stalled))
+    }
+
+    /// The error code that it shows. A status with none means that this member is in sync.
+    pub(crate) fn trouble(&self) -> Option<Code> {
+        self.refusal().or_else(|| self.behind())
+    }
+
+    /// Why this member is not doing its full part.
+    pub(crate) fn unready(&self) -> Option<&'static str> {
+        match self.role {
+            Role::Standby(Standby::Leaving) => Some("leaving"),
+            Role::Standby(Standby::Behind) => Some(Code::CatchingUp.name()),
+            Role::Standby(Standby::Level) => Some("standby"),
+            Role::Seated(_) => {
+                let code = self.trouble().or((!self.voting).then_some(Code::CatchingUp));
+                // It takes transactions meanwhile, so no refusal has this name.
+                code.map(Code::name).or(self.abstaining.then_some("abstaining"))
+            }
+        }
+    }
+
+    pub(crate) fn is_stale(&self) -> bool {
+        self.stale_at.is_some_and(|stale_at| stale_at <= Uptime::now())
+    }
+
+    pub(crate) fn is_log_old(&self) -> bool {
+        self.fresh_until.is_some_and(|until| until <= Uptime::now())
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -108,6 +168,7 @@ mod tests {
     use std::time::Duration;
 
     use larkspur_api::uptime::fixtures::suspend;
+    use larkspur_proof::fixtures::Fixture;
 
     use super::*;
     use crate::driver::Clocks;
@@ -116,7 +177,8 @@ mod tests {
     fn a_member_that_wakes_from_a_suspension_knows_that_its_log_is_old() {
         let clocks = Clocks::start();
         let in_an_hour = Some(clocks.uptime_at(3_600_000));
-        let status = Status { stale_at: in_an_hour, fresh_until: in_an_hour, ..Status::default() };
+        let new = Status::new(Fixture::new(4).committee.into(), Some(MemberId(0)));
+        let status = Status { stale_at: in_an_hour, fresh_until: in_an_hour, ..new };
         assert!(!status.is_stale() && !status.is_log_old());
         suspend(Duration::from_secs(3_600));
         assert!(status.is_stale() && status.is_log_old());

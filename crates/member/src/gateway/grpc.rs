@@ -26,7 +26,7 @@ pub(super) fn router(shared: &Arc<Shared>) -> Router {
     let service =
         MemberServer::new(Service(shared.clone())).max_decoding_message_size(MAX_SUBMIT_BYTES);
     let (name, shared) = (MemberServer::<Service>::NAME, shared.clone());
-    health_and_reflection(name, move || shared.unready().is_none())
+    health_and_reflection(name, move || shared.snapshot().unready().is_none())
         .route_service(&format!("/{name}/{{method}}"), service)
 }
 
@@ -73,18 +73,18 @@ impl Member for Service {
         &self,
         _: Request<v1::StatusRequest>,
     ) -> Result<Response<v1::MemberStatus>, Status> {
-        let (shared, status) = (&self.0, self.0.status.borrow().clone());
-        let committee = shared.committee();
+        let (shared, status) = (&self.0, self.0.snapshot());
+        let committee = &status.committee;
         Ok(Response::new(v1::MemberStatus {
-            member: status.member.map_or(0, |me| me.0.into()),
+            member: status.member().map_or(0, |me| me.0.into()),
             fingerprint: committee.fingerprint().to_bytes().into(),
             epoch: committee.epoch(),
             release: RELEASE.into(),
             protocol: PROTOCOL,
-            standby: status.standby.map_or("", Standby::name).into(),
+            standby: status.standby().map_or("", Standby::name).into(),
             plan: status.plan.map(|it| it.digest.to_bytes()).unwrap_or_default().into(),
             plan_submitted: status.plan.is_some_and(|it| it.is_submitted),
-            refusing: shared.trouble().map(|code| Refusal::from(code).into()),
+            refusing: status.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
             view: status.view,
             leader: status.leader.0.into(),
@@ -94,7 +94,7 @@ impl Member for Service {
                 .map(|it| it.to_bytes())
                 .unwrap_or_default()
                 .into(),
-            final_round: status.final_round.map(|it| it.to_bytes()).unwrap_or_default().into(),
+            final_round: status.final_round.as_ref().map(|it| it.to_bytes()).unwrap_or_default().into(),
             oldest_height: shared.log.oldest_height().0,
             in_flight: shared.intake.in_flight().transactions as u64,
             connected: status.connected.iter().map(|member| member.0.into()).collect(),

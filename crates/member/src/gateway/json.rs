@@ -69,18 +69,18 @@ pub(super) struct MemberStatus {
 
 impl From<&Shared> for MemberStatus {
     fn from(shared: &Shared) -> Self {
-        let status = shared.status.borrow().clone();
-        let committee = shared.committee();
+        let status = shared.snapshot();
+        let committee = &status.committee;
         Self {
-            member: status.member.map_or(0, |me| me.0.into()),
+            member: status.member().map_or(0, |me| me.0.into()),
             fingerprint: committee.fingerprint().to_string(),
             epoch: committee.epoch(),
             release: RELEASE,
             protocol: PROTOCOL,
-            standby: status.standby.map(Standby::name),
+            standby: status.standby().map(Standby::name),
             plan: status.plan.map(|plan| plan.digest.to_string()),
             plan_submitted: status.plan.is_some_and(|plan| plan.is_submitted),
-            refusing: shared.trouble().map(|code| Refusal::from(code).into()),
+            refusing: status.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
             view: status.view,
             leader: status.leader.0.into(),

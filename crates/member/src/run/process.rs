@@ -86,8 +86,9 @@ impl Member<'_> {
         let metrics = Arc::new(Metrics::new(&mut registry));
         registry.register_collector(Box::new(UnmirroredBatches(reader.clone())));
         let (submitter, queue) = mpsc::channel(WAITING_SUBMISSIONS);
-        let member = self.keys.seat_in(epochs.known().newest()).map(|seat| seat.me);
-        let status = watch::Sender::new(Status { member, ..Status::default() });
+        let newest = epochs.known().newest().clone();
+        let seat = self.keys.seat_in(&newest).map(|seat| seat.me);
+        let status = watch::Sender::new(Status::new(newest, seat));
 
         let listed_url = epochs.known().newest().file().ledger.url.clone();
         let ledger_url = config.ledger_url.clone().unwrap_or(listed_url);
@@ -170,6 +171,8 @@ impl Process<'_> {
             self.plans.forget();
             let known = self.epochs.known();
             let (epoch, seat) = (known.newest().epoch(), self.plans.seat_in(known.newest()));
+            let me = seat.as_ref().map(|seat| seat.me);
+            self.status.send_modify(|status| status.enter(known.newest().clone(), me));
             for committee in &known.all()[std::mem::replace(&mut told_ledger, known.all().len())..]
             {
                 let seat = self.plans.keys.lock().seat_in(committee);

@@ -38,7 +38,6 @@ impl Process<'_> {
         let (committee, me) = (known.newest(), seat.me);
         let (epoch, fingerprint) = (committee.epoch(), committee.fingerprint());
         tracing::info!(member = %me, epoch, %fingerprint, "starting");
-        status.send_modify(|status| (status.member, status.standby) = (Some(me), None));
 
         let tasks = crate::tasks::Tasks::on(self.side);
         let (witness, mut posted) =

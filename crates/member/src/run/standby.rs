@@ -13,7 +13,7 @@ use super::{
     process::{Handover, Process},
 };
 use crate::{
-    Status, background, driver::Submissions, feeds::Feeds, status, tasks::Tasks, upgrade,
+    Role, Status, background, driver::Submissions, feeds::Feeds, status, tasks::Tasks, upgrade,
     witnessing,
 };
 
@@ -47,11 +47,7 @@ impl Process<'_> {
         self.write_and_publish(&mut standby, Vec::new())?;
         let had_a_seat = known.all().iter().any(|it| self.plans.keys.lock().seat_in(it).is_some());
         let code = if had_a_seat { Code::ShuttingDown } else { Code::CatchingUp };
-        self.status.send_modify(|status| {
-            let (final_round, plan) = (status.final_round.take(), status.plan);
-            let (refusing, standby) = (Some(code), Some(status::Standby::Behind));
-            *status = Status { refusing, standby, final_round, plan, ..Status::default() };
-        });
+        self.status.send_modify(|status| status.refusing = Some(code));
         self.gateway.grant(Credit::UNLIMITED);
         lane.iter().for_each(|lane| self.refuse(lane.transactions(), code));
 
@@ -176,14 +172,15 @@ impl Process<'_> {
         let mut closings = known.closings_from(0).iter().map(ClosingProof::header);
         let last_signed = closings.rfind(|it| has_seat(it.epoch)).map_or(Height(0), |it| it.height);
         loop {
-            let standby = Some(if self.settled_height() < last_signed {
+            let standby = if self.settled_height() < last_signed {
                 status::Standby::Leaving
             } else if self.gateway.newest().is_some_and(|it| feeds.is_recent(&it.header)) {
                 status::Standby::Level
             } else {
                 status::Standby::Behind
-            });
-            let update = |it: &mut Status| std::mem::replace(&mut it.standby, standby) != standby;
+            };
+            let role = Role::Standby(standby);
+            let update = |it: &mut Status| std::mem::replace(&mut it.role, role) != role;
             if self.status.send_if_modified(update) {
                 tracing::info!(?standby, "the member's status changed");
             }

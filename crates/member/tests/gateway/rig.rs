@@ -80,10 +80,9 @@ impl Rig {
         let mut config = Config::new(any_port, any_port, any_port);
         edit(&mut config);
         let status = watch::Sender::new(Status {
-            member: Some(MemberId(2)),
             refusing: None,
             voting: true,
-            ..Status::default()
+            ..Status::new(fixture.committee.clone().into(), Some(MemberId(2)))
         });
         let (sender, submissions) = mpsc::channel(1 << 16);
         let committees = watch::Sender::new(std::sync::Arc::new(fixture.committee.clone().into()));

@@ -53,10 +53,9 @@ pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
     SAMPLE.batches.iter().for_each(|batch| append(&mut store, batch));
     let any_port = ([127, 0, 0, 1], 0).into();
     let status = watch::Sender::new(Status {
-        member: Some(MemberId(0)),
         refusing: None,
         voting: true,
-        ..Status::default()
+        ..Status::new(committee().clone().into(), Some(MemberId(0)))
     });
     let (submissions, mut taken) = mpsc::channel::<Vec<Transaction>>(256);
     let clients = Clients { issuers: vec![issuer().public()], ..Clients::default() };
