@@ -138,6 +138,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [660](660-follow-the-committee-by-closing-proofs.md) Verifiers and clients follow a change of committee by closing proofs, and whom they ask for them.
 - [661](661-the-ledger-and-followers-take-several-epochs.md) The ledger and followers keep closing proofs in a file of their own.
 - [821](821-signers-answer-for-256-headers.md) Signers answer for only 256 earlier headers, so evidence cannot name a member for a history that it never saw.
+- [1000](1000-signers-answer-only-for-what-they-must-keep.md) Members and verifiers share one look-back, which is none under a short lifetime.
 
 ## The base ledger
 

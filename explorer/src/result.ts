@@ -88,7 +88,8 @@ export function ofFile(committees: Committees, bytes: Uint8Array): Result {
     case "LKEV": {
       const { conflict, culprits, epoch } = verifyEvidence(committees, bytes);
       const names = culprits.map((member) => committees.nearest(epoch).members[member]?.name);
-      const unnamed = "More than f, but naming them takes one batch of the rival chain";
+      const unnamed =
+        "More than f, but naming them takes an opening, or a certificate with no voucher";
       const rows = {
         Conflict: conflict.replaceAll("_", " "),
         Culprits: names.join(", ") || unnamed,

@@ -35,7 +35,7 @@ impl HistoryBound {
     pub fn in_epoch_of(self, committee: &Committee) -> Self {
         let closed_ms = self.closed_ms;
         let log_time_ms = start_of_second(closed_ms).saturating_sub(lifetime_ms(committee));
-        Self { log_time_ms, lookback: Self::lookback(committee), ..self }
+        Self { log_time_ms, lookback: committee.lookback(), ..self }
     }
 
     /// The height of the last settled batch, which is always needed.
@@ -57,17 +57,6 @@ impl HistoryBound {
     /// An empty log starts no later than this, whatever the log times are.
     pub fn latest_start(&self) -> Height {
         Height(self.settled.0.saturating_sub(self.lookback.max(1)))
-    }
-
-    /// How many batches a member that starts midway takes from others before it signs, so that it has
-    /// seen all that it answers for. An idle committee makes a batch a second. A network whose
-    /// greatest lifetime is shorter than that takes has chosen to keep little history, and goes without.
-    pub fn lookback(committee: &Committee) -> u64 {
-        if lifetime_ms(committee) >= Header::MAX_LOOKBACK * 1_000 {
-            Header::MAX_LOOKBACK
-        } else {
-            0
-        }
     }
 
     /// Whether a member needs the batch with this header.

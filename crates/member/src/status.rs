@@ -177,7 +177,7 @@ mod tests {
     fn a_member_that_wakes_from_a_suspension_knows_that_its_log_is_old() {
         let clocks = Clocks::start();
         let in_an_hour = Some(clocks.uptime_at(3_600_000));
-        let new = Status::new(Fixture::new(4).committee.into(), Some(MemberId(0)));
+        let new = Status::new(Fixture::new(4).committee, Some(MemberId(0)));
         let status = Status { stale_at: in_an_hour, fresh_until: in_an_hour, ..new };
         assert!(!status.is_stale() && !status.is_log_old());
         suspend(Duration::from_secs(3_600));

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, CertifyingKey, Digest, Domain, Error, LedgerEntry, MemberId, MemberSet, MultiSignature,
-    NetworkId, PublicKey,
+    Batch, CertifyingKey, Digest, Domain, Error, Header, LedgerEntry, MemberId, MemberSet,
+    MultiSignature, NetworkId, PublicKey,
     codec::{self, Codec},
     codec_of_fields,
     epochs::LastSuccessor,
@@ -270,6 +270,14 @@ impl Committee {
     /// The network's limits.
     pub fn parameters(&self) -> &Parameters {
         &self.file.parameters
+    }
+
+    /// How many headers before one that they sign the members answer for (A6), and so must fetch and
+    /// keep (R18). An idle committee makes a batch a second. A network whose greatest lifetime is
+    /// shorter than the look-back would take has chosen to keep little history, and has none.
+    pub fn lookback(&self) -> u64 {
+        let lifetime_seconds = u64::from(self.parameters().max_lifetime_ms) / 1_000;
+        if lifetime_seconds >= Header::MAX_LOOKBACK { Header::MAX_LOOKBACK } else { 0 }
     }
 
     /// n: how many members there are.

@@ -59,7 +59,7 @@ impl Header {
     /// No batch has more slots: that many empty transactions fill the 16 MiB of its encoding.
     pub const MAX_SLOTS: u32 = (16 << 20) / Transaction::OVERHEAD_BYTES as u32;
 
-    /// A header's signers answer for this many headers before it. No voucher is further from its
+    /// A header's signers answer for at most this many before it. No voucher is further from its
     /// header, and no opening from its rival, so a log need not go back to the genesis (R18).
     pub const MAX_LOOKBACK: u64 = 256;
 

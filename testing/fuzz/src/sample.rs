@@ -32,8 +32,7 @@ pub fn committee() -> &'static Arc<Committee> {
 
 impl Sample {
     fn new() -> Self {
-        // With a longer lifetime, a member that starts midway would need 256 batches to sign (R18).
-        let fixture = Fixture::with_lifetime(4, 250_000);
+        let fixture = Fixture::new(4);
         let transactions: Vec<_> =
             (0..5).map(|salt| fixture.transaction(salt, START_MS + 60_000)).collect();
         let (mut log, mut archive) = (fixture.log(), MemoryLog::default());

@@ -94,7 +94,12 @@ impl Member for Service {
                 .map(|it| it.to_bytes())
                 .unwrap_or_default()
                 .into(),
-            final_round: status.final_round.as_ref().map(|it| it.to_bytes()).unwrap_or_default().into(),
+            final_round: status
+                .final_round
+                .as_ref()
+                .map(|it| it.to_bytes())
+                .unwrap_or_default()
+                .into(),
             oldest_height: shared.log.oldest_height().0,
             in_flight: shared.intake.in_flight().transactions as u64,
             connected: status.connected.iter().map(|member| member.0.into()).collect(),

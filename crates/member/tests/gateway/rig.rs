@@ -82,7 +82,7 @@ impl Rig {
         let status = watch::Sender::new(Status {
             refusing: None,
             voting: true,
-            ..Status::new(fixture.committee.clone().into(), Some(MemberId(2)))
+            ..Status::new(fixture.committee.clone(), Some(MemberId(2)))
         });
         let (sender, submissions) = mpsc::channel(1 << 16);
         let committees = watch::Sender::new(std::sync::Arc::new(fixture.committee.clone().into()));

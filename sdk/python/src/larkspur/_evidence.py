@@ -216,7 +216,7 @@ class Evidence:
         early, rival = self.first, self.second
         if not any(map(early.may_be_abandoned_for, rival.headers())):
             early, rival = rival, early
-        against = list(rival.certified.signers)
+        against = list(rival.certified.signers) if self._is_within_lookback(committee) else []
         if self.opening:
             require(needs_opening, "mismatch", "the claims need no opening")
             self.opening.check(committee, early.certified.header.view, rival.certified.header)
@@ -226,6 +226,15 @@ class Evidence:
         return Verdict(
             conflict, tuple(m for m in early.certified.signers if m in against), committee.epoch
         )
+
+    def _is_within_lookback(self, committee: Committee) -> bool:
+        """Whether those who signed both claims must have seen all the headers that are shown."""
+        heights = [[header.height for header in claim.headers()] for claim in self.claims()]
+        signed = min(map(max, heights))
+        if self.opening:
+            heights.append([self.opening.header.height])
+        keeps_history = committee.parameters.max_lifetime_ms >= MAX_LOOKBACK * 1000
+        return signed - min(map(min, heights)) <= (MAX_LOOKBACK if keeps_history else 0)
 
     def _judge_tc(self, committee: Committee, tc: Tc) -> Verdict:
         early = self.first.certified

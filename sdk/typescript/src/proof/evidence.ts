@@ -1,12 +1,14 @@
 // Section 10: evidence.
 
 import { decodeFile, encodeFile, type Hex, type Reader } from "./codec.js";
+import type { Committee } from "./committee.js";
 import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 import {
   checkCertifiedHeader,
   type ConfirmedHeader,
   type Header,
+  MAX_LOOKBACK,
   mayLeadTo,
   readConfirmedHeader,
 } from "./header.js";
@@ -45,7 +47,8 @@ export interface Verdict {
   readonly conflict: Conflict;
   /**
    * At least f+1 faulty members. There are none if one claim is early, the other is of a later
-   * view, and the evidence has no opening.
+   * view, and the evidence has no opening. Nor are there if it rests on a header so far below
+   * the signed ones that their signers need not have seen it.
    */
   readonly culprits: readonly number[];
   /** The epoch whose members those numbers are. */
@@ -104,14 +107,28 @@ export function verifyEvidence(trusted: Trusted, bytes: Uint8Array): Verdict {
   const [{ certified: early }, { certified: rival }] = firstIsEarly
     ? [first, second]
     : [second, first];
-  let against = found.needsOpening ? [] : rival.signers;
+  const answerable = isWithinLookback(committee, [early, rival], opening) ? rival.signers : [];
+  let against = found.needsOpening ? [] : answerable;
   if (opening) {
     ensure(found.needsOpening, "mismatch", "the claims need no opening");
     checkOpening(committee, opening, early.header.view, rival.header);
-    against = droppedBy(committee, opening, early.header) ?? rival.signers;
+    against = droppedBy(committee, opening, early.header) ?? answerable;
   }
   const culprits = early.signers.filter((member) => against.includes(member));
   return { conflict: found.conflict, culprits, epoch: committee.epoch };
+}
+
+/** Whether those who signed both claims must have seen all the headers that are shown. */
+function isWithinLookback(
+  committee: Committee,
+  claims: readonly ConfirmedHeader[],
+  opening?: Opening,
+): boolean {
+  const keepsHistory = BigInt(committee.parameters.maxLifetimeMs) >= MAX_LOOKBACK * 1000n;
+  const lookback = keepsHistory ? MAX_LOOKBACK : 0n;
+  const shown = [...claims, ...(opening ? [opening] : [])].map(({ header }) => header.height);
+  const signed = claims.map(({ header, voucher }) => (voucher?.later ?? header).height);
+  return shown.every((low) => signed.some((height) => height - low <= lookback));
 }
 
 function readClaim(reader: Reader): Claim {

@@ -4,7 +4,7 @@
 use std::{convert::Infallible, sync::Arc};
 
 use larkspur_chain::{Ballot, BlockId, Cursor, Halt, Rank, UncertifiedBatch, View};
-use larkspur_proof::{EarlyHeader, Height, MemberId, MemberSet, Share, Signature};
+use larkspur_proof::{Committee, EarlyHeader, Height, MemberId, MemberSet, Share, Signature};
 use larkspur_safety::{
     Authenticator, Check, EarlyShare, Finished, Job, PendingSync, Safety, SafetySetup, Signer,
     SyncKind, Synced, Timeout, Vote, VotingMessage, initial_safety_state,
@@ -19,7 +19,7 @@ use super::{
     oracle::Oracle,
     peers::{self, OTHERS, Peers, Proposal, SIGNED},
 };
-use crate::{committee::keys::FakeSignatures, sample::committee};
+use crate::committee::keys::FakeSignatures;
 
 type Call = fn(&mut Caller, &mut Choices) -> Option<()>;
 
@@ -75,11 +75,12 @@ pub struct Caller {
 
 /// Starting, syncing and crashing.
 impl Caller {
-    pub fn new() -> Self {
+    pub fn new(peers: Peers) -> Self {
         let (mut disk, signatures) = (Disk::default(), FakeSignatures::new(OTHERS));
         disk.safety_state = Some(initial_safety_state());
-        let (safety, index_faults) = start(&mut disk, &signatures, 0).expect("the disk is new");
-        let (starts, backup, peers, batches, pending, synced, released) = Default::default();
+        let (safety, index_faults) =
+            start(peers.committee, &mut disk, &signatures, 0).expect("the disk is new");
+        let (starts, backup, batches, pending, synced, released) = Default::default();
         let oracle = Oracle::new();
         Self {
             safety,
@@ -102,18 +103,13 @@ impl Caller {
     /// Loses the disk while the peers make a long log, and begins to fetch it. Other runs are too
     /// short for a log to start midway while ids from before it are still live (R4).
     pub fn start_midway(&mut self, choices: &mut Choices) {
-        let mut last = Ballot::GENESIS;
-        for _ in 0..20 {
-            let proposal = self.peers.propose(last.block, last.view_after(), choices);
-            if !proposal.log.is_empty() {
-                last = proposal.block.ballot();
-            }
-        }
+        let made_before = self.peers.proposals.len() as u64;
+        let goal = self.peers.extend_log(20, choices);
         (self.disk, self.oracle) = (Disk::default(), Oracle::after_loss());
         self.restart();
-        self.search(last.block.height);
-        for _ in 0..16 {
-            if self.safety.log().last().height == Height(0) {
+        self.search(goal);
+        for _ in 0..16 + made_before {
+            if self.safety.log().last().height <= Height(made_before) {
                 self.adopt(&mut Choices(&[]));
             }
         }
@@ -202,8 +198,9 @@ impl Caller {
 
     fn restart(&mut self) {
         self.starts += 1;
-        (self.safety, self.index_faults) = start(&mut self.disk, &self.signatures, self.starts)
-            .expect("R9: a member cannot start from what it wrote");
+        (self.safety, self.index_faults) =
+            start(self.peers.committee, &mut self.disk, &self.signatures, self.starts)
+                .expect("R9: a member cannot start from what it wrote");
         self.oracle.on_start(&self.signer_on_disk(), &self.disk);
     }
 
@@ -222,9 +219,10 @@ impl Caller {
 
     fn signer_on_disk(&self) -> Signer {
         let verify = Box::new(self.signatures.clone());
-        let mut authenticator = Authenticator::new(committee().clone(), verify);
+        let mut authenticator = Authenticator::new(self.peers.committee.clone(), verify);
         let (keys, state) = (self.signatures.keys(ME), self.disk.safety_state.clone());
-        Signer::new(committee().clone(), keys, state, &mut authenticator).expect("it is intact")
+        Signer::new(self.peers.committee.clone(), keys, state, &mut authenticator)
+            .expect("it is intact")
     }
 }
 
@@ -459,7 +457,7 @@ impl Caller {
         while let Some(batch) = self.safety.certify_early() {
             let EarlyHeader { header, certificate } = &*batch.certified;
             let is_signed = self.peers.signed_early.contains(&header.digest())
-                && certificate.signers.len() >= committee().quorum();
+                && certificate.signers.len() >= self.peers.committee.quorum();
             assert!(is_signed, "C10: an early certificate without a quorum's early shares");
         }
         Some(())
@@ -477,7 +475,7 @@ impl Caller {
             let appended = self.safety.sequence().ok()??;
             self.batches.note_committed(self.safety.log().uncertified().back()?);
             self.oracle.judge_derived(id.height, &self.disk);
-            self.oracle.on_appended(&appended.checkpoint);
+            self.oracle.on_appended(self.peers.committee, &appended.checkpoint);
         }
         Some(())
     }
@@ -513,7 +511,7 @@ impl Caller {
                 && let Ok((batch, Some(appended))) = self.safety.adopt(batch)
             {
                 self.batches.note_committed(&UncertifiedBatch::of(&batch));
-                self.oracle.on_appended(&appended.checkpoint);
+                self.oracle.on_appended(self.peers.committee, &appended.checkpoint);
             }
         }
         Some(())
@@ -588,7 +586,7 @@ impl Caller {
         _ = (safety.writes().backlog(), safety.writes().is_urgent());
         _ = (safety.reach(), safety.lacks_reach_of(MemberId(1)), safety.awaits_fresh_block());
         let unused = Cursor { incarnation: u64::MAX, sequence: 0 };
-        self.safety.sign_bundle(unused, &[peers::transaction(0, choices)]);
+        self.safety.sign_bundle(unused, &[peers::transaction(self.peers.committee, 0, choices)]);
         Some(())
     }
 }
@@ -602,6 +600,7 @@ fn signers(choices: &mut Choices) -> MemberSet {
 }
 
 fn start(
+    committee: &Arc<Committee>,
     disk: &mut Disk,
     signatures: &FakeSignatures,
     starts: u64,
@@ -610,7 +609,7 @@ fn start(
     let faults = ids.faults.clone();
     let setup = SafetySetup {
         is_first_start: true,
-        committees: committee().clone().into(),
+        committees: committee.clone().into(),
         me: ME,
         keys: signatures.keys(ME),
         verify: Box::new(signatures.clone()),

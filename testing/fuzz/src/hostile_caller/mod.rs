@@ -10,18 +10,31 @@ mod early;
 mod oracle;
 mod peers;
 
-use larkspur_proof::MemberId;
+use std::sync::{Arc, LazyLock};
+
+use larkspur_proof::{Committee, MemberId, fixtures::Fixture};
 use rand_chacha::{
     ChaCha8Rng,
     rand_core::{Rng, SeedableRng},
 };
 
-use self::caller::Caller;
-use crate::Target;
+use self::{caller::Caller, peers::Peers};
+use crate::{Target, sample::committee};
 
 /// The member under test.
 const ME: MemberId = MemberId(0);
 const MOST_INPUT_BYTES: usize = 2_048;
+
+/// It has no look-back (R18), so that a log of a few batches can start midway.
+static BRIEF: LazyLock<Arc<Committee>> =
+    LazyLock::new(|| Fixture::with_lifetime(4, 250_000).committee);
+
+/// With the default lifetime, a log can start midway only a few batches after these empty ones.
+static LONG_LOG: LazyLock<Peers> = LazyLock::new(|| {
+    let mut peers = Peers::new(committee());
+    peers.extend_log(250, &mut Choices(&[]));
+    peers
+});
 
 /// Reads an input as a series of choices. Zero is always the ordinary choice.
 struct Choices<'a>(&'a [u8]);
@@ -67,9 +80,14 @@ impl Choices<'_> {
 /// Says whether the member released a share, which takes a commit, a batch and a sync.
 fn run(input: &[u8]) -> bool {
     let mut choices = Choices(&input[..input.len().min(MOST_INPUT_BYTES)]);
-    let mut caller = Caller::new();
     // The last byte decides, so that the other runs have all of the input for their calls.
-    if choices.0.last().is_some_and(|byte| byte % 16 == 15) {
+    let (peers, starts_midway) = match choices.0.last() {
+        Some(byte) if byte % 16 == 15 => (Peers::new(&BRIEF), true),
+        Some(byte) if byte % 64 == 14 => (LONG_LOG.clone(), true),
+        _ => (Peers::new(committee()), false),
+    };
+    let mut caller = Caller::new(peers);
+    if starts_midway {
         caller.start_midway(&mut choices);
     }
     while !choices.0.is_empty() {

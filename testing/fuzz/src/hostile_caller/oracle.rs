@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_chain::{Ballot, Block, Checkpoint, Rank, View};
-use larkspur_proof::{CertificateKind, Digest, Height};
+use larkspur_proof::{CertificateKind, Committee, Digest, Height};
 use larkspur_safety::{Signer, Tc, Timeout, VotingMessage};
 
 use super::{disk::Disk, early::Batches, peers::Peers};
@@ -26,9 +26,10 @@ pub struct Oracle {
     recovered_in: Option<View>,
     /// The height by which the start of the log was chosen.
     search_goal: Height,
-    /// The latest expiry that an id from before the log could have, if there is a log.
-    lacked_expiry_ms: Option<u64>,
-    /// The first batch that lets every member forget those ids (S5).
+    /// If there is a log: the latest expiry that an id from before it could have, and the last header
+    /// whose signers answer for its first (A6).
+    lacked: Option<(u64, Height)>,
+    /// The first batch from there on that lets every member forget those ids (S5).
     lacks_no_ids_after: Option<Height>,
 }
 
@@ -44,7 +45,7 @@ impl Oracle {
             awaited_nonces: None,
             recovered_in: None,
             search_goal: Height(0),
-            lacked_expiry_ms: None,
+            lacked: None,
             lacks_no_ids_after: None,
         }
     }
@@ -60,7 +61,7 @@ impl Oracle {
         }
         if disk.batches.is_empty() {
             self.search_goal = Height(0);
-            (self.lacked_expiry_ms, self.lacks_no_ids_after) = (None, None);
+            (self.lacked, self.lacks_no_ids_after) = (None, None);
         }
         // A recovering member with no log starts afresh (R4).
         if on_disk.is_recovering() && disk.batches.is_empty() {
@@ -83,7 +84,7 @@ impl Oracle {
     pub fn judge_derived(&self, height: Height, disk: &Disk) {
         let has_ids =
             height > self.search_goal || self.lacks_no_ids_after.is_some_and(|it| height > it);
-        assert!(has_ids, "R4: it derived a batch without the earlier ids");
+        assert!(has_ids, "R4: it derived a batch without the earlier ids or headers");
         assert!(height > disk.floor, "R9: it derived a batch that its index already reflects");
     }
 
@@ -91,13 +92,15 @@ impl Oracle {
         self.awaited_nonces.iter_mut().for_each(|nonces| nonces.push(nonce));
     }
 
-    pub fn on_appended(&mut self, checkpoint: &Checkpoint) {
+    pub fn on_appended(&mut self, committee: &Committee, checkpoint: &Checkpoint) {
         let height = checkpoint.state.ballot.block.height;
         self.log_start.get_or_insert(height);
-        let lifetime_ms = committee().parameters().max_lifetime_ms.into();
+        let lifetime_ms = committee.parameters().max_lifetime_ms.into();
         let latest_ms = checkpoint.state.log_time_ms.saturating_add(lifetime_ms);
-        let lacked_ms = *self.lacked_expiry_ms.get_or_insert(latest_ms);
-        if height == Height(1) || lacked_ms / 1_000 < checkpoint.state.closed_ms / 1_000 {
+        let answers_until = height.plus(if lifetime_ms < 256_000 { 0 } else { 256 });
+        let (lacked_ms, answers_until) = *self.lacked.get_or_insert((latest_ms, answers_until));
+        let have_expired = lacked_ms / 1_000 < checkpoint.state.closed_ms / 1_000;
+        if height == Height(1) || (have_expired && height >= answers_until) {
             self.lacks_no_ids_after = Some(self.lacks_no_ids_after.unwrap_or(height).min(height));
         }
         let (fresh, view) = (self.awaited_nonces.as_deref(), checkpoint.state.ballot.view);

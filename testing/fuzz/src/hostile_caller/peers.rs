@@ -7,19 +7,16 @@ use larkspur_chain::{
     UncertifiedBatch, View, interleave,
 };
 use larkspur_proof::{
-    Batch, Certificate, CertifiedHeader, Digest, Height, Inbox, MemberId, MemberSet,
+    Batch, Certificate, CertifiedHeader, Committee, Digest, Height, Inbox, MemberId, MemberSet,
     MultiSignature, PublicKey, Signature, Transaction, TransactionDraft, Via,
 };
 use larkspur_safety::{Qc, Tc, Timeout};
 
 use super::{Choices, ME, disk::Ids};
-use crate::sample::{SAMPLE, committee};
+use crate::sample::SAMPLE;
 
 pub const OTHERS: MemberSet = MemberSet(0b1110);
 pub const SIGNED: Signature = Signature([0; _]);
-/// Expiries are multiples of this, so that blocks often repeat a transaction. It is half the greatest
-/// lifetime, so that a short log reaches past the history bound (R18).
-const EXPIRY_STEP_MS: u64 = 125_000;
 
 /// A block, all that it names, and what the peers say that it becomes.
 pub struct Proposal {
@@ -32,8 +29,9 @@ pub struct Proposal {
     pub log: Vec<UncertifiedBatch>,
 }
 
-#[derive(Default)]
+#[derive(Clone)]
 pub struct Peers {
+    pub committee: &'static Arc<Committee>,
     pub proposals: Vec<Arc<Proposal>>,
     /// The recovery nonces that the member has asked for, in any of its lives.
     pub nonces: Vec<u128>,
@@ -44,6 +42,23 @@ pub struct Peers {
 }
 
 impl Peers {
+    pub fn new(committee: &'static Arc<Committee>) -> Self {
+        let (proposals, nonces, signed_early, votes) = Default::default();
+        Self { committee, proposals, nonces, signed_early, votes }
+    }
+
+    /// Proposes so many blocks, each after the last that has a batch, and returns that one's height.
+    pub fn extend_log(&mut self, blocks: usize, choices: &mut Choices) -> Height {
+        let mut last = self.proposals.last().map_or(Ballot::GENESIS, |it| it.block.ballot());
+        for _ in 0..blocks {
+            let proposal = self.propose(last.block, last.view_after(), choices);
+            if !proposal.log.is_empty() {
+                last = proposal.block.ballot();
+            }
+        }
+        last.block.height
+    }
+
     pub fn block(&self, id: BlockId) -> Option<&Arc<Proposal>> {
         let is_it = |it: &&Arc<Proposal>| it.block.rank().height == id.height && it.id() == id;
         self.proposals.iter().rev().find(is_it)
@@ -51,7 +66,8 @@ impl Peers {
 
     /// The ballots for which the member has been shown a quorum's votes.
     pub fn qcs(&self) -> impl Iterator<Item = Ballot> {
-        let quorums = self.votes.iter().filter(|(_, voters)| voters.len() >= committee().quorum());
+        let quorums =
+            self.votes.iter().filter(|(_, voters)| voters.len() >= self.committee.quorum());
         quorums.map(|(ballot, _)| *ballot).chain([Ballot::GENESIS])
     }
 
@@ -64,17 +80,18 @@ impl Peers {
 
     /// Makes a child of `parent`, which is usually valid.
     pub fn propose(&mut self, parent: BlockId, view: View, choices: &mut Choices) -> Arc<Proposal> {
-        let before = self.block(parent).cloned();
+        let (before, committee) = (self.block(parent).cloned(), self.committee);
+        let step_ms = expiry_step_ms(committee);
         let state = before.as_ref().and_then(|it| it.state.clone());
-        let state = state.unwrap_or_else(|| Arc::new(ChainState::genesis(committee())));
+        let state = state.unwrap_or_else(|| Arc::new(ChainState::genesis(committee)));
         let later_ms =
-            state.log_time_ms.saturating_add(1 + EXPIRY_STEP_MS / 4 * u64::from(choices.below(4)));
+            state.log_time_ms.saturating_add(1 + step_ms / 4 * u64::from(choices.below(4)));
         let log_time_ms = if choices.one_in(32) { choices.near(later_ms - 1) } else { later_ms };
         let bundles = Vec::from_iter((0..choices.below(3)).map(|nth| {
             let lane = MemberId((nth + choices.below(2) * 2) % 4);
-            bundle(lane, state.cursors[lane.index()], log_time_ms, choices)
+            bundle(committee, lane, state.cursors[lane.index()], log_time_ms, choices)
         }));
-        let inbox = choices.one_in(4).then(|| inbox(&state, log_time_ms, choices));
+        let inbox = choices.one_in(4).then(|| inbox(committee, &state, log_time_ms, choices));
         let names = Vec::from_iter(bundles.iter().map(|bundle| *bundle.name()));
         let nonce = choices.recent(&self.nonces).map(|nonce| RecoveryNonce { member: ME, nonce });
         let needs_tc = state.ballot.view_after() < view;
@@ -85,15 +102,15 @@ impl Peers {
             views_ended: if choices.one_in(5) { 1 + choices.below(3) } else { 0 },
             log_time_ms,
             round: inbox.as_ref().map(|inbox| inbox.round.header.clone()),
-            bundles: interleave(committee(), parent.height.next(), &names),
+            bundles: interleave(committee, parent.height.next(), &names),
             recovery_nonces: nonce.into_iter().collect(),
             tc,
             plan: None,
         });
-        let state = state.after(committee(), &block).map(Arc::new);
+        let state = state.after(committee, &block).map(Arc::new);
         let mut proposal = Proposal { block, bundles, inbox, state, log: Vec::new() };
         let log = before.map_or_else(Vec::new, |it| it.log.clone());
-        proposal.log = proposal.extend(log, choices).unwrap_or_default();
+        proposal.log = proposal.extend(committee, log, choices).unwrap_or_default();
         self.proposals.push(Arc::new(proposal));
         self.proposals.last().expect("it was just added").clone()
     }
@@ -123,6 +140,7 @@ impl Proposal {
     /// whose times are not the block's.
     fn extend(
         &self,
+        committee: &Arc<Committee>,
         mut log: Vec<UncertifiedBatch>,
         choices: &mut Choices,
     ) -> Option<Vec<UncertifiedBatch>> {
@@ -131,7 +149,7 @@ impl Proposal {
             14 => ids = Ids::default(),
             15 => {
                 let state = Arc::make_mut(&mut state);
-                state.log_time_ms = state.log_time_ms.saturating_add(3 * EXPIRY_STEP_MS);
+                state.log_time_ms = state.log_time_ms.saturating_add(3 * expiry_step_ms(committee));
                 state.closed_ms = state.log_time_ms;
             }
             _ => {}
@@ -142,34 +160,52 @@ impl Proposal {
         }
         self.inbox.iter().for_each(|inbox| contents.fill_inbox(inbox));
         let last = log.last().cloned().into_iter().collect();
-        let (end, _) = Log::new(committee().clone(), Box::new(ids), None, last).ok()?;
+        let (end, _) = Log::new(committee.clone(), Box::new(ids), None, last).ok()?;
         let derived = end.deriver(Vec::new()).derive(&contents, state, MemberSet(u128::MAX));
         log.push(derived.ok()?.batch().clone());
         Some(log)
     }
 }
 
-pub fn transaction(log_time_ms: u64, choices: &mut Choices) -> Transaction {
-    let steps = log_time_ms / EXPIRY_STEP_MS + u64::from(1 + choices.below(2));
+/// Expiries are multiples of this, so that blocks often repeat a transaction. It is half the greatest
+/// lifetime, so that a short log reaches past the history bound (R18).
+fn expiry_step_ms(committee: &Committee) -> u64 {
+    u64::from(committee.parameters().max_lifetime_ms) / 2
+}
+
+pub fn transaction(committee: &Committee, log_time_ms: u64, choices: &mut Choices) -> Transaction {
+    let steps = log_time_ms / expiry_step_ms(committee) + u64::from(1 + choices.below(2));
     let draft = TransactionDraft {
-        network: committee().network(),
+        network: committee.network(),
         via: Via::Either,
-        expiry_ms: steps.saturating_mul(EXPIRY_STEP_MS),
+        expiry_ms: steps.saturating_mul(expiry_step_ms(committee)),
         salt: choices.below(3).into(),
         payload: b"pay",
     };
     draft.sign_with(PublicKey([0; _]), |_| SIGNED)
 }
 
-fn bundle(lane: MemberId, at: Cursor, log_time_ms: u64, choices: &mut Choices) -> Arc<Bundle> {
-    let transactions = [(); 2].map(|()| transaction(log_time_ms, choices));
+fn bundle(
+    committee: &Committee,
+    lane: MemberId,
+    at: Cursor,
+    log_time_ms: u64,
+    choices: &mut Choices,
+) -> Arc<Bundle> {
+    let transactions = [(); 2].map(|()| transaction(committee, log_time_ms, choices));
     let lane = if choices.one_in(128) { MemberId(choices.below(255)) } else { lane };
     Arc::new(Bundle::new(lane, at, &transactions, |_| SIGNED))
 }
 
 /// The next round, which settles everything before it.
-fn inbox(state: &ChainState, closed_ms: u64, choices: &mut Choices) -> Arc<Inbox> {
-    let forced = (0..choices.below(3)).map(|_| transaction(state.closed_ms, choices)).collect();
+fn inbox(
+    committee: &Committee,
+    state: &ChainState,
+    closed_ms: u64,
+    choices: &mut Choices,
+) -> Arc<Inbox> {
+    let forced =
+        (0..choices.below(3)).map(|_| transaction(committee, state.closed_ms, choices)).collect();
     let mut settled = SAMPLE.fixture.log();
     settled.last.height = state.ballot.block.height;
     Arc::new(settled.round(state.round.next(), closed_ms, state.inbox, forced))

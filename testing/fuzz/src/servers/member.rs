@@ -55,7 +55,7 @@ pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
     let status = watch::Sender::new(Status {
         refusing: None,
         voting: true,
-        ..Status::new(committee().clone().into(), Some(MemberId(0)))
+        ..Status::new(committee().clone(), Some(MemberId(0)))
     });
     let (submissions, mut taken) = mpsc::channel::<Vec<Transaction>>(256);
     let clients = Clients { issuers: vec![issuer().public()], ..Clients::default() };

@@ -124,5 +124,5 @@ fn reads(service: &str) -> Vec<Vec<u8>> {
 /// Servers admit by their own clocks.
 fn unexpired(salt: u64) -> Transaction {
     let now = SystemTime::UNIX_EPOCH.elapsed().expect("the clock is set");
-    SAMPLE.fixture.transaction(salt, now.as_millis() as u64 + 240_000)
+    SAMPLE.fixture.transaction(salt, now.as_millis() as u64 + 290_000)
 }

@@ -19,7 +19,8 @@ const OUTSIDE: &str = "outside_epoch";
 
 /// Members 0 to 3 hand over to members 2 to 8, who raise two limits, and they to members 9 to 12.
 struct Epochs {
-    fixtures: [Fixture; 3],
+    /// Those three, and then another network's only committee, whose greatest lifetime is short.
+    fixtures: [Fixture; 4],
     /// Each epoch has two batches with entries, and the first two then have a closing batch.
     batches: Vec<Batch>,
     /// The log after each number of batches, from none.
@@ -34,7 +35,8 @@ impl Epochs {
             file.parameters.max_payload_bytes += 1;
         });
         let third = second.successor(9..13, |file| file.protocol = Some(11));
-        let (mut log, fixtures) = (first.log(), [first, second, third]);
+        let brief = Fixture::with_lifetime(4, 255_999);
+        let (mut log, fixtures) = (first.log(), [first, second, third, brief]);
         let (mut batches, mut logs) = (Vec::new(), vec![log.clone()]);
         for at in 0..8 {
             let log_time_ms = NOW_MS + 100 * at;
@@ -97,6 +99,7 @@ impl Epochs {
             ("1_to_3", (1, vec![first.clone(), second.clone()])),
             ("2_to_3", (2, vec![second.clone()])),
             ("3", (3, vec![])),
+            ("brief", (4, vec![])),
             ("stopped", (1, vec![first, second, self.rival(1)])),
         ])
     }
@@ -418,6 +421,42 @@ fn evidence(story: &Epochs) -> Vec<(&'static str, Case)> {
     ]
 }
 
+/// The look-back (A6) is 256 headers for the first committee, and none for the brief one.
+fn evidence_that_looks_back(story: &Epochs) -> Vec<(&'static str, Case)> {
+    let mut cases = Vec::new();
+    for (verifier, fixture) in [("1", &story.fixtures[0]), ("brief", &story.fixtures[3])] {
+        let mut log = fixture.log();
+        let mut chain = vec![log.open(View(1), None, NOW_MS, transactions(fixture, 0..1))];
+        chain.push(log.append(NOW_MS + 1, transactions(fixture, 0..1)));
+        chain.extend((2..=257).map(|nth| log.append(NOW_MS + nth, Vec::new())));
+        let entry = |batch: &Batch| Claim::from(batch.preconfirmation(0).unwrap());
+        let repeated = |first: &Batch, second: &Batch| Evidence::new(entry(first), entry(second));
+        // An early header of view 0 is abandoned for the one at `at`, which vouches for the second.
+        let abandoned = |at: usize| {
+            let header = Header { view: View(0), ..chain[at].header().clone() };
+            let path = history_path(&chain[..1], 0);
+            Evidence {
+                first: ConfirmedHeader::from(fixture.early(&header, 0..3)).into(),
+                second: vouched(&chain, 1, at).certified.into(),
+                opening: Some(Opening { path, ..Opening::of(&chain[0], None) }),
+            }
+        };
+        let [lower, higher] = [0, 1].map(|at| vouched(&chain, at, 2));
+        for (name, evidence, names) in [
+            ("a voucher for the higher of two positions", repeated(&chain[0], &higher), true),
+            ("a voucher for the lower of them", repeated(&lower, &chain[1]), verifier == "1"),
+            ("an opening 256 heights below both signed headers", abandoned(256), verifier == "1"),
+            ("an opening 257 heights below both signed headers", abandoned(257), false),
+        ] {
+            let name = format!("{name}, to verifier {verifier}");
+            let culprits = evidence.verify(&fixture.committee).unwrap().culprits;
+            assert_eq!(!culprits.is_empty(), names, "{name}");
+            cases.push((verifier, case(&name, &evidence, GOOD)));
+        }
+    }
+    cases
+}
+
 /// Every ordered pair of the true headers, and a true header with each forged one.
 fn header_pairs(story: &Epochs) -> Vec<(&'static str, Case)> {
     let header = |index: usize| story.batches[index].header().clone();
@@ -584,7 +623,10 @@ fn the_published_vectors_of_epochs_are_what_this_build_writes_and_verifies() {
         ("preconfirmations", preconfirmations(&story)),
         ("batches", batches(&story)),
         ("settlement_proofs", settlement_proofs(&story)),
-        ("evidence", evidence(&story)),
+        (
+            "evidence",
+            evidence(&story).into_iter().chain(evidence_that_looks_back(&story)).collect(),
+        ),
     ];
     for (kind, cases) in sections {
         let vector = |(name, case): &(&str, Case)| case.to_json(kind, name, &verifiers[*name]);
