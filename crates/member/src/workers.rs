@@ -70,16 +70,29 @@ impl Workers {
         let (inputs, checkers) = (self.inputs.clone(), self.checkers.clone());
         let (began, seconds) = (Instant::now(), self.metrics.work_seconds("check"));
         tokio::task::spawn_blocking(move || {
+            let signatures = check.transactions();
             let checked = check.run(|all| are_well_signed(&checkers, &all));
             seconds.observe(began.elapsed().as_secs_f64());
             _ = inputs.blocking_send(Event::Checked(checked).into());
+            release_pages(signatures);
         });
     }
 }
 
+/// The allocator keeps an empty page of every size that a thread has used, which is several MiB for
+/// each checker. After a check that is long enough to hide the cost, other threads may have them.
+fn release_pages(signatures: usize) {
+    if signatures >= LEAST_PART {
+        mimalloc::collect(false);
+    }
+}
+
 fn are_well_signed(checkers: &ThreadPool, all: &[&Transaction]) -> bool {
-    let verify =
-        |part: &[&Transaction]| batch_check::transactions(part.iter().copied(), &mut rand::rng());
+    let verify = |part: &[&Transaction]| {
+        let is_good = batch_check::transactions(part.iter().copied(), &mut rand::rng());
+        release_pages(part.len());
+        is_good
+    };
     match (all.len() / LEAST_PART).min(checkers.current_num_threads()) {
         0 | 1 => verify(all),
         parts => checkers.install(|| all.par_chunks(all.len().div_ceil(parts)).all(verify)),

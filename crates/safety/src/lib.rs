@@ -25,6 +25,7 @@
 //! | `verdicts.rs` | which clients' signatures count as valid | K2 |
 //! | `ahead.rs`, `jobs.rs` | which batches, derived on other threads and before their commit, still count | C7 |
 //! | `certifier.rs` | how signature shares become a certificate | C3, C4, C10 |
+//! | `kept_blocks.rs` | which certified blocks stay in memory | R8 |
 //! | `recovery.rs` | how a member with a lost disk comes back | R3, R4 |
 //! | `roll_call.rs` | how it does so when more than f have lost theirs | R15 |
 //! | `own_start.rs` | in which views a member abstains after it starts, and when it is ready | R12 |
@@ -47,6 +48,7 @@ mod certifier;
 mod commits;
 mod crypto;
 mod jobs;
+mod kept_blocks;
 mod own_start;
 mod process_nonce;
 mod recovery;

@@ -2,14 +2,11 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{ChainLink, Halt, Record, Source, UncertifiedBatch};
+use larkspur_chain::{ChainLink, Halt, Load, Record, Source, UncertifiedBatch};
 use larkspur_proof::{Batch, ClosingProof, Digest, Height, MemberId, Share};
 
 use super::{Appended, Safety};
 use crate::{EarlyBatch, Misbehaviour, Verified};
-
-/// How many certified blocks are kept for peers that are a little behind.
-const KEPT_BLOCKS: u64 = 16;
 
 impl Safety {
     /// Signs every uncertified header again, for peers that may have missed the shares (C6).
@@ -106,11 +103,20 @@ impl Safety {
     fn on_certified(&mut self, batch: &Batch) {
         let height = batch.header().height;
         self.certifier.forget_up_to(height);
-        self.tree.forget_below(Height(height.0.saturating_sub(KEPT_BLOCKS)));
+        self.forget_old_blocks(batch);
         self.writes.write(Record::Certificate(batch.certified.clone()));
         if height > self.origin_height() {
             self.closing_proof = self.closing_proof.take().or(ClosingProof::of(batch));
         }
         self.last_certified = Some(batch.clone());
+    }
+
+    fn forget_old_blocks(&mut self, certified: &Batch) {
+        let (height, entries) = (certified.header().height, &certified.entries);
+        let root = self.tree.root().ballot.block;
+        let node = self.tree.ancestry(root).find(|(id, _)| id.height == height);
+        let block = node.map(|(_, node)| node.block().load()).unwrap_or_default();
+        let batch = Load { transactions: entries.count() as usize, bytes: entries.bytes() };
+        self.tree.forget_below(self.kept_blocks.on_certified(height, block, batch));
     }
 }
