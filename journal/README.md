@@ -190,6 +190,7 @@ These twenty decisions still shape the design. The sections after this one list 
 
 ## Performance
 
+- [920](920-what-held-the-memory-under-a-flood-of-copies.md) Under a flood of copies, memory went to certified blocks and to each thread's empty pages.
 - [005](005-how-much-to-coalesce.md) A block every 32 ms balances latency against CPU.
 - [006](006-keep-bbr-off-our-sockets.md) Sockets ask for CUBIC, because BBR added latency.
 - [008](008-what-limits-throughput.md) What limits throughput, and why links have a second thread.

@@ -62,14 +62,17 @@ async fn withstand(attack: &str, members: u8, seconds: u64, faults: &str) -> Rep
     let report = bench(options, &|_| ()).await.unwrap_or_else(|error| panic!("{attack}: {error}"));
 
     let (cluster, offered) = (report.cluster.as_ref().unwrap(), report.counts.offered);
-    let holds = report.passed()
-        && [report.counts.confirmed, report.settled] == [offered; 2]
-        && report.forced_settled == 20 * seconds
-        && report.max_rss_mib.unwrap() < MAX_RSS_MIB
-        && cluster.faults.len() == faults.lines().count()
-        && cluster.stuck.is_empty()
-        && cluster.unexpected_exits.is_empty();
-    assert!(holds, "{attack}:\n{report}");
+    for (holds, otherwise) in [
+        (report.passed(), "a promise was broken"),
+        ([report.counts.confirmed, report.settled] == [offered; 2], "a submission was lost"),
+        (report.forced_settled == 20 * seconds, "a forced transaction did not settle"),
+        (report.max_rss_mib.unwrap() < MAX_RSS_MIB, "a member took too much memory"),
+        (cluster.faults.len() == faults.lines().count(), "a fault was not played"),
+        (cluster.stuck.is_empty(), "a member is stuck"),
+        (cluster.unexpected_exits.is_empty(), "a process ended"),
+    ] {
+        assert!(holds, "under {attack}, {otherwise}:\n{report}");
+    }
     report
 }
 
