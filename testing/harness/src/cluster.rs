@@ -76,6 +76,8 @@ pub struct Options {
     pub cuttable: bool,
     /// How many times members can be replaced. Ports and routes are set aside for each.
     pub replacements: usize,
+    /// About how much clients will send, by which the proxy gets its threads.
+    pub load_bytes_per_s: u64,
     /// Members whose disks should really lose unsynced writes with the power. They are slower.
     pub may_lose_power: MemberSet,
     /// Ports as [`Endpoints::numbered`](crate::layout::Endpoints::numbered) gives them, or else
@@ -103,6 +105,7 @@ impl Options {
             topology: Topology::default(),
             cuttable: false,
             replacements: 0,
+            load_bytes_per_s: 0,
             may_lose_power: MemberSet::default(),
             base_port: None,
             dir: Self::fresh_dir_in(&std::env::temp_dir()),

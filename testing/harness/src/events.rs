@@ -140,6 +140,23 @@ pub struct Measured {
     pub max_rss_kib: u64,
     /// How much each counter of `/metrics` rose. `None` if it did not run all the time.
     pub counters: Option<BTreeMap<String, f64>>,
+    /// How long it was measured for.
+    #[serde(default)]
+    pub for_us: u64,
+    /// By the threads' names.
+    #[serde(default)]
+    pub threads: BTreeMap<String, ThreadUsage>,
+}
+
+/// What a member's threads of one name used.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ThreadUsage {
+    /// How long they ran, together.
+    pub cpu_us: u64,
+    /// How long they were ready to run and had no core, together.
+    pub waited_us: u64,
+    /// How long the busiest of them ran.
+    pub busiest_us: u64,
 }
 
 /// Keeps events, and appends each to a file at once if it has one.

@@ -5,6 +5,7 @@
 //! trace's clients has its own signer, pacer and SDK instances, so that a client that floods cannot
 //! delay another inside the load generator.
 
+mod accounts;
 mod pacer;
 mod recorder;
 mod signer;
@@ -32,6 +33,7 @@ pub use trace::{Kind, MAX_CLIENTS, Trace};
 pub use traffic::{Burst, Traffic};
 
 use self::{
+    accounts::Accounts,
     pacer::{Dispatcher, Pacer},
     recorder::Recorder,
     signer::{Ahead, Signer},
@@ -144,10 +146,11 @@ impl Load {
         if !run.has_duration_in_range() {
             return Err(Error::Input("a load lasts a day at most".into()));
         }
-        let mut senders = Vec::new();
+        let (mut senders, accounts) = (Vec::new(), Arc::new(Accounts::new(seed)));
         for (&client, instances) in trace.clients.keys().zip(instances) {
-            let (committee, shares) = (committee.clone(), shares.clone());
-            let signer = Signer { committee, run, regions, shares, client };
+            let (committee, accounts, shares) =
+                (committee.clone(), accounts.clone(), shares.clone());
+            let signer = Signer { committee, accounts, run, regions, shares, client };
             senders.push(Sender { instances, ahead: signer.start(&trace, ahead_mib)? });
         }
         Ok(Self { run, shares, senders, deadline, in_flight: InFlight::default() })

@@ -32,6 +32,7 @@ const IDLE_TICK: Duration = Duration::from_millis(10);
 /// On a busy machine a thread gets only its share of a core. One with more work than that delays
 /// its routes beyond what was asked, so there are enough threads for each to be mostly idle.
 const MAX_THREADS: usize = 16;
+const THREAD_BYTES_PER_S: u64 = 200 << 20;
 /// Listeners' tokens start here. Below it, link `n` has the tokens `2n` and `2n + 1`.
 const FIRST_LISTENER: usize = usize::MAX / 2;
 
@@ -49,7 +50,7 @@ pub fn distant(
 ) -> Result<(SocketAddr, Proxy), Error> {
     let (mut routes, delays) = (Routes::default(), [round_trip / 2; 2]);
     let route = Route { to, delays, max_held_bytes: window_bytes / 2, cut: Cut::default() };
-    Ok((routes.add(route)?, routes.serve()?))
+    Ok((routes.add(route)?, routes.serve(0)?))
 }
 
 /// Cuts one route. A cut is silent: nothing is reset, and what was sent arrives after the heal.
@@ -91,9 +92,12 @@ impl Routes {
         Ok(address)
     }
 
-    pub(crate) fn serve(mut self) -> Result<Proxy, Error> {
+    /// `bytes_per_s` is about what all routes together will carry.
+    pub(crate) fn serve(mut self, bytes_per_s: u64) -> Result<Proxy, Error> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let threads = cores.div_ceil(2).min(MAX_THREADS).min(self.0.len().div_ceil(32));
+        let wanted =
+            self.0.len().div_ceil(32).max(bytes_per_s.div_ceil(THREAD_BYTES_PER_S) as usize);
+        let threads = cores.div_ceil(2).min(MAX_THREADS).min(wanted);
         let mut proxy = Proxy { stop: Arc::default(), threads: Vec::new() };
         for left in (1..=threads).rev() {
             // Dealt out like cards, since busy routes tend to be neighbours.

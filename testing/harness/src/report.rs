@@ -5,6 +5,7 @@ mod latencies;
 mod stages;
 mod tally;
 mod text;
+mod threads;
 mod timeline;
 mod violations;
 
@@ -17,6 +18,7 @@ use serde::Serialize;
 pub use stages::StagesMs;
 use tally::Span;
 pub use tally::{Counts, Tally};
+pub use threads::ThreadLoad;
 pub use violations::Promise;
 pub(crate) use violations::Violations;
 

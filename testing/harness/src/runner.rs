@@ -4,6 +4,7 @@
 //! gives it a cluster with one.
 
 mod meter;
+mod threads;
 
 use std::{
     pin::pin,

@@ -38,12 +38,13 @@ pub(super) async fn is_serving(address: SocketAddr) -> bool {
         .is_none_or(|it| it.to_string().ends_with("abstaining"))
 }
 
-/// The counters and the histogram of stages in Prometheus's text format, each series by its name
-/// with its labels.
+/// The counters, the sums and counts of histograms, and the whole histogram of stages, from
+/// Prometheus's text format. Each series goes by its name with its labels.
 pub(super) fn counters(metrics: &str) -> BTreeMap<String, f64> {
     let counter = |line: &str| {
         let (name, value) = line.rsplit_once(' ')?;
-        let is_total = name.split('{').next()?.ends_with("_total");
+        let metric = name.split('{').next()?;
+        let is_total = ["_total", "_sum", "_count"].iter().any(|end| metric.ends_with(end));
         let is_counter = !line.starts_with('#') && (is_total || name.starts_with(STAGE_METRIC));
         is_counter.then_some((name.to_owned(), value.parse().ok()?))
     };

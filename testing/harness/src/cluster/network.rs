@@ -119,7 +119,9 @@ impl Network {
             if options.topology.has_delays() {
                 network.route_clients(options, &mut routes)?;
             }
-            network.proxy = Some(routes.serve()?);
+            // Each transaction goes from its client to every member, and to the ledger.
+            let copies = u64::from(options.members) + 1;
+            network.proxy = Some(routes.serve(options.load_bytes_per_s.saturating_mul(copies))?);
         }
         Ok(network)
     }

@@ -16,6 +16,9 @@ use crate::{Error, error::Doing, table::Table};
 /// Larger payloads would only exhaust the generator's memory.
 const MAX_PAYLOAD_BYTES: u32 = 64 << 20;
 
+/// The mean size of a transaction of the default traffic.
+const ORDINARY_BYTES: u64 = 382;
+
 /// A trace numbers its clients from 0 to one less than this.
 pub const MAX_CLIENTS: u8 = 16;
 
@@ -104,6 +107,8 @@ pub(crate) type Rows = Box<dyn Iterator<Item = Result<Row, Error>> + Send>;
 pub struct Trace {
     source: Source,
     pub(crate) duration_us: u64,
+    /// Its mean rate, if its transactions are of the ordinary size.
+    pub(crate) bytes_per_s: u64,
     /// For each client that sends anything, the fraction of the rows that it sends.
     pub(crate) clients: BTreeMap<u8, f64>,
 }
@@ -124,7 +129,8 @@ impl Trace {
     /// The default traffic.
     pub fn generated(traffic: Traffic, seed: u64) -> Self {
         let (source, duration_us) = (Source::Generated(traffic, seed), traffic.seconds * 1_000_000);
-        Self { source, duration_us, clients: [(0, 1.0)].into() }
+        let bytes_per_s = traffic.rate * ORDINARY_BYTES;
+        Self { source, duration_us, bytes_per_s, clients: [(0, 1.0)].into() }
     }
 
     /// Reads a trace file through once, to check it and to learn which rows are repeated later.
@@ -144,8 +150,10 @@ impl Trace {
         }
         let senders = (0..MAX_CLIENTS).zip(rows).filter(|&(_, rows)| rows > 0);
         let clients = senders.map(|(it, rows)| (it, rows as f64 / lines.next_number as f64));
+        let duration_us = lines.last_at_us.max(1_000_000);
         Ok(Self {
-            duration_us: lines.last_at_us.max(1_000_000),
+            duration_us,
+            bytes_per_s: lines.next_number * ORDINARY_BYTES / (duration_us / 1_000_000),
             clients: clients.collect(),
             source: Source::File { name, path, repeats, _copy: copy },
         })

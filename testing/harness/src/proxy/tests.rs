@@ -21,7 +21,7 @@ impl Setup {
         let entrance = routes
             .add(Route { to, delays, max_held_bytes: MAX_HELD_BYTES, cut: cut.clone() })
             .unwrap();
-        Self { _proxy: routes.serve().unwrap(), server, entrance, cut }
+        Self { _proxy: routes.serve(0).unwrap(), server, entrance, cut }
     }
 
     fn connect(&self) -> (TcpStream, TcpStream) {

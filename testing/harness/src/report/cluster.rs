@@ -8,10 +8,13 @@ use std::{
 use larkspur_proof::MemberId;
 use serde::Serialize;
 
-use super::timeline::Timeline;
+use super::{
+    threads::{self, ThreadLoad},
+    timeline::Timeline,
+};
 use crate::{
     Error,
-    events::{Event, Measured, Node, Plan, Played, What},
+    events::{Event, Measured, Node, Plan, Played, STAGE_METRIC, What},
     faults::{self, Target},
 };
 
@@ -43,6 +46,8 @@ pub struct ClusterReport {
     pub member_counters: BTreeMap<String, f64>,
     /// The CPU seconds that each honest member used during the load.
     pub member_cpu_s: BTreeMap<MemberId, f64>,
+    /// What the members' threads of each name used.
+    pub member_threads: BTreeMap<String, ThreadLoad>,
     /// The cores that the load generator and the proxy used during the load. Only `bench` knows.
     pub harness_cores: Option<f64>,
 }
@@ -182,6 +187,7 @@ impl<'a> Events<'a> {
             stuck,
             member_counters: self.mean_counters(),
             member_cpu_s: self.measured().map(|(id, it)| (id, it.cpu_us as f64 / 1e6)).collect(),
+            member_threads: threads::loads(self.measured()),
             harness_cores: None,
         }
     }
@@ -233,7 +239,8 @@ impl<'a> Events<'a> {
 
     fn mean_counters(&self) -> BTreeMap<String, f64> {
         let (members, mut means) = (self.counters().count() as f64, BTreeMap::new());
-        let is_listed = |name: &str| name.contains("_total") && !name.starts_with(VIEWS_METRIC);
+        let is_listed =
+            |name: &str| !name.starts_with(STAGE_METRIC) && !name.starts_with(VIEWS_METRIC);
         for (name, rise) in
             self.counters().flatten().filter(|&(name, &rise)| rise != 0.0 && is_listed(name))
         {

@@ -88,6 +88,12 @@ impl Report {
 impl Display for ClusterReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let numbers = |members: &[MemberId]| members.iter().map(|id| id.0).collect::<Vec<_>>();
+        let busy = self.member_threads.iter().filter(|(_, it)| it.cores >= 0.01);
+        let busy = busy.map(|(name, it)| format!("{name} {:.2} ({:.2})", it.cores, it.busiest));
+        let busy = Vec::from_iter(busy).join(", ");
+        if !busy.is_empty() {
+            writeln!(f, "threads     cores (and the busiest): {busy}")?;
+        }
         if let Some(cores) = self.harness_cores {
             writeln!(f, "harness     {cores:.1} cores")?;
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use larkspur_proof::MemberId;
 use tokio::time::Instant;
 
+use super::threads::Threads;
 use crate::{
     cluster::{Cluster, Usage},
     events::{Measured, Node},
@@ -19,6 +20,7 @@ pub(crate) struct Meter {
 
 struct Reading {
     usage: Usage,
+    threads: Threads,
     /// With the process id, since counters start again when the process does.
     counters: Option<(u32, BTreeMap<String, f64>)>,
 }
@@ -28,7 +30,8 @@ impl Meter {
         let mut counters = cluster.counters().await;
         let members = cluster.usage_by_member().into_iter().map(|(id, usage)| {
             let counters = cluster.pid(id).and_then(|pid| counters.remove_entry(&pid));
-            (id, Reading { usage, counters })
+            let threads = cluster.pid(id).map(Threads::of).unwrap_or_default();
+            (id, Reading { usage, threads, counters })
         });
         let harness = Usage::of("self").unwrap_or_default();
         Self { members: members.collect(), harness, at: Instant::now() }
@@ -41,12 +44,15 @@ impl Meter {
 
     /// What each member has used since `before`.
     pub(super) fn since(&self, before: &Self) -> impl Iterator<Item = (Node, Measured)> {
-        self.members.iter().map(|(&id, now)| (Node::Member(id), now.since(&before.members[&id])))
+        let for_us = (self.at - before.at).as_micros() as u64;
+        self.members
+            .iter()
+            .map(move |(&id, now)| (Node::Member(id), now.since(&before.members[&id], for_us)))
     }
 }
 
 impl Reading {
-    fn since(&self, before: &Self) -> Measured {
+    fn since(&self, before: &Self, for_us: u64) -> Measured {
         let both = self.counters.as_ref().zip(before.counters.as_ref());
         let counters = both.filter(|(now, then)| now.0 == then.0).map(|((_, now), (_, then))| {
             let rises =
@@ -54,6 +60,7 @@ impl Reading {
             rises.collect()
         });
         let cpu_us = (self.usage.cpu - before.usage.cpu).as_micros() as u64;
-        Measured { cpu_us, max_rss_kib: self.usage.max_rss_kib, counters }
+        let threads = self.threads.since(&before.threads);
+        Measured { cpu_us, max_rss_kib: self.usage.max_rss_kib, counters, for_us, threads }
     }
 }
