@@ -15,5 +15,5 @@ A check of 2,048 signatures or more is split over up to three quarters of the co
 
 **What it found.** New timing exposed an old hole. A member that had joined by lost disks said that it was in sync a few milliseconds before an early certificate's batch was certified (R5).
 
-**Not measured.** This change has not been timed alone against its parent. With it, in three runs of four members on one machine at about 160,000 a second, the stage `derivation` took under 0.5 ms at the median,
+**Not measured.** This change has not been timed alone against its parent. With it, in the runs of four members in [761](761-sign-the-load-from-tables.md), the stage `derivation` took under 0.5 ms at the median,
 the deriving thread at most 0.08 cores, and the busiest of the replica's threads a third of one.

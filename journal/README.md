@@ -212,6 +212,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [691](691-redial-by-the-length-of-the-outage.md) The pause before dialling again is a hundredth of the outage.
 - [690](690-earlier-retries-cure-restarts-and-hurt-slow-links.md) Under load, a request for batches is never retried. Retrying sooner cures restarts, but hurts slow links.
 - [760](760-derive-before-the-verdict.md) Deriving and indexing are jobs on other threads, and a block is derived before its signatures are judged.
+- [761](761-sign-the-load-from-tables.md) The load generator signs from tables, and a report names the busiest thread. Larger limits showed no gain yet.
 - [762](762-a-lane-pauses-while-it-is-not-acknowledged.md) Lanes filled behind a full link, and delayed recovery. A lane now pauses while a quorum does not acknowledge it.
 - [780](780-quick-refusals-filled-slow-links-with-copies.md) Quick refusals attracted most requests, and copies filled the link. A retry now waits for as long as runs queue.
 - [692](692-give-up-a-view-without-voters.md) Giving up a view that lacks voters at once saves a deadline, with no new message. That attempt is not in.

@@ -1,4 +1,4 @@
-//! The keys of a load's accounts, and their Ed25519 signatures, at a fifteenth of the usual cost.
+//! The keys of a load's accounts, and their Ed25519 signatures, made cheaply.
 //!
 //! Nearly all the cost of signing is two multiplications on the curve, for the public key and for the
 //! nonce's point. Here both secrets are linear in a number (the account's, and the row's), so each
