@@ -214,6 +214,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [760](760-derive-before-the-verdict.md) Deriving and indexing are jobs on other threads, and a block is derived before its signatures are judged.
 - [761](761-sign-the-load-from-tables.md) The load generator signs from tables, and a report names the busiest thread. Larger limits showed no gain yet.
 - [762](762-a-lane-pauses-while-it-is-not-acknowledged.md) Lanes filled behind a full link, and delayed recovery. A lane now pauses while a quorum does not acknowledge it.
+- [980](980-read-the-log-once-while-the-load-runs.md) One more machine checks the settled log while the load runs, in place of every load machine afterwards.
 - [780](780-quick-refusals-filled-slow-links-with-copies.md) Quick refusals attracted most requests, and copies filled the link. A retry now waits for as long as runs queue.
 - [692](692-give-up-a-view-without-voters.md) Giving up a view that lacks voters at once saves a deadline, with no new message. That attempt is not in.
 - [781](781-views-after-a-restart.md) A view without voters is given up at once, and a leader hands over when a restarted member's nonce is in the log.

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, anyhow};
 use larkspur_harness::{
     Topology,
-    check::check,
+    check::{self, check},
     cluster::HostOptions,
     events::Node,
     host,
@@ -18,6 +18,7 @@ use larkspur_harness::{
 };
 use larkspur_proof::{Committee, MemberId};
 use serde_json::json;
+use tokio::net::TcpListener;
 
 use crate::{
     common::{Advise, Output, Result, stop_signal},
@@ -52,6 +53,11 @@ pub struct Args {
     /// How many load machines there are. Machine i is in region i mod 4
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
     loads: u8,
+    /// Where the host with the role `check` listens [default: each load machine reads the whole log]
+    // Saves the load machines the whole log's reading and signatures. Off because it takes one more
+    // machine. Turn it on above a few million transactions (journal 980).
+    #[arg(long, value_name = "HOST:PORT", required_if_eq("role", "check"))]
+    checker: Option<String>,
     /// Members and the ledger stop this long after the start [default: on SIGTERM or Ctrl-C]
     #[arg(long, value_name = "SECONDS", value_parser = trial::seconds)]
     stop_after_seconds: Option<Duration>,
@@ -75,6 +81,8 @@ enum Role {
     Ledger,
     /// Plays a share of the load, waits for settlement, checks its history and saves a tally
     Load,
+    /// Checks the settled log while the load runs, and then the load machines' histories
+    Check,
 }
 
 impl Args {
@@ -90,6 +98,7 @@ pub async fn run(mut args: Args, output: Output) -> Result {
     let members = committee.size() as u8;
     let node = match args.role {
         Role::Load => return play_load(&args, committee.into(), trace, seed, output).await,
+        Role::Check => return serve_checks(&args, committee.into(), output).await,
         Role::Ledger => Node::Ledger,
         Role::Member if args.index < members => Node::Member(MemberId(args.index)),
         Role::Member => return Err(anyhow!("the committee has {members} members").into()),
@@ -120,6 +129,17 @@ pub async fn run(mut args: Args, output: Output) -> Result {
     Ok(host::host(options, stop_signal()?, &|text| output.progress(text)).await?)
 }
 
+async fn serve_checks(args: &Args, committee: Arc<Committee>, output: Output) -> Result {
+    let address = args.checker.as_deref().and_then(|address| address.rsplit_once(':'));
+    let (host, port) = address.context("--checker must be HOST:PORT")?;
+    let ip = if matches!(host, "localhost" | "127.0.0.1") { "127.0.0.1" } else { "0.0.0.0" };
+    let listener = TcpListener::bind(format!("{ip}:{port}")).await;
+    let listener = listener.with_context(|| format!("cannot listen on {ip}:{port}"))?;
+    let (layout, progress) = (Layout::claim(&args.dir)?, |text| output.progress(text));
+    check::serve(committee, listener, layout.dir(), args.loads.into(), &progress).await?;
+    Ok(fs::remove_dir_all(&args.dir)?)
+}
+
 async fn play_load(
     args: &Args,
     committee: Arc<Committee>,
@@ -147,7 +167,12 @@ async fn play_load(
 
     let (url, progress) = (committee.file().ledger.url.clone(), |text| output.progress(text));
     let path = args.out.join(format!("load-{index}.tally"));
-    check(committee, (&url, None), vec![history], &progress).await?.save(&path)?;
+    let tally = match &args.checker {
+        Some(address) => check::submit(address, &history).await?,
+        None => check(committee, (&url, None), vec![history], &progress).await?,
+    };
+    tally.save(&path)?;
+    output.progress(format!("Checked {:.1?} after the start.", start.elapsed()?));
     if !args.run.keep {
         fs::remove_dir_all(&args.dir)?;
     }

@@ -20,6 +20,8 @@ const FAULTS: &str = "\
 3500,wipe,3,
 ";
 
+const CHECKER_OFFSET: u16 = 2;
+
 /// Killed when dropped, so that a test that fails leaves nothing running.
 struct Running(Child);
 
@@ -45,9 +47,13 @@ fn run(dir: &Path, arguments: &str) -> (i32, String) {
 }
 
 /// Lays out four members below the ports that the kernel hands out, so that none is taken while its
-/// process is down, and in the range that docs/testing.md gives these tests.
-fn init(dir: &Path) {
-    let offsets = || [0, 1].into_iter().chain((1..=3).flat_map(|kind| kind * 100..kind * 100 + 4));
+/// process is down, and in the range that docs/testing.md gives these tests. Returns the base port.
+fn init(dir: &Path) -> u16 {
+    let offsets = || {
+        [0, 1, CHECKER_OFFSET]
+            .into_iter()
+            .chain((1..=3).flat_map(|kind| kind * 100..kind * 100 + 4))
+    };
     let is_free =
         |&base: &u16| offsets().all(|it| TcpListener::bind(("127.0.0.1", base + it)).is_ok());
     let base = std::iter::repeat_with(|| rand::random_range(20_000..27_000)).find(is_free).unwrap();
@@ -55,25 +61,38 @@ fn init(dir: &Path) {
         run(dir, &format!("init --dir net --base-port {base} --set warm_memory_mib=0")).0,
         0
     );
+    base
 }
 
 #[test]
 fn hosts_play_one_schedule_without_talking_and_a_skipped_fault_is_noticed() {
+    play(false);
+}
+
+/// The checker follows a ledger that is killed and started again meanwhile.
+#[test]
+fn one_checker_follows_the_ledger_and_judges_every_history() {
+    play(true);
+}
+
+fn play(has_checker: bool) {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();
-    init(dir);
+    let port = init(dir) + CHECKER_OFFSET;
+    let checker = if has_checker { format!("--checker 127.0.0.1:{port}") } else { String::new() };
     fs::write(dir.join("faults.csv"), FAULTS).unwrap();
     let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() + 8000;
     let host = |part: &str| {
         let arguments = format!(
             "host {part} --net net --dir {} --out out --start-unix-ms {start_ms} --loads 2 \
-             --rate 200 --seconds 8 --round-seconds 1 --faults faults.csv",
+             --rate 200 --seconds 8 --round-seconds 1 --faults faults.csv {checker}",
             part.replace(' ', "-")
         );
         Running(command(dir, &arguments).spawn().unwrap())
     };
     let servers = ["ledger", "member 0", "member 1", "member 2", "member 3"].map(host);
-    for mut load in ["load 0", "load 1"].map(host) {
+    let checker = has_checker.then(|| host("check"));
+    for mut load in ["load 0", "load 1"].map(host).into_iter().chain(checker) {
         assert!(load.0.wait().unwrap().success());
     }
     let logs = ["ledger", "member-0", "member-1", "member-2", "member-3"]

@@ -21,7 +21,7 @@ use crate::{
     report::{Promise, Violations},
 };
 
-const SIGNATURES_A_CHECK: usize = 1024;
+const SIGNATURES_A_CHECK: usize = 4096;
 
 /// The settled log, at eight bytes a transaction.
 pub struct Log {
@@ -64,15 +64,15 @@ impl Log {
         }
     }
 
-    /// Takes the next final round. All rounds must come before any batch. On Ethereum, the caller
-    /// must compare the last with the contract's.
+    /// Takes the next final round. It must come before the batch that absorbs it. On Ethereum, the
+    /// caller must compare the last with the contract's.
     pub fn push_round(&mut self, inbox: Bytes) -> Result<(), Error> {
         let Inbox { round, entries } = Inbox::from_bytes(inbox).map_err(unreadable)?;
         if self.committee().file().ledger.key().is_some() {
             round.verify(self.committee()).map_err(unreadable)?;
         }
         let (header, last) = (round.header, self.last_round());
-        let chained = header.round.0 == self.rounds.len() as u64 + 1
+        let chained = header.round == self.next_round()
             && header.parent == last.map(RoundHeader::digest).unwrap_or_default()
             && last.is_none_or(|last| last.settled_height <= header.settled_height);
         if !chained {
@@ -84,9 +84,40 @@ impl Log {
                 .add(Promise::Authentic, format_args!("in round {}, {why}", header.round));
         }
         let ids: Vec<_> = entries.transactions().iter().map(|tx| ShortId::from(tx.id())).collect();
-        self.forced.extend(ids.iter().map(|&id| (id, None)));
+        self.note_forced(entries.transactions());
+        if let Some((last, _)) = self.batches.last()
+            && last.header.height == header.settled_height
+        {
+            check_settles(&header, &last.header, &self.history, &mut self.violations);
+        }
         self.rounds.push((header, ids));
         Ok(())
+    }
+
+    /// A transaction that is already settled should get no slot, so the log is seldom searched.
+    fn note_forced(&mut self, transactions: &[Transaction]) {
+        let log_time_ms = self.batches.last().map_or(0, |(last, _)| last.header.log_time_ms);
+        let ids = transactions.iter().map(Transaction::id);
+        let sought =
+            ids.clone().filter(|id| id.expiry_ms() < log_time_ms || self.has_unexpired(id));
+        let sought: HashMap<_, _> = sought.map(|id| (id_prefix(id.into()), id.into())).collect();
+        ids.for_each(|id| _ = self.forced.entry(id.into()).or_default());
+        for (certified, prefixes) in self.batches.iter().take_while(|_| !sought.is_empty()) {
+            for (entry, prefix) in (0..).zip(prefixes) {
+                if let Some(&id) = prefix.and_then(|prefix| sought.get(&prefix)) {
+                    let position = certified.header.first.plus(entry);
+                    self.forced.entry(id).or_default().get_or_insert(position);
+                }
+            }
+        }
+    }
+
+    /// The ledger must not have gone back on a round that was read from it earlier.
+    pub(super) fn expect_last_round(&mut self, newest: Option<&RoundHeader>) {
+        if let Some(read) = self.last_round().filter(|&read| Some(read) != newest) {
+            let round = read.round;
+            self.violations.add(Promise::Settled, format_args!("round {round} has been undone"));
+        }
     }
 
     /// Takes the next batches, checking their certificates and signatures on every core.
@@ -102,14 +133,17 @@ impl Log {
                 self.violations.add(Promise::Settled, case);
             }
         }
-        let verify = |batch: Batch| {
-            let (known, header) = (&self.committees, batch.header());
-            let certified = known.of(header).and_then(|it| batch.certified.verify(it));
-            let faults = faults_of(known.nearest(header.epoch), batch.entries.transactions());
-            (batch, certified, faults)
+        let known = self.committees.clone();
+        let verify = |batch: &Batch| {
+            let certified = known.of(batch.header()).and_then(|it| batch.certified.verify(it));
+            let committee = known.nearest(batch.header().epoch);
+            (certified, faults_of(committee, batch.entries.transactions()))
         };
-        let verified: Vec<_> = batches.into_par_iter().map(verify).collect();
-        for (batch, certified, faults) in verified {
+        let ((), verified): (_, Vec<_>) = rayon::join(
+            || batches.iter().for_each(|batch| self.append(batch)),
+            || batches.par_iter().map(verify).collect(),
+        );
+        for (batch, (certified, faults)) in batches.iter().zip(verified) {
             let height = batch.header().height;
             if let Err(why) = certified {
                 let case = format_args!("settled batch {height} is not certified: {why}");
@@ -118,12 +152,17 @@ impl Log {
             for why in faults {
                 self.violations.add(Promise::Authentic, format_args!("in batch {height}, {why}"));
             }
-            self.check_chain(batch.header());
-            self.check_forced_slots(&batch);
-            let id_prefixes = self.check_entries(&batch);
-            self.batches.push((batch.certified, id_prefixes));
         }
+        batches.into_par_iter().for_each(drop);
         Ok(())
+    }
+
+    /// The checks that need all the batches before this one.
+    fn append(&mut self, batch: &Batch) {
+        self.check_chain(batch.header());
+        self.check_forced_slots(batch);
+        let id_prefixes = self.check_entries(batch);
+        self.batches.push((batch.certified.clone(), id_prefixes));
     }
 
     /// The header must extend the log, and be what any round that settled up to it committed to.
@@ -138,13 +177,7 @@ impl Log {
         let first = self.rounds.partition_point(|(round, _)| round.settled_height < header.height);
         let rounds = self.rounds[first..].iter().map(|(round, _)| round);
         for round in rounds.take_while(|round| round.settled_height == header.height) {
-            if (round.settled_root, round.settled_head) != (self.history.root(), header.end())
-                || round.settled_digest != header.digest()
-                || round.settled_log_time_ms != header.log_time_ms
-            {
-                let case = format_args!("round {} settled another log than is served", round.round);
-                self.violations.add(Promise::Settled, case);
-            }
+            check_settles(round, header, &self.history, &mut self.violations);
         }
     }
 
@@ -221,6 +254,14 @@ impl Log {
         self.rounds.last().map(|(round, _)| round)
     }
 
+    pub(super) fn next_round(&self) -> Round {
+        Round(self.rounds.len() as u64 + 1)
+    }
+
+    pub(super) fn next_height(&self) -> Height {
+        Height(self.batches.len() as u64 + 1)
+    }
+
     fn round(&self, round: Round) -> Option<&(RoundHeader, Vec<ShortId>)> {
         self.rounds.get(usize::try_from(round.0.checked_sub(1)?).ok()?)
     }
@@ -258,6 +299,17 @@ impl Log {
         let position = (*self.forced.get(&id)?)?;
         let first = self.rounds.partition_point(|(round, _)| round.settled_head <= position);
         self.rounds.get(first).map(|(round, _)| round.round)
+    }
+}
+
+/// `history` ends with `header`, which is at the height that `round` settles.
+fn check_settles(round: &RoundHeader, header: &Header, history: &History, found: &mut Violations) {
+    if (round.settled_root, round.settled_head) != (history.root(), header.end())
+        || round.settled_digest != header.digest()
+        || round.settled_log_time_ms != header.log_time_ms
+    {
+        let case = format_args!("round {} settled another log than is served", round.round);
+        found.add(Promise::Settled, case);
     }
 }
 

@@ -120,7 +120,26 @@ impl World {
         let mut log = Log::new(committee.clone());
         self.rounds.iter().for_each(|inbox| log.push_round(inbox.to_bytes().into()).unwrap());
         log.push_batches(self.batches.iter().map(|it| it.to_bytes().into()).collect()).unwrap();
-        judge_all(&log, &[file.path().to_owned()])
+        let [afterwards, live] =
+            [log, self.read_live()].map(|log| judge_all(&log, &[file.path().to_owned()]));
+        let json = |tally: &Tally| serde_json::to_value(Report::new(tally.clone(), &[])).unwrap();
+        assert_eq!(afterwards.as_ref().ok().map(json), live.as_ref().ok().map(json));
+        afterwards
+    }
+
+    /// As a checker that follows the ledger reads it: each round, and then the batches that it settles.
+    fn read_live(&self) -> Log {
+        let mut log = Log::new(self.fixture.committee.clone());
+        let push_through = |log: &mut Log, last: usize| {
+            let new = self.batches.iter().take(last).skip(log.next_height().0 as usize - 1);
+            log.push_batches(new.map(|it| it.to_bytes().into()).collect()).unwrap();
+        };
+        for inbox in &self.rounds {
+            log.push_round(inbox.to_bytes().into()).unwrap();
+            push_through(&mut log, inbox.round.header.settled_height.0 as usize);
+        }
+        push_through(&mut log, self.batches.len());
+        log
     }
 }
 
@@ -307,6 +326,44 @@ fn p8_a_forced_transaction_that_is_dropped_voided_or_late() {
         world.force(&world.tx(7), slot(4));
         [vec![], vec![], vec![world.tx(7)]].into_iter().for_each(|it| world.close_round(it));
     });
+}
+
+#[test]
+fn a_transaction_that_is_forced_after_it_has_settled_must_get_a_void_slot() {
+    for (after_ms, voids, broken) in
+        [(0, vec![0], &[][..]), (0, vec![], &[Unique]), (90_000, vec![], &[Unique])]
+    {
+        breaks(broken, |world| {
+            world.now_ms += after_ms;
+            world.sequence(Vec::new());
+            for (forced, voids) in [(vec![], vec![]), (vec![world.tx(4)], voids)] {
+                world.close_round(forced);
+                world.absorb(voids);
+            }
+        });
+    }
+}
+
+#[test]
+fn p2_a_round_that_settles_another_log_at_the_same_height() {
+    breaks(&[Settled], |world| {
+        let mut rival = world.log.clone();
+        rival.append(START_MS + 5000, Vec::new());
+        world.sequence(Vec::new());
+        world.close_round(Vec::new());
+        world.log = rival;
+    });
+}
+
+#[test]
+fn p2_a_ledger_that_goes_back_on_a_round_that_the_checker_has_read() {
+    let mut world = World::honest();
+    world.close_round(Vec::new());
+    for (newest, broken) in [(1, &[][..]), (0, &[Settled])] {
+        let mut log = world.read_live();
+        log.expect_last_round(Some(&world.rounds[newest].round.header));
+        assert_eq!(log.violations.promises(), broken);
+    }
 }
 
 #[test]

@@ -207,27 +207,31 @@ impl Tally {
 
     /// Writes it to a file, for the same build to [`load`](Self::load) elsewhere.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
-        let packer = GzEncoder::new(MAGIC.to_vec(), Compression::best());
-        let packer = postcard::to_io(self, packer).expect("a tally can be encoded");
-        packer.finish().and_then(|bytes| fs::write(path, bytes)).doing_to("write", path)
+        fs::write(path, self.to_bytes()).doing_to("write", path)
     }
 
     /// Reads what [`save`](Self::save) wrote.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let bytes = fs::read(path).doing_to("read", path)?;
-        let unpack = || {
-            let (packed, mut plain) = (bytes.strip_prefix(MAGIC)?, Vec::new());
-            GzDecoder::new(packed).take(MAX_UNPACKED_BYTES).read_to_end(&mut plain).ok()?;
-            // A second takes far more memory than file, so their number is judged first.
-            let (run, _, spans): (Run, Vec<Share>, u64) = postcard::from_bytes(&plain).ok()?;
-            run.has_duration_in_range().then_some(())?;
-            (spans <= (run.seconds() + 1) * u64::from(MAX_CLIENTS)).then_some(())?;
-            let tally: Self = postcard::from_bytes(&plain).ok()?;
-            let is_in_run = tally.seconds.keys().all(|&(second, _)| second <= run.seconds());
-            (is_in_run && tally.latencies.keys().all(|&client| client < MAX_CLIENTS))
-                .then_some(tally)
-        };
-        unpack().ok_or_else(|| Error::Input(format!("{} is not a tally", path.display())))
+        let tally = Self::from_bytes(&fs::read(path).doing_to("read", path)?);
+        tally.ok_or_else(|| Error::Input(format!("{} is not a tally", path.display())))
+    }
+
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        let packer = GzEncoder::new(MAGIC.to_vec(), Compression::best());
+        let packer = postcard::to_io(self, packer).expect("a tally can be encoded");
+        packer.finish().expect("it writes to memory")
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (packed, mut plain) = (bytes.strip_prefix(MAGIC)?, Vec::new());
+        GzDecoder::new(packed).take(MAX_UNPACKED_BYTES).read_to_end(&mut plain).ok()?;
+        // A second takes far more memory than file, so their number is judged first.
+        let (run, _, spans): (Run, Vec<Share>, u64) = postcard::from_bytes(&plain).ok()?;
+        run.has_duration_in_range().then_some(())?;
+        (spans <= (run.seconds() + 1) * u64::from(MAX_CLIENTS)).then_some(())?;
+        let tally: Self = postcard::from_bytes(&plain).ok()?;
+        let is_in_run = tally.seconds.keys().all(|&(second, _)| second <= run.seconds());
+        (is_in_run && tally.latencies.keys().all(|&client| client < MAX_CLIENTS)).then_some(tally)
     }
 }
 

@@ -57,7 +57,7 @@ impl Violations {
         }
     }
 
-    pub(super) fn promises(&self) -> Vec<Promise> {
+    pub(crate) fn promises(&self) -> Vec<Promise> {
         self.0.keys().copied().collect()
     }
 
