@@ -34,7 +34,7 @@ That is 16 of the 23 episodes, and 320 s of faults in 575 s. The others were lef
 `power_some`, `power_members`, `power_ledger`, `loss` and `slow_disk`. In `power_all`, all members and then, under a second
 later, the ledger were killed and lost their unsynced writes. They were started again about 6 s later.
 
-[The results](../docs/promises.md#results-on-many-machines) have the totals, and [the raw reports](132) have every check and every window of time.
+[The results](1060-earlier-checks-of-the-promises.md#results-on-many-machines) have the totals, and [the raw reports](132) have every check and every window of time.
 No check was unexercised.
 
 - The slowest windows had a p50 of 193 ms, while three disks were full, and a p99 of 577 ms, while three members could not hear the others.

@@ -253,6 +253,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [670](670-give-each-timed-check-its-own-cores.md) Each timed check has cores of its own, and the computing moves to the rest.
 - [705](705-an-outside-check-of-the-upgrade-and-two-old-runs.md) An outside check of the upgrade and the history bound, and two old failed runs played again on cores of their own.
 - [900](900-an-outside-check-of-epochs.md) An outside check of 14 changes of committee and of the upgrade. Nothing was lost, a leaver's status mixes two epochs, and six tests had been eased.
+- [1060](1060-earlier-checks-of-the-promises.md) The results of earlier checks of the promises, moved from their page.
+- [1061](1061-an-outside-check-of-archives-and-ethereum.md) An outside check of archives, restores and Ethereum. Nothing was lost, and two answers were wrong.
 - [720](720-a-review-of-the-contract-epochs-and-archive.md) A review of the contract, epochs and the archive: `archive verify` now takes closing proofs, and a false ledger can delay a client.
 - [693](693-script-the-vote-before-its-sync.md) A scripted power loss at a handover finds a vote that leaves before its sync. Campaigns seldom did.
 

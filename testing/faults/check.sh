@@ -16,6 +16,8 @@ if [[ ! -x $tools/audit ]]; then
   gcc -O2 -pthread "$here/switch.c" -o "$tools/switch"
   gcc -O2 -shared -fPIC "$here/shim.c" -o "$tools/shim.so"
   (cd "$here/../audit" && cargo build -q --locked --release --target-dir ../../target)
+  cp "$(cd "$here/../audit" && cargo test --locked --release --target-dir ../../target --test mutated --no-run \
+    --message-format json | grep -oP '"executable":"\K[^"]*/mutated-[^"]*')" "$tools/mutated"
   cp "$here/../../target/release/audit" "$tools"
 fi
 
@@ -34,6 +36,9 @@ unaided="$pruning --seconds 200 --away-seconds 20 --gap-seconds 10 --episodes ca
 bulky="--topology loopback --rate 4000 --payload-bytes 8192 --flood 1 --away-seconds 25"
 upgrade="--members 4 --mirrors --seconds 250 --rate 4000 --recorders 1 --away-seconds 20 --released ${RELEASED_BIN:-unset}"
 byzantine="--rate 2000 --recorders 1 --term-ms 2000 --gap-seconds 0"
+archived="--members 4 --rate 2000 --payload-bytes 1500 --recorders 1 --flood 1 --prune-by-archive --fault-seconds 4
+          --gap-seconds 1 --away-seconds 30 --retention-seconds 1 --lifetime-ms 8000 --init=--max-lifetime-ms=12000"
+anvil=$(echo "$here"/../../contracts/node_modules/@foundry-rs/anvil-*/bin/anvil)
 declare -A runs=(
   # Disks that acknowledge syncs and do nothing. The check must find that confirmations were lost.
   [control]="$single control_lying_disks"
@@ -85,7 +90,14 @@ declare -A runs=(
 
   # Changes of committee, each with a fault.
   [epochs]="--members 4 --spares 1 --seconds 270 --rate 4000 --recorders 1 --fault-seconds 3 --gap-seconds 1 --episodes
-            epoch_replace,epoch_rotate,epoch_replace_by_a_newcomer,epoch_add,epoch_rotate_all,epoch_remove"
+            epoch_replace,epoch_rotate,epoch_replace_by_a_newcomer,epoch_add,epoch_rotate_all,epoch_remove
+            --falsify changes_of_committee"
+
+  # Members and the ledger prune by the follower's archive. `ethereum` needs contracts/install.sh.
+  [archive]="$archived --seconds 270 --round-seconds 1 --falsify an_archive --episodes
+             archive_down,ledger_restore_from_nothing,archive_loses_chunks,archive_power_all,away,ledger_restore_from_a_backup,archive_feeds_a_wiped_member,chaos,power_ledger,ledger_restore_from_nothing,rollback,archive_power_all"
+  [ethereum]="$archived --seconds 270 --round-seconds 3 --anvil ${ANVIL:-$anvil} --falsify ethereum --episodes
+              chain_reorg,ledger_kill,chain_stall,cut_from_ledger,silence,archive_power_all,chain_freeze,wipe,away,rollback,power_ledger,chain_reorg,hunt_leaders,follower_wipe,archive_down"
 
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
   [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"

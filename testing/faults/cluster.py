@@ -17,6 +17,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from archive import Archive
 from disk import Disk
 from network import CONTINENT, Network, enter_new_namespace
 from node import ADMIN_PORT, BASE_PORT, Node
@@ -24,6 +25,7 @@ from system import DIES_WITH_US, http, now_ms, sh
 
 TRANSACTION_OVERHEAD_BYTES = 170
 MAX_LOG_BYTES_IN_MEMORY = 2 << 30
+SETTLEMENT_PORT = BASE_PORT + 2
 
 
 class Cluster:
@@ -49,10 +51,11 @@ class Cluster:
         self.hosts = [member(m) for m in range(args.members + args.spares)]
         self.seat(self.hosts[: args.members])
         self.follower = Node(self, len(self.hosts), "follower", [disk("follower")])
-        # The ledger never prunes. Its disks are in memory too if they fit, where other programs cannot slow them.
+        # The ledger's disks are in memory too if they fit, where other programs cannot slow them.
         log_bytes = args.rate * args.seconds * (args.payload_bytes + TRANSACTION_OVERHEAD_BYTES)
         images = memory if log_bytes < MAX_LOG_BYTES_IN_MEMORY else work
         self.ledger = Node(self, len(self.hosts) + 1, "ledger", [disk("ledger", images), disk("ledger-mirror", images)])
+        self.archive = Archive(self, disk("archive", images)) if args.archive or args.prune_by_archive else None
         self.nodes = [*self.hosts, self.follower, self.ledger]
         self.attackers = self.members[self.n - self.f :] if args.attacks else []
         # This thread stays in the clients' namespace, so the threads that it starts from here on are there too.
@@ -69,6 +72,8 @@ class Cluster:
 
     def start(self):
         self._start_switch()
+        if self.archive:
+            self.archive.start()
         self._lay_out()
         attackers, spares = [it.id for it in self.attackers], [it.url for it in self.spares]
         self.log_event("ledger", "plan", start_unix_ms=self.start_ms, attackers=attackers, spares=spares)
@@ -89,6 +94,8 @@ class Cluster:
             for disk in node.disks:
                 if disk.root.is_mount():
                     disk.unmount()
+        if self.archive:
+            self.archive.disk.unmount()
 
     def _start_switch(self):
         for sender in self.nodes:
@@ -113,12 +120,14 @@ class Cluster:
             "warm_memory_mib=32",
             f"retention_seconds={args.retention_seconds}",
             f"tuning.term_ms={args.term_ms}",
+            *([f"archives=['{self.archive.path}']"] if args.prune_by_archive else []),
             *args.set,
         ]
         hosts = [f"--hosts={','.join(it.ip for it in self.members)}", f"--ledger-host={self.ledger.ip}"]
         shape = [f"--members={self.n}", f"--base-port={BASE_PORT}", f"--topology={args.topology}"]
         init = ["env", "LARKSPUR_LOG=error", larkspur, "init"]  # It would warn that the mirror shares a disk.
         sh(*init, f"--dir={net}", *hosts, *shape, *(f"--set={it}" for it in settings), *args.init)
+        self.choose_ledger(net)
         self.committee = shutil.copy(net / "committee.json", self.out)
         # A binary from before the ledger had a mirror can be run too, as a control.
         has_mirror = (net / "ledger/data-mirror").exists()
@@ -142,21 +151,38 @@ class Cluster:
         for spare in self.spares:
             spare.url = f"http://{spare.ip}:{BASE_PORT + 200 + spare.index}"
 
-        def server(role, node):
-            ports = [f"--listen=0.0.0.0:{BASE_PORT}", f"--admin-listen=0.0.0.0:{ADMIN_PORT}"]
-            return [larkspur, role, *ports, f"--committee={self.committee}", f"--data={node.disks[0].data}"]
+        follower = self.follower
+        follower.url = f"http://{follower.ip}:{BASE_PORT}"
+        follower.command = self._server(larkspur, "follower", follower)
+        follower.command.append(f"--retention-seconds={args.retention_seconds}")
+        if self.archive:
+            follower.command.append(f"--archive={self.archive.path}")
+        # The released follower serves no settlement.
+        self.settlement_url = None if args.released else f"http://{follower.ip}:{SETTLEMENT_PORT}"
+        if self.settlement_url:
+            follower.command.append(f"--ledger-listen=0.0.0.0:{SETTLEMENT_PORT}")
+        self.ledger.command = self.ledger_command(larkspur, net)
 
-        self.follower.url = f"http://{self.follower.ip}:{BASE_PORT}"
-        self.follower.command = [*server("follower", self.follower), f"--retention-seconds={args.retention_seconds}"]
-        self.archive = f"{self.work}/archive"
-        self.follower.command += [f"--archive={self.archive}"] * args.archive
-        self.ledger.command = [
+    def _server(self, larkspur, role, node):
+        ports = [f"--listen=0.0.0.0:{BASE_PORT}", f"--admin-listen=0.0.0.0:{ADMIN_PORT}"]
+        return [larkspur, role, *ports, f"--committee={self.committee}", f"--data={node.disks[0].data}"]
+
+    def choose_ledger(self, net):
+        """`init` has already laid out the stand-in."""
+
+    def ledger_command(self, larkspur, net):
+        args, pruning = self.args, []
+        if args.prune_by_archive:
+            pruning = [f"--archive={self.archive.path}", f"--retention-seconds={args.retention_seconds}"]
+            self.log_seen("ledger_retention", ms=1000 * args.retention_seconds)
+        return [
             "LARKSPUR_TEST_CONTROLS=true",
-            *server("ledger", self.ledger),
+            *self._server(larkspur, "ledger", self.ledger),
             *(f"--mirror={disk.data}" for disk in self.ledger.disks[1:]),
             f"--key={net}/ledger/ledger.key",
             f"--round-seconds={args.round_seconds}",
             "--min-free-disk-mib=256",
+            *pruning,
         ]
 
     def set_up_spare(self, node):
@@ -182,15 +208,16 @@ class Cluster:
         sh(*setup, "join", "--standby", f"--dir={directory}", *trust)
 
     def _watch_cpu(self):
-        """Notes how idle our cores were in each second, which tells a slow system from a busy machine."""
+        """Notes the percent of each second in which our cores were idle, and in which the hypervisor took them."""
         cores, before = {f"cpu{it}" for it in os.sched_getaffinity(0)}, None
         while not self.is_over:
             rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
             ticks = [list(map(int, row[1:9])) for row in rows if row[0] in cores]
-            idle, total = sum(it[3] + it[4] for it in ticks), sum(map(sum, ticks))
+            sums = sum(it[3] + it[4] for it in ticks), sum(it[7] for it in ticks), sum(map(sum, ticks))
             if before:
-                self.write("cpu", f"{now_ms()} {100 * (idle - before[0]) // max(total - before[1], 1)}")
-            before = idle, total
+                idle, stolen, total = (now - then for now, then in zip(sums, before))
+                self.write("cpu", f"{now_ms()} {100 * idle // max(total, 1)} {100 * stolen // max(total, 1)}")
+            before = sums
             time.sleep(1)
 
     def spawn(self, command, **options):
@@ -228,6 +255,10 @@ class Cluster:
 
     def log_event(self, node, event, at_ms=None, **fields):
         self.write("events", json.dumps({"at_ms": at_ms or now_ms(), "node": node, "event": event, **fields}))
+
+    def log_seen(self, what, at_ms=None, **fields):
+        """Tells the audit what the player saw for itself."""
+        self.log_event("ledger", "seen", at_ms, what=what, **fields)
 
     def _add_row(self, action, nodes, arg):
         with self.logging:

@@ -23,6 +23,7 @@ class Node:
     # A member's or a spare's configuration, and the entry that has its newest keys.
     config: Path
     entry: Path
+    command: list[str]
 
     def __init__(self, cluster, index, name, disks):
         self.cluster, self.index, self.name, self.disks = cluster, index, name, disks
@@ -35,7 +36,7 @@ class Node:
         self.inside = ["nsenter", f"--net=/proc/{os.getpid()}/fd/{self.namespace}", *DIES_WITH_US]
         self.shim_path = f"{cluster.memory}/{name}.shim"
         self.shim = shared_memory(self.shim_path, 8 * len(SHIM_FIELDS))
-        self.command = None
+        self.command = []
         self.lock = threading.RLock()
         self.process = None
         self.restart_at = None
@@ -137,6 +138,8 @@ class Node:
         try:
             with open(f"/proc/{process.pid}/status") as file:
                 values["rss_mib"] = int(re.search(r"VmRSS:\s+(\d+)", file.read())[1]) >> 10
+            ticks = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+            values["cpu_seconds"] = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
         except (OSError, TypeError):
             return  # It has just ended.
         self.max_rss_mib = max(self.max_rss_mib, values["rss_mib"])

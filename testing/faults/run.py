@@ -11,15 +11,15 @@ import sys
 import tempfile
 import time
 
+from archive import CHUNK_BATCHES
 from cluster import Cluster
 from episodes import SHUFFLED
-from epochs import EpochEpisodes
+from ethereum import EthereumCluster, EthereumEpisodes
 from summary import PROMISE_BROKEN, summarise
 from system import DIES_WITH_US, http, now_ms, sh
 
 # No episode begins in the last seconds of the load, so that all nodes can return.
 CALM_END_SECONDS = 45
-ARCHIVE_CHUNK_BATCHES = 32
 
 
 def parse_arguments():
@@ -30,11 +30,12 @@ def parse_arguments():
         return text.split(",")
 
     flag("--out", required=True, type=path, help="where logs and reports go")
-    flag("--tools", required=True, type=path, help="holds audit, switch and shim.so")
+    flag("--tools", required=True, type=path, help="holds audit, mutated, switch and shim.so")
     flag("--larkspur", required=True, type=path)
     flag("--byzantine", type=path, help="larkspur-byzantine, which --attacks needs")
     flag("--released", type=path, help="the larkspur that starts the network, for the episodes `long_upgrade...`")
-    flag("--afterwards", help="a shell command to run while the ledger is still up, with AUDIT_RUN set")
+    flag("--anvil", type=path, help="settles on a local Ethereum chain, for the episodes `chain_...`; one recorder")
+    flag("--falsify", help="the test of testing/audit/tests/mutated to run on the record, as a check of the check")
     flag("--seed", type=int, default=random.randrange(1 << 30), help="repeats the faults, though not the timing")
     flag("--seconds", type=int, default=600, help="of load")
 
@@ -56,7 +57,8 @@ def parse_arguments():
     flag("--members", type=int, default=4)
     flag("--spares", type=int, default=0, help="members in standby, for the episodes `epoch_...`")
     flag("--mirrors", action="store_true", help="gives each member a mirror, for the episodes `mirror_...`")
-    flag("--archive", action="store_true", help="has the follower write an archive, which no fault touches")
+    flag("--archive", action="store_true", help="has the follower write an archive")
+    flag("--prune-by-archive", action="store_true", help="and all others prune by it, for the episodes `archive_...`")
     flag("--term-ms", type=int, default=10_000)
     flag("--retention-seconds", type=int, default=2)
     flag("--round-seconds", type=float, default=3)
@@ -93,7 +95,14 @@ def start_recorder(cluster, args, number, until):
     }
     if args.released:  # It would refuse them, so they wait until the episodes are over.
         flags["ordered_from"] = until - CALM_END_SECONDS
-    return audit(cluster, ["record", *(f"--spare={it.url}" for it in cluster.spares)], flags)
+    if cluster.settlement_url:
+        flags["follower_settlement"] = cluster.settlement_url
+    command = ["record", *(f"--spare={it.url}" for it in cluster.spares)]
+    if not args.anvil:
+        return audit(cluster, command, flags)
+    recorder = audit(cluster, [*command, "--print-forced"], flags, stdout=subprocess.PIPE, text=True)
+    cluster.force_from(recorder.stdout)
+    return recorder
 
 
 def play(cluster, args, episodes, until):
@@ -135,11 +144,12 @@ def idle_batches_a_second(cluster):
 
 def archive_faults(cluster, args):
     """What `archive verify` finds wrong, up to the newest chunk that the archive must have by now."""
-    if not args.archive:
+    if not cluster.archive:
         return None
     height = cluster.status(cluster.follower).get("certified", {}).get("height", 0)
-    flags = [f"--committee={cluster.committee}", f"--to={height - 2 * ARCHIVE_CHUNK_BATCHES}"]
-    command = [args.larkspur, "archive", "verify", cluster.archive, *flags]
+    flags = [f"--committee={cluster.committee}", f"--to={height - 2 * CHUNK_BATCHES}"]
+    flags += [f"--ethereum-url={cluster.rpc_url}"] if args.anvil else []
+    command = [args.larkspur, "archive", "verify", cluster.archive.path, *flags]
     done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     say(cluster, f"archive: {done.stdout.strip()[-300:]}")
     return done.stdout[-2000:] if done.returncode else None
@@ -159,6 +169,8 @@ def check(cluster, args, histories):
             "events": f"{args.out}/events",
             "timeout_seconds": int(30 + 3 * args.round_seconds),
         }
+        if cluster.archive:
+            flags["archive"] = cluster.archive.path
         with open(f"{args.out}/report-{number}.json", "w") as report:
             checks.append(audit(cluster, command, flags, stdout=report))
     time.sleep(min(2 * args.round_seconds + 2, 130))
@@ -170,6 +182,18 @@ def check(cluster, args, histories):
     assert set(statuses) <= {0, PROMISE_BROKEN}, f"a check could not do its work: {statuses}"
 
 
+def falsify(cluster, args):
+    """Falsifies the record in many ways, each of which the audit must catch."""
+    links = {"record": f"{cluster.work}/record-0", **({"archive": cluster.archive.path} if cluster.archive else {})}
+    for name, target in links.items():
+        os.symlink(target, f"{args.out}/{name}")
+    command = ["env", "RUST_BACKTRACE=0", f"AUDIT_RUN={args.out}", f"{args.tools}/mutated", args.falsify]
+    with open(f"{args.out}/falsified", "w") as output:
+        subprocess.run(command, stdout=output, stderr=output)
+    for name in links:
+        os.unlink(f"{args.out}/{name}")
+
+
 def run(cluster, args):
     cluster.start()
     assert not cluster.wait_ready(cluster.nodes, 60), "the committee did not start"
@@ -177,7 +201,7 @@ def run(cluster, args):
     until = int(time.time()) + args.seconds
     clients = [start_recorder(cluster, args, number, until) for number in range(args.recorders)]
     time.sleep(6)
-    episodes = EpochEpisodes(cluster, args, random.Random(args.seed))
+    episodes = EthereumEpisodes(cluster, args, random.Random(args.seed))
     if args.sdk_rate:
         steady = episodes.start_load(f"--rate={args.sdk_rate}", f"--seconds={int(until - time.time()) - 20}")
     played = play(cluster, args, episodes, until)
@@ -199,9 +223,8 @@ def run(cluster, args):
         json.dump(facts, file)
     say(cluster, "checking")
     check(cluster, args, episodes.histories)
-    if args.afterwards:
-        os.symlink(f"{cluster.work}/record-0", f"{args.out}/record")
-        subprocess.run(args.afterwards, shell=True, check=True, env={**os.environ, "AUDIT_RUN": args.out})
+    if args.falsify:
+        falsify(cluster, args)
 
 
 def main():
@@ -212,7 +235,7 @@ def main():
     work, memory = tempfile.mkdtemp(prefix="faults-"), tempfile.mkdtemp(prefix="faults-", dir="/dev/shm")
     cluster = None
     try:
-        cluster = Cluster(args, work, memory)
+        cluster = (EthereumCluster if args.anvil else Cluster)(args, work, memory)
         run(cluster, args)
     finally:
         if cluster:

@@ -13,8 +13,9 @@ from collections import Counter
 from pathlib import Path
 
 PROMISE_BROKEN = 6
+BLAME_COUNTERS = ["peer_violations_total", "peer_throttles_total"]
 # These rise only with a Byzantine member or a damaged disk, so any that did is shown.
-QUIET_COUNTERS = ["peer_violations_total", "peer_throttles_total", "disk_damage_total", "follower_conflicts_total"]
+QUIET_COUNTERS = [*BLAME_COUNTERS, "disk_damage_total", "follower_conflicts_total"]
 NEVER = 2**32 - 1
 MAX_EXAMPLES = 3
 MAX_STOP_MS = 8000
@@ -30,6 +31,10 @@ class Run:
         self.args, self.episodes = self.facts["args"], self.facts["episodes"]
         self.reports, self.loads = self.read_all("report-*.json"), self.read_all("load-*.json")
         self.idle = [tuple(map(int, line.split())) for line in (self.directory / "cpu").read_text().splitlines()]
+        self.name, self.checked, self.violated = self.directory.name, Counter(), Counter()
+        for name, checked, violated in self.tallies():
+            self.checked[name] += checked
+            self.violated[name] += violated
 
     def read_all(self, pattern):
         return [json.loads(path.read_text()) for path in sorted(self.directory.glob(pattern))]
@@ -41,24 +46,38 @@ class Run:
     def risen(self, counter):
         return {node: counters[counter] for node, counters in self.facts["counters"].items() if counters.get(counter)}
 
-    def broken_promises(self):
+    def players_checks(self):
+        """What the player judges for itself: each check's name, and what it found wrong."""
+        facts = self.facts
         for episode in self.episodes:
-            yield from (f"in {episode['name']} at {episode['began_ms']}: {it}" for it in episode["failures"])
-        if '"alarms":[]' not in self.facts["follower"]:
-            yield f"follower: {self.facts['follower']}"
-        if faults := self.facts.get("archive_faults"):
-            yield f"archive: {faults}"
-        if (batches := self.facts["idle_batches_a_second"]) is not None and not 0.5 <= batches <= 3:
-            yield f"the idle committee certified {batches:.1f} batches a second"
-        yield from (f"{node} took {mib} MiB" for node, mib in self.facts["max_rss_mib"].items() if mib > MAX_RSS_MIB)
-        if not self.args["attacks"]:
-            for name in ("peer_violations_total", "peer_throttles_total"):
-                yield from (f"{node} blamed an honest peer: {name}" for node in self.risen(name))
+            yield episode["name"], [f"at {episode['began_ms']}: {it}" for it in episode["failures"]]
+        yield "no_alarm", [facts["follower"]] * ('"alarms":[]' not in facts["follower"])
+        if self.args.get("archive") or self.args.get("prune_by_archive"):
+            yield "archive_verify", list(filter(None, [facts["archive_faults"]]))
+        if (batches := facts["idle_batches_a_second"]) is not None:
+            yield "idle_batches", [f"{batches:.1f} a second"] * (not 0.5 <= batches <= 3)
+        for node, mib in facts["max_rss_mib"].items():
+            yield "memory", [f"{node} took {mib} MiB"] * (mib > MAX_RSS_MIB)
+            if not self.args["attacks"]:
+                yield "no_blame", [f"{node}: {name}" for name in BLAME_COUNTERS if node in self.risen(name)]
+        if self.args.get("falsify"):
+            output = (self.directory / "falsified").read_text()
+            yield "falsified", [output[-1000:]] * (" 1 passed" not in output)
         for load in self.loads:
-            yield from (f"SDK load: {it}" for it in load["violations"] if not it.startswith("P3"))
+            yield "sdk_load", [it for it in load["violations"] if not it.startswith("P3")]
         for event in map(json.loads, (self.directory / "events").read_text().splitlines()):
-            if event["event"] == "terminated" and (event["status"] != 0 or event["took_ms"] > MAX_STOP_MS):
-                yield f"SIGTERM: {event}"
+            if event["event"] == "terminated":
+                yield "sigterm", [event] * (event["status"] != 0 or event["took_ms"] > MAX_STOP_MS)
+
+    def tallies(self):
+        """Each check's name, how often it was applied, and how often it failed."""
+        for report in self.reports:
+            yield from ((name, it["checked"], it["violations"]) for name, it in report["checks"].items())
+        yield from (("windows", 1, self.is_slow(*latencies)) for _, _, *latencies in self.windows())
+        yield from ((name, 1, bool(problems)) for name, problems in self.players_checks())
+
+    def broken_promises(self):
+        yield from (f"{name}: {it}" for name, problems in self.players_checks() for it in problems)
         for report in self.reports:
             for name, tally in report["checks"].items():
                 if name != "p3_fast":
@@ -85,9 +104,12 @@ class Run:
 
     def print_slow(self, whose, at_ms, p50_ms, p99_ms):
         begun = [f"{it['name']} {it['detail']}".strip() for it in self.episodes if it["began_ms"] <= at_ms + 5000]
-        idle = min((percent for ms, percent in self.idle if at_ms <= ms <= at_ms + 6000), default="?")
+        seconds = [it for it in self.idle if at_ms <= it[0] <= at_ms + 6000]
+        idle = min((it[1] for it in seconds), default="?")
+        stolen = max((percent for it in seconds for percent in it[2:]), default="?")
         latencies = f"{p50_ms}/{p99_ms} ms".replace(str(NEVER), "never")
-        self.print(f"slow in the {whose} at {at_ms}, in {(['start'] + begun)[-1]}: {latencies}, cores {idle}% idle")
+        cores = f"cores {idle}% idle, {stolen}% stolen"
+        self.print(f"slow in the {whose} at {at_ms}, in {(['start'] + begun)[-1]}: {latencies}, {cores}")
 
     def print_loads_and_counters(self):
         for load in self.loads:
@@ -109,12 +131,10 @@ def summarise(*directories):
         for report in run.reports:
             counts.update(report["counts"])
             counts.update({f"refusal {code}": count for code, count in report["refusals"].items()})
-            checked.update({name: tally["checked"] for name, tally in report["checks"].items()})
-            violated.update({name: tally["violations"] for name, tally in report["checks"].items()})
+        checked.update({name: count for name, count in run.checked.items() if name not in episodes})
+        violated.update(run.violated)
         for whose, at_ms, p50_ms, p99_ms in run.windows():
-            checked[whose] += 1
             if run.is_slow(p50_ms, p99_ms):
-                violated[whose] += 1
                 run.print_slow(whose, at_ms, p50_ms, p99_ms)
         for problem in run.broken_promises():
             is_broken = True

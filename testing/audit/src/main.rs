@@ -12,6 +12,8 @@ use clap::Parser;
 
 /// As the `larkspur` command has it.
 const PROMISE_BROKEN: u8 = 6;
+/// How long the fault player may take to log a round that Ethereum has just finalized.
+const OBSERVATION_DELAY: Duration = Duration::from_secs(2);
 
 /// Record what clients send and get back, and check it against Larkspur's promises
 #[derive(Parser)]
@@ -44,6 +46,9 @@ struct CheckArgs {
     /// The event logs of all hosts, joined
     #[arg(long)]
     events: PathBuf,
+    /// The directory of the run's archive
+    #[arg(long)]
+    archive: Option<PathBuf>,
     /// How long to wait for the ledger to settle all that the record holds
     #[arg(long, default_value_t = 150)]
     timeout_seconds: u64,
@@ -56,16 +61,25 @@ struct CheckArgs {
 
 async fn check(committee: &Committee, args: CheckArgs) -> Result<Report> {
     let schedule = fs::read_to_string(&args.faults).context("reading the schedule")?;
-    let events = fs::read_to_string(&args.events).context("reading the event log")?;
-    let faults = Faults::parse(&schedule, &events, committee)?;
-    let survey = Survey::take(committee, record::read(&args.record)?)?;
+    let read_faults = || {
+        let events = fs::read_to_string(&args.events).context("reading the event log")?;
+        Faults::parse(&schedule, &events, committee)
+    };
+    let survey = Survey::take(committee, record::read(&args.record)?)?.await_slots(&read_faults()?);
     let limit = Duration::from_secs(args.timeout_seconds);
     let (inboxes, settled_height) = fetch::rounds(committee, &survey, limit).await?;
+    if committee.ledger.key().is_none() {
+        tokio::time::sleep(OBSERVATION_DELAY).await;
+    }
+    let faults = read_faults()?;
 
     let mut certificates = Certificates::default();
     let mut checker = Checker::new(committee, &faults, &mut certificates, survey);
     inboxes.iter().for_each(|inbox| checker.round(inbox));
     fetch::batches(committee, settled_height, |batch| checker.batch(&batch)).await?;
+    if let Some(directory) = &args.archive {
+        checker.archive(|name| Ok(fs::read(directory.join(name))?));
+    }
     for event in record::read(&args.record)? {
         checker.event(event?)?;
     }

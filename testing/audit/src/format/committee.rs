@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use blst::{BLST_ERROR, MultiPoint, min_sig};
 use serde::Deserialize;
 
-use super::{Digest, Header, hash};
+use super::{Digest, Header, ed25519, hash};
 
 const SIG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POP: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -48,9 +48,48 @@ impl Parameters {
 
 #[derive(Deserialize)]
 pub struct Ledger {
-    #[serde(with = "hex")]
-    pub key: [u8; 32],
+    #[serde(flatten)]
+    pub(super) identity: Identity,
     pub url: String,
+}
+
+#[derive(Deserialize, PartialEq)]
+#[serde(untagged)]
+pub(super) enum Identity {
+    StandIn {
+        #[serde(with = "hex")]
+        key: [u8; 32],
+    },
+    Contract {
+        chain_id: u64,
+        contract: String,
+        round_seconds: u32,
+    },
+}
+
+impl Ledger {
+    /// A contract has none.
+    pub fn key(&self) -> Option<[u8; 32]> {
+        match self.identity {
+            Identity::StandIn { key } => Some(key),
+            Identity::Contract { .. } => None,
+        }
+    }
+
+    pub(super) fn verify(&self, message: &[u8], signature: [u8; 64]) -> Result<()> {
+        ed25519(self.key().context("a contract signs nothing")?, message, signature)
+    }
+
+    /// As the fingerprint has it.
+    fn details(&self) -> Option<Vec<u8>> {
+        Some(match &self.identity {
+            Identity::StandIn { key } => [&[0], &key[..]].concat(),
+            Identity::Contract { chain_id, contract, round_seconds } => {
+                let address = hex::decode(contract.strip_prefix("0x")?).ok()?;
+                [&[1], &chain_id.to_be_bytes()[..], &address, &round_seconds.to_be_bytes()].concat()
+            }
+        })
+    }
 }
 
 #[derive(Deserialize)]
@@ -87,7 +126,7 @@ impl Committee {
 
     /// The fingerprint of a file of version 2, which is all that a closing header can name.
     pub fn fingerprint(&self) -> Option<Digest> {
-        let mut details = [&self.protocol?.to_be_bytes()[..], &[0], &self.ledger.key].concat();
+        let mut details = [&self.protocol?.to_be_bytes()[..], &self.ledger.details()?].concat();
         for Member { name, identity_key, .. } in &self.members {
             details.extend(
                 [&(name.len() as u32).to_be_bytes(), name.as_bytes(), identity_key].concat(),

@@ -37,7 +37,7 @@ impl Committee {
 
     fn check_successor(&self, next: &Self) -> Result<()> {
         ensure!(
-            (next.network, next.ledger.key) == (self.network, self.ledger.key),
+            (next.network, &next.ledger.identity) == (self.network, &self.ledger.identity),
             "other network"
         );
         ensure!(Some(next.epoch) == self.epoch.checked_add(1), "not the next epoch");

@@ -132,7 +132,7 @@ impl Header {
     }
 
     /// Whether `root` is of a tree of `count` headers that has this one.
-    pub(super) fn is_under(&self, path: &[Digest], count: u64, root: Digest) -> bool {
+    pub fn is_under(&self, path: &[Digest], count: u64, root: Digest) -> bool {
         let leaf = merkle::header_leaf(&self.digest);
         merkle::proves(path, leaf, self.height.wrapping_sub(1), count, root)
     }

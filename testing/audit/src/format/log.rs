@@ -207,7 +207,12 @@ impl FinalRound {
 
     pub fn verify(&self, committee: &Committee) -> Result<()> {
         ensure!(self.network == committee.network, "wrong network");
-        ed25519(committee.ledger.key, &tagged("larkspur/round/v2", &self.digest), self.signature)
+        if committee.ledger.key().is_none() {
+            // The checker compares its digest with the contract's.
+            ensure!(self.signature == [0; 64], "a contract's round with a signature");
+            return Ok(());
+        }
+        committee.ledger.verify(&tagged("larkspur/round/v2", &self.digest), self.signature)
     }
 }
 

@@ -21,8 +21,8 @@ pub fn header_leaf(digest: &Digest) -> Digest {
 /// A tree that grows at its right edge, kept as the roots of its full subtrees.
 #[derive(Default)]
 pub struct Tree {
-    peaks: Vec<Digest>,
-    leaves: u64,
+    pub(super) peaks: Vec<Digest>,
+    pub(super) leaves: u64,
 }
 
 impl Tree {

@@ -1,5 +1,6 @@
 //! docs/spec/formats.md, implemented a second time.
 
+pub mod archive;
 mod committee;
 mod epochs;
 mod header;

@@ -5,8 +5,8 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Result, ensure};
 
 use super::{
-    Certified, Committee, FinalRound, Header, Id, Input, Position, Transaction, decode, ed25519,
-    merkle, tagged,
+    Certified, Committee, FinalRound, Header, Id, Input, Position, Transaction, decode, merkle,
+    tagged,
 };
 
 pub struct Preconfirmation<'a> {
@@ -55,7 +55,7 @@ impl Receipt {
             let before = input.0;
             let receipt = Self { id: input.array()?, position: input.position()? };
             let signed = [&committee.network, input.since(before)].concat();
-            ed25519(committee.ledger.key, &tagged("larkspur/receipt/v1", &signed), input.array()?)?;
+            committee.ledger.verify(&tagged("larkspur/receipt/v1", &signed), input.array()?)?;
             Ok(receipt)
         })
     }
@@ -114,7 +114,7 @@ pub fn dead_id(bytes: &[u8], committee: &Committee) -> Result<Id> {
         transaction.verify(committee)?;
         let Transaction { id, expiry_ms, ledger_only, .. } = transaction;
         let message = tagged("larkspur/absence/v1", &[&round.digest[..], &id].concat());
-        ed25519(committee.ledger.key, &message, signature)?;
+        committee.ledger.verify(&message, signature)?;
         ensure!(round.closed_ms >= expiry_ms, "it can still be forced");
         ensure!(ledger_only || round.settled_log_time_ms >= expiry_ms, "it can still be sequenced");
         Ok(id)

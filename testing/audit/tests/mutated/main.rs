@@ -3,6 +3,7 @@
 //! AUDIT_RUN names the directory of a run whose ledger is still up: see test.sh.
 
 mod mutations;
+mod settlement;
 
 use std::{collections::BTreeSet, env, fs, path::PathBuf, time::Duration};
 
@@ -27,18 +28,25 @@ struct Run {
     schedule: String,
     /// The event logs of all hosts.
     hosts: String,
+    archive: Option<PathBuf>,
+    /// Changes an object of the archive, given its name.
+    tamper: fn(&str, &mut Vec<u8>),
 }
 
 impl Run {
     async fn load(dir: PathBuf, committee: &Committee) -> Result<Self> {
         let record = dir.join("record");
-        let survey = Survey::take(committee, record::read(&record)?)?;
+        let read = |name| fs::read_to_string(dir.join(name));
+        let schedule = read("faults.csv")?;
+        let hosts = read("events")?;
+        let faults = Faults::parse(&schedule, &hosts, committee)?;
+        let survey = Survey::take(committee, record::read(&record)?)?.await_slots(&faults);
         let (inboxes, height) = fetch::rounds(committee, &survey, Duration::from_secs(60)).await?;
         let mut batches = Vec::new();
         fetch::batches(committee, height, |batch| batches.push(batch)).await?;
         let events = record::read(&record)?.collect::<Result<_>>()?;
-        let [schedule, hosts] = ["faults.csv", "events"].map(|it| fs::read_to_string(dir.join(it)));
-        Ok(Self { events, inboxes, batches, schedule: schedule?, hosts: hosts? })
+        let archive = Some(dir.join("archive")).filter(|it| it.exists());
+        Ok(Self { events, inboxes, batches, schedule, hosts, archive, tamper: |_, _| () })
     }
 
     fn check(
@@ -52,6 +60,13 @@ impl Run {
         let mut checker = Checker::new(committee, &faults, certificates, survey);
         self.inboxes.iter().for_each(|inbox| checker.round(inbox));
         self.batches.iter().for_each(|batch| checker.batch(batch));
+        if let Some(directory) = &self.archive {
+            checker.archive(|name| {
+                let mut object = fs::read(directory.join(name))?;
+                (self.tamper)(name, &mut object);
+                Ok(object)
+            });
+        }
         self.events.into_iter().try_for_each(|event| checker.event(event))?;
         Ok(checker.finish(judge_speed))
     }
@@ -59,9 +74,11 @@ impl Run {
 
 #[tokio::test]
 async fn each_mutation_is_caught_by_the_checks_that_it_aims_at() -> Result<()> {
-    let aimed_at: BTreeSet<_> = mutations::ALL.iter().flat_map(|(_, checks, _)| *checks).collect();
+    let anywhere = [mutations::ALL, settlement::ANYWHERE].concat();
+    let all = [&anywhere, settlement::WITH_AN_ARCHIVE, settlement::ON_ETHEREUM].concat();
+    let aimed_at: BTreeSet<_> = all.iter().flat_map(|(_, checks, _)| *checks).collect();
     assert_eq!(aimed_at, Check::ALL.iter().collect());
-    assert_caught(mutations::ALL).await
+    assert_caught(&anywhere).await
 }
 
 #[tokio::test]
@@ -72,6 +89,16 @@ async fn early_rounds_excuse_no_mutation() -> Result<()> {
 #[tokio::test]
 async fn changes_of_committee_excuse_no_mutation() -> Result<()> {
     assert_caught(mutations::ACROSS_EPOCHS).await
+}
+
+#[tokio::test]
+async fn an_archive_excuses_no_mutation() -> Result<()> {
+    assert_caught(&[settlement::ANYWHERE, settlement::WITH_AN_ARCHIVE].concat()).await
+}
+
+#[tokio::test]
+async fn ethereum_excuses_no_mutation() -> Result<()> {
+    assert_caught(settlement::ON_ETHEREUM).await
 }
 
 async fn assert_caught(mutations: &[mutations::Mutation]) -> Result<()> {

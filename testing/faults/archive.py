@@ -1,0 +1,71 @@
+"""The follower's archive, on a disk of its own. The audit is told how far it reaches, and when."""
+
+# The rest of the player has no annotations.
+# mypy: allow-untyped-calls
+
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from disk import Disk
+from system import now_ms
+
+CHUNK_BATCHES = 32
+FOLDERS = ["batches", "headers"]
+
+
+class Archive:
+    def __init__(self, cluster: Any, disk: Disk) -> None:
+        self.cluster, self.disk = cluster, disk
+        self.path: Path = disk.data / "archive"
+        # It has every chunk up to here.
+        self.height = 0
+        self.lock = threading.Lock()
+
+    def start(self) -> None:
+        self.disk.format()
+        self.disk.data.mkdir()
+        self.disk.sync()
+        threading.Thread(target=self._watch, daemon=True).start()
+
+    def _object(self, folder: str, chunk: int) -> Path:
+        return self.path / folder / f"{chunk // 10_000:08}" / f"{chunk % 10_000:04}"
+
+    def _look(self) -> None:
+        began_ms = now_ms()
+        while all(self._object(it, self.height // CHUNK_BATCHES).exists() for it in FOLDERS):
+            self.height += CHUNK_BATCHES
+        self.cluster.log_seen("archived", began_ms, height=self.height)
+
+    def _watch(self) -> None:
+        while not self.cluster.is_over:
+            with self.lock:
+                self._look()
+            time.sleep(0.25)
+
+    @contextmanager
+    def outage(self) -> Iterator[None]:
+        """A file stands where its parent was, so every read and write fails."""
+        since_ms = now_ms()
+        self.disk.data.rename(self.disk.displaced)
+        self.disk.data.touch(exist_ok=False)
+        yield
+        self.disk.data.unlink()
+        self.disk.displaced.rename(self.disk.data)
+        self.cluster.log_seen("archive_outage", since_ms=since_ms)
+
+    def lose(self, folder: str, chunk: int) -> None:
+        with self.lock:
+            self._object(folder, chunk).unlink()
+            self.height = min(self.height, chunk * CHUNK_BATCHES)
+
+    def cut_power(self) -> None:
+        """No node may be running."""
+        with self.lock:
+            self.disk.cut_power()
+            self.disk.restore_power()
+            self.height = 0
+            self._look()

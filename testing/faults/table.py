@@ -1,0 +1,85 @@
+#!/usr/bin/env python3
+"""Writes the results of one commit's runs into docs/promises.md, and drops all earlier ones.
+
+usage: table.py COMMIT DIRECTORY...
+
+A row's check names, in backticks, what to count: checks of the audit or the player, and episodes.
+If it names runs too, only those count. What follows `Not:` is a part that no run checks, and a link
+to known-issues.md marks the row as broken whatever the runs found.
+"""
+
+# The rest of the player has no annotations.
+# mypy: allow-untyped-calls
+
+import re
+import sys
+from pathlib import Path
+
+from summary import NEVER, Run
+
+HERE = Path(__file__).resolve().parent
+PAGE = HERE / "../../docs/promises.md"
+RUN_NAMES = set(re.findall(r"(?m)^  \[([\w-]+)\]=", (HERE / "check.sh").read_text()))
+# These are times, which one machine judges poorly.
+TIMED = {"p3_fast", "windows"}
+
+
+def tally(name: str, runs: list[Run]) -> tuple[int, int]:
+    return sum(it.checked[name] for it in runs), sum(it.violated[name] for it in runs)
+
+
+def result(check: str, runs: list[Run]) -> str:
+    counted, is_partial, _ = check.partition("Not:")
+    names = re.findall(r"`([\w-]+)`", counted)
+    scope = RUN_NAMES.intersection(names)
+    runs = [it for it in runs if it.name in scope or not (scope or it.name == "control")]
+    tallies = {name: tally(name, runs) for name in names if name not in scope}
+    failed = {name for name, (_, violated) in tallies.items() if violated}
+    counts = "; ".join(
+        f"{violated:,} of {checked:,} failed" if violated else f"{checked:,}"
+        for checked, violated in tallies.values()
+    )
+    was_played = [checked > 0 for checked, _ in tallies.values()]
+    if failed:
+        return f"**{'Missed' if failed <= TIMED else 'Broken'}**: {counts}"
+    if "known-issues.md" in check:
+        return "**Broken** by a known issue" + (f". Else held: {counts}" if any(was_played) else "")
+    if not any(was_played):
+        return "Not checked" + (": not played" if tallies else "")
+    return f"Held{' in part' if is_partial or not all(was_played) else ''}: {counts}"
+
+
+def row_of(run: Run) -> str:
+    windows = [latencies for _, _, *latencies in run.windows()]
+    worst = ", ".join(f"{max(it):,}" for it in zip(*windows, strict=True))
+    failed = [f"`{it}` {n:,} of {run.checked[it]:,}" for it, n in run.violated.items() if n]
+    verdict = "**Failed**: " + ", ".join(failed) if failed else "Held"
+    if run.name == "control":
+        verdict = "Failed, as it must" if run.violated["p2_settles_there"] else "**Blind**"
+    cells = [
+        f"`{run.name}`",
+        str(run.args["seed"]),
+        f"{run.args['members']}, {run.args['rate']:,}",
+        str(len(run.episodes)),
+        f"{sum(it['counts']['confirmed'] for it in run.reports):,}",
+        f"{sum(it[1] for it in run.idle) // len(run.idle)}%",
+        worst.replace(f"{NEVER:,}", "never"),
+        verdict,
+    ]
+    return f"| {' | '.join(cells)} |\n"
+
+
+def fill(page: str, commit: str, runs: list[Run]) -> str:
+    def fill_row(row: re.Match[str]) -> str:
+        return f"{row[1]} | {result(row[2], runs)} |"
+
+    page = re.sub(r"(?m)^(\| [BD]\d+ \| [^|]+ \| ([^|]+)) \|[^|]*\|$", fill_row, page)
+    page = re.sub(r"(?<=results are of commit `)\w+", commit, page)
+    rows = "".join(map(row_of, runs))
+    return re.sub(r"(?m)^(\| run \|.*\n\|-.*\n)(\|.*\n)*", lambda it: it[1] + rows, page)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 3:
+        sys.exit(__doc__)
+    PAGE.write_text(fill(PAGE.read_text(), sys.argv[1], [Run(it) for it in sys.argv[2:]]))
