@@ -105,10 +105,10 @@ impl Disk {
                 self.written.push(Written::Batch(height, key));
                 if let Source::Body(key, ranges) = source {
                     let body = self.body(height, key).unwrap_or_default();
-                    let named = ranges.into_iter().flat_map(|at| body.get(at).unwrap_or_default());
-                    let meant = batch.entries.transactions().iter().flat_map(|tx| tx.bytes());
+                    let named = ranges.into_iter().map(|at| body.get(at).unwrap_or_default());
+                    let meant = batch.entries.transactions().iter().map(|tx| &tx.bytes()[..]);
                     ensure!(
-                        named.eq(meant),
+                        Vec::from_iter(named).concat() == Vec::from_iter(meant).concat(),
                         Promise::Contract,
                         "batch {height} is not in its body"
                     );
