@@ -251,6 +251,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [156](156-fuzz-safety-with-a-hostile-caller.md) A hostile caller and a Byzantine quorum found six faults in `Safety`, and the rule that removes each.
 - [160](160-hold-the-simulator-to-the-proof.md) The simulator limits bandwidth, attacks acknowledgements and fetching, and holds each run to the proven bound.
 - [670](670-give-each-timed-check-its-own-cores.md) Each timed check has cores of its own, and the computing moves to the rest.
+- [921](921-lend-idle-cores-to-the-simulator.md) The simulator runs at idle priority on the cores of timed checks that mostly wait.
 - [705](705-an-outside-check-of-the-upgrade-and-two-old-runs.md) An outside check of the upgrade and the history bound, and two old failed runs played again on cores of their own.
 - [900](900-an-outside-check-of-epochs.md) An outside check of 14 changes of committee and of the upgrade. Nothing was lost, a leaver's status mixes two epochs, and six tests had been eased.
 - [1060](1060-earlier-checks-of-the-promises.md) The results of earlier checks of the promises, moved from their page.

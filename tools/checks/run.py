@@ -18,6 +18,9 @@ from schedule import Check, Schedule, select
 # Where a test runner or a compiler begins to say what is wrong.
 COMPLAINT = re.compile(r"panicked at|^error\b|^E  |^FAILED|^Traceback|^\s*✖ ")
 COMPLAINT_LINES, MOST_COMPLAINT_LINES, LAST_LINES, LINE_WIDTH = 5, 25, 15, 400
+BACKTRACE = re.compile(
+    r"^ *stack backtrace:\n(?: +(?:\d+: |at ).*\n)*(?: *note: Some details .*\n)?", re.MULTILINE
+)
 
 
 @dataclass
@@ -33,9 +36,14 @@ class Run:
     cpu_seconds: float = 0
     passed: bool = False
 
+    def output(self) -> str:
+        """Its log without Rust's backtraces, which would bury the messages."""
+        return BACKTRACE.sub("", self.log.read_text(errors="replace"))
+
 
 def launch(check: Check, cores: set[int], log: Path) -> Run:
     command = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+    command += ["chrt", "--idle", "0"] * (check.kind == "background")
     command += ["bash", "-euo", "pipefail", "-c", check.run]
     files = [
         (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
@@ -137,7 +145,7 @@ class Runner:
         run.passed = status == 0
         self.not_run += self.schedule.end(run.check, run.passed)
         if not run.passed:
-            print(run.log.read_text(errors="replace"))
+            print(run.output())
         self.say(f"{run.check.name} {'passed' if run.passed else 'FAILED'} in {run.seconds:.0f} s")
 
     def stop(self) -> None:
@@ -168,7 +176,7 @@ class Runner:
         print(f"\n{times}")
         failed = [it for it in self.runs if not it.passed]
         for run in failed:
-            print(f"\n=== {run.check.name} FAILED\n{excerpt(run.log.read_text(errors='replace'))}")
+            print(f"\n=== {run.check.name} FAILED\n{excerpt(run.output())}")
         failures = len(failed) + len(self.not_run)
         print(f"\n{len(self.runs) - len(failed)} passed, {failures} failed")
         return failures == 0

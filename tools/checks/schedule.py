@@ -1,9 +1,9 @@
 """Which check starts when, and on which cores. It does no I/O."""
 
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, get_args
 
-Kind = Literal["build", "compute", "timed", "alone"]
+Kind = Literal["build", "compute", "background", "timed", "alone"]
 
 
 @dataclass(frozen=True)
@@ -16,13 +16,16 @@ class Check:
     run: str
     needs: list[str] = field(default_factory=list)
     cores: int = 0
+    lends_cores: bool = False
     on_request: bool = False
 
     def __post_init__(self) -> None:
-        if self.kind not in ("build", "compute", "timed", "alone"):
+        if self.kind not in get_args(Kind):
             raise ValueError(f"{self.name} has an unknown kind, {self.kind}")
         if (self.kind == "timed") != (self.cores > 0):
             raise ValueError(f"{self.name} must have `cores` if it is timed, and only then")
+        if self.lends_cores and not self.cores:
+            raise ValueError(f"{self.name} has no cores to lend")
 
     @property
     def has_deadlines(self) -> bool:
@@ -52,6 +55,9 @@ class Schedule:
 
     def cores_of(self, check: Check) -> set[int]:
         """For a check without deadlines, this changes whenever a timed check starts or ends."""
+        if check.kind == "background":
+            lent = (self._held[it.name] for it in self.running if it.lends_cores)
+            return self._shared().union(*lent)
         return self._held.get(check.name) or self._shared()
 
     def start(self) -> list[Check]:
@@ -92,6 +98,7 @@ class Schedule:
         if check.kind == "timed":
             # A quarter of the cores keeps the computing going.
             kept = -(-len(self._all) // 4) if "compute" in unfinished else 0
+            kept = max(kept, "background" in unfinished and not check.lends_cores)
             return "build" not in unfinished and self._width(check) + kept <= len(self._shared())
         # Each of these starts a job for every core, so a small machine's memory holds only a few.
         sharing = sum(not it.has_deadlines for it in self.running)

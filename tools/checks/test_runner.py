@@ -36,7 +36,8 @@ class Scheduling(unittest.TestCase):
             self.assertEqual(len(cores), min(check.cores or size, size))
             self.assertLessEqual({it.name for it in CHECKS if it.kind == "build"}, schedule.passed)
             for other in schedule.running:
-                self.assertTrue(other is check or cores.isdisjoint(schedule.cores_of(other)))
+                may_share = other is check or (check.lends_cores and other.kind == "background")
+                self.assertEqual(cores.isdisjoint(schedule.cores_of(other)), not may_share)
         if check.kind == "alone":
             self.assertEqual(schedule.running, [check])
 
@@ -81,6 +82,35 @@ class Running(unittest.TestCase):
         self.assertEqual((status, lines[-1]), (1, "1 passed, 3 failed"))
         self.assertIn("the reason", lines[-30:])
         self.assertNotIn("after", lines)
+
+    def test_a_backtrace_does_not_push_a_long_message_out_of_the_last_lines(self) -> None:
+        _, lines = self.run_checks("""
+            [broken]
+            kind = "compute"
+            seconds = 1
+            run = '''
+                echo 'panicked at a.rs'; seq 10; echo 'the reason'; echo '    stack backtrace:'
+                printf '      %s: poll\\n          at b.rs\\n' {1..50}
+                false
+            '''
+        """)
+        self.assertIn("the reason", lines[-5:])
+
+    def test_a_background_check_runs_at_idle_priority_on_the_cores_that_it_is_lent(self) -> None:
+        cores = len(os.sched_getaffinity(0))
+        status, lines = self.run_checks(f"""
+            [timed]
+            kind = "timed"
+            cores = {cores}
+            lends_cores = true
+            seconds = 2
+            run = "timeout 60 bash -c 'until [[ -e seen ]]; do sleep 0.01; done'"
+            [background]
+            kind = "background"
+            seconds = 1
+            run = "(($(nproc) == {cores})); [[ $(chrt --pid $$) == *SCHED_IDLE* ]]; touch seen"
+        """)
+        self.assertEqual((status, lines[-1]), (0, "2 passed, 0 failed"), lines)
 
     def test_a_check_that_is_killed_fails(self) -> None:
         status, lines = self.run_checks('it = { kind = "alone", seconds = 1, run = "kill -9 $$" }')
