@@ -61,7 +61,7 @@ pub use leaders::{interleave, leader};
 pub use load::Load;
 pub use log::Log;
 pub use openings::{ChainLink, Openings};
-pub use start::StartSearch;
+pub use start::{LogStart, StartSearch};
 pub use state::{ChainState, Closing};
 pub use statement::Statement;
 pub use validator::Validator;

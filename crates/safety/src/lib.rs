@@ -50,6 +50,7 @@ mod crypto;
 mod jobs;
 mod kept_blocks;
 mod own_start;
+mod phase;
 mod process_nonce;
 mod recovery;
 mod roll_call;

@@ -3,7 +3,7 @@
 //! It has no keys. It only leaves a disk from which [`crate::Safety`] can enter a later epoch.
 
 use larkspur_chain::{
-    Halt, IdIndex, Log, Record, Recovered, Source, StartSearch, UncertifiedBatch, Write,
+    Halt, IdIndex, Log, LogStart, Record, Recovered, Source, StartSearch, UncertifiedBatch, Write,
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, Committees, Digest, Header, Height, Share, Signature,
@@ -33,26 +33,13 @@ pub enum Wanted {
     Repair,
 }
 
-/// Where an empty log starts (R4).
-///
-/// | state | when its batch comes | when nobody has it |
-/// |---|---|---|
-/// | `Unknown` | `Searching`, from that batch | `Unknown` |
-/// | `Searching` | `Searching`, or `At` the result | `Searching`, or `Unknown` if no height is left |
-/// | `At` | the log begins | `Unknown`, as the start may have been pruned |
-enum Start {
-    Unknown,
-    Searching(StartSearch),
-    At(Height),
-}
-
 /// The log of a member that has no seat in the newest epoch that it knows of.
 pub struct Standby {
     committees: Committees,
     log: Log,
     /// It notes which ids a log lacks that starts midway (R18).
     signer: Signer,
-    start: Start,
+    start: LogStart,
     /// What the disk holds once `records` are written, apart from the uncertified batches.
     disk: Recovered,
     records: Vec<Record>,
@@ -84,7 +71,7 @@ impl Standby {
         let signer = Signer::new(committee, Box::new(NoKeys), state, authenticator)?;
         let uncertified = std::mem::take(&mut disk.uncertified);
         let (log, _) = Log::new(committees.clone(), ids, disk.certified.clone(), uncertified)?;
-        let (start, records) = (Start::Unknown, Vec::new());
+        let (start, records) = (LogStart::Unknown, Vec::new());
         let mut standby = Self { committees, log, signer, start, disk, records };
         standby.vouch()?;
         Ok(standby)
@@ -132,11 +119,11 @@ impl Standby {
                     |oldest| oldest.header.height,
                 ))
             }
-            Start::Unknown => Wanted::Newest,
-            Start::Searching(search) => {
-                Wanted::Probe(search.next().continue_value().expect("the search is not over"))
+            LogStart::Unknown => Wanted::Newest,
+            start @ LogStart::Searching(_) => {
+                Wanted::Probe(start.wanted_probe().expect("the search is not over"))
             }
-            Start::At(height) => Wanted::From(*height),
+            LogStart::At(height) => Wanted::From(*height),
         }
     }
 
@@ -146,10 +133,10 @@ impl Standby {
         match self.wanted() {
             Wanted::Newest => {
                 self.signer.set_floor(height.max(self.disk.floor));
-                self.start = Start::Searching(StartSearch::new(height));
-                self.probe(batch);
+                self.start = LogStart::Searching(StartSearch::new(height));
+                self.start.probe(&self.committees, batch);
             }
-            Wanted::Probe(wanted) if wanted == height => self.probe(batch),
+            Wanted::Probe(wanted) if wanted == height => self.start.probe(&self.committees, batch),
             Wanted::From(wanted) if wanted == height => return self.adopt(batch),
             _ => {}
         }
@@ -158,22 +145,7 @@ impl Standby {
 
     /// Goes on without the batch that is wanted, as far as that is possible.
     pub fn pass_over(&mut self) {
-        let goes_on = match &mut self.start {
-            Start::Searching(search) => search.pass_over(),
-            Start::Unknown | Start::At(_) => false,
-        };
-        if !goes_on {
-            self.start = Start::Unknown;
-        }
-    }
-
-    fn probe(&mut self, batch: &Batch) {
-        if let Start::Searching(search) = &mut self.start {
-            search.probe(self.committees.nearest(batch.header().epoch), batch);
-            if let Some(start) = search.next().break_value() {
-                self.start = Start::At(start);
-            }
-        }
+        self.start.pass_over();
     }
 
     /// Batches from elsewhere (C5).

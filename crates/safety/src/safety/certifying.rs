@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{ChainLink, Halt, Load, Record, Source, UncertifiedBatch};
+use larkspur_chain::{ChainLink, Halt, Load, LogStart, Record, Source, UncertifiedBatch};
 use larkspur_proof::{Batch, ClosingProof, Digest, Height, MemberId, Share};
 
 use super::{Appended, Safety};
@@ -30,7 +30,10 @@ impl Safety {
     /// A batch that has just got an early certificate and has no final one (C10). Only batches that
     /// take from this member's own lane are looked at, and each is returned once at most.
     pub fn certify_early(&mut self) -> Option<EarlyBatch> {
-        self.halt.is_none().then(|| self.certifier.certify_early(&mut self.authenticator))?
+        self.phase
+            .halt()
+            .is_none()
+            .then(|| self.certifier.certify_early(&mut self.authenticator))?
     }
 
     /// Certifies the oldest uncertified batch if it can. If only a later batch has a quorum,
@@ -54,25 +57,25 @@ impl Safety {
         Misbehaviour { members: self.certifier.take_bad_signers(), what: "a bad share" }
     }
 
-    /// The height of the next certified batch that the log needs.
-    pub fn next_height(&self) -> Height {
-        self.log.certified_height().next().max(self.recovery.start())
+    /// The height of the next certified batch that the log needs. An empty one goes by `start` (R4).
+    pub fn next_height(&self, start: &LogStart) -> Height {
+        let next = self.log.certified_height().next();
+        start.found().map_or(next, |start| start.min(self.latest_start()).max(next))
     }
 
     /// Whether the log can take that batch now. It cannot while the duplicate check is damaged (R9),
     /// or has the ids of a batch that is about to be appended, or while the next write is full.
     pub fn may_adopt(&self) -> bool {
         let may_claim_ids = self.log.knows_all_ids() && self.ahead.given_to_index() == 0;
-        self.wanted_probe().is_none()
-            && self.has_room_to_write()
-            && (may_claim_ids || !self.log.uncertified().is_empty())
+        self.has_room_to_write() && (may_claim_ids || !self.log.uncertified().is_empty())
     }
 
     /// Takes that batch from elsewhere (C5). It returns the batch as this member now holds it, and
     /// what was appended unless the member had already derived the batch itself.
-    /// It panics unless the batch has [`Self::next_height`], and [`Self::may_adopt`] is true.
+    /// It panics unless the batch has a [`Self::next_height`], and [`Self::may_adopt`] is true.
     pub fn adopt(&mut self, batch: Verified<Batch>) -> Result<(Batch, Option<Appended>), Halt> {
-        assert!(self.may_adopt() && batch.header().height == self.next_height());
+        let height = batch.header().height;
+        assert!(self.may_adopt() && height == self.next_height(&LogStart::At(height)));
         self.unless_halted(|safety| safety.adopt_next(&batch))
     }
 

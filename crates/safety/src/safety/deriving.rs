@@ -182,7 +182,7 @@ impl Safety {
     /// its duplicate check is damaged (R9). A Byzantine quorum can answer the search from one chain and
     /// then serve another, so the member's own log must also show that it has all that it needs (R18).
     pub(super) fn may_derive(&self, height: Height) -> bool {
-        let is_ready = self.has_joined && !self.signer.lacks_history();
+        let is_ready = self.has_joined() && !self.signer.lacks_history();
         is_ready && height > self.signer.floor() && self.log.may_derive(height)
     }
 

@@ -30,7 +30,7 @@ impl Safety {
     pub fn vote(&mut self, id: BlockId, unix_ms: u64) -> bool {
         let Some(node) = self.tree.get(&id) else { return false };
         let (block, qc) = (node.block(), self.views.qc_for(node.block().parent));
-        if !self.has_joined
+        if !self.has_joined()
             || block.view != self.views.current()
             || !self.tree.is_votable(id, qc.is_some(), unix_ms)
         {
@@ -50,7 +50,7 @@ impl Safety {
     /// Gives up the current view, or a later one that f+1 members have given up. The caller decides
     /// when, but cannot name the view (T3).
     pub fn time_out(&mut self) {
-        if self.has_joined {
+        if self.has_joined() {
             let (view, tc) = (self.view_to_give_up(), self.progress().tc);
             assert!(view >= self.view(), "a timeout covers the current view (T3)");
             let timeout = match self.view_to_follow() {
@@ -135,7 +135,7 @@ impl Safety {
         }
         let (view, is_highest) = (self.view(), self.signer.record(&qc));
         self.views.add_qc(qc);
-        if is_highest && self.has_joined {
+        if is_highest && self.has_joined() {
             self.writes.hold_order_vote(self.signer.order_vote());
         }
         self.forget_abandoned_blocks(view);

@@ -1,10 +1,10 @@
 //! Noticing a lost or old disk, and coming back from it (R2 to R4, R15, R17).
 
-use larkspur_chain::Statement;
-use larkspur_proof::{Batch, CertificateKind, CertifiedHeader, Height, MemberId, MemberSet};
+use larkspur_chain::{LogStart, StartSearch, Statement};
+use larkspur_proof::{CertificateKind, CertifiedHeader, Height, MemberId, MemberSet};
 
 use super::{Safety, WRITE_BATCHES};
-use crate::{EarlyShare, Misbehaviour, Standing, Timeout, Verified, Vote};
+use crate::{EarlyShare, Misbehaviour, Standing, Timeout, Vote, phase::Transition};
 
 impl Safety {
     /// Takes the highest certificate that a peer or the ledger knows of. R2: it may hold a share of
@@ -31,7 +31,7 @@ impl Safety {
         // A late first certificate (R4): with nothing fetched or derived, the member is free to
         // join again, as after a restart, and now has a goal for the search for its start.
         if is_first && self.has_lost_its_log() && self.ahead.batches().is_empty() {
-            self.has_joined = false;
+            self.phase.take(Transition::LateFirstCertificate);
         }
         Ok(())
     }
@@ -96,52 +96,43 @@ impl Safety {
             && (self.signer.is_recovering() || self.signer.tip_height().0 > 2 * WRITE_BATCHES)
     }
 
-    /// Where an empty log starts (R4): if the member has lost its log, begins the search for where
-    /// its log starts. `goal` is the highest certified height that a quorum showed. The search
-    /// never aims below the height up to which the index of ids may be ahead of the log (R9).
-    pub fn search_for_start(&mut self, goal: Height) {
-        let goal = goal.max(self.index_floor);
-        if self.has_lost_its_log() && goal > Height(0) && !self.has_joined {
-            self.signer.set_floor(goal);
-            self.recovery.begin_search(goal);
+    /// The greatest height that the log's next batch may have (R4). A member that remembers its last
+    /// header must reach it, so it starts no later than just after that.
+    pub(super) fn latest_start(&self) -> Height {
+        match self.signer.tip_height() {
+            _ if !self.has_lost_its_log() => self.log.certified_height().next(),
+            Height(0) => Height(u64::MAX),
+            tip => tip.next(),
         }
+    }
+
+    /// The floor (R4): a member that has lost its log, and has not joined, will derive nothing up to
+    /// `goal`, the highest certified height that a quorum showed. It gets a search for its start from
+    /// there. The floor is never below the height up to which the index of ids may be ahead (R9).
+    #[must_use]
+    pub fn aim_at(&mut self, goal: Height) -> Option<LogStart> {
+        let goal = goal.max(self.index_floor);
+        (self.has_lost_its_log() && goal > Height(0) && self.phase.is_joining()).then(|| {
+            self.signer.set_floor(goal);
+            LogStart::Searching(StartSearch::new(goal))
+        })
     }
 
     /// A lost batch (R17): stops waiting for the batches that are not posted, so that the member can
     /// help to derive them again. Its highest QC must be as high as their certificate, which its
-    /// timeouts then protect.
-    pub fn stop_waiting_for_unposted_batches(&mut self) {
+    /// timeouts then protect. An empty log may then start elsewhere, which is returned.
+    #[must_use]
+    pub fn stop_waiting_for_unposted_batches(&mut self) -> Option<LogStart> {
         let high = self.signer.high_qc().ballot.rank();
-        if self.highest_shown().is_some_and(|shown| shown.header.rank() <= high) {
-            self.overdue = self.highest_shown_height();
-            // Nothing is settled, so the log starts at its beginning, and lacks no id.
-            if self.posted == Some(Height(0)) && self.has_lost_its_log() && !self.has_joined {
-                self.signer.set_floor(self.index_floor);
-                self.recovery.start_at_the_beginning();
-            }
-            self.search_for_start(self.awaited_height());
+        self.overdue =
+            self.highest_shown().filter(|shown| shown.header.rank() <= high)?.header.height;
+        // Nothing is settled, so the log starts at its beginning, and lacks no id.
+        let is_whole =
+            self.posted == Some(Height(0)) && self.has_lost_its_log() && self.phase.is_joining();
+        if is_whole {
+            self.signer.set_floor(self.index_floor);
         }
-    }
-
-    /// The height of the batch that the search needs next, while there is a search.
-    pub fn wanted_probe(&self) -> Option<Height> {
-        self.recovery.wanted_probe()
-    }
-
-    /// Gives the search that batch. It panics for a batch of any other height.
-    pub fn probe(&mut self, batch: &Verified<Batch>) {
-        // A member that remembers its last header must reach it, so it starts no later (R4).
-        let tip = self.signer.tip_height();
-        let latest = if tip > Height(0) { tip.next() } else { Height(u64::MAX) };
-        let committee = self.authenticator.committees().nearest(batch.header().epoch);
-        self.recovery.probe(committee, batch, latest);
-    }
-
-    /// Goes on without that batch. If no start is left, it searches again from the newest certificate.
-    pub fn pass_over_probe(&mut self) {
-        if !self.recovery.pass_over_probe() {
-            self.search_for_start(self.highest_shown_height());
-        }
+        self.aim_at(self.awaited_height()).or(is_whole.then_some(LogStart::At(Height(1))))
     }
 
     /// Recovery nonce (R3): lets a recovering member sign again if its nonce has been committed.

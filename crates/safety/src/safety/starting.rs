@@ -4,22 +4,24 @@ use larkspur_chain::{Ballot, Rank, RecoveryNonce, View};
 use larkspur_proof::MemberId;
 
 use super::Safety;
+use crate::phase::{Phase, Transition};
 
 impl Safety {
     /// Whether [`Self::join`] has been called, and [`Self::on_certificate`] has not undone it.
     pub fn has_joined(&self) -> bool {
-        self.has_joined
+        matches!(self.phase, Phase::Joined)
     }
 
     /// Starts to take part, once the member has heard from a quorum and caught up (R5).
     pub fn join(&mut self) {
-        self.has_joined = true;
+        let is_first_start = matches!(self.phase, Phase::FirstStart);
+        self.phase.take(Transition::Join);
         let is_blank = [self.signer.high_qc().ballot, *self.signer.voted()] == [Ballot::GENESIS; 2];
         let is_first_view = self.reach().max(self.own_start.last_view_begun()) == View(1);
         // A network's first start (R12): the member has signed nothing, so it has forgotten nothing.
         // In a later epoch, the closing proof shows that, and not only the launcher's word (N8).
         let is_proved = self.authenticator.origin().is_some();
-        if self.is_first_start && (is_proved || (is_blank && is_first_view)) {
+        if is_first_start && (is_proved || (is_blank && is_first_view)) {
             self.signer.abstain_through(View(0));
             self.own_start.complete_with_sync(0);
         }

@@ -10,7 +10,7 @@ impl Safety {
     /// Hands over a write for the disk. It panics unless the [`crate::WriteBuffer`] is ready for one of
     /// this kind.
     pub fn begin_sync(&mut self, kind: SyncKind) -> PendingSync {
-        if self.halt.is_none() {
+        if self.phase.halt().is_none() {
             self.assert_parts_agree();
         }
         // The log has one sync at a time, so all its batches are on disk but those that wait (A5).
@@ -28,6 +28,10 @@ impl Safety {
         assert!(self.log.certified_height() <= height, "only a batch in the log is certified");
         assert!(self.view() >= self.signer.high_qc().view_after(), "a QC moves the view on (T1)");
         assert!(
+            self.has_joined() || self.derived_ahead().is_empty(),
+            "it derives once it has joined (R5)"
+        );
+        assert!(
             committed.iter().zip(1..).all(|(block, nth)| block.height == height.plus(nth)),
             "the committed blocks follow the log with no gap (V8)"
         );
@@ -37,7 +41,7 @@ impl Safety {
     /// sync that began before a restart.
     pub fn finish_sync(&mut self, synced: Synced) -> Vec<Durable> {
         let released = self.writes.finish_sync(synced);
-        if self.halt.is_none() { released } else { Vec::new() }
+        if self.phase.halt().is_none() { released } else { Vec::new() }
     }
 
     pub(super) fn write_body(&mut self, id: BlockId) {

@@ -95,7 +95,7 @@ fn a_state_that_df182bc1_wrote_while_it_lacked_ids_still_keeps_the_member_from_d
 fn floor_falls_at_the_last_of(closes_ms: &[u64]) {
     let (batches, last) = (batches(closes_ms), closes_ms.len() as u64);
     let mut safety = start(None, None);
-    safety.search_for_start(Height(900));
+    assert!(safety.aim_at(Height(900)).is_some());
     safety.signer.note_first_batch(&safety.committee, batches[1].header());
     for (batch, floor) in batches[batches.len() - 3..].iter().zip([900, 900, last].map(Height)) {
         let checkpoint = Checkpoint::from_bytes(batch.checkpoint.clone()).unwrap();

@@ -3,7 +3,7 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use larkspur_chain::{Ballot, BlockId, Cursor, Halt, Rank, UncertifiedBatch, View};
+use larkspur_chain::{Ballot, BlockId, Cursor, Halt, LogStart, Rank, UncertifiedBatch, View};
 use larkspur_proof::{Committee, EarlyHeader, Height, MemberId, MemberSet, Share, Signature};
 use larkspur_safety::{
     Authenticator, Check, EarlyShare, Finished, Job, PendingSync, Safety, SafetySetup, Signer,
@@ -55,6 +55,7 @@ const CALLS: &[(u8, Call)] = &[
 
 pub struct Caller {
     safety: Safety,
+    log_start: LogStart,
     signatures: FakeSignatures,
     starts: u64,
     disk: Disk,
@@ -84,6 +85,7 @@ impl Caller {
         let oracle = Oracle::new();
         Self {
             safety,
+            log_start: LogStart::Unknown,
             signatures,
             starts,
             disk,
@@ -197,7 +199,7 @@ impl Caller {
     }
 
     fn restart(&mut self) {
-        self.starts += 1;
+        (self.starts, self.log_start) = (self.starts + 1, LogStart::Unknown);
         (self.safety, self.index_faults) =
             start(self.peers.committee, &mut self.disk, &self.signatures, self.starts)
                 .expect("R9: a member cannot start from what it wrote");
@@ -497,16 +499,17 @@ impl Caller {
 
     fn adopt(&mut self, choices: &mut Choices) -> Option<()> {
         for _ in 0..=choices.below(4) {
-            let probe = self.safety.wanted_probe();
-            let mut batch =
-                self.peers.batch(probe.unwrap_or(self.safety.next_height()), choices)?;
+            let probe = self.log_start.wanted_probe();
+            let mut batch = self
+                .peers
+                .batch(probe.unwrap_or(self.safety.next_height(&self.log_start)), choices)?;
             // The fields of a batch are public, so the types allow any entries with any header.
             if choices.one_in(16) {
                 batch.entries = self.proposal(choices)?.log.last()?.entries.clone();
             }
             let batch = self.safety.authenticator().batch(batch)?;
             if probe.is_some() {
-                self.safety.probe(&batch);
+                self.log_start.probe(self.safety.authenticator().committees(), &batch);
             } else if self.safety.may_adopt()
                 && let Ok((batch, Some(appended))) = self.safety.adopt(batch)
             {
@@ -543,7 +546,9 @@ impl Caller {
     /// Only a member whose QC protects a certificate may stop waiting for its batches (R17).
     fn stop_waiting(&mut self) {
         let (awaited, high) = (self.safety.awaited_height(), self.safety.signer().high_qc().ballot);
-        self.safety.stop_waiting_for_unposted_batches();
+        if let Some(start) = self.safety.stop_waiting_for_unposted_batches() {
+            self.log_start = start;
+        }
         let is_covered =
             self.safety.highest_shown().is_none_or(|it| it.header.rank() <= high.rank());
         let still_waits = self.safety.awaited_height() == awaited;
@@ -551,8 +556,10 @@ impl Caller {
     }
 
     fn search(&mut self, goal: Height) {
-        self.safety.search_for_start(goal);
-        if self.safety.wanted_probe() == Some(goal) {
+        if let Some(start) = self.safety.aim_at(goal) {
+            self.log_start = start;
+        }
+        if self.log_start.wanted_probe() == Some(goal) {
             self.oracle.on_search(goal);
         }
     }
