@@ -21,7 +21,7 @@ use hickory_resolver::{
         op::Query,
         rr::{Name, RecordType},
     },
-    system_conf::read_system_conf,
+    system_conf::parse_resolv_conf,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -152,7 +152,7 @@ fn listed_in(file: &[u8], name: &Name) -> io::Result<Vec<IpAddr>> {
 /// server is waited for at each search domain.
 fn resolvers() -> Result<Vec<TokioResolver>, NetError> {
     let (config, mut options) = match NAME_SERVERS.get() {
-        None => read_system_conf()?,
+        None => system_settings(&fs::read("/etc/resolv.conf")?)?,
         Some(servers) => {
             let servers = servers.iter().map(name_server).collect();
             (ResolverConfig::from_name_servers(servers), ResolverOpts::default())
@@ -167,6 +167,21 @@ fn resolvers() -> Result<Vec<TokioResolver>, NetError> {
         builder.with_options(options.clone()).build()
     };
     servers.into_iter().map(resolver).collect()
+}
+
+/// Reads a `resolv.conf` as leniently as the C library does. Left to itself, the resolver fails every
+/// look-up for one malformed search domain, or for a timeout of 0.
+fn system_settings(file: &[u8]) -> Result<(ResolverConfig, ResolverOpts), NetError> {
+    let usable = |line: &str| {
+        let has_names = matches!(line.split_whitespace().next(), Some("search" | "domain"));
+        let is_usable = |word: &&str| !has_names || Name::from_str_relaxed(word).is_ok();
+        let words = line.split(['#', ';']).take(1).flat_map(str::split_whitespace);
+        Vec::from_iter(words.filter(is_usable)).join(" ") + "\n"
+    };
+    let file = String::from_iter(String::from_utf8_lossy(file).lines().map(usable));
+    let (config, mut options) = parse_resolv_conf(file)?;
+    options.timeout = options.timeout.max(Duration::from_secs(1));
+    Ok((config, options))
 }
 
 fn name_server(address: &SocketAddr) -> NameServerConfig {
@@ -190,6 +205,16 @@ fn alternating(mut addresses: Vec<IpAddr>) -> Vec<IpAddr> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_malformed_search_domain_is_skipped_and_a_timeout_of_zero_is_a_second() {
+        let file =
+            b"nameserver ::1\r\nsearch a..b corp.test # or old.test\r\noptions timeout:0\r\n";
+        let (config, options) = system_settings(file).unwrap();
+        let (_, search, servers) = config.into_parts();
+        assert_eq!((search, servers.len()), (vec![Name::from_ascii("corp.test").unwrap()], 1));
+        assert_eq!(options.timeout, Duration::from_secs(1));
+    }
 
     #[test]
     fn a_hosts_file_may_have_a_comment_in_latin_1() {
