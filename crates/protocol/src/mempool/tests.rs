@@ -27,9 +27,10 @@ fn a_lane_that_is_overtaken_sends_again_only_what_the_batch_neither_placed_nor_e
     mempool.on_appended(cx, safety, &Appended { checkpoint, entries });
 
     assert_eq!(mempool.lane_load(), Load::of(&left));
-    let refusal = |action| if let Action::Refuse(_, ids) = action { ids } else { Vec::new() };
-    let refused = Vec::from_iter(cx.outbox.take().into_iter().flat_map(refusal));
-    assert_eq!(refused, [*too_long_lived.id()]);
+    let refusal =
+        |action| if let Action::Refuse(why, ids) = action { Some((why, ids)) } else { None };
+    let refused = Vec::from_iter(cx.outbox.take().into_iter().filter_map(refusal));
+    assert_eq!(refused, [(Reason::CatchingUp, vec![*too_long_lived.id()])]);
 }
 
 #[test]
