@@ -101,14 +101,15 @@ fn main() -> ExitCode {
     if !cli.name_servers.is_empty() {
         larkspur_api::dial::set_name_servers(cli.name_servers);
     }
-    let stderr = match cli.command {
+    let (prepared, stderr) = match cli.command {
         Command::Member(_) | Command::Ledger(_) | Command::Follower(_) | Command::Watch(_) => {
-            Stderr::queued()
+            (common::survive_hangups(), Stderr::queued())
         }
-        _ => Stderr::Direct,
+        _ => (Ok(()), Stderr::Direct),
     };
     let output = Output { json: cli.json };
-    let result = stderr.install_logs(cli.log_format).and_then(|()| run(cli.command, output));
+    let prepared = prepared.and_then(|()| stderr.install_logs(cli.log_format));
+    let result = prepared.and_then(|()| run(cli.command, output));
     result.map_or_else(|failure| failure.report(output, &stderr), |()| ExitCode::SUCCESS)
 }
 

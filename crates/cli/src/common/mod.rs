@@ -15,5 +15,6 @@ pub use logs::{LogFormat, Stderr};
 pub use output::Output;
 pub use parameters::ParameterArgs;
 pub use serving::{
-    affordable_connections, bind, on_hangup, reload_tls_on_hangup, reserve_descriptors, stop_signal,
+    affordable_connections, bind, on_hangup, reload_tls_on_hangup, reserve_descriptors,
+    stop_signal, survive_hangups,
 };

@@ -54,6 +54,13 @@ pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
     bound.with_context(|| format!("cannot listen on {address}")).advise("choose another port")
 }
 
+/// Keeps SIGHUP from killing a node while it reads its settings. Tokio never removes a handler.
+pub fn survive_hangups() -> Result {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let _inside = runtime.enter();
+    Ok(signal(SignalKind::hangup()).map(drop)?)
+}
+
 /// Calls `reload` on each SIGHUP, which is caught from this call on. It may read files. If it fails,
 /// it must have changed nothing.
 pub fn on_hangup(reload: impl Fn() -> anyhow::Result<()> + Clone + Send + 'static) -> Result {

@@ -112,6 +112,32 @@ fn hang_up(pid: Pid) {
     kill_process(pid, Signal::HUP).unwrap();
 }
 
+/// Its first file is a pipe, so the signal comes while it is reading that.
+#[tokio::test]
+async fn sighup_does_not_kill_a_node_that_is_still_reading_its_settings() {
+    for arguments in [
+        "member --config pipe",
+        "ledger --committee pipe --key pipe --data a --mirror b --listen 127.0.0.1:0",
+        "follower --committee pipe --data a --listen 127.0.0.1:0",
+        "watch --committee pipe --data a --listen 127.0.0.1:0",
+    ] {
+        let (dir, mut node) = (tempfile::tempdir().unwrap(), Command::new(BINARY));
+        let (path, mut pipe) = (dir.path().join("pipe"), None);
+        mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+        node.args(arguments.split(' ')).current_dir(&dir).stderr(Stdio::null());
+        let mut node = node.kill_on_drop(true).spawn().unwrap();
+        until("it opens the pipe", async || {
+            pipe = rustix::fs::open(&path, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty()).ok();
+            pipe.is_some()
+        })
+        .await;
+        hang_up(Pid::from_raw(node.id().unwrap() as i32).unwrap());
+        drop(pipe);
+        let ended = within("it refuses the empty file", node.wait()).await.unwrap();
+        assert!(ended.code().is_some(), "{arguments}: {ended}");
+    }
+}
+
 async fn until_logged(stage: &Stage, member: MemberId, words: &[&str]) {
     let has_words = |line: &str| words.iter().all(|word| line.contains(word));
     until(&format!("it logs {words:?}"), async || stage.log(member).lines().any(has_words)).await;
