@@ -275,8 +275,7 @@ async fn one_key_that_runs_twice_raises_an_alarm_and_restarts_do_not() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no member raised the alarm")]
-async fn known_issue_a_second_copy_of_the_last_member_raises_no_alarm() {
+async fn a_second_copy_of_the_last_member_raises_the_alarm_too() {
     let (stage, last) = (Stage::start(committee_of(4)).await, MemberId(3));
     let (dir, any) = (tempfile::tempdir().unwrap(), "127.0.0.1:0".parse().unwrap());
     let (mut config, log) = (stage.config(last), dir.path().join("log"));
@@ -288,12 +287,9 @@ async fn known_issue_a_second_copy_of_the_last_member_raises_no_alarm() {
     let mut twin = twin.stderr(File::create(&log).unwrap()).kill_on_drop(true).spawn().unwrap();
     until("it starts", async || fs::read_to_string(&log).unwrap().contains("no safety state"))
         .await;
-    // A copy of any other member raises the alarm many times a second.
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    until_logged(&stage, MemberId(0), &["ERROR", "runs in two processes at once", "peer=3"]).await;
     stage.till.confirm(20).await;
     assert!(twin.try_wait().unwrap().is_none());
-    let has_alarm = |member| stage.log(member).contains("runs in two processes at once");
-    assert!(stage.everyone().iter().any(has_alarm), "no member raised the alarm");
 }
 
 async fn ask(address: SocketAddr, request: &str) -> TcpStream {

@@ -32,7 +32,8 @@ impl End {
     fn start(me: MemberId, listener: TcpListener, proxy: SocketAddr) -> Self {
         let committee = &Fixture::new(4).committee;
         let keys = &Keys::from_seeds(Fixture::seed(me.0), Fixture::seed(me.0));
-        let dial = [(ANSWERER.to_string(), proxy.to_string())].into();
+        let address = |id| if id == ANSWERER { proxy.to_string() } else { "127.0.0.1:0".into() };
+        let dial = committee.ids().map(|id| (id.to_string(), address(id))).collect();
         let settings = &watch::channel(Config { dial, ..Config::new(proxy, proxy, proxy) }).1;
         let (sender, inputs) = mpsc::channel(WAITING_MESSAGES);
         let metrics = &Arc::new(Metrics::new(&mut Registry::default()));

@@ -1,14 +1,29 @@
 //! Noticing that a peer's key runs in two processes at once.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use larkspur_proof::MemberId;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
+use super::handshake::Handshaker;
 use crate::metrics::Metrics;
 
 const REMEMBERED_PROCESSES: usize = 8;
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
+const INTRODUCTION_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The last member dials nobody for a link, so no peer would ever hear of a second copy. It therefore
+/// calls the first peer that answers, only to show which process it is.
+pub async fn introduce(handshaker: Arc<Handshaker>, peers: Vec<(MemberId, impl Fn() -> String)>) {
+    for turn in 0.. {
+        sleep(INTRODUCTION_INTERVAL).await;
+        for (peer, address) in &peers {
+            if handshaker.dial(*peer, &address(), turn).await.is_ok() {
+                break;
+            }
+        }
+    }
+}
 
 /// The processes that have linked as one peer. After a restart the old one never calls again, but
 /// two that are alive keep replacing each other's link. Only the key's holder can set this off.

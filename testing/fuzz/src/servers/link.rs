@@ -133,6 +133,7 @@ impl Setup {
             data: dir.path().join("data"),
             ledger_url: Some(NOWHERE.into()),
             warm_memory_mib: 0,
+            dial: (0..PEERS).map(|peer| (peer.to_string(), "127.0.0.1:0".into())).collect(),
             ..Config::new(address, any_port, any_port)
         };
         let json = serde_json::to_vec(FIXTURE.committee.file()).expect("it is valid JSON");
