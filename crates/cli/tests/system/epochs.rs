@@ -29,11 +29,15 @@ async fn until_in_epoch(stage: &Stage, member: MemberId, epoch: u64) {
 }
 
 /// Submits each payment once, until `stop`. All must be confirmed.
-async fn pay_without_fail(till: Till, stop: CancellationToken) -> Vec<Preconfirmation> {
+async fn pay_without_fail(
+    till: Till,
+    route: Route,
+    stop: CancellationToken,
+) -> Vec<Preconfirmation> {
     let mut payments = JoinSet::new();
     while stop.run_until_cancelled(sleep(Duration::from_millis(20))).await.is_some() {
         let till = till.clone();
-        payments.spawn(async move { till.submit(&till.sign(10, 100), Route::Nearest).await });
+        payments.spawn(async move { till.submit(&till.sign(10, 100), route).await });
     }
     let confirmed = |outcome| match outcome {
         Outcome::Confirmed(confirmed) => confirmed,
@@ -46,7 +50,7 @@ async fn pay_without_fail(till: Till, stop: CancellationToken) -> Vec<Preconfirm
 async fn after_three_changes_no_first_member_remains_and_every_payment_has_been_confirmed() {
     let mut stage = Stage::start(Options { replacements: 2, ..committee_of(4) }).await;
     let stop = CancellationToken::new();
-    let paying = tokio::spawn(pay_without_fail(stage.till.clone(), stop.clone()));
+    let paying = tokio::spawn(pay_without_fail(stage.till.clone(), Route::Nearest, stop.clone()));
     let mut held = stage.till.confirm(1).await;
     for (action, target) in [
         (Action::Replace, Target::members([0, 1])),
@@ -68,6 +72,19 @@ async fn after_three_changes_no_first_member_remains_and_every_payment_has_been_
         assert!(matches!(newcomer.check(proof).await, Ok(Inclusion::Settled(_))));
     }
     stage.prove_that_it_signs(MemberId(2)).await;
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_pinned_to_a_member_that_stays_is_confirmed_through_a_replacement() {
+    let mut stage = Stage::start(Options { replacements: 1, ..committee_of(4) }).await;
+    let (stop, route) = (CancellationToken::new(), Route::Pinned(MemberId(2)));
+    let paying = tokio::spawn(pay_without_fail(stage.till.clone(), route, stop.clone()));
+    change(&mut stage, Action::Replace, Target::members([0])).await;
+    stage.till.confirm_by(1, 100, route).await;
+    stop.cancel();
+    let paid = paying.await.unwrap();
+    assert!((1..=2).all(|epoch| paid.iter().any(|it| it.header().epoch == epoch)));
     stage.finish().await;
 }
 

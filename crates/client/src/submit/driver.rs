@@ -8,7 +8,12 @@ use std::{
 
 use larkspur_api::{Code, Refusal};
 use larkspur_proof::Transaction;
-use tokio::{runtime::Handle, sync::mpsc, sync::watch, time::sleep};
+use tokio::{
+    runtime::Handle,
+    sync::mpsc,
+    sync::watch,
+    time::{sleep, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -100,9 +105,7 @@ impl Task {
             new_reports.extend(std::iter::from_fn(|| reports.try_recv().ok()).take(QUEUE));
             let now = Instant::now();
             new_reports.drain(..).for_each(|report| self.take_report(report, now));
-            if let Some(queue) = self.follow_committee(now) {
-                reports = queue;
-            }
+            self.follow_committee(&mut reports, now);
             new_requests.drain(..).for_each(|request| self.take_request(request, now));
             if now - ticked_at >= TICK {
                 self.router.tick(now);
@@ -121,19 +124,43 @@ impl Task {
         }
     }
 
-    /// Turns to the newest committee's members. If they are others, it ends all sessions, and
-    /// returns a new queue for reports, so that none of the old ones is taken for a new link's.
-    fn follow_committee(&mut self, now: Instant) -> Option<mpsc::Receiver<Report>> {
+    /// Turns to the newest committee's members. If they are others, it starts afresh, with a new
+    /// queue for reports, so that none of an old session's is taken for a new link's.
+    fn follow_committee(&mut self, queue: &mut mpsc::Receiver<Report>, now: Instant) {
         let before = mem::replace(&mut self.roster, self.network.roster());
         let [old, new] = [&before, &self.roster].map(|it| it.members.iter().map(|it| &it.url));
         if Arc::ptr_eq(&before, &self.roster) || old.eq(new) {
-            return None;
+            return;
         }
-        self.router.change_committee(&self.roster.committee, &self.network.options, now);
-        self.sessions = self.router.links.iter().map(|_| None).collect();
-        let queue;
-        (self.reports, queue) = mpsc::channel(QUEUE);
-        Some(queue)
+        let router =
+            self.router.change_committee(&self.roster.committee, &self.network.options, now);
+        let (reports, new_queue) = mpsc::channel(QUEUE);
+        let old = Self {
+            network: self.network.clone(),
+            roster: before,
+            router,
+            sessions: mem::replace(
+                &mut self.sessions,
+                self.router.links.iter().map(|_| None).collect(),
+            ),
+            reports: mem::replace(&mut self.reports, reports),
+            gauges: watch::Sender::default(),
+            started_at: self.started_at,
+        };
+        tokio::spawn(old.drain(mem::replace(queue, new_queue)));
+    }
+
+    /// Waits for the answers to what was pinned to the members of an earlier committee.
+    async fn drain(mut self, mut reports: mpsc::Receiver<Report>) {
+        let mut new_reports = Vec::new();
+        while self.router.in_flight() > 0 {
+            self.feed_sessions();
+            _ = timeout(TICK, reports.recv_many(&mut new_reports, QUEUE)).await;
+            let now = Instant::now();
+            new_reports.drain(..).for_each(|report| self.take_report(report, now));
+            self.router.tick(now);
+            self.publish(now);
+        }
     }
 
     fn take_report(&mut self, Report { link, session, event }: Report, now: Instant) {
