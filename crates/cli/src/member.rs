@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> Result {
     // Unhandled, a limit on file size would kill the member. Handled, it is a write that fails.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let stop = CancellationToken::new();
-    let stopper = stop.clone();
+    let (stopper, stopped) = (stop.clone(), stop.clone());
     tokio::spawn(async move {
         stop_signal.await;
         stopper.cancel();
@@ -55,6 +55,7 @@ pub async fn run(args: Args) -> Result {
         tokio::task::spawn_blocking(move || larkspur_member::run(&settings, &*backend, &stop))
             .await?;
     let advice = match &ended {
+        Err(RunError::Superseded(_)) if stopped.is_cancelled() => return Ok(()),
         Err(RunError::Superseded(binary)) => return take_over(binary),
         Err(RunError::Upgrade(_)) => "see \"Upgrade\" in docs/operate/changes.md",
         Err(RunError::Halt(_)) => "keep the data as it is, and see docs/operate/evidence.md",

@@ -37,4 +37,4 @@ pub use reload::ReloadError;
 pub use run::{FIRST_START, RunError, init_data, require_first, run, run_with};
 pub use stages::STAGES;
 pub use status::{PlanStatus, RELEASE, Role, Standby, Status};
-pub use upgrade::{PROTOCOL, UpgradeError};
+pub use upgrade::{UpgradeError, check_staged, protocol};

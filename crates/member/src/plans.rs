@@ -102,7 +102,7 @@ impl Plans {
         let seat =
             seat.ok_or_else(|| refusal("the running member does not have the keys that signed"))?;
         let config = self.connector.settings.borrow().clone();
-        upgrade::check_staged(&config, &next).map_err(refusal)?;
+        upgrade::check_staged(&config, None, &next).map_err(refusal)?;
         let status = self.status.borrow().clone();
         if !status.voting && status.standby() != Some(Standby::Level) {
             let why = "the member has not caught up, or its clock is wrong: see its /readyz";

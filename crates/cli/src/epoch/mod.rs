@@ -10,7 +10,7 @@ use std::{fmt, path::PathBuf, time::SystemTime};
 
 use anyhow::Context;
 use larkspur_client::{Client, Options};
-use larkspur_member::{Config, KeyRing, PROTOCOL, operator};
+use larkspur_member::{Config, KeyRing, operator, protocol};
 use larkspur_proof::{Committees, Digest, Height, Plan, codec::Codec};
 use serde::Serialize;
 
@@ -39,7 +39,11 @@ enum Command {
     NewKeys(keys::NewArgs),
     RetireKeys(keys::RetireArgs),
     /// Print the version of the members' protocol that this binary speaks
-    Protocol,
+    Protocol {
+        /// Fail unless this binary accepts this member's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
+    },
 }
 
 /// Fetch and verify the closing proofs that lead from the committee file to the newest committee
@@ -65,7 +69,10 @@ pub async fn run(args: Args, output: Output) -> Result {
         Command::Submit(args) => submit::run(args, output).await,
         Command::NewKeys(args) => keys::make(args, output).await,
         Command::RetireKeys(args) => keys::retire(args, output).await,
-        Command::Protocol => output.print(&PROTOCOL, PROTOCOL),
+        Command::Protocol { config } => {
+            config.as_deref().map(Config::load).transpose()?;
+            output.print(&protocol(), protocol())
+        }
     }
 }
 

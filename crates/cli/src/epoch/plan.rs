@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use larkspur_member::PROTOCOL;
 use larkspur_proof::{CommitteeFile, MemberEntry, Plan, codec::Codec};
 
 use super::{ask_network, invalid, now_ms, show::Summary};
@@ -86,7 +85,8 @@ pub async fn run(args: Args, output: Output) -> Result {
 
 impl Args {
     fn next_file(&self, current: &CommitteeFile) -> anyhow::Result<CommitteeFile> {
-        let protocol = current.protocol.unwrap_or(self.protocol.unwrap_or(PROTOCOL));
+        let protocol =
+            current.protocol.unwrap_or(self.protocol.unwrap_or_else(larkspur_member::protocol));
         ensure!(
             self.protocol.is_none_or(|it| it >= protocol),
             "the protocol is already {protocol}"

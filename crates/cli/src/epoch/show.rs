@@ -102,7 +102,7 @@ fn differences(prefix: &str, old: &Value, new: &Value) -> Vec<String> {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { digest, closes_epoch, members, max_faulty, .. } = self;
-        write!(f, "plan {digest}\nIt closes epoch {closes_epoch}, and ")?;
+        write!(f, "digest {digest}\nThe plan closes epoch {closes_epoch}, and ")?;
         match self.expiry_ms.checked_sub(now_ms()) {
             Some(left_ms) => writeln!(f, "expires in {} min.", left_ms.div_ceil(60_000))?,
             None => writeln!(f, "has expired.")?,

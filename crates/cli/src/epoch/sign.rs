@@ -3,7 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::anyhow;
-use larkspur_member::operator::{self, SignError};
+use larkspur_member::{
+    check_staged,
+    operator::{self, SignError},
+    protocol,
+};
 use larkspur_proof::{Digest, PlanError, codec::Codec};
 
 use super::{MemberArgs, invalid, now_ms, read_plan, show::Summary};
@@ -51,6 +55,11 @@ pub async fn run(args: Args, output: Output) -> Result {
     out.check()?;
     let (config, keys, known) = args.member.load().await?;
     Summary::of(&plan, known.newest())?;
+    let next = plan.next(known.newest()).map_err(invalid)?;
+    // If every member's next binary refused its file, the committee would stop at the switch.
+    if config.next_binary.is_some() && next.file().protocol > Some(protocol()) {
+        check_staged(&config, Some(&args.member.config), &next).map_err(not_ready)?;
+    }
     let signed = operator::sign((&config, &keys), &known, plan, args.give_up_seat).await;
     let signed = signed.map_err(explain)?;
     let path = out.write(None, "lkpl", &signed.to_bytes())?;
@@ -59,11 +68,13 @@ pub async fn run(args: Args, output: Output) -> Result {
     output.print(&summary, format_args!("{summary}\n{next}"))
 }
 
+fn not_ready(error: impl Into<anyhow::Error>) -> Failure {
+    Failure::new(Exit::Refused, error).advise("nothing was signed: fix that, and sign again")
+}
+
 fn explain(error: SignError) -> Failure {
     match error {
-        SignError::Member(_) => {
-            Failure::new(Exit::Refused, error).advise("nothing was signed: fix that, and sign again")
-        }
+        SignError::Member(_) => not_ready(error),
         SignError::OtherKeys(_) => invalid(error).advise(
             "have the plan made again with your entry. If those keys are another machine's of yours, pass --give-up-seat",
         ),

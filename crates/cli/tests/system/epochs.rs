@@ -29,7 +29,7 @@ async fn until_in_epoch(stage: &Stage, member: MemberId, epoch: u64) {
 }
 
 /// Submits each payment once, until `stop`. All must be confirmed.
-async fn pay_without_fail(
+pub async fn pay_without_fail(
     till: Till,
     route: Route,
     stop: CancellationToken,

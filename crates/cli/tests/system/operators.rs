@@ -6,9 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use larkspur_client::Route;
+use larkspur_client::{Client, Options, Route};
 use larkspur_harness::faults::Action;
-use larkspur_member::{Config, PROTOCOL};
+use larkspur_member::{Config, protocol};
 use larkspur_proof::{Height, MemberId};
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
@@ -16,8 +16,12 @@ use tokio::{
     net::TcpSocket,
     process::{Child, Command},
 };
+use tokio_util::sync::CancellationToken;
 
-use crate::stage::{BINARY, Stage, committee_of, http_get, larkspur, metric, until};
+use crate::{
+    epochs::pay_without_fail,
+    stage::{BINARY, Stage, committee_of, http_get, larkspur, metric, until},
+};
 
 const FOUNDERS: [&str; 4] = ["member-0", "member-1", "member-2", "member-3"];
 
@@ -54,15 +58,16 @@ async fn until_readyz_says(config: &Config, word: &str) {
     until(word, async || http_get(config.admin_listen, "/readyz").await.is_some_and(says)).await;
 }
 
-/// A member that is set up by the commands, in the folder `joiner`.
+/// A member that is set up by the commands, in a folder of its name.
 struct Joiner {
+    name: &'static str,
     config: Config,
     dir: PathBuf,
     _ports: [TcpSocket; 3],
 }
 
 impl Joiner {
-    async fn set_up(stage: &Stage) -> Self {
+    async fn set_up(stage: &Stage, name: &'static str) -> Self {
         let ports = [(); 3].map(|()| {
             let socket = TcpSocket::new_v4().unwrap();
             socket.set_reuseaddr(true).unwrap();
@@ -71,22 +76,33 @@ impl Joiner {
         });
         let [peer, api, admin] = ports.each_ref().map(|it| it.local_addr().unwrap());
         let (dir, first) = (stage.cluster.layout().dir(), stage.cluster.committee().fingerprint());
-        let entry = format!("--name joiner --peer-address {peer} --url http://{api}");
-        run(dir, &format!("setup member --dir joiner {entry}")).await;
+        let entry = format!("--name {name} --peer-address {peer} --url http://{api}");
+        run(dir, &format!("setup member --dir {name} {entry}")).await;
         let join = format!(
-            "setup join --dir joiner --committee committee.json --fingerprint {first} \
+            "setup join --dir {name} --committee committee.json --fingerprint {first} \
              --peer-listen {peer} --api-listen {api} --admin-listen {admin}"
         );
         assert_refused(dir, &join, 1, "no member's").await;
         run(dir, &format!("{join} --standby")).await;
-        let config = Config::load(&dir.join("joiner/member.toml")).unwrap();
-        Self { config, dir: dir.into(), _ports: ports }
+        let config = Config::load(&dir.join(name).join("member.toml")).unwrap();
+        Self { name, config, dir: dir.into(), _ports: ports }
+    }
+
+    fn configure(&mut self, change: impl FnOnce(&mut Config)) {
+        change(&mut self.config);
+        let path = self.dir.join(self.name).join("member.toml");
+        fs::write(path, self.config.to_toml().unwrap()).unwrap();
     }
 
     fn start(&self) -> Child {
-        let log = File::options().create(true).append(true).open(self.dir.join("logs/joiner.log"));
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.dir.join(format!("logs/{}.log", self.name)));
         let mut command = Command::new(BINARY);
-        command.args(["member", "--config", "joiner/member.toml"]).current_dir(&self.dir);
+        command
+            .args(["member", "--config", &format!("{}/member.toml", self.name)])
+            .current_dir(&self.dir);
         command.stderr(log.unwrap()).kill_on_drop(true).spawn().unwrap()
     }
 }
@@ -105,7 +121,7 @@ async fn a_member_joins_a_pruned_log_and_another_leaves_once_its_last_batch_has_
         })
         .await;
     }
-    let (joiner, _paying) = (Joiner::set_up(&stage).await, stage.till.keep_paying());
+    let (joiner, _paying) = (Joiner::set_up(&stage, "joiner").await, stage.till.keep_paying());
     let mut process = joiner.start();
     for is_wiped in [false, true] {
         until_readyz_says(&joiner.config, "standby").await;
@@ -236,16 +252,21 @@ async fn keys_are_rotated_in_files_and_into_a_secrets_manager() {
     stage.finish().await;
 }
 
-/// No release speaks a later protocol, so a script stands in for one, and says how it was run.
+/// Writes a copy of the binary that speaks `version`, and links to no other.
+fn write_release(path: &Path, version: u32) {
+    let (label, mut binary) = (b"larkspur/protocol=", fs::read(BINARY).unwrap());
+    let at = binary.windows(label.len()).position(|it| it == label).unwrap() + label.len();
+    assert_eq!(std::mem::replace(&mut binary[at], version as u8), protocol() as u8);
+    fs::write(path, binary).unwrap();
+    fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn at_the_end_of_an_epoch_each_member_becomes_the_binary_that_speaks_the_next_protocol() {
-    let stage = Stage::start(committee_of(4)).await;
-    let (dir, next) = (stage.cluster.layout().dir(), PROTOCOL + 1);
-    let script = "#!/bin/sh\n[ $1 = epoch ] && exec cat $0.protocol\necho \"process $$ ran $*\" >&2\nexec sleep 600\n";
-    fs::write(dir.join("next"), script).unwrap();
-    fs::set_permissions(dir.join("next"), fs::Permissions::from_mode(0o755)).unwrap();
-    fs::write(dir.join("next.protocol"), PROTOCOL.to_string()).unwrap();
-
+    let mut stage = Stage::start(committee_of(4)).await;
+    let (dir, next) = (&stage.cluster.layout().dir().to_owned(), protocol() + 1);
+    let older = plan(dir, &format!("--protocol {}", protocol() - 1)).await;
+    assert_refused(dir, &signing("member-0", &older), 4, "is older than this binary's").await;
     let digest = plan(dir, &format!("--protocol {next}")).await;
     assert_refused(dir, &signing("member-0", &digest), 4, "stage one as `next_binary`").await;
     for member in stage.everyone().iter() {
@@ -253,17 +274,44 @@ async fn at_the_end_of_an_epoch_each_member_becomes_the_binary_that_speaks_the_n
         kill_process(stage.pid(member), Signal::HUP).unwrap();
         until("it has reloaded", async || stage.log(member).contains("reloaded")).await;
     }
+    write_release(&dir.join("next"), protocol());
     assert_refused(dir, &signing("member-0", &digest), 4, "is not ready for protocol").await;
-    fs::write(dir.join("next.protocol"), next.to_string()).unwrap();
+    let choosy =
+        format!("#!/bin/sh\n[ -f \"$4\" ] && echo unknown field >&2 && exit 1\necho {next}\n");
+    fs::write(dir.join("next"), choosy).unwrap();
+    assert_refused(dir, &signing("member-0", &digest), 4, "unknown field").await;
+    assert_refused(dir, "epoch protocol --config committee.json", 1, "committee.json").await;
+    write_release(&dir.join("next"), next);
     sign(dir, &FOUNDERS, &digest).await;
-    let has_taken_over = async |member| {
-        let (pid, config) =
-            (stage.cluster.pid(member).unwrap(), stage.cluster.layout().config(member));
-        let said = format!("process {pid} ran member --config {}", config.display());
-        until("the next binary runs", async || stage.log(member).contains(&said)).await;
-        assert!(stage.config(member).data.join("closing-proofs").exists());
-    };
-    let taking_over = futures::future::join_all(stage.everyone().iter().map(has_taken_over));
-    // The scripts serve no closing proof, so the command cannot see the end.
-    tokio::join!(larkspur(dir, "epoch submit plan.lkpl --timeout 5"), taking_over);
+
+    let mut spare = Joiner::set_up(&stage, "spare").await;
+    spare.configure(|config| config.next_binary = Some(dir.join("next")));
+    let _spare = spare.start();
+    until_readyz_says(&spare.config, "standby").await;
+    // By default, what no member takes for a second is refused.
+    let patient = Options { refuse_after: Options::default().deadline, ..Options::default() };
+    stage.till.client = Client::new(stage.cluster.committee().clone(), patient).unwrap();
+    let (sleeper, stop) = (MemberId(3), CancellationToken::new());
+    stage.hit(Action::Kill, sleeper).await;
+    let paying = tokio::spawn(pay_without_fail(stage.till.clone(), Route::Nearest, stop.clone()));
+    stage.till.confirm(1).await;
+    run(dir, "epoch submit plan.lkpl").await;
+    // It starts with the old binary, which learns that its epoch is over.
+    stage.hit(Action::Restart, sleeper).await;
+    for member in stage.everyone().iter() {
+        stage.status_once(member, "votes again", |it| it.protocol == next && it.voting).await;
+    }
+    stage.till.confirm(1).await;
+    stop.cancel();
+    assert!(paying.await.unwrap().iter().any(|it| it.header().epoch == 2));
+    until("the spare is upgraded", async || {
+        let metrics = http_get(spare.config.admin_listen, "/metrics").await;
+        metrics.is_some_and(|it| it.contains(&format!("protocol=\"{next}\"")))
+    })
+    .await;
+    until_readyz_says(&spare.config, "standby").await;
+    // No process has ended: each became the new binary.
+    assert!(stage.cluster.unexpected_exits().is_empty());
+    stage.prove_that_it_signs(sleeper).await;
+    stage.finish().await;
 }

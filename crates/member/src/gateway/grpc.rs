@@ -20,7 +20,7 @@ use larkspur_proof::codec::Codec;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
 
 use super::{shared::Shared, stream::Stream};
-use crate::{PROTOCOL, RELEASE, Standby};
+use crate::{RELEASE, Standby, protocol};
 
 pub(super) fn router(shared: &Arc<Shared>) -> Router {
     let service =
@@ -80,7 +80,7 @@ impl Member for Service {
             fingerprint: committee.fingerprint().to_bytes().into(),
             epoch: committee.epoch(),
             release: RELEASE.into(),
-            protocol: PROTOCOL,
+            protocol: protocol(),
             standby: status.standby().map_or("", Standby::name).into(),
             plan: status.plan.map(|it| it.digest.to_bytes()).unwrap_or_default().into(),
             plan_submitted: status.plan.is_some_and(|it| it.is_submitted),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{recent::RecentWait, shared::Shared};
-use crate::{PROTOCOL, RELEASE, Standby};
+use crate::{RELEASE, Standby, protocol};
 
 /// A transaction to sequence.
 #[derive(Deserialize, ToSchema)]
@@ -76,7 +76,7 @@ impl From<&Shared> for MemberStatus {
             fingerprint: committee.fingerprint().to_string(),
             epoch: committee.epoch(),
             release: RELEASE,
-            protocol: PROTOCOL,
+            protocol: protocol(),
             standby: status.standby().map(Standby::name),
             plan: status.plan.map(|plan| plan.digest.to_string()),
             plan_submitted: status.plan.is_some_and(|plan| plan.is_submitted),

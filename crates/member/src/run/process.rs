@@ -180,17 +180,19 @@ impl Process<'_> {
                 self.base.ledger.add_epoch(committee.clone(), seat);
             }
             let protocol = upgrade::protocol_of(known.newest());
+            let config = self.member.settings.borrow().clone();
+            let is_staged = || upgrade::check_staged(&config, None, known.newest()).is_ok();
             let next = match seat {
                 _ if larkspur_protocol::epoch_of_disk(&handover.recovered) > epoch => {
                     tracing::warn!(epoch, "the data is of a later epoch: fetching closing proofs");
                     self.wait_for_the_end_of(epoch).map(|()| handover)
                 }
-                Some(_) if protocol > upgrade::PROTOCOL => {
-                    let config = self.member.settings.borrow().clone();
-                    upgrade::check_staged(&config, known.newest())?;
+                // A leaver needs no later binary to see its last batch settled.
+                _ if protocol > upgrade::protocol() && (seat.is_some() || is_staged()) => {
+                    upgrade::check_staged(&config, None, known.newest())?;
                     return Err(RunError::Superseded(config.next_binary.unwrap_or_default()));
                 }
-                Some(_) if protocol < upgrade::PROTOCOL => {
+                Some(_) if protocol < upgrade::protocol() => {
                     tracing::warn!(
                         epoch,
                         protocol,

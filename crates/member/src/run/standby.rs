@@ -85,7 +85,12 @@ impl Process<'_> {
         feeds: &Feeds,
     ) -> Result<(), RunError> {
         // A later protocol's checkpoints may have another form.
-        let is_outdated = upgrade::protocol_of(known.newest()) > upgrade::PROTOCOL;
+        let is_outdated = upgrade::protocol_of(known.newest()) > upgrade::protocol();
+        if is_outdated {
+            tracing::warn!(
+                "the committee speaks a later protocol, whose log this binary cannot follow"
+            );
+        }
         let closing = known.last_closing().filter(|_| is_outdated);
         let last = closing.map_or(Height(u64::MAX), |closing| closing.header().height);
         loop {

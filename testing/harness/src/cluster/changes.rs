@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::join_all;
 use larkspur_api::v1::StatusRequest;
-use larkspur_member::{Config, KeyRing, Keys, PROTOCOL, Standby, operator};
+use larkspur_member::{Config, KeyRing, Keys, Standby, operator, protocol};
 use larkspur_proof::{
     Committee, CommitteeFile, Committees, MemberEntry, MemberId, MemberSet, Plan,
 };
@@ -84,7 +84,7 @@ impl Cluster {
         let mut file = CommitteeFile {
             version: CommitteeFile::VERSION_WITH_PROTOCOL,
             epoch: current.epoch() + 1,
-            protocol: Some(PROTOCOL),
+            protocol: Some(protocol()),
             ..current.file().clone()
         };
         let mut operators = Vec::new();
