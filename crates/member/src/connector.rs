@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use larkspur_proof::Committee;
+use larkspur_proof::{Committee, MemberSet};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -43,6 +43,12 @@ impl Connector {
         let mut ahead = self.ahead.lock();
         let connected = self.reuse_or_open(ahead.take(), committee, seat);
         *ahead = Some((committee.clone(), connected));
+    }
+
+    /// The members of that committee to which a link is up.
+    pub fn linked_ahead(&self) -> MemberSet {
+        let Some((committee, connected)) = &*self.ahead.lock() else { return MemberSet::default() };
+        committee.ids().filter(|&peer| connected.links.queue(peer).is_open()).collect()
     }
 
     pub fn close_ahead(&self) {

@@ -17,6 +17,7 @@ mod metrics;
 pub mod operator;
 mod plans;
 mod pruning;
+mod readiness;
 mod reload;
 mod repair;
 mod run;

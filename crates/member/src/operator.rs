@@ -10,6 +10,7 @@ use larkspur_api::{
 use larkspur_proof::{Committees, MemberEntry, Plan, PlanError, codec::Codec};
 use tokio::time::timeout;
 
+pub use crate::readiness::unready_members;
 use crate::{
     Config, KeyRing,
     epochs::{closings, dial},

@@ -41,7 +41,7 @@ use crate::{
 const MAX_REQUEST_BYTES: usize = 128 << 10;
 /// A plan is kept for this long after its expiry, which is in log time and not by this clock.
 const EXPIRY_MARGIN_MS: u64 = 10_000;
-const TIDY_PERIOD: Duration = Duration::from_secs(1);
+const TIDY_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Plans {
     pub epochs: Arc<Epochs>,
@@ -112,7 +112,7 @@ impl Plans {
             self.connector.open_ahead(&next, &seat);
             self.show(plan, false);
         }
-        Ok(self.nonce)
+        Ok(if status.must_recover { 0 } else { self.nonce })
     }
 
     /// Takes a plan that both committees have signed. Of two, it keeps the one that expires later, so
@@ -137,8 +137,10 @@ impl Plans {
     fn show(&self, plan: &Plan, is_submitted: bool) {
         let (digest, expiry_ms) = (plan.digest(), plan.expiry_ms);
         tracing::info!(%digest, is_submitted, "holding a plan to close this epoch");
-        self.status
-            .send_modify(|it| it.plan = Some(PlanStatus { digest, expiry_ms, is_submitted }));
+        let connected = self.connector.linked_ahead();
+        self.status.send_modify(|it| {
+            it.plan = Some(PlanStatus { digest, expiry_ms, is_submitted, connected })
+        });
     }
 
     /// Call it when the member leaves an epoch, and before it takes the links of the next.
@@ -148,10 +150,15 @@ impl Plans {
         self.status.send_modify(|status| status.plan = None);
     }
 
-    pub async fn drop_expired(self: Arc<Self>) -> Infallible {
+    /// Keeps the status of the plan's links up to date, and drops a plan that has expired.
+    pub async fn watch(self: Arc<Self>) -> Infallible {
         loop {
             sleep(TIDY_PERIOD).await;
             let Some(_changing) = self.changing.try_lock() else { continue };
+            let connected = self.connector.linked_ahead();
+            let update =
+                |it: &mut PlanStatus| std::mem::replace(&mut it.connected, connected) != connected;
+            self.status.send_if_modified(|status| status.plan.as_mut().is_some_and(update));
             let is_over =
                 |it: &mut PlanStatus| it.expiry_ms < now_ms().saturating_sub(EXPIRY_MARGIN_MS);
             if self.status.send_if_modified(|status| status.plan.take_if(is_over).is_some()) {

@@ -49,6 +49,8 @@ pub struct PlanStatus {
     pub expiry_ms: u64,
     /// Whether the member has it with all the signatures that it needs.
     pub is_submitted: bool,
+    /// The members of the plan's committee that it has a link to already (N11).
+    pub connected: MemberSet,
 }
 
 /// A member's state, as far as clients and operators need it.
@@ -67,6 +69,8 @@ pub struct Status {
     pub voting: bool,
     /// Whether it casts no vote until the next view, as after a start.
     pub abstaining: bool,
+    /// Whether it stands by with a safety state that does not let it sign (R1).
+    pub must_recover: bool,
     /// Its view.
     pub view: u64,
     /// Who leads that view.
@@ -93,6 +97,7 @@ impl Status {
             refusing: Some(Code::CatchingUp),
             voting: false,
             abstaining: false,
+            must_recover: false,
             view: 0,
             leader: MemberId(0),
             connected: MemberSet::default(),

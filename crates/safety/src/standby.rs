@@ -104,6 +104,11 @@ impl Standby {
         self.signer.head().height > origin
     }
 
+    /// Whether it has lost a safety state, so that with a seat it would have to recover first (R1, N6).
+    pub fn is_recovering(&self) -> bool {
+        self.signer.is_recovering()
+    }
+
     /// The newest certified header of the log.
     pub fn newest(&self) -> Option<&Header> {
         self.log.certified().map(|certified| &certified.header)

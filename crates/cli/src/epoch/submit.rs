@@ -7,7 +7,7 @@ use larkspur_client::{Client, Code};
 use larkspur_member::operator;
 use larkspur_proof::{Committee, Committees, Plan};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{ask_network, invalid, now_ms, read_plan, show::Summary};
 use crate::{
@@ -16,6 +16,8 @@ use crate::{
 };
 
 const POLL: Duration = Duration::from_millis(500);
+/// How long the next committee's links have to come up.
+const LINKING_TIME: Duration = Duration::from_secs(5);
 
 /// Step 4, for anyone: give a signed plan to the members, and wait until its epoch has closed
 #[derive(clap::Args)]
@@ -51,6 +53,7 @@ pub async fn run(args: Args, output: Output) -> Result {
             invalid(error).advise("get their signatures, or go on without them with --quorum")
         );
     }
+    require_a_ready_quorum(&plan, &next, output).await?;
     let closing = carry_out(&client, known.newest(), &plan);
     let known =
         timeout(Duration::from_secs(args.timeout.into()), closing).await.map_err(|_| {
@@ -69,6 +72,24 @@ pub async fn run(args: Args, output: Output) -> Result {
         &json!({ "epoch": epoch, "fingerprint": fingerprint, "closed_at_height": height }),
         format_args!("Batch {height} has handed over to committee {fingerprint} of epoch {epoch}."),
     )
+}
+
+async fn require_a_ready_quorum(plan: &Plan, next: &Committee, output: Output) -> Result {
+    let deadline = Instant::now() + LINKING_TIME;
+    loop {
+        let unready = operator::unready_members(plan, next).await;
+        if next.size() - unready.len() >= next.quorum() {
+            unready.iter().for_each(|it| output.progress(format!("{it}, and will count toward f")));
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            let error = anyhow!("the next committee would lack a quorum: {}", unready.join("; "));
+            return Err(Failure::new(Exit::Refused, error).advise(
+                "nothing was submitted: see \"If something fails\" in docs/operate/changes.md",
+            ));
+        }
+        sleep(POLL).await;
+    }
 }
 
 /// A member that restarts forgets the plan, so it is submitted until the epoch has closed.

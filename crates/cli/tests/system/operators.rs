@@ -166,6 +166,36 @@ async fn a_member_joins_a_pruned_log_and_another_leaves_once_its_last_batch_has_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_epoch_is_not_closed_for_a_committee_that_would_lack_a_quorum() {
+    let stage = Stage::start(committee_of(4)).await;
+    let dir = stage.cluster.layout().dir();
+    let (wiped, mut deaf) =
+        (Joiner::set_up(&stage, "wiped").await, Joiner::set_up(&stage, "deaf").await);
+    fs::remove_dir_all(&wiped.config.data).unwrap();
+    let listed = deaf.config.peer_listen;
+    deaf.configure(|config| config.peer_listen.set_port(0));
+    let (_wiped, mut process) = (wiped.start(), deaf.start());
+    until_readyz_says(&wiped.config, "standby").await;
+    until_readyz_says(&deaf.config, "standby").await;
+    let digest =
+        plan(dir, "--replace member-2=wiped/entry.json --replace member-3=deaf/entry.json").await;
+    sign(dir, &["member-0", "member-1", "member-2", "wiped", "deaf"], &digest).await;
+    let flaws =
+        "quorum: wiped has lost its safety state; deaf has no link to member-0, member-1, wiped";
+    assert_refused(dir, "epoch submit plan.lkpl", 4, flaws).await;
+    process.kill().await.unwrap();
+    assert_refused(dir, "epoch submit plan.lkpl", 4, "deaf does not answer").await;
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 1);
+
+    deaf.configure(|config| config.peer_listen = listed);
+    let _deaf = deaf.start();
+    until_readyz_says(&deaf.config, "standby").await;
+    run(dir, "epoch submit plan.lkpl").await;
+    until_readyz_says(&wiped.config, "ok").await;
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_plan_that_is_malformed_expired_short_of_signatures_or_replayed_changes_nothing() {
     let stage = Stage::start(committee_of(4)).await;
     let dir = stage.cluster.layout().dir();

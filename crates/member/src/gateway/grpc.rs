@@ -84,6 +84,12 @@ impl Member for Service {
             standby: status.standby().map_or("", Standby::name).into(),
             plan: status.plan.map(|it| it.digest.to_bytes()).unwrap_or_default().into(),
             plan_submitted: status.plan.is_some_and(|it| it.is_submitted),
+            plan_connected: status
+                .plan
+                .iter()
+                .flat_map(|it| it.connected.iter())
+                .map(|it| it.0.into())
+                .collect(),
             refusing: status.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
             view: status.view,

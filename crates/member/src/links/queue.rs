@@ -87,6 +87,10 @@ impl Queue {
         }
     }
 
+    pub fn is_open(&self) -> bool {
+        self.state.lock().is_open
+    }
+
     pub fn waiting_bytes(&self) -> usize {
         self.state.lock().bytes
     }

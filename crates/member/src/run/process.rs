@@ -124,7 +124,7 @@ impl Member<'_> {
             routes: gateway::Routes { shutter: Some(shutter.clone()), ..plans.routes() },
         })?);
         side.spawn(reload::apply((*settings).clone(), gateway.reloader()));
-        side.spawn(plans.clone().drop_expired());
+        side.spawn(plans.clone().watch());
         side.spawn(epochs.clone().keep_up(ledger_url, self.quiet(), status.subscribe()));
         let writer = Arc::new(Mutex::new(writer));
         let submissions = Submissions { queue, received: Load::default() };

@@ -47,7 +47,9 @@ impl Process<'_> {
         self.write_and_publish(&mut standby, Vec::new())?;
         let had_a_seat = known.all().iter().any(|it| self.plans.keys.lock().seat_in(it).is_some());
         let code = if had_a_seat { Code::ShuttingDown } else { Code::CatchingUp };
-        self.status.send_modify(|status| status.refusing = Some(code));
+        self.status.send_modify(|it| {
+            (it.refusing, it.must_recover) = (Some(code), standby.is_recovering())
+        });
         self.gateway.grant(Credit::UNLIMITED);
         lane.iter().for_each(|lane| self.refuse(lane.transactions(), code));
 
