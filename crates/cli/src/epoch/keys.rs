@@ -56,7 +56,7 @@ pub async fn make(args: NewArgs, output: Output) -> Result {
     let is_made = !args.print_secret && path.exists();
     let keys = if is_made { Keys::load(&path)? } else { ring.current().successor() };
     if !is_made && !args.print_secret {
-        keys.save(&path)?;
+        keys.save(&path).advise("for a credential or a secrets manager, pass --print-secret")?;
     }
     let old = &known.newest().file().members[me.index()];
     let entry = keys.entry(&old.name, &old.peer_address, &old.url);
@@ -96,7 +96,7 @@ pub async fn retire(args: RetireArgs, output: Output) -> Result {
         fs::rename(KeyRing::next_file(&config), &config.key)?;
         File::open(path::absolute(&config.key)?.with_file_name("."))?.sync_all()
     };
-    replace().with_context(|| format!("cannot replace {}", config.key.display()))?;
+    replace().with_context(|| format!("cannot replace {}", config.key.display())).advise("the old keys may go. If they are a credential, load the new one under this name, and delete the old")?;
     let text = format!(
         "{} now has the new keys. Back it up, and delete every copy of the old one.",
         config.key.display()

@@ -53,6 +53,14 @@ async fn sign(dir: &Path, operators: &[&str], digest: &str) {
     }
 }
 
+/// Its entry is in a file that is named by its number.
+async fn print_new_secret(dir: &Path, member: MemberId) -> Vec<u8> {
+    let arguments = format!(
+        "epoch new-keys --config member-{member}/member.toml --out {member}.json --print-secret"
+    );
+    Command::new(BINARY).args(arguments.split(' ')).current_dir(dir).output().await.unwrap().stdout
+}
+
 async fn until_readyz_says(config: &Config, word: &str) {
     let says = |text: String| text.trim_end().ends_with(word);
     until(word, async || http_get(config.admin_listen, "/readyz").await.is_some_and(says)).await;
@@ -249,11 +257,7 @@ async fn keys_are_rotated_in_files_and_into_a_secrets_manager() {
         (&stage.cluster.layout().dir().to_owned(), [0, 1].map(MemberId));
     let old = fs::read(stage.config(in_file).key).unwrap();
     run(dir, "epoch new-keys --config member-0/member.toml --out 0.json").await;
-    let mut printing = Command::new(BINARY);
-    printing.args(
-        "epoch new-keys --config member-1/member.toml --out 1.json --print-secret".split(' '),
-    );
-    let secret = String::from_utf8(printing.current_dir(dir).output().await.unwrap().stdout);
+    let secret = String::from_utf8(print_new_secret(dir, managed).await);
     let command = vec!["printf".into(), "%s".into(), secret.unwrap()];
 
     let digest = plan(dir, "--rotate 0.json --rotate 1.json").await;
@@ -279,6 +283,45 @@ async fn keys_are_rotated_in_files_and_into_a_secrets_manager() {
     stage.hit_all(Action::Restart).await;
     stage.prove_that_it_signs(in_file).await;
     stage.prove_that_it_signs(managed).await;
+    stage.finish().await;
+}
+
+/// As systemd does at each start: a fresh directory that nobody may write to, with files that only
+/// their owner and group may read.
+fn load_credentials(dir: &Path, credentials: &[(&str, &[u8])]) {
+    let set_mode = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode));
+    _ = set_mode(dir, 0o700).and_then(|()| fs::remove_dir_all(dir));
+    fs::create_dir(dir).unwrap();
+    for (name, secret) in credentials {
+        fs::write(dir.join(name), secret).and_then(|()| set_mode(&dir.join(name), 0o440)).unwrap();
+    }
+    set_mode(dir, 0o550).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_is_a_credential_is_used_and_rotated_and_never_written() {
+    let (mut stage, member) = (Stage::start(committee_of(4)).await, MemberId(0));
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let (credentials, file) = (&dir.join("credentials"), stage.config(member).key);
+    let old = fs::read(&file).unwrap();
+    fs::remove_file(&file).unwrap();
+    stage.configure(member, |config| config.key = credentials.join("member.key"));
+    let restart_with = async |stage: &mut Stage, loaded: &[(&str, &[u8])]| {
+        stage.hit(Action::Kill, member).await;
+        load_credentials(credentials, loaded);
+        stage.hit(Action::Restart, member).await;
+        stage.cluster.wait_until_ready().await.unwrap();
+    };
+    restart_with(&mut stage, &[("member.key", &old)]).await;
+    let new = print_new_secret(dir, member).await;
+    assert_eq!(fs::read_dir(credentials).unwrap().count(), 1);
+    restart_with(&mut stage, &[("member.key", &old), ("member.key.next", &new)]).await;
+    sign(dir, &FOUNDERS, &plan(dir, "--rotate 0.json").await).await;
+    run(dir, "epoch submit plan.lkpl").await;
+    restart_with(&mut stage, &[("member.key", &new)]).await;
+    stage.prove_that_it_signs(member).await;
+    assert!(!file.exists() && fs::read_dir(credentials).unwrap().count() == 1);
+    fs::set_permissions(credentials, fs::Permissions::from_mode(0o700)).unwrap();
     stage.finish().await;
 }
 
