@@ -54,30 +54,34 @@ pub async fn run(args: Args, output: Output) -> Result {
         inputs.push(read_input(path, &known)?);
     }
     let claims = Vec::from_iter(inputs.iter().flat_map(Input::claims).cloned());
-    let committee = known.nearest(claims[0].certified.header().epoch).clone();
-    if claims.iter().any(|it| it.certified.header().epoch != committee.epoch()) {
-        return Err(Failure::new(Exit::Unknown, anyhow!("the two files are of different epochs"))
-            .advise("give each alone: evidence holds only claims of one epoch"));
-    }
-    let mut evidence = match &inputs[..] {
-        [Input::Evidence(evidence)] => (**evidence).clone(),
-        [Input::Claim(a), Input::Claim(b)] if let Some(evidence) = pair(a, b) => evidence,
-        _ if let Some(client) = &client => {
-            output.progress("asking the ledger and the members for their headers");
-            let found = search(&claims, &committee, client).await;
-            if found.is_err() {
-                _ = client.refresh_committees().await;
-            }
-            match client.committees().newest().epoch() > known.newest().epoch() {
-                true => search(&claims, &committee, client).await?,
-                false => found?,
-            }
+    let epoch_of = |claim: &Claim| claim.certified.header().epoch;
+    let against_closing = |claim| pair(claim, &known.closing_against(claim)?);
+    let mut evidence = match (&inputs[..], &claims[..]) {
+        ([Input::Evidence(evidence)], _) => (**evidence).clone(),
+        (_, [a, b])
+            if epoch_of(a) == epoch_of(b)
+                && let Some(evidence) = pair(a, b) =>
+        {
+            evidence
         }
+        _ if let Some(evidence) = claims.iter().find_map(against_closing) => evidence,
         _ => {
-            return Err(Failure::new(Exit::Unknown, anyhow!("the two files show no conflict"))
-                .advise("leave out --offline: a fork may show only in another header"));
+            let mut found =
+                Err(Failure::new(Exit::Unknown, anyhow!("the two files show no conflict"))
+                    .advise("leave out --offline: a fork may show only in another header"));
+            // Evidence holds claims of one epoch, so each epoch's are held against the log by themselves.
+            for claims in claims.chunk_by(|a, b| epoch_of(a) == epoch_of(b)) {
+                if let Some(client) = client.as_ref().filter(|_| found.is_err()) {
+                    output.progress("asking the ledger and the members for their headers");
+                    found =
+                        search_until_current(claims, known.nearest(epoch_of(&claims[0])), client)
+                            .await;
+                }
+            }
+            found.map_err(|failure| across_epochs(&claims).unwrap_or(failure))?
         }
     };
+    let committee = known.nearest(epoch_of(&evidence.first)).clone();
     if evidence.lacks_opening().is_some()
         && let Some(client) = &client
     {
@@ -135,6 +139,35 @@ fn read_input(path: &Path, known: &Committees) -> Result<Input> {
 
 fn pair(first: &Claim, second: &Claim) -> Option<Evidence> {
     first.conflict_with(second).map(|_| Evidence::new(first.clone(), second.clone()))
+}
+
+/// Two claims that conflict, though each fits the closing header between them.
+fn across_epochs(claims: &[Claim]) -> Option<Failure> {
+    let [first, second] = claims else { return None };
+    let conflict = first.conflict_with(second)?;
+    let error =
+        anyhow!("the files prove that {conflict}, but are of two epochs, and so name nobody");
+    Some(
+        Failure::new(Exit::Violation, error)
+            .advise("keep both: over f members of one of those epochs are faulty"),
+    )
+}
+
+/// Searches again if the members that were asked turn out to have been replaced.
+async fn search_until_current(
+    claims: &[Claim],
+    committee: &Committee,
+    client: &Client,
+) -> Result<Evidence> {
+    let asked = client.committees().newest().epoch();
+    let found = search(claims, committee, client).await;
+    if found.is_err() {
+        _ = client.refresh_committees().await;
+        if client.committees().newest().epoch() > asked {
+            return search(claims, committee, client).await;
+        }
+    }
+    found
 }
 
 /// A source whose chain has one of two forked claims has a rival to the other at that one's height,
