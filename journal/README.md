@@ -139,6 +139,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [661](661-the-ledger-and-followers-take-several-epochs.md) The ledger and followers keep closing proofs in a file of their own.
 - [821](821-signers-answer-for-256-headers.md) Signers answer for only 256 earlier headers, so evidence cannot name a member for a history that it never saw.
 - [1000](1000-signers-answer-only-for-what-they-must-keep.md) Members and verifiers share one look-back, which is none under a short lifetime.
+- [1001](1001-a-review-of-epochs-and-restarts.md) A review of epochs and restarts: the rules held, but an operator's mistake could stop the network for good.
+- [1002](1002-the-search-for-a-start-leaves-safety.md) The replica and standby share the search for a log's start, and `Safety` only bounds it.
 
 ## The base ledger
 

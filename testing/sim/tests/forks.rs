@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use larkspur_proof::{
-    CertifiedHeader, Claim, Committee, EarlyHeader, Evidence, Height, NetworkId, Opening,
-    codec::Codec, fixtures::Fixture,
+    CertifiedHeader, Claim, ClosingProof, Committee, Committees, EarlyHeader, Error, Evidence,
+    Height, MemberSet, NetworkId, Opening, codec::Codec, fixtures::Fixture,
 };
-use larkspur_sim::{Options, Outcome, Scenario, run};
+use larkspur_sim::{Change, Fault, Options, Outcome, Promise, Scenario, run};
 
 const SEEDS: u64 = 12;
 
@@ -46,6 +46,39 @@ fn every_fork_by_twins_yields_evidence_that_names_only_twins() {
     let forks = runs.into_iter().map(|played| u64::from(played.join().unwrap())).sum::<u64>();
     println!("{forks} of {SEEDS} seeds forked");
     assert!(forks > SEEDS / 2, "only {forks} of {SEEDS} seeds forked");
+}
+
+/// Twins close the epoch on both sides of a partition, each with one honest member.
+fn closed_twice() -> Scenario {
+    let mut scenario = Scenario::calm(1, 4).with(0, 3_000, &[0, 1, 2], Fault::Partition);
+    (scenario.real_keys, scenario.twins, scenario.tuning.block_ms) = (true, MemberSet(0b11), 100);
+    scenario.changes.push(Change::to(2..6, 1_000));
+    scenario
+}
+
+#[test]
+#[should_panic(expected = "an honest member is blamed")]
+fn known_issue_after_two_closing_proofs_honest_members_ban_each_other() {
+    let violation = run(&closed_twice(), Options::default()).violation;
+    let is_blamed = violation.as_ref().is_some_and(|it| it.what.contains("blamed"));
+    assert!(!is_blamed, "an honest member is blamed: {violation:?}");
+    assert_eq!(violation, None);
+}
+
+#[test]
+fn two_closing_proofs_stop_a_verifier_and_name_only_twins() {
+    let (scenario, only) = (closed_twice(), vec![Promise::Contract, Promise::Rules]);
+    let outcome = run(&scenario, Options { only, trace: false });
+    assert_eq!(outcome.violation, None);
+
+    let mut verifier = Committees::from(committee_of(&scenario));
+    let closings = outcome.published.values().filter(|it| it.header.closes_epoch());
+    let learnt = Vec::from_iter(closings.map(|certified| {
+        let checkpoint = outcome.checkpoints[&certified.header.digest()].clone();
+        verifier.learn(&ClosingProof { certified: certified.clone(), checkpoint })
+    }));
+    assert_eq!(learnt, [Ok(true), Err(Error::RivalClosing { epoch: 1 })]);
+    assert_names_twins(verifier.rivals().unwrap(), verifier.pinned(), &scenario);
 }
 
 /// The evidence against an early certificate from a rival final one of its height. If that needs an

@@ -1,5 +1,6 @@
 //! The tables of acknowledgements and reports (L4, L5), and what counts as held (V7).
 
+use larkspur_proof::MemberSet;
 use larkspur_sim::{Attack::*, Fault, Flood, Kind, LastWrite, Promise, Scenario};
 
 use crate::{
@@ -69,5 +70,37 @@ fn known_issue_acknowledgements_of_stuck_lanes_fill_very_slow_links() {
     for seed in 0..5 {
         let scenario = Scenario { seed, ..with_stuck_lanes(10) };
         assert_keeps(Promise::Liveness, &scenario, "the lanes were freed too late");
+    }
+}
+
+/// How many of 30,000 transactions member 0 confirms, with member 3 a round trip of 400 ms away.
+fn confirmed_with_a_far_member(seed: u64, faults: &[Fault]) -> usize {
+    let mut calm = Scenario::continent(seed, 4, 8);
+    calm.traffic.gap_ms = 10;
+    let delay_ms = |from, to| {
+        if from == to {
+            1
+        } else if from == 3 || to == 3 {
+            200
+        } else {
+            10
+        }
+    };
+    calm.delays_ms = (0..4).map(|from| (0..4).map(|to| delay_ms(from, to)).collect()).collect();
+    let members = MemberSet(1);
+    calm.floods.push(Flood { at_ms: 2_000, for_ms: 6_000, members, per_ms: 5, payload_bytes: 250 });
+    let scenario = faults.iter().fold(calm, |it, &fault| it.with(0, 8_000, &[1], fault));
+    crate::play(&scenario).flood_answers.iter().filter(|it| it.confirmed_ms.is_some()).count()
+}
+
+/// Member 1 answers pings, so a quorum seems near, but every quorum needs member 3.
+#[test]
+#[should_panic(expected = "it costs more than a dead member")]
+fn known_issue_a_member_that_answers_pings_and_does_not_vote_throttles_a_far_flung_committee() {
+    assert_eq!(confirmed_with_a_far_member(0, &[Fault::Death]), 30_000);
+    let withheld = [Kind::Acknowledgement, Kind::Vote].map(|kind| Fault::Mute(Some(kind)));
+    for seed in 0..24 {
+        let confirmed = confirmed_with_a_far_member(seed, &withheld);
+        assert_eq!(confirmed, 30_000, "it costs more than a dead member");
     }
 }
