@@ -1,6 +1,9 @@
 //! A cache of verified certificates, so that each header's is checked only once.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use larkspur_proof::{
     CertifiedHeader, ClosingProof, Committee, Committees, ConfirmedHeader, Error, Header, Verifier,
@@ -14,6 +17,8 @@ pub struct Certificates {
     checking: Arc<Mutex<Verifier>>,
     /// A copy of `checking`, so that a known header never waits behind the check of a new one.
     known: watch::Sender<Verifier>,
+    /// The ledger has settled the known closing header of every earlier epoch.
+    oldest_open_epoch: Arc<AtomicU64>,
 }
 
 impl Certificates {
@@ -21,7 +26,13 @@ impl Certificates {
     pub fn new(committees: impl Into<Committees>) -> Self {
         let verifier = Verifier::new(committees);
         let known = watch::Sender::new(verifier.clone());
-        Self { known, checking: Arc::new(verifier.into()) }
+        Self { known, checking: Arc::new(verifier.into()), oldest_open_epoch: Arc::default() }
+    }
+
+    /// Says that a final round has settled the known closing header of every epoch before `epoch`.
+    /// A rival of one of those is then refused as false, and no longer stops the verifier.
+    pub fn note_settled_before(&self, epoch: u64) {
+        self.oldest_open_epoch.fetch_max(epoch, Relaxed);
     }
 
     pub(crate) fn are_of(&self, committee: &Committee) -> bool {
@@ -52,6 +63,11 @@ impl Certificates {
 
     /// As [`Committees::learn`].
     pub(crate) async fn learn(&self, proof: ClosingProof) -> Result<bool, Error> {
+        if proof.header().epoch < self.oldest_open_epoch.load(Relaxed)
+            && let Err(error @ Error::OutsideEpoch { .. }) = self.committee_of(proof.header())
+        {
+            return Err(error);
+        }
         let (mut verifier, known) = (self.checking.clone().lock_owned().await, self.known.clone());
         off_thread(move || {
             let learnt = verifier.learn(&proof);

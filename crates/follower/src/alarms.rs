@@ -1,6 +1,10 @@
 //! What has gone wrong, with its proof on disk. An alarm stays until its files are moved away.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::PathBuf,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_proof::{Evidence, MemberId, Verdict, codec::Codec};
@@ -24,6 +28,9 @@ pub struct Alarm {
     pub culprits: Vec<MemberId>,
     /// The proof, in the follower's `alarms` directory.
     pub files: Vec<String>,
+    /// The epoch in which two logs were signed. Null if the follower's own log is at fault, or
+    /// disagrees with the ledger.
+    pub fork_in_epoch: Option<u64>,
 }
 
 pub struct Alarms {
@@ -31,6 +38,8 @@ pub struct Alarms {
     raised: watch::Sender<Vec<Alarm>>,
     /// The files that a full or failing disk has not taken yet, by name, in the order of writing.
     unsaved: Mutex<Vec<(String, Vec<u8>)>>,
+    /// The ledger has settled this chain's closing header of every earlier epoch.
+    oldest_open_epoch: AtomicU64,
     /// Every conflict seen since the start, including repeats.
     pub seen: Counter,
 }
@@ -46,11 +55,12 @@ impl Alarms {
                 summary: format!("the alarm in {name} cannot be read: {error}"),
                 culprits: Vec::new(),
                 files: Vec::new(),
+                fork_in_epoch: None,
             }));
         }
         raised.iter().for_each(log);
-        let (unsaved, seen) = Default::default();
-        Ok(Self { dir, raised: watch::Sender::new(raised), unsaved, seen })
+        let (unsaved, oldest_open_epoch, seen) = Default::default();
+        Ok(Self { dir, raised: watch::Sender::new(raised), unsaved, oldest_open_epoch, seen })
     }
 
     /// A file that an alarm lists.
@@ -77,8 +87,29 @@ impl Alarms {
         self.raised.subscribe()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.raised.borrow().is_empty()
+    /// Whether the chain may be invalid, or the losing side of a fork. A fork is decided once its epoch
+    /// is settled to its end. Otherwise keys that leak after their epoch could stop every follower.
+    pub fn cast_doubt(&self) -> bool {
+        let oldest_open = self.oldest_open_epoch();
+        let is_undecided = |alarm: &Alarm| alarm.fork_in_epoch.is_none_or(|it| it >= oldest_open);
+        self.raised.borrow().iter().any(is_undecided)
+    }
+
+    /// Waits for as long as they [cast doubt](Self::cast_doubt), which may be for ever.
+    pub async fn until_decided(&self) {
+        let mut changes = self.subscribe();
+        while self.cast_doubt() {
+            // It fails only without a sender, and `self` has that.
+            _ = changes.changed().await;
+        }
+    }
+
+    pub fn oldest_open_epoch(&self) -> u64 {
+        self.oldest_open_epoch.load(Relaxed)
+    }
+
+    pub fn note_settled_before(&self, epoch: u64) {
+        self.raised.send_modify(|_| _ = self.oldest_open_epoch.fetch_max(epoch, Relaxed));
     }
 
     pub fn all(&self) -> Vec<Alarm> {
@@ -86,27 +117,35 @@ impl Alarms {
     }
 
     /// For members that signed both sides of a conflict.
-    pub fn accuse(&self, evidence: &Evidence, verdict: &Verdict) {
+    pub fn accuse(&self, evidence: &Evidence, verdict: &Verdict, fork_in_epoch: Option<u64>) {
         let Verdict { conflict, culprits } = verdict;
         let proof = [("lkev", evidence.to_bytes())];
-        self.raise(conflict.kind(), conflict.to_string(), culprits.iter().collect(), &proof);
+        let culprits = culprits.iter().collect();
+        self.add(conflict.kind(), conflict.to_string(), culprits, &proof, fork_in_epoch);
+    }
+
+    /// For a fault of the chain itself, which names nobody.
+    pub fn raise(&self, kind: &str, summary: String, proof: &[(&str, Vec<u8>)]) {
+        self.add(kind, summary, Vec::new(), proof, None);
     }
 
     /// A fork conflicts again at every height, so only a new kind or a new culprit raises an alarm.
-    /// That bounds the alarms by the kinds plus the members. `proof` is by files' extensions.
+    /// That bounds each epoch's alarms by the kinds plus the members. `proof` is by files' extensions.
     /// The alarm is raised even if it cannot be written, as the conflict may never be shown again.
-    pub fn raise(
+    fn add(
         &self,
         kind: &str,
         summary: String,
         culprits: Vec<MemberId>,
         proof: &[(&str, Vec<u8>)],
+        fork_in_epoch: Option<u64>,
     ) {
         self.seen.inc();
         let mut unsaved = self.unsaved.lock();
         let raised = self.all();
-        let is_named = |member| raised.iter().any(|alarm| alarm.culprits.contains(member));
-        if raised.iter().any(|alarm| alarm.kind == kind) && culprits.iter().all(is_named) {
+        let alike = || raised.iter().filter(|alarm| alarm.fork_in_epoch == fork_in_epoch);
+        let is_named = |member| alike().any(|alarm| alarm.culprits.contains(member));
+        if alike().any(|alarm| alarm.kind == kind) && culprits.iter().all(is_named) {
             return;
         }
         let name = |number: usize, extension: &str| format!("{number:03}.{extension}");
@@ -117,7 +156,7 @@ impl Alarms {
             number += 1;
         }
         let files = proof.iter().map(|(extension, _)| name(number, extension)).collect();
-        let alarm = Alarm { kind: kind.to_owned(), summary, culprits, files };
+        let alarm = Alarm { kind: kind.to_owned(), summary, culprits, files, fork_in_epoch };
         log(&alarm);
         let json = serde_json::to_vec_pretty(&alarm).expect("an alarm is plain data");
         let files = proof.iter().cloned().chain([("json", json)]);
@@ -132,7 +171,7 @@ impl Alarms {
     }
 }
 
-fn log(Alarm { kind, summary, culprits, files }: &Alarm) {
+fn log(Alarm { kind, summary, culprits, files, fork_in_epoch }: &Alarm) {
     let culprits: Vec<_> = culprits.iter().map(|member| member.0).collect();
-    tracing::error!(kind, ?culprits, ?files, "ALARM: {summary}");
+    tracing::error!(kind, ?culprits, ?files, fork_in_epoch, "ALARM: {summary}");
 }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use larkspur_api::{Code, Refusal, uptime::Uptime};
 use larkspur_archive::{Archive, Chunk, EncodedChunk, Fault, Head, Object};
-use larkspur_proof::{Committees, Header, Height, Round, codec::Codec};
+use larkspur_proof::{Batch, Committees, Header, Height, Round, codec::Codec};
 use prometheus_client::{
     metrics::{
         counter::{ConstCounter, Counter},
@@ -226,12 +226,7 @@ impl Archiver {
         let (lacking, mut fetched) = (Chunk::LEN as usize - own.len(), Vec::new());
         while fetched.len() < lacking {
             let (from, before) = (chunk.first().plus(fetched.len() as u64), fetched.len());
-            let read = self.shared.batches.read(from, (lacking - before) as u32).try_collect();
-            let more: Vec<_> = read.await.map_err(|refusal| Failure::Ledger(from, refusal))?;
-            if more.is_empty() {
-                return Err(Failure::Ledger(from, Code::NotFound.into()));
-            }
-            fetched.extend(more);
+            fetched.extend(self.fetch(from, lacking - before).await?);
         }
         let encode = move |known: &Committees| {
             fetched
@@ -243,7 +238,19 @@ impl Archiver {
         Ok(self.shared.off_thread(move |shared| Ok(encode(&shared.known()))).await??)
     }
 
-    /// Repeats `attempt` until it succeeds. After an alarm it waits for ever, as the follower's chain
+    /// At least one batch from `from` on, and at most `count`.
+    async fn fetch(&self, from: Height, count: usize) -> Result<Vec<Batch>, Failure> {
+        let refusal =
+            match self.shared.batches.read(from, count as u32).try_collect::<Vec<_>>().await {
+                Ok(batches) if !batches.is_empty() => return Ok(batches),
+                lacking => lacking.err().unwrap_or(Code::NotFound.into()),
+            };
+        let batches = crate::chain::batches_for_archive(&self.shared, from).take(count);
+        let batches: Vec<_> = batches.take_until(sleep(LONGEST_PAUSE)).collect().await;
+        if batches.is_empty() { Err(Failure::Ledger(from, refusal)) } else { Ok(batches) }
+    }
+
+    /// Repeats `attempt` until it succeeds. After an alarm it waits while the follower's chain
     /// may not be the one that settles.
     async fn until_done<T, F>(&self, attempt: impl Fn() -> F) -> T
     where
@@ -251,9 +258,7 @@ impl Archiver {
     {
         let mut pause = self.shared.config.poll_interval;
         loop {
-            if !self.shared.alarms.is_empty() {
-                return std::future::pending().await;
-            }
+            self.shared.alarms.until_decided().await;
             let failure = match attempt().await {
                 Ok(done) => return done,
                 Err(failure) => failure,

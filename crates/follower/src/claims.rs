@@ -111,7 +111,7 @@ impl Shared {
             round.header.rules_out(claim.certified.header())
                 || round.header.rules_out(&self.tip.borrow())
         };
-        !self.alarms.is_empty() || self.final_round.read().as_ref().is_some_and(rules_out)
+        self.alarms.cast_doubt() || self.final_round.read().as_ref().is_some_and(rules_out)
     }
 
     /// How the ledger judges a claim. `None` if it cannot yet, or does not answer.
@@ -269,7 +269,7 @@ impl Shared {
     }
 
     /// Claims of two epochs make no evidence that names anyone, but can conflict just the same.
-    fn judge(&self, evidence: &Evidence) -> Option<Verdict> {
+    pub(crate) fn judge(&self, evidence: &Evidence) -> Option<Verdict> {
         let (first, epoch) = (&evidence.first, |it: &Claim| it.certified.header().epoch);
         let Some(second) = evidence.second.claim().filter(|it| epoch(it) != epoch(first)) else {
             return evidence.verify(&self.committee_of(first)).ok();
@@ -302,7 +302,9 @@ impl Shared {
     /// Raises the alarm if this is evidence. It trusts nothing that was checked before.
     pub(crate) fn report_conflict(&self, evidence: Evidence) -> Result<Option<Finding>, Error> {
         let Some(verdict) = self.judge(&evidence) else { return Ok(None) };
-        self.alarms.accuse(&evidence, &verdict);
+        let claims = [&evidence.first].into_iter().chain(evidence.second.claim());
+        let epoch = claims.map(|claim| claim.certified.header().epoch).max();
+        self.alarms.accuse(&evidence, &verdict, epoch);
         Ok(Some(Finding::Conflict(Box::new(evidence), verdict)))
     }
 

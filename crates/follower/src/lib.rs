@@ -19,6 +19,7 @@ mod files;
 mod held;
 mod http;
 mod reads;
+mod retired;
 mod rounds;
 mod settled;
 mod shared;
@@ -63,6 +64,7 @@ impl Follower {
         let tip = tip.unwrap_or_else(|| Header::genesis(&config.committee));
         let shared = Arc::new(Shared::new(config, known, backend, reader, ids.clone(), tip)?);
         shared.note_stored_log()?;
+        shared.load_settled_closing();
         Ok(Self { shared, writer, ids, validator })
     }
 
@@ -111,11 +113,13 @@ impl Follower {
             let (poster, mut alarms) =
                 (shared.ledger.run_poster(log, role), shared.alarms.subscribe());
             // The stand-in refuses a log that breaks a rule. A contract cannot tell (X4).
+            // Either side of a fork may be posted: that is how the ledger comes to decide it.
+            let is_own_fault = |alarm: &Alarm| alarm.fork_in_epoch.is_none();
             let has_contract = shared.config.committee.file().ledger.contract().is_some();
             tasks.push(Box::pin(async move {
                 tokio::select! {
                     never = poster => match never {},
-                    _ = alarms.wait_for(|alarms| has_contract && !alarms.is_empty()) => {}
+                    _ = alarms.wait_for(|alarms| has_contract && alarms.iter().any(is_own_fault)) => {}
                 }
                 future::pending().await
             }));

@@ -111,7 +111,7 @@ impl Host for Shared {
 
     /// After an alarm nobody knows which side will settle, so readers must turn to the ledger.
     fn check_serving(&self) -> Result<(), Refusal> {
-        if self.alarms.is_empty() {
+        if !self.alarms.cast_doubt() {
             return Ok(());
         }
         let message = "This follower has seen a conflict. GET /v1/status lists the evidence.";

@@ -65,7 +65,7 @@ impl Shared {
             self.checked_round.store(round.0, Relaxed);
             self.checked_closed_ms.store(closed_ms, Relaxed);
             // After an alarm, what the ledger has settled may not be this chain.
-            if self.alarms.is_empty() {
+            if !self.alarms.cast_doubt() {
                 let before_log_time_ms = self.retained_from_ms(&self.tip.borrow());
                 self.pruning.release(Unneeded {
                     settled,
@@ -102,6 +102,11 @@ impl Shared {
             header_at(round_header.settled_height)?,
             header_at(round_header.settled_height.next())?,
         );
+        if let Some(last) = &last
+            && last.header.digest() == round_header.settled_digest
+        {
+            self.note_settled(&last.header)?;
+        }
         let last = last.filter(|it| it.header.end() != round_header.settled_head);
         let next = next.filter(|it| it.header.history_root != round_header.settled_root);
         if let Some(certified) = last.or(next) {
@@ -114,7 +119,7 @@ impl Shared {
         let (number, height) = (round.header.round, certified.header.height);
         let summary = format!("round {number} settles a log that contradicts height {height}");
         let proof = [("round", round.to_bytes()), ("header", certified.to_bytes())];
-        self.alarms.raise("ledger_settlement", summary, Vec::new(), &proof);
+        self.alarms.raise("ledger_settlement", summary, &proof);
     }
 
     /// A segment must name the round that opened it, and begin with just what that round forced.
@@ -127,7 +132,7 @@ impl Shared {
         let (number, height) = (round_header.round, batch.header().height);
         let summary = format!("height {height} does not absorb the ledger's round {number}");
         let proof = [("inbox", inbox.to_bytes()), ("batch", batch.to_bytes())];
-        self.alarms.raise("ledger_inbox", summary, Vec::new(), &proof);
+        self.alarms.raise("ledger_inbox", summary, &proof);
         Ok(())
     }
 

@@ -30,6 +30,8 @@ use crate::{
 pub struct Shared {
     pub config: Config,
     pub client: Client,
+    /// The client's.
+    pub certificates: Certificates,
     pub ledger: Arc<dyn BaseLedger>,
     pub batches: Arc<dyn Batches>,
     /// The ledger keeps every settled header, and so stands in for what has been pruned here.
@@ -77,9 +79,11 @@ impl Shared {
         tip: Header,
     ) -> Result<Self, Error> {
         let (committee, data) = (&config.committee, &config.data);
-        let (newest, certificates) =
-            (known.newest().clone(), Some(Certificates::new(known.clone())));
-        let mut options = larkspur_client::Options { certificates, ..Default::default() };
+        let (newest, certificates) = (known.newest().clone(), Certificates::new(known.clone()));
+        let mut options = larkspur_client::Options {
+            certificates: Some(certificates.clone()),
+            ..Default::default()
+        };
         options.ethereum.clone_from(&config.ethereum);
         if let Upstream::Servers(urls) = &config.upstream {
             options.follower_urls.clone_from(urls);
@@ -92,6 +96,7 @@ impl Shared {
                 log.prune(it.settled, it.before_log_time_ms, it.before_expiry_ms);
             }),
             client: Client::new(committee.clone(), options)?,
+            certificates,
             ledger,
             batches,
             archive: Source::ledger(committee)?,

@@ -30,7 +30,7 @@ impl Shared {
             && let Some(bad) = bad
         {
             let summary = format!("batch {} is invalid: {bad}", header.height);
-            self.alarms.raise("bad_slot", summary, Vec::new(), &[("batch", batch.to_bytes())]);
+            self.alarms.raise("bad_slot", summary, &[("batch", batch.to_bytes())]);
         }
         Ok(())
     }
@@ -48,7 +48,9 @@ impl Shared {
                 && let Some(earlier) = self.earlier(id, ids, batch)?
                 && let Some(later) = batch.preconfirmation(entry)
             {
-                proven = self.report_conflict(Evidence::new(earlier, later.into()))?.is_some();
+                let evidence = Evidence::new(earlier, later.into());
+                let verdict = self.judge(&evidence);
+                proven = verdict.inspect(|it| self.alarms.accuse(&evidence, it, None)).is_some();
             }
         }
         Ok(proven)

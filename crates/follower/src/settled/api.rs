@@ -55,7 +55,9 @@ pub(super) fn router(settled: &Arc<Settled>) -> Router {
         .route("/v1/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
         .merge(epochs::router(move || known.committees()))
         .with_state(settled.clone())
-        .merge(health_and_reflection(ledger_server::SERVICE_NAME, move || health.alarms.is_empty()))
+        .merge(health_and_reflection(ledger_server::SERVICE_NAME, move || {
+            !health.alarms.cast_doubt()
+        }))
         .route_service(
             "/larkspur.v1.Ledger/{call}",
             service.max_decoding_message_size(MAX_SUBMIT_BYTES),

@@ -90,7 +90,7 @@ impl Settled {
         }
     }
 
-    /// Returns only if the round settles `history`, and no alarm has been raised. Each batch was
+    /// Returns only if the round settles `history`, and no alarm casts doubt on it. Each batch was
     /// checked as it came, but for the way in which the segments after `checked` begin (G4).
     async fn check(&self, inbox: &Inbox, history: &History, checked: Round) -> Result<(), Error> {
         let round = inbox.round.clone();
@@ -109,7 +109,8 @@ impl Settled {
             let opener = self.inbox(segment).await;
             self.shared.until_repaired(move |shared| shared.check_inbox(&opener)).await?;
         }
-        if self.shared.alarms.is_empty() { Ok(()) } else { future::pending().await }
+        self.shared.alarms.until_decided().await;
+        Ok(())
     }
 
     async fn inbox(&self, number: Round) -> Inbox {

@@ -63,7 +63,11 @@ impl Rounds {
         if let Some(cached) = self.rounds.get(number) {
             return Ok(cached);
         }
-        let round = self.read(number).await?;
+        self.cache(self.read(number).await?).await
+    }
+
+    async fn cache(&self, round: SettlingRound) -> Result<Arc<Proving>, Refusal> {
+        let number = round.header().round;
         let build = || Proving { tree: Suffix::new(&round.before, &round.digests), round };
         let proving = Arc::new(tokio::task::spawn_blocking(build).await.map_err(Error::from)?);
         self.rounds.insert(number, proving.clone());
@@ -102,7 +106,19 @@ impl Rounds {
     /// The first round that settles `height`, as `newest` does.
     pub async fn settling(&self, height: Height, newest: Round) -> Result<Arc<Proving>, Refusal> {
         let settles = |round: RoundHeader| round.settled_height >= height;
-        self.get(self.first_where((Round(1), newest), settles).await?).await
+        let number = self.first_where((Round(1), newest), settles).await?;
+        let own = self.get(number).await?;
+        if own.round.digest_at(height).is_some() {
+            return Ok(own);
+        }
+        // A follower that began midway lists only the later headers of its first round.
+        let read = |archive: Archive| async move { archive.unverified_round(number).await };
+        match unless_pruned(self.archives.read(read).await)? {
+            Some(whole) if whole.inbox == own.round.inbox && whole.digest_at(height).is_some() => {
+                self.cache(whole).await
+            }
+            _ => Ok(own),
+        }
     }
 
     /// Whoever gets an archive's round from here verifies it, as it does any other.

@@ -1,12 +1,18 @@
 //! A watcher that pinned the first committee file, while the committee changes.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
 use larkspur_application::Finality;
-use larkspur_client::{Client, Options, Start, Update};
+use larkspur_client::{Client, Code, Key, Options, Start, Update};
 use larkspur_proof::{Evidence, Height};
 
 use crate::{
     applications::{Bookmark, run},
-    stage::{Chain, Stage},
+    member::Script,
+    stage::{Chain, Stage, eventually},
 };
 
 /// Heights 1 to 5. Members 0 to 3 close at 2, and 4 to 7 at 4. Members 8 to 11 certify the last.
@@ -75,6 +81,62 @@ async fn what_retired_keys_sign_after_their_epoch_names_them() {
 }
 
 #[tokio::test]
+async fn retired_keys_stop_no_follower_once_their_epoch_is_settled_and_hide_no_later_fork() {
+    let (mut stage, mut chain) = Stage::new().await;
+    let mut forged = chain.add(0..2).fork();
+    stage.hand_over(&mut chain, 4..8).await;
+    stage.serve(0..8, chain.add(2..4));
+    let (proofs, _) = stage.serve_settled().await;
+    stage.start();
+    stage.until_height(Height(3)).await;
+    assert_eq!(stage.hand_in(&forged.add(7..8).confirmed(2)).await.0, 409);
+    assert_eq!(stage.until_evidence("two_headers").await, [1, 2]);
+
+    let look_up = format!("GET /v1/positions/{}", chain.confirmed(3).position());
+    for (salt, height) in [(4, 4), (5, 5)] {
+        stage.serve(4..8, chain.add(salt..salt + 1));
+        let key = Key::Id(chain.confirmed(height).id);
+        eventually("it proves a later batch", async || proofs.ledger_inclusion(key).await.ok()?)
+            .await;
+        assert_eq!(stage.http(&look_up, b"").await.0, 200);
+        stage.start();
+    }
+
+    // The same kind of conflict, by the members that now have the same numbers.
+    let mut rival = chain.fork();
+    stage.serve(4..8, chain.add(8..9));
+    stage.until_height(Height(6)).await;
+    assert_eq!(stage.hand_in(&rival.add(9..10).confirmed(6)).await.0, 409);
+    assert_eq!(stage.alarms().await.len(), 2);
+    assert_eq!(stage.http(&look_up, b"").await.0, 409);
+    let unknown = proofs.ledger_inclusion(Key::Id(rival.confirmed(6).id)).await;
+    assert_eq!(unknown.unwrap_err().code(), Some(Code::Fork));
+}
+
+#[tokio::test]
+async fn a_source_that_serves_a_rival_of_a_settled_closing_batch_stops_no_watcher() {
+    let (mut stage, mut chain) = Stage::new().await;
+    let mut rival = chain.add(0..2).fork();
+    stage.hand_over(&mut chain, 4..8).await;
+    stage.serve(0..8, chain.add(2..4));
+    stage.hand_over(&mut rival, 8..12).await;
+    stage.start();
+    let file = stage.watcher_file("settled-closing");
+    eventually("it sees the closing header settle", async || file.exists().then_some(())).await;
+
+    // The rival is the first thing that it is given after a restart, whichever member it asks.
+    stage.stop();
+    let mut lying = chain.clone();
+    lying.batches.push(rival.batches[1].clone());
+    let feeds = Arc::<AtomicUsize>::default();
+    stage.script(4..8, Script { chain: lying.batches, feeds: feeds.clone(), ..Script::default() });
+    stage.start();
+    eventually("it goes on asking", async || (feeds.load(Relaxed) > 4).then_some(())).await;
+    stage.serve(4..8, chain.add(4..5));
+    stage.until_settled(&chain).await;
+}
+
+#[tokio::test]
 async fn a_rival_closing_batch_that_the_ledger_settled_raises_the_alarm() {
     let (mut stage, mut chain) = Stage::new().await;
     let mut rival = chain.add(0..2).fork();
@@ -103,6 +165,7 @@ async fn a_second_position_in_a_later_epoch_raises_the_alarm_and_names_nobody() 
     let alarm = stage.until_alarm("two_positions").await;
     let evidence: Evidence = stage.file(&alarm.files[0]).await;
     assert!(alarm.culprits.is_empty() && evidence.first.certified.header().epoch == 1);
+    assert_eq!(alarm.fork_in_epoch, None, "both positions are in its own log");
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! A member that serves whatever chain a test gives it.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use futures::{StreamExt, stream, stream::BoxStream};
 use larkspur_api::{
     Code,
@@ -34,6 +36,8 @@ pub struct Script {
     pub tc: Option<Tc>,
     /// It never answers a request for a TC, and holds a clone of this for each.
     pub hangs: Option<std::sync::Arc<()>>,
+    /// How many feeds it has been asked for.
+    pub feeds: std::sync::Arc<AtomicUsize>,
 }
 
 #[derive(Clone)]
@@ -63,6 +67,7 @@ impl Member for Scripted {
         request: Request<v1::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>> {
         let v1::FollowRequest { from, headers_only, .. } = request.into_inner();
+        self.script.borrow().feeds.fetch_add(1, Relaxed);
         let (Some(From::Height(from)), false) = (from, self.script.borrow().withholds) else {
             return Err(Code::Stalled.into());
         };

@@ -115,7 +115,8 @@ pub const WATCHER_FILES: Target = Target {
     seeds: || {
         let (kind, summary) = ("height".into(), "two headers".into());
         let files = vec!["001.lkev".into()];
-        let alarm = Alarm { kind, summary, culprits: vec![MemberId(1)], files };
+        let alarm =
+            Alarm { kind, summary, culprits: vec![MemberId(1)], files, fork_in_epoch: Some(1) };
         let claims = [SAMPLE.batches[1].preconfirmation(0).expect("it has an entry"), rival()];
         let claims = claims.map(|proof| Claim::from(proof).to_bytes());
         claims.into_iter().chain(serde_json::to_vec(&alarm)).collect()
