@@ -6,6 +6,7 @@ mod certified;
 mod committees;
 mod epochs;
 mod ledger;
+mod on_chain;
 mod outcome;
 mod parts;
 mod transactions;

@@ -136,7 +136,7 @@ fn round(it: &FinalRound, committee: &Committee) -> Result<Value, Error> {
     }))
 }
 
-fn name(error: Error) -> &'static str {
+pub fn name(error: Error) -> &'static str {
     match error {
         Error::Malformed(_) => "malformed",
         Error::Version { .. } => "version",
