@@ -139,13 +139,22 @@ pub struct Clients {
     // Keeps capacity for clients with tokens. The gain was not measured. Off because without
     // issuers every client is anonymous. Set it together with `issuers` (journal 116).
     pub anonymous_rate: Option<u32>,
+    /// The most KiB of transactions a second from those clients together.
+    // Bounds what strangers can add to every disk and archive. Off when the key is missing, so that
+    // older files keep their meaning. `larkspur setup join` turns it on (journal 1022).
+    pub anonymous_kib_per_second: Option<u32>,
     /// The weight of all those clients together.
     pub anonymous_weight: NonZero<u16>,
 }
 
 impl Default for Clients {
     fn default() -> Self {
-        Self { issuers: Vec::new(), anonymous_rate: None, anonymous_weight: NonZero::<u16>::MIN }
+        Self {
+            issuers: Vec::new(),
+            anonymous_rate: None,
+            anonymous_kib_per_second: None,
+            anonymous_weight: NonZero::<u16>::MIN,
+        }
     }
 }
 
@@ -187,7 +196,7 @@ pub enum ConfigError {
     /// The line is given by its number and not quoted, as the file may be a key given by mistake.
     #[error("the configuration file {0} is wrong at line {1}")]
     Parse(PathBuf, usize, #[source] Box<toml::de::Error>),
-    /// A time is too short or too long.
+    /// A time or a rate is too small or too great.
     #[error("in the configuration file {0}, {1} must be from {least} to {most}", least = .2.start(), most = .2.end())]
     Range(PathBuf, &'static str, RangeInclusive<u64>),
     /// Nothing could ever be pruned.
@@ -205,6 +214,8 @@ pub enum ConfigError {
 const IDLE_TIMEOUT_SECONDS: RangeInclusive<u64> = 30..=u32::MAX as u64;
 /// Not 0, which many programs take for "no limit". Up to the greatest number in TOML.
 const RETENTION_SECONDS: RangeInclusive<u64> = 1..=i64::MAX as u64;
+/// One second's worth must hold the largest transaction of any network.
+const ANONYMOUS_KIB: RangeInclusive<u64> = 129..=u32::MAX as u64 >> 10;
 /// Up to a year. The replica multiplies these times.
 const TUNING_MS: RangeInclusive<u64> = 0..=365 * 86_400_000;
 
@@ -252,8 +263,10 @@ impl Config {
             error.set_input(None);
             ConfigError::Parse(path.to_owned(), line, Box::new(error))
         })?;
-        let mut times = config.times().into_iter();
-        if let Some((key, _, range)) = times.find(|(_, time, range)| !range.contains(time)) {
+        let kib = config.clients.anonymous_kib_per_second.map(u64::from);
+        let kib = kib.map(|kib| ("clients.anonymous_kib_per_second", kib, ANONYMOUS_KIB));
+        let mut bounded = config.times().into_iter().chain(kib);
+        if let Some((key, _, range)) = bounded.find(|(_, value, range)| !range.contains(value)) {
             return Err(ConfigError::Range(path.to_owned(), key, range));
         }
         if let Some((member, _)) = config.dial.iter().find(|it| dial::split(it.1).is_none()) {

@@ -22,6 +22,9 @@ const START_EMPTY: &str = "start the member on an empty disk, and it will recove
 const JOIN_AGAIN: &str = "fix that, and join again with the same flags. An https URL needs the \
     system's trusted roots (the package ca-certificates), or SSL_CERT_FILE";
 
+/// About 680 payments a second at each member, or 23 GB a day.
+const ANONYMOUS_KIB_PER_SECOND: u32 = 256;
+
 /// Step 4, for a member: write its configuration, and make its founding disk
 ///
 /// Keys get one founding disk, before they first sign. A second could fork the log, and is
@@ -98,8 +101,19 @@ pub fn run(args: &Args, output: Output) -> Result {
         found(&key, &config, &committee)?;
     }
     let seat = me.map_or("Your member will stand by".into(), |me| format!("You are member {me}"));
-    let text = format!("{seat}. Start it with:\n\n  larkspur member --config {}", path.display());
-    output.print(&json!({ "member": me, "config": path, "founded": !args.empty_disk }), text)
+    let (name, kib) = (path.display(), config.clients.anonymous_kib_per_second);
+    let limit = kib.map_or(String::new(), |kib| {
+        format!(
+            "This member takes at most {kib} KiB a second from all clients without a token. To lift that,\n\
+             raise or delete `anonymous_kib_per_second` in {name}, or issue tokens: see\n\
+             docs/operate/credentials.md.\n\n"
+        )
+    });
+    let json = json!({
+        "member": me, "config": path, "founded": !args.empty_disk, "anonymous_kib_per_second": kib,
+    });
+    output
+        .print(&json, format!("{limit}{seat}. Start it with:\n\n  larkspur member --config {name}"))
 }
 
 fn require_fingerprint(committee: &Committee, path: &Path, agreed: Digest) -> Result {
@@ -160,6 +174,7 @@ fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> 
         }
         config.mirror = args.mirror.as_ref().map(path::absolute).transpose()?;
         config.joins_later = args.standby;
+        config.clients.anonymous_kib_per_second = Some(ANONYMOUS_KIB_PER_SECOND);
         create(path, &config.to_toml()?)?;
     }
     let config = Config::load(path).advise("see docs/operate/configuration.md")?;

@@ -34,11 +34,13 @@ pub(super) struct Credential {
 
 impl Policy {
     pub(super) fn new(network: NetworkId, clients: &Clients) -> Self {
-        let Clients { issuers, anonymous_rate, anonymous_weight } = clients;
+        let Clients { issuers, anonymous_rate, anonymous_kib_per_second, anonymous_weight } =
+            clients;
+        let byte_rate = anonymous_kib_per_second.map(|kib| kib.saturating_mul(1 << 10));
         Self {
             verifier: (!issuers.is_empty())
                 .then(|| Arc::new(Verifier::new(network, issuers)).into()),
-            anonymous: Terms { weight: *anonymous_weight, rate: *anonymous_rate },
+            anonymous: Terms { weight: *anonymous_weight, rate: *anonymous_rate, byte_rate },
         }
     }
 
@@ -82,7 +84,7 @@ impl Credential {
                 claims.check_expiry(unix_ms)?;
                 let digest = CLIENT_NAME.hash(claims.client.as_bytes());
                 let client = u128::from_be_bytes(*digest.0.first_chunk().expect("it has 32 bytes"));
-                (client, Terms { weight: claims.weight, rate: claims.rate })
+                (client, Terms { weight: claims.weight, rate: claims.rate, byte_rate: None })
             }
         };
         if *self.client.get_or_insert(client) != client {
