@@ -157,6 +157,8 @@ pub async fn serve(
     reserve_descriptors(config.server.limits.connections)?;
     let (role, data) = (config.role.name(), config.data.clone());
     let scheme = if config.server.tls.is_some() { "https" } else { "http" };
+    let archives = config.read_archive.iter().chain(&config.archive).cloned().collect();
+    let node = node.map(|node| node.with_archives(archives));
     config.ethereum = for_client(node.clone());
     let backend: &dyn Backend = match &node {
         Some(node) => node,

@@ -11,6 +11,7 @@ use alloy::{
     sol_types::SolCall,
     transports::http::{Http, HttpTransportSettings, reqwest},
 };
+use larkspur_archive::Archives;
 use larkspur_proof::{Committee, Contract, Digest, Round};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -31,6 +32,7 @@ pub struct Ethereum {
     pub(crate) committee: Arc<Committee>,
     pub(crate) contract: Contract,
     pub(crate) account: Option<Account>,
+    pub(crate) archives: Archives,
     /// The digests of the newest final rounds that clients have asked about.
     pub(crate) digests: Arc<Mutex<BTreeMap<Round, Digest>>>,
     compared: Arc<OnceCell<()>>,
@@ -42,6 +44,7 @@ pub(crate) struct Block {
     pub hash: B256,
     pub number: u64,
     pub unix_seconds: u64,
+    pub base_fee_wei: u64,
 }
 
 impl Ethereum {
@@ -56,6 +59,7 @@ impl Ethereum {
             committee,
             contract,
             account,
+            archives: Archives::from_iter([]),
             digests: Arc::default(),
             compared: Arc::default(),
         })
@@ -65,6 +69,13 @@ impl Ethereum {
     #[must_use]
     pub fn paying_from(self, account: Account) -> Self {
         Self { account: Some(account), ..self }
+    }
+
+    /// The same, with archives for the rounds whose events the node no longer has. They are not
+    /// trusted: each round is checked against the contract's digest.
+    #[must_use]
+    pub fn with_archives(self, archives: Archives) -> Self {
+        Self { archives, ..self }
     }
 
     /// Fails unless the node is on the committee file's chain, and has the file's contract.
@@ -109,7 +120,12 @@ impl Ethereum {
             )));
         }
         let header = block.ok_or_else(|| Error::Node(format!("it has no {tag} block")))?.header;
-        Ok(Block { hash: header.hash, number: header.number, unix_seconds: header.timestamp })
+        Ok(Block {
+            hash: header.hash,
+            number: header.number,
+            unix_seconds: header.timestamp,
+            base_fee_wei: header.base_fee_per_gas.unwrap_or(0),
+        })
     }
 
     pub(crate) async fn call<C: SolCall>(&self, at: Block, call: C) -> Result<C::Return, Error> {

@@ -3,6 +3,7 @@
 use alloy::{primitives::U256, providers::Provider, rpc::types::Filter, sol_types::SolEvent};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use larkspur_api::Refusal;
+use larkspur_archive::{Archive, Fault, Object};
 use larkspur_client::{EthereumNode, Slot};
 use larkspur_proof::{
     Digest, Inbox, Position, Round, RoundHeader, Transaction, TxId, codec::Codec,
@@ -44,6 +45,32 @@ impl Ethereum {
 
     pub(crate) async fn inbox_at(&self, at: Block, round: Round) -> Result<Option<Inbox>, Error> {
         let Some(digest) = self.digest_at(at, round).await? else { return Ok(None) };
+        let inbox = match self.inbox_from_events(at, round, digest).await {
+            Err(error) => self.archived_inbox(round, digest).await.ok_or(error),
+            inbox => inbox,
+        };
+        inbox.map(Some)
+    }
+
+    /// The contract keeps every round's digest, but a node may drop old events.
+    async fn archived_inbox(&self, round: Round, digest: Digest) -> Option<Inbox> {
+        let read = |archive: Archive| async move {
+            let Inbox { round: stored, entries } = archive.unverified_round(round).await?.inbox;
+            if stored.header.digest() != digest {
+                let fault = Fault::Foreign("the contract has closed another round".into());
+                return Err(larkspur_archive::Error { object: Object::Round(round), fault });
+            }
+            Ok(Inbox { round: stored.header.unsigned(), entries })
+        };
+        self.archives.read(read).await.ok()
+    }
+
+    async fn inbox_from_events(
+        &self,
+        at: Block,
+        round: Round,
+        digest: Digest,
+    ) -> Result<Inbox, Error> {
         let (first, last) = self.blocks_of(at, round).await?;
         let closed = self.events::<Settlement::Closed>(round.0, (last, last)).await?.pop();
         let header = RoundHeader::from_bytes(closed.ok_or_else(lost_event)?.header.0);
@@ -58,7 +85,7 @@ impl Ethereum {
         forced.iter().for_each(|event| bytes.extend_from_slice(&event.transaction));
         // Decoding checks the transactions against the header, so a missing event is noticed.
         let inbox = spawn_blocking(|| Inbox::from_bytes(bytes)).await.map_err(false_answer)?;
-        inbox.map(Some).map_err(false_answer)
+        inbox.map_err(false_answer)
     }
 
     /// The first and last blocks that can have a round's events, so far.

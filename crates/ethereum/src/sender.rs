@@ -8,7 +8,7 @@ use alloy::{
     consensus::{SignableTransaction, TxEip1559, TxEnvelope},
     eips::{BlockId, Encodable2718},
     network::{TransactionBuilder, TxSignerSync},
-    primitives::Address,
+    primitives::{Address, B256},
     providers::Provider,
     rpc::types::TransactionRequest,
 };
@@ -34,6 +34,8 @@ pub struct Sender<'a> {
 struct Sent {
     after_block: u64,
     fees: Fees,
+    /// The hash of the last transaction that the node took from this sender.
+    accepted: Option<B256>,
 }
 
 /// In wei for each unit of gas.
@@ -76,9 +78,11 @@ impl<'a> Sender<'a> {
         }
         let call =
             TransactionRequest::default().with_from(from).with_to(to).with_input(data.clone());
-        let gas = provider.estimate_gas(call).block(at).await?;
-        let going = provider.estimate_eip1559_fees().await?;
-        let going = Fees { most: going.max_fee_per_gas, tip: going.max_priority_fee_per_gas };
+        // The standard lets this call name its block only by number.
+        let gas = provider.estimate_gas(call).block(BlockId::number(head.number)).await?;
+        let tip = provider.get_max_priority_fee_per_gas().await?;
+        // The base fee takes six full blocks to double.
+        let going = Fees { most: tip.saturating_add(2 * u128::from(head.base_fee_wei)), tip };
         let limit = u128::from(self.account.max_fee_gwei) * WEI_PER_GWEI;
         let fees = going.replacing(self.sent.map(|sent| sent.fees), limit);
         let mut transaction = TxEip1559 {
@@ -94,16 +98,30 @@ impl<'a> Sender<'a> {
         let signature = self.account.signer.sign_transaction_sync(&mut transaction);
         let signature = signature.map_err(|error| Error::Setup(error.to_string()))?;
         let signed = TxEnvelope::from(transaction.into_signed(signature)).encoded_2718();
-        let answer = provider.send_raw_transaction(&signed).await.map(drop);
+        let answer = provider.send_raw_transaction(&signed).await.map(|it| *it.tx_hash());
         if let Err(error) = answer.as_ref() {
-            let Some(refusal) = error.as_error_resp() else { return Ok(answer.map(|()| false)?) };
-            if !is_nonce_taken(&refusal.message) {
+            let Some(refusal) = error.as_error_resp() else { return Ok(answer.map(|_| false)?) };
+            if !self.is_taken(nonce).await? {
                 let (account, why) = (self.account.address(), printable(&refusal.message));
                 return Err(Error::Rejected { account, why });
             }
         }
-        self.sent = Some(Sent { after_block: head.number, fees });
+        let accepted = answer.as_ref().ok().copied().or(self.sent.and_then(|sent| sent.accepted));
+        self.sent = Some(Sent { after_block: head.number, fees, accepted });
         Ok(answer.is_ok())
+    }
+
+    /// Whether the node has a transaction of this account with this nonce, in a block or waiting. Its
+    /// refusal does not say: JSON-RPC has no code for that, and each kind of node has its own words.
+    async fn is_taken(&self, nonce: u64) -> Result<bool, Error> {
+        let (provider, from) = (&self.node.provider, self.account.signer.address());
+        // The count leaves out one that waits for an earlier nonce, or for a lower base fee.
+        if let Some(hash) = self.sent.and_then(|sent| sent.accepted)
+            && provider.get_transaction_by_hash(hash).await?.is_some()
+        {
+            return Ok(true);
+        }
+        Ok(provider.get_transaction_count(from).pending().await? > nonce)
     }
 
     /// The lowest from `next` on that no other call holds. So a gap that one leaves is soon filled.
@@ -123,12 +141,6 @@ impl Drop for Sender<'_> {
     fn drop(&mut self) {
         self.nonce.map(|own| self.account.nonces.lock().remove(&own));
     }
-}
-
-/// JSON-RPC has no code for this, only each node's words.
-fn is_nonce_taken(message: &str) -> bool {
-    let message = message.to_lowercase();
-    ["replace", "already", "known transaction", "nonce"].iter().any(|word| message.contains(word))
 }
 
 #[cfg(test)]

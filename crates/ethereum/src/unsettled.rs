@@ -1,11 +1,11 @@
 //! The part of a watcher's log that the contract has not settled, and the post that settles it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use alloy::sol_types::SolCall;
 use larkspur_chain::Checkpoint;
 use larkspur_proof::{
-    CertifiedHeader, ClosingProof, Committee, Digest, Height,
+    CertifiedHeader, ClosingProof, Committee, Digest, Height, Voucher,
     codec::Codec,
     merkle::{History, Path},
 };
@@ -25,8 +25,11 @@ pub struct Unsettled {
     before: History,
     /// The digests of the headers after those, up to the end of the log or of the contract's epoch.
     digests: Vec<Digest>,
-    /// The last of them that has a certificate of its own.
+    /// The last of them for which it has a certificate with no voucher.
     newest: Option<Arc<CertifiedHeader>>,
+    /// Such certificates for the next 256 headers at most, taken from vouchers. A faulty source can
+    /// serve every header with a voucher, so there may be no other kind.
+    ahead: BTreeMap<Height, Arc<CertifiedHeader>>,
 }
 
 impl Unsettled {
@@ -37,6 +40,7 @@ impl Unsettled {
             before: History::default(),
             digests: Vec::new(),
             newest: None,
+            ahead: BTreeMap::new(),
         }
     }
 
@@ -58,11 +62,21 @@ impl Unsettled {
             let next = self.last().next();
             let certified = self.log.certified_header(next)?.ok_or_else(|| missing(next))?;
             self.digests.push(certified.header.digest());
-            if certified.voucher.is_none() {
-                self.newest = Some(certified);
-            }
+            self.note_certificate(certified);
         }
         Ok(self.newest.clone())
+    }
+
+    fn note_certificate(&mut self, certified: Arc<CertifiedHeader>) {
+        let reached = self.ahead.remove(&certified.header.height);
+        let Some(Voucher { header: later, .. }) = &certified.voucher else {
+            self.newest = Some(certified);
+            return;
+        };
+        self.newest = reached.filter(|it| it.header == certified.header).or(self.newest.take());
+        let (header, certificate) = (later.clone(), certified.certificate);
+        self.ahead
+            .insert(later.height, CertifiedHeader { header, voucher: None, certificate }.into());
     }
 
     fn last(&self) -> Height {
@@ -84,6 +98,7 @@ impl Unsettled {
             }
             self.before = checkpoint.history().clone();
             (self.digests, self.newest) = (vec![batch.header().digest()], None);
+            self.ahead.clear();
         }
         self.settled = settled;
         Ok(())

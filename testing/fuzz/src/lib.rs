@@ -69,6 +69,7 @@ pub const TARGETS: &[Target] = &[
     servers::LINK,
     servers::CLIENT,
     servers::LEDGER_READERS,
+    servers::ETHEREUM_NODE,
 ];
 
 /// The steps that an input encodes, up to the first that does not decode.

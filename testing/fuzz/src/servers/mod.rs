@@ -1,6 +1,7 @@
 //! Both ends of the gRPC and HTTP interfaces, and a link between members, over real sockets.
 
 mod client;
+mod ethereum;
 mod fake_server;
 mod ledger;
 mod ledger_readers;
@@ -19,6 +20,7 @@ use larkspur_proof::{Transaction, codec::Codec};
 
 pub use self::{
     client::CLIENT,
+    ethereum::ETHEREUM_NODE,
     ledger::{LEDGER_API, Ledger},
     ledger_readers::LEDGER_READERS,
     link::LINK,

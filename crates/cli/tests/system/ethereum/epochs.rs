@@ -1,34 +1,21 @@
 //! Changes of committee, which the contract must follow.
 
-use std::{num::NonZero, time::Duration};
-
-use larkspur_base::{Backend, Node, Role};
-use larkspur_chain::{Record, Source, UncertifiedBatch, Write};
 use larkspur_client::EthereumNode;
-use larkspur_ethereum::{Account, Error, Ethereum, contract_for};
+use larkspur_ethereum::{Error, Ethereum};
 use larkspur_harness::{
-    cluster::{Anvil, Options},
+    cluster::Options,
     faults::{Action, Target},
 };
-use larkspur_proof::{Batch, Round, fixtures::Fixture};
-use larkspur_store::Store;
+use larkspur_proof::{Round, fixtures::Fixture};
 
-use super::{ANVIL, on_ethereum};
-use crate::stage::{Stage, larkspur, until, within};
+use super::{bare::Bare, on_ethereum};
+use crate::stage::{Stage, larkspur, within};
 
 #[tokio::test]
 async fn a_poster_that_is_two_epochs_ahead_of_the_contract_posts_each_closing_header_in_turn() {
-    let scratch = tempfile::tempdir().unwrap();
-    let (dir, first) = (scratch.path(), Fixture::new(4));
-    let chain = Anvil::start(ANVIL.as_ref(), 0, Duration::from_secs(1), dir).await.unwrap();
-    let first =
-        first.with_contract(contract_for(&first.committee, Anvil::CHAIN_ID, NonZero::<u32>::MIN));
+    let bare @ Bare { chain, first, node, .. } = &Bare::deploy().await;
     let second = first.successor(2..9, |file| file.parameters.max_lifetime_ms *= 2);
     let third = second.successor(9..13, |_| ());
-    let account = Account::generate(&dir.join("gas.key")).unwrap();
-    chain.fund(account.address(), 1).await.unwrap();
-    let node = Ethereum::new(&chain.url(), first.committee.clone()).unwrap().paying_from(account);
-    node.deploy().await.unwrap();
 
     let mut log = first.log();
     let batches = [
@@ -39,23 +26,7 @@ async fn a_poster_that_is_two_epochs_ahead_of_the_contract_posts_each_closing_he
         log.close(5, &third),
         log.append(6, Vec::new()),
     ];
-    let records = batches.into_iter().flat_map(|Batch { certified, checkpoint, entries }| {
-        let batch = UncertifiedBatch { header: certified.header.clone(), checkpoint, entries };
-        [Record::Batch(batch, Source::Inline), Record::Certificate(certified)]
-    });
-    let mut store =
-        Store::open(dir.join("log"), first.committee.clone(), Default::default()).unwrap();
-    store
-        .writer
-        .commit(&Write { records: records.collect(), safety_state: Default::default() })
-        .unwrap();
-    let own = Node { committee: &first.committee, dir, url: "http://127.0.0.1:0", member: None };
-    let poster =
-        node.connect(own).unwrap().ledger.run_poster(store.reader.clone(), Role::NonMember);
-    let settled = until("the last header is settled", async || {
-        node.newest().await.unwrap().is_some_and(|round| round.settled_root == log.history.root())
-    });
-    tokio::select! { never = poster => match never {}, () = settled => {} }
+    bare.post(batches, log.history.root()).await;
     for (round, height) in [(1, 2), (2, 5)] {
         let inbox = node.inbox(Round(round)).await.unwrap().unwrap();
         assert_eq!(inbox.round.header.settled_height.0, height);

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::stage::{BINARY, Stage, metric, until, within};
 
-fn chain(stage: &Stage) -> &Anvil {
+pub fn chain(stage: &Stage) -> &Anvil {
     stage.cluster.anvil().unwrap()
 }
 
@@ -47,7 +47,7 @@ async fn waiting(stage: &Stage, account: &Account) -> Option<Value> {
     Some(own.1.as_object()?.values().next()?["hash"].clone())
 }
 
-async fn final_round(stage: &Stage) -> Round {
+pub async fn final_round(stage: &Stage) -> Round {
     stage.cluster.ethereum().unwrap().newest().await.unwrap().map_or(Round(0), |it| it.round)
 }
 
@@ -60,7 +60,7 @@ async fn watcher_metric(stage: &Stage, name: &str) -> Option<u64> {
 }
 
 /// Waits until a finalized block has settled a payment that is made now.
-async fn settle_a_payment(stage: &Stage) {
+pub async fn settle_a_payment(stage: &Stage) {
     let (paid, node) = (stage.till.confirm(1).await.remove(0), stage.cluster.ethereum().unwrap());
     until("a new payment is settled", async || {
         node.newest().await.unwrap().is_some_and(|it| it.settled_head > paid.position())

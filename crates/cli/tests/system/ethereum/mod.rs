@@ -1,9 +1,12 @@
 //! Networks that settle on a local Ethereum chain. `contracts/install.sh` installs its program.
 
+mod archives;
+mod bare;
 mod commands;
 mod epochs;
 mod faults;
 mod node;
+mod posting;
 
 use std::time::Duration;
 

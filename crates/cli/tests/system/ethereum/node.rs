@@ -19,9 +19,21 @@ enum Behaviour {
     Shows(String, Option<Value>),
 }
 
+#[derive(Default)]
+struct Record {
+    /// It has no events from earlier blocks.
+    oldest_block: u64,
+    calls: usize,
+    sent_transactions: usize,
+    refused_transactions: usize,
+}
+
+type Shared = (Arc<Mutex<Behaviour>>, Arc<Mutex<Record>>, reqwest::Client);
+
 pub struct Node {
     pub url: String,
     behaviour: Arc<Mutex<Behaviour>>,
+    record: Arc<Mutex<Record>>,
     _serving: AbortOnDropHandle<std::io::Result<()>>,
 }
 
@@ -30,10 +42,27 @@ impl Node {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let behaviour = Arc::new(Mutex::new(Behaviour::Shows(chain.url(), None)));
-        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        let router = Router::new().fallback(answer).with_state((behaviour.clone(), client));
+        let record = Arc::<Mutex<Record>>::default();
+        let state = (behaviour.clone(), record.clone(), http());
+        let router = Router::new().fallback(answer).with_state(state);
         let serving = tokio::spawn(axum::serve(listener, router).into_future());
-        Self { url, behaviour, _serving: AbortOnDropHandle::new(serving) }
+        Self { url, behaviour, record, _serving: AbortOnDropHandle::new(serving) }
+    }
+
+    pub fn calls(&self) -> usize {
+        self.record.lock().unwrap().calls
+    }
+
+    pub fn sent_transactions(&self) -> usize {
+        self.record.lock().unwrap().sent_transactions
+    }
+
+    pub fn refused_transactions(&self) -> usize {
+        self.record.lock().unwrap().refused_transactions
+    }
+
+    pub fn drop_events_before(&self, block: u64) {
+        self.record.lock().unwrap().oldest_block = block;
     }
 
     pub fn go_down(&self) {
@@ -51,27 +80,51 @@ impl Node {
     }
 }
 
+pub fn http() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
+}
+
 pub fn quantity(value: &Value) -> u64 {
     u64::from_str_radix(&value.as_str().unwrap()[2..], 16).unwrap()
 }
 
 async fn answer(
-    State((behaviour, client)): State<(Arc<Mutex<Behaviour>>, reqwest::Client)>,
+    State((behaviour, record, client)): State<Shared>,
     Json(mut call): Json<Value>,
 ) -> Result<Json<Value>, StatusCode> {
     let Behaviour::Shows(url, finalized) = behaviour.lock().unwrap().clone() else {
         return Err(StatusCode::BAD_GATEWAY);
     };
-    let first = &call["params"][0];
-    if call["method"] == "eth_getLogs"
-        && quantity(&first["toBlock"]) - quantity(&first["fromBlock"]) >= MAX_BLOCKS
-    {
-        let error = json!({ "code": -32005, "message": "too many blocks" });
+    record.lock().unwrap().calls += 1;
+    let (first, oldest_block) = (&call["params"][0], record.lock().unwrap().oldest_block);
+    let block = |end: &str| quantity(&first[end]);
+    let refusal = match call["method"].as_str().unwrap() {
+        "eth_getLogs" if block("fromBlock") < oldest_block => Some("that history is pruned"),
+        "eth_getLogs" if block("toBlock") - block("fromBlock") >= MAX_BLOCKS => {
+            Some("too many blocks")
+        }
+        "eth_estimateGas" if call["params"][1].as_str().is_none_or(|block| block.len() > 18) => {
+            Some("the standard has no block hash here")
+        }
+        _ => None,
+    };
+    if let Some(message) = refusal {
+        let error = json!({ "code": -32005, "message": message });
         return Ok(Json(json!({ "jsonrpc": "2.0", "id": call["id"], "error": error })));
     }
     if let Some(number) = finalized.filter(|_| first == "finalized") {
         call["params"][0] = number;
     }
     let answer = async { client.post(url).json(&call).send().await?.json().await };
-    answer.await.map(Json).map_err(|_| StatusCode::BAD_GATEWAY)
+    let mut answer: Value = answer.await.map_err(|_| StatusCode::BAD_GATEWAY)?;
+    if call["method"] == "eth_sendRawTransaction" {
+        let mut record = record.lock().unwrap();
+        record.sent_transactions += 1;
+        if let Some(error) = answer.get_mut("error") {
+            record.refused_transactions += 1;
+            // Each kind of node has its own words. These are Nethermind's for an offer that is too low.
+            *error = json!({ "code": -32010, "message": "FeeTooLowToCompete" });
+        }
+    }
+    Ok(Json(answer))
 }
