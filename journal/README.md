@@ -182,6 +182,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [630](630-every-reader-compares-its-own-digests.md) Runners and the settled feed compare their own digests with the ledger's round, and need no member to see a fork.
 - [631](631-idle-connections-give-way-at-the-ledger.md) Web pages poll the ledger by default, and their idle connections give way to callers.
 - [632](632-success-for-what-did-not-happen.md) `submit` refuses input that cannot be the intended payload, and payments gives amounts as strings.
+- [1021](1021-a-receipt-is-checked-json.md) A receipt is JSON whose every readable field is checked against the proofs inside it.
+- [1022](1022-limit-strangers-bytes-at-set-up.md) `setup` writes a limit on the bytes of clients without a token, and a missing key still means none.
 - [633](633-defaults-that-lose-nothing.md) A follower keeps everything, a retention of 0 is refused, and a new network's segment has 2^31 positions.
 - [685](685-what-an-independent-test-of-streams-and-readers-found.md) An independent test of streams and readers: a refusal of the wrong copy, a missed fork, a stuck window, and why `submit` signs exact bytes.
 - [641](641-names-and-logs-get-threads-of-their-own.md) Name look-ups and logs share no thread with the protocol.
@@ -259,6 +261,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [1060](1060-earlier-checks-of-the-promises.md) The results of earlier checks of the promises, moved from their page.
 - [1061](1061-an-outside-check-of-archives-and-ethereum.md) An outside check of archives, restores and Ethereum. Nothing was lost, and two answers were wrong.
 - [720](720-a-review-of-the-contract-epochs-and-archive.md) A review of the contract, epochs and the archive: `archive verify` now takes closing proofs, and a false ledger can delay a client.
+- [1020](1020-what-could-stop-settlement-on-ethereum.md) A second review of Ethereum: the contract held, but one faulty member, any fork, or retired keys could stop settlement.
 - [693](693-script-the-vote-before-its-sync.md) A scripted power loss at a handover finds a vote that leaves before its sync. Campaigns seldom did.
 
 ## The repository

@@ -19,6 +19,7 @@ mod init;
 mod ledger;
 mod load;
 mod member;
+mod receipt;
 mod run_args;
 mod sender_key;
 mod settle;
@@ -69,6 +70,7 @@ enum Command {
     Verify(verify::Args),
     Upgrade(upgrade::Args),
     Settle(settle::Args),
+    Receipt(receipt::Args),
     Status(status::Args),
     Fate(fate::Args),
     Follow(follow::Args),
@@ -120,6 +122,7 @@ fn run(command: Command, output: Output) -> Result {
         Command::Verify(args) => verify::run(args, output),
         Command::Upgrade(args) => upgrade::run(args, output),
         Command::Settle(args) => settle::run(args, output),
+        Command::Receipt(args) => receipt::run(args, output),
         Command::Status(args) => status::run(args, output),
         Command::Fate(args) => fate::run(args, output),
         Command::Follow(args) => follow::run(args, output),

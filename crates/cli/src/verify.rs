@@ -1,24 +1,33 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use larkspur_client::{Inclusion, Options};
-use larkspur_proof::{AbsenceProof, Digest, Error, Evidence, codec::Codec};
+use anyhow::anyhow;
+use larkspur_client::{Client, Inclusion, Options};
+use larkspur_proof::{AbsenceProof, Committees, Digest, Error, Evidence, codec::Codec};
+use serde_json::json;
+use tokio::sync::OnceCell;
 
 use crate::{
-    common::{Output, Result, TrustArgs},
+    common::{Advise, Exit, Failure, Output, Result, Stderr, TrustArgs},
     epoch::Listing,
-    user::{self, Accusation, Summary},
+    user::{self, Accusation, Document, Summary},
 };
 
-/// Verify a pre-confirmation, a forced receipt, a settlement proof, evidence or closing proofs, offline
+/// Verify pre-confirmations, settlement proofs, receipts, evidence or closing proofs, offline
 ///
-/// It reads the file and the committee file, and connects to nobody. A proof from a later epoch
+/// It reads the files and the committee file, and connects to nobody. A proof from a later epoch
 /// than that file's also needs --closing-proofs. A valid absence proof exits with 7, because it shows that its transaction is dead.
+///
+/// It checks every file, and exits with 0 only if all are valid.
 ///
 /// On Ethereum, a proof that rests on a round also needs --ethereum-url, or else --round-digest.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The proof. Its first four bytes say which kind it is
-    file: PathBuf,
+    /// A proof of any kind, the HTTP API's JSON with one, or a receipt from `larkspur receipt`
+    #[arg(value_name = "FILE", required_unless_present = "fingerprint")]
+    files: Vec<PathBuf>,
+    /// Check only the committee file, and print its fingerprint
+    #[arg(long, conflicts_with = "files")]
+    fingerprint: bool,
     /// On Ethereum: what the contract's `roundDigest` gives for the proof's round, in a finalized block
     #[arg(long, value_name = "HEX", value_parser = digest)]
     round_digest: Option<Digest>,
@@ -26,42 +35,101 @@ pub struct Args {
     committee: TrustArgs,
 }
 
-pub fn run(args: Args, output: Output) -> Result {
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args, output: Output) -> Result {
     let known = args.committee.load()?;
-    let bytes = user::read(&args.file)?;
-    if bytes.starts_with(b"LKCP") {
-        let mut known = known;
-        user::learn_file(&args.file, &mut known)?;
-        let listing = Listing::of(&known);
-        return output.print(&listing, format_args!("valid:\n{listing}"));
+    if args.fingerprint {
+        let (file, fingerprint) = (known.pinned(), known.pinned().fingerprint());
+        let json =
+            json!({ "fingerprint": fingerprint, "network": file.network(), "epoch": file.epoch() });
+        return output.print(&json, fingerprint);
     }
-    if bytes.starts_with(b"LKEV") {
-        let invalid = |error| user::invalid(&args.file, &error);
-        let evidence = Evidence::from_bytes(bytes).map_err(invalid)?;
-        let committee = known.nearest(evidence.first.certified.header().epoch);
-        let verdict = evidence.verify(committee).map_err(invalid)?;
-        let accusation = Accusation::of(&verdict, committee, &args.file);
-        return output.print(&accusation, format_args!("valid: {accusation}"));
+    let verifier = Verifier { args: &args, known, client: OnceCell::new(), output };
+    if let [path] = &args.files[..] {
+        return verifier.verify(path).await;
     }
-    if bytes.starts_with(b"LKAP") {
-        let proof = AbsenceProof::from_bytes(bytes);
-        let proof = proof.and_then(|proof| proof.verify(known.newest()).map(|()| proof));
-        return Err(user::dead(&proof.map_err(|error| user::invalid(&args.file, &error))?));
+    let mut exits = Vec::new();
+    for path in &args.files {
+        if let Err(failure) = verifier.verify(path).await {
+            exits.push(failure.exit());
+            failure.context(path.display().to_string()).report(output, &Stderr::Direct);
+        }
     }
-    let inclusion = user::decode_proof(&args.file)?;
-    let verified = match (inclusion.verify_with(&known), &args.round_digest) {
-        (Err(Error::NeedsChain), Some(digest)) => inclusion.verify_on_chain(&known, digest),
-        (Err(Error::NeedsChain), None) => Ok(ask_node(&args)?.position()),
-        (verified, _) => verified,
-    };
-    verified.map_err(|error| user::invalid(&args.file, &error))?;
-    let summary = Summary::of(&inclusion);
-    output.print(&summary, format_args!("valid: {summary}"))
+    let Some(&first) = exits.first() else { return Ok(()) };
+    let exit = if exits.contains(&Exit::Invalid) { Exit::Invalid } else { first };
+    Err(Failure::new(exit, anyhow!("{} of {} files did not verify", exits.len(), args.files.len())))
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn ask_node(args: &Args) -> Result<Inclusion> {
-    user::read_proof(&args.file, &user::connect(&args.committee, Options::default())?).await
+struct Verifier<'a> {
+    args: &'a Args,
+    known: Committees,
+    client: OnceCell<Client>,
+    output: Output,
+}
+
+impl Verifier<'_> {
+    async fn verify(&self, path: &Path) -> Result {
+        let (invalid, output) = (|error| user::invalid(path, &error), self.output);
+        let is_alone = self.args.files.len() == 1;
+        let bytes = match Document::read(path)? {
+            Document::Bytes(bytes) => bytes,
+            Document::Receipt(receipt) => {
+                let settlement = receipt.decode(path)?;
+                self.check(path, &Inclusion::Settled(settlement.proof.clone())).await?;
+                settlement.check(path, self.client().await?).await?;
+                return settlement.print("valid: ", path, output);
+            }
+        };
+        match bytes.first_chunk() {
+            Some(b"LKCP") => {
+                let mut known = self.known.clone();
+                user::learn(path, bytes, &mut known)?;
+                let listing = Listing::of(&known);
+                output.print(&listing, format_args!("valid:\n{listing}"))
+            }
+            Some(b"LKEV") => {
+                let evidence = Evidence::from_bytes(bytes).map_err(invalid)?;
+                let committee = self.known.nearest(evidence.first.certified.header().epoch);
+                let verdict = evidence.verify(committee).map_err(invalid)?;
+                let accusation = Accusation::of(&verdict, committee, path);
+                output.print(&accusation, format_args!("valid: {accusation}"))
+            }
+            // No exit code would be safe: 0 says that all are paid, and 7 allows paying again.
+            Some(b"LKAP") if !is_alone => Err(anyhow!("it is an absence proof"))
+                .advise("verify it by itself, as its exit code is its verdict"),
+            Some(b"LKAP") => {
+                let proof = AbsenceProof::from_bytes(bytes).map_err(invalid)?;
+                proof.verify(self.known.newest()).map_err(invalid)?;
+                Err(user::dead(&proof))
+            }
+            _ => {
+                let inclusion = user::decode_proof(path, bytes)?;
+                self.check(path, &inclusion).await?;
+                let mut summary = Summary::of(&inclusion);
+                summary.file = (!is_alone).then(|| path.to_owned());
+                output.print(&summary, format_args!("valid: {summary}"))
+            }
+        }
+    }
+
+    async fn check(&self, path: &Path, inclusion: &Inclusion) -> Result {
+        let verified = match (inclusion.verify_with(&self.known), &self.args.round_digest) {
+            (Err(Error::NeedsChain), Some(digest)) => {
+                inclusion.verify_on_chain(&self.known, digest)
+            }
+            (Err(Error::NeedsChain), None) => {
+                return user::verify_proof(path, inclusion, self.client().await?).await;
+            }
+            (verified, _) => verified,
+        };
+        verified.map(drop).map_err(|error| user::invalid(path, &error))
+    }
+
+    /// It is asked only what the user's Ethereum node can answer.
+    async fn client(&self) -> Result<&Client> {
+        let connect = async || user::connect(&self.args.committee, Options::default());
+        self.client.get_or_try_init(connect).await
+    }
 }
 
 /// Ethereum's tools write it with `0x`.

@@ -2,8 +2,9 @@
 
 use std::{fs, net::TcpListener, process::Command};
 
+use larkspur_api::json::base64;
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 struct Shop {
@@ -452,4 +453,183 @@ fn fetched_closing_proofs_let_verify_follow_the_committee_offline() {
     let files = ["old", "new", "forged", "epochs.lkcp", "evidence.lkev", "rival.lkcp"];
     assert_eq!(files.map(verify), [0, 0, 3, 0, 0, 6]);
     assert_eq!(shop.run("verify old --closing-proofs new").0, 3);
+}
+
+impl Shop {
+    /// Writes NAME.lkpc and NAME.lksp for the only transaction of a log, which round 5 settles.
+    fn settle(&self, name: &str, payload: &[u8]) -> (Preconfirmation, SettlementProof) {
+        const NOON_MS: u64 = 1_704_110_400_000;
+        let (network, via) = (self.fixture.committee.network(), Via::Either);
+        let draft = TransactionDraft { network, via, expiry_ms: NOON_MS, salt: 0, payload };
+        let (signed, mut log) = (draft.sign(&self.fixture.sender), self.fixture.log());
+        let held = log.append(NOON_MS, vec![signed.clone()]).preconfirmation(0).unwrap();
+        let proof = SettlementProof {
+            round: log.round(Round(5), NOON_MS + 61_500, Digest::ZERO, Vec::new()).round,
+            header: log.last.clone(),
+            header_path: merkle::Path::default(),
+            id: held.id,
+            entry: 0,
+            path: held.path.clone(),
+        };
+        let held = Preconfirmation { transaction: Some(signed), ..held };
+        self.write(&format!("{name}.lkpc"), held.to_bytes());
+        self.write(&format!("{name}.lksp"), proof.to_bytes());
+        (held, proof)
+    }
+
+    /// Writes NAME.json, and gives its text.
+    fn receipt(&self, name: &str) -> String {
+        let made = self.run(&format!("receipt {name}.lkpc --proof {name}.lksp --out {name}.json"));
+        assert_eq!(made.0, 0, "{}", made.1);
+        fs::read_to_string(self.dir.path().join(format!("{name}.json"))).unwrap()
+    }
+
+    #[track_caller]
+    fn assert_fails(&self, arguments: &str, code: i32, words: &str) {
+        let (exit, json) = self.run(arguments);
+        assert!(exit == code && json["error"].as_str().unwrap().contains(words), "{exit}: {json}");
+    }
+}
+
+#[test]
+fn a_receipt_says_who_paid_what_and_when_and_no_field_of_it_can_be_changed() {
+    let shop = Shop::new();
+    let (held, proof) = shop.settle("paid", b"pay 5 to Bo");
+    shop.settle("other", b"pay 500 to Bo");
+    let [receipt, other] = ["paid", "other"].map(|it| shop.receipt(it).parse::<Value>().unwrap());
+    let sender = shop.fixture.sender.public().to_string();
+    for (field, value) in [
+        ("sender", sender.as_str()),
+        ("payload_text", "pay 5 to Bo"),
+        ("position", "0:0"),
+        ("sequenced_at", "2024-01-01T12:00:00.000Z"),
+        ("settled_by", "2024-01-01T12:01:01.500Z"),
+    ] {
+        assert_eq!(receipt[field], value);
+        assert_eq!(shop.run("verify paid.json").1[field], value);
+    }
+
+    let verdict = |edits: &[(&str, Value)]| {
+        let mut edited = receipt.clone();
+        edits.iter().for_each(|(field, value)| edited[field] = value.clone());
+        shop.write("edited", edited.to_string().into());
+        shop.run("verify edited").0
+    };
+    for field in receipt.as_object().unwrap().keys().map(String::as_str).chain(["amount"]) {
+        assert_eq!([json!("1"), json!(2)].map(|it| verdict(&[(field, it)])), [3, 3], "{field}");
+    }
+    assert_eq!(verdict(&["transaction", "payload_text"].map(|it| (it, other[it].clone()))), 3);
+    let mut unsigned = held.transaction.unwrap().bytes().to_vec();
+    *unsigned.last_mut().unwrap() ^= 1;
+    let unsigned = base64(&Transaction::from_bytes(unsigned).unwrap());
+    assert_eq!(verdict(&[("transaction", unsigned.into())]), 3);
+
+    let earlier = RoundHeader { round: Round(4), ..proof.round.header };
+    let too_early = RoundHeader { settled_height: Height(0), ..earlier.clone() };
+    let Fixture { ledger, sender: stranger, .. } = &shop.fixture;
+    let rounds = [earlier.clone().sign(ledger), earlier.sign(stranger), too_early.sign(ledger)];
+    let dated = |it| [("earlier_round", base64(&it).into()), ("settled_by_round", "4".into())];
+    assert_eq!(rounds.map(|round| verdict(&dated(round))), [0, 3, 3]);
+
+    let twice = receipt.to_string().replacen('{', r#"{"payload_text":"pay 500 to Bo","#, 1);
+    shop.write("twice", twice.into());
+    shop.assert_fails("verify twice", 3, "duplicate field");
+    shop.assert_fails("receipt paid.lkpc --proof other.lksp", 3, "not that transaction's");
+    shop.assert_fails("receipt paid.lksp --proof paid.lksp", 3, "holds no transaction");
+    shop.assert_fails("receipt paid.lkpc --proof paid.lksp --out paid.json", 1, "already exists");
+}
+
+#[test]
+fn a_receipt_has_the_whole_payload_and_none_can_act_on_a_terminal_or_an_editor() {
+    let shop = Shop::new();
+    let hostile =
+        "café 支払 \"\n  sender    me\r\u{1b}[2J\u{7f}\u{9b}\u{202e}\u{2028}\u{200b}\u{e0041} end";
+    let largest = "\0".repeat(64 << 10);
+    for (name, payload) in [("hostile", hostile), ("largest", &largest)] {
+        shop.settle(name, payload.as_bytes());
+        let file = shop.receipt(name);
+        assert_eq!(file.parse::<Value>().unwrap()["payload_text"], payload);
+        let mut verify = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        verify.env_clear().current_dir(&shop.dir).args(["verify", &format!("{name}.json")]);
+        let printed = String::from_utf8(verify.output().unwrap().stdout).unwrap();
+        assert_eq!(printed.matches("\n  sender").count(), 1, "{printed}");
+        for text in [file, printed] {
+            let unusual = text.replace(|it| matches!(it, '\n' | ' '..='~'), "");
+            assert_eq!(unusual, if name == "hostile" { "é支払" } else { "" });
+        }
+    }
+    shop.settle("binary", &[0xff, 0]);
+    assert_eq!(shop.receipt("binary").parse::<Value>().unwrap()["payload_base64"], "/wA=");
+}
+
+#[test]
+fn verify_checks_every_file_and_succeeds_only_if_each_proves_something() {
+    let shop = Shop::new();
+    let (held, proof) = shop.settle("a", b"pay");
+    shop.receipt("a");
+    shop.write("moved", Preconfirmation { entry: 1, ..held }.to_bytes());
+    let absence =
+        AbsenceProof::sign(proof.round, shop.fixture.transaction(0, 9), &shop.fixture.ledger);
+    shop.write("dead", absence.to_bytes());
+    assert_eq!(shop.run("verify dead").0, 7);
+    for (others, code) in [("", 0), ("absent ", 1), ("absent moved ", 3), ("dead ", 1)] {
+        let output =
+            shop.command(&format!("verify a.lkpc {others}a.lksp a.json")).output().unwrap();
+        let lines = String::from_utf8(output.stdout).unwrap();
+        let valid = lines.lines().map(|line| line.parse::<Value>().unwrap()["file"].take());
+        assert_eq!(Vec::from_iter(valid), ["a.lkpc", "a.lksp", "a.json"]);
+        assert_eq!(output.status.code(), Some(code));
+        let errors = String::from_utf8(output.stderr).unwrap();
+        assert!(others.split_whitespace().all(|name| errors.contains(name)), "{errors}");
+    }
+}
+
+#[test]
+fn verify_reads_the_json_of_the_http_api_as_editors_save_it() {
+    let shop = Shop::new();
+    let (held, proof) = shop.settle("a", b"pay");
+    let answer = json!({ "preconfirmation": base64(&held), "id": held.id, "position": "0:0" });
+    shop.write("member", answer.to_string().into());
+    shop.write("saved", format!("\u{feff}{answer:#}\n").replace('\n', "\r\n").into());
+    shop.write("ledger", json!({ "stage": "settled", "proof": base64(&proof) }).to_string().into());
+    for (json, file) in [("member", "a.lkpc"), ("saved", "a.lkpc"), ("ledger", "a.lksp")] {
+        assert_eq!(shop.run(&format!("verify {json}")), (0, shop.run(&format!("verify {file}")).1));
+    }
+
+    for (bytes, cause) in [
+        (answer.to_string().replace("0:0", "7:7").into(), "its `position`"),
+        (answer.to_string().replace(r#""id":"0"#, r#""id":"1"#).into(), "its `id`"),
+        (utf16(&answer.to_string()), "UTF-16"),
+        (["\u{feff}".as_bytes(), &held.to_bytes()].concat(), "byte order mark"),
+        (json!({ "code": "pending" }).to_string().into(), "the refusal `pending`"),
+        (shop.fixture.json().into(), "JSON with no `preconfirmation`"),
+    ] {
+        shop.write("bad", bytes);
+        shop.assert_fails("verify bad", 3, cause);
+    }
+}
+
+/// As Windows PowerShell writes a command's output to a file.
+fn utf16(text: &str) -> Vec<u8> {
+    format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect()
+}
+
+#[test]
+fn verify_prints_the_fingerprint_of_a_committee_file() {
+    let shop = Shop::new();
+    let (code, json) = shop.run("verify --fingerprint");
+    assert_eq!((code, &json["fingerprint"]), (0, &json!(shop.fixture.committee.fingerprint())));
+    shop.write("wide", utf16(&shop.fixture.json()));
+    shop.assert_fails("verify --fingerprint --committee wide", 1, "UTF-16");
+}
+
+#[test]
+fn a_key_file_with_a_byte_order_mark_is_the_same_key() {
+    let shop = Shop::new();
+    let sender = shop.run("sender-key me.key").1["sender"].take();
+    let key = fs::read_to_string(shop.dir.path().join("me.key")).unwrap();
+    shop.write("me.key", format!("\u{feff}{}\r\n", key.trim()).into());
+    assert_eq!(shop.run("submit --sign-only --key me.key pay --out signed").0, 0);
+    let signed = Transaction::from_bytes(fs::read(shop.dir.path().join("signed")).unwrap());
+    assert_eq!(json!(signed.unwrap().sender()), sender);
 }

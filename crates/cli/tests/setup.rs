@@ -96,10 +96,53 @@ fn the_post_in_the_api_guide_gets_a_preconfirmation() {
     let post = shell_blocks(API).collect::<String>().replace("127.0.0.1:", "127.0.1.1:");
     let more = format!(
         r#"export LARKSPUR_COMMITTEE=committee.json
-         {{ {post} }} | grep -o '"preconfirmation":"[^"]*' | cut -d'"' -f4 | base64 -d > answer
-         larkspur verify answer | grep 'pay 5 to Bo'"#
+         {{ {post} }} | tee printed | grep -o '"preconfirmation":"[^"]*' | cut -d'"' -f4 | base64 -d > answer
+         larkspur verify answer | grep 'pay 5 to Bo'
+         grep -o '{{"preconfirmation"[^}}]*}}' printed > answer.json
+         larkspur verify answer.json | grep 'pay 5 to Bo'
+         larkspur receipt answer.json --wait --out receipt.json > first
+         position=$(awk '$1 == "position" {{ print $2 }}' first)
+         curl 127.0.1.5:7000/v1/positions/$position > settled.json
+         larkspur verify receipt.json settled.json | grep -c "^valid: settled at $position" | grep -x 2
+         # The ledger proves it by its newest round, and a later receipt still has the first.
+         until ! curl -s 127.0.1.5:7000/v1/positions/$position | cmp -s settled.json; do sleep 0.2; done
+         larkspur receipt payment.lktx --out later.json
+         [ "$(larkspur verify later.json | grep '^  settled')" = "$(grep '^  settled' first)" ]"#
     );
     follow_guide(RUNNING, &more);
+}
+
+#[test]
+fn a_new_member_limits_strangers_bytes_until_that_line_is_deleted() {
+    let start = shell_blocks(SETUP).nth(RUNNING - 1).unwrap();
+    let (start, _) = start.split_once("larkspur submit").unwrap();
+    let more = format!(
+        r#"{JOIN_ALDER} --empty-disk | grep 'delete `anonymous_kib_per_second` in alder/member.toml'
+         sed 's/^anonymous_kib_per_second.*/anonymous_kib_per_second = 128/' alder/member.toml > low.toml
+         refused 1 'anonymous_kib_per_second must be from 129' larkspur member --config low.toml
+         sed -i /^anonymous_kib_per_second/d alder/member.toml
+         {JOIN_ALDER} --empty-disk --json | grep '"anonymous_kib_per_second":null'
+         {start}
+         export LARKSPUR_COMMITTEE=committee.json
+         for n in $(seq 40); do
+           head -c 65536 /dev/zero | larkspur submit --sign-only --lifetime 200 --out $n.lktx
+           {{ printf '{{"transaction": "'; base64 -w0 $n.lktx; printf '"}}'; }} > $n.json
+         done
+         # Ten seconds' worth at once.
+         flood() {{
+           curl -sZ --parallel-immediate $(for n in $(seq 40); do
+             echo -s $1:7200/v1/transactions -d @$n.json -o $1.$n --next
+           done) -s $1:7300/livez
+           cat $1.*
+         }}
+         flood 127.0.1.2 > limited
+         flood 127.0.1.1 > open
+         grep -q '"preconfirmation"' limited
+         grep -q '"rate_limited"' limited
+         grep -q '"preconfirmation"' open
+         [ $(grep -c '"rate_limited"' open) = 0 ]"#
+    );
+    follow_guide(JOINED, &more);
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub fn read(path: &Path) -> Result<Vec<u8>, KeysError> {
     if fs::metadata(path).map_err(unreadable)?.permissions().mode() & 0o006 != 0 {
         return Err(KeysError::Exposed(path.to_owned()));
     }
-    crate::small_file::read(path).map_err(unreadable)
+    crate::small_file::read(path).and_then(crate::small_file::unmarked).map_err(unreadable)
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-/// Several times the largest of them, which is a pre-confirmation with a payload of 128 KiB.
+/// The largest is a receipt for 128 KiB of control characters, which takes 0.92 MiB.
 const MAX_MIB: u64 = 1;
 
 /// The whole file. It fails if that has more than 1 MiB.
@@ -27,5 +27,21 @@ pub fn read_at_most(path: &Path, mib: u64) -> io::Result<Vec<u8>> {
 
 /// The same, for a file of UTF-8.
 pub fn read_text(path: &Path) -> io::Result<String> {
-    io::read_to_string(read(path)?.as_slice())
+    io::read_to_string(unless_utf16(read(path)?)?.as_slice())
+}
+
+/// A text file without the byte order mark that some editors write. It fails for UTF-16.
+pub fn unmarked(text: Vec<u8>) -> io::Result<Vec<u8>> {
+    match text.strip_prefix("\u{feff}".as_bytes()) {
+        Some(rest) => Ok(rest.to_vec()),
+        None => unless_utf16(text),
+    }
+}
+
+fn unless_utf16(text: Vec<u8>) -> io::Result<Vec<u8>> {
+    if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = text[..] {
+        let message = "it begins with the byte order mark of UTF-16: save it as UTF-8";
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(text)
 }

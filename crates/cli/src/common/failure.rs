@@ -55,6 +55,11 @@ impl Failure {
         Self { error: self.error.context(context), ..self }
     }
 
+    /// The exit code that it causes.
+    pub fn exit(&self) -> Exit {
+        self.exit
+    }
+
     pub(super) fn is_reader_gone(&self) -> bool {
         self.error.is::<super::output::ReaderGone>()
     }

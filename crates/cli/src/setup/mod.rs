@@ -46,6 +46,7 @@ pub fn run(args: Args, output: Output) -> Result {
 
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
     let text = larkspur_store::small_file::read(path)
+        .and_then(larkspur_store::small_file::unmarked)
         .with_context(|| format!("cannot read {}", path.display()))?;
     let wrong = || format!("{} is not {what}", path.display());
     // The parser would quote the first digits of a key file that was given by mistake.

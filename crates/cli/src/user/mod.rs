@@ -1,11 +1,13 @@
 //! What the commands for merchants and market makers share.
 
 mod accusation;
+mod document;
 mod fate;
 mod files;
 mod payload;
 mod promise;
 mod proofs;
+mod receipt;
 mod signing;
 
 use anyhow::{Context, anyhow};
@@ -14,10 +16,14 @@ use larkspur_proof::codec::Codec;
 
 pub use self::{
     accusation::Accusation,
+    document::Document,
     fate::{Held, dead},
     files::{OutArgs, kind_of, read, transaction_in},
     promise::Promise,
-    proofs::{Summary, committees_for, decode_proof, invalid, learn_file, read_proof},
+    proofs::{
+        Summary, committees_for, decode_proof, invalid, learn, learn_file, read_proof, verify_proof,
+    },
+    receipt::{Receipt, Settlement},
     signing::{TransactionArgs, predecessor, require_network},
 };
 use crate::common::{Advise, Exit, Failure, NAME_A_NODE, Result, TrustArgs, for_client};

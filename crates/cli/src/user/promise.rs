@@ -11,7 +11,7 @@ use crate::common::{Exit, Failure, Result};
 
 /// The verified proof in a file that the user named, if it holds one.
 #[derive(Default)]
-pub struct Promise(Option<Inclusion>);
+pub struct Promise(pub Option<Inclusion>);
 
 impl Promise {
     pub async fn in_file(path: &Path, client: &Client) -> Self {

@@ -22,17 +22,29 @@ const MAX_CLOSING_PROOFS_MIB: u64 = 64;
 
 /// Reads a proof of any kind, and verifies it. It asks nobody but the user's Ethereum node.
 pub async fn read_proof(path: &Path, client: &Client) -> Result<Inclusion> {
-    let inclusion = decode_proof(path)?;
-    match client.verify_inclusion(&inclusion).await {
-        Ok(_) => Ok(inclusion),
+    let inclusion = decode_proof(path, read(path)?)?;
+    verify_proof(path, &inclusion, client).await.map(|()| inclusion)
+}
+
+/// The same for one that has been read from `path`.
+pub async fn verify_proof(path: &Path, inclusion: &Inclusion, client: &Client) -> Result {
+    blame(path, client.verify_inclusion(inclusion).await)
+}
+
+/// The SDK's verdict on something from the file at `path`.
+pub(super) fn blame<T>(
+    path: &Path,
+    verdict: std::result::Result<T, larkspur_client::Error>,
+) -> Result {
+    match verdict {
+        Ok(_) => Ok(()),
         Err(larkspur_client::Error::FalseProof(error)) => Err(invalid(path, &error)),
         Err(error) => Err(explain(error)),
     }
 }
 
-/// Reads a proof of any kind, and verifies nothing.
-pub fn decode_proof(path: &Path) -> Result<Inclusion> {
-    let bytes = read(path)?;
+/// Decodes a proof of any kind that has been read from `path`, and verifies nothing.
+pub fn decode_proof(path: &Path, bytes: Vec<u8>) -> Result<Inclusion> {
     let decoded = match bytes.first_chunk() {
         Some(b"LKPC") => Codec::from_bytes(bytes).map(Inclusion::Certified),
         Some(b"LKFR") => Codec::from_bytes(bytes).map(Inclusion::Accepted),
@@ -73,6 +85,11 @@ pub fn learn_file(path: &Path, known: &mut Committees) -> Result {
     let bytes = larkspur_store::small_file::read_at_most(path, MAX_CLOSING_PROOFS_MIB)
         .with_context(|| format!("cannot read {}", path.display()))
         .advise("make the file with `larkspur epoch fetch --out FILE`")?;
+    learn(path, bytes, known)
+}
+
+/// The same for closing proofs that have been read from `path`.
+pub fn learn(path: &Path, bytes: Vec<u8>, known: &mut Committees) -> Result {
     known.learn_file(bytes).map_err(|error| match known.rivals().cloned().map(Box::new) {
         Some(evidence) => explain(Contradiction::RivalClosings { evidence }.into()),
         None => invalid(path, &error),
@@ -203,7 +220,7 @@ impl Summary {
 const NO_PAYLOAD: &str = "not in this proof: it is that of the transaction with this id";
 
 /// Quoted and escaped if it is text. Its end may be what matters, such as the number of an order.
-fn in_full(payload: &[u8]) -> String {
+pub(super) fn in_full(payload: &[u8]) -> String {
     match str::from_utf8(payload) {
         Ok(text) => format!("{text:?}"),
         Err(_) => format!("not text, in base64: {}", BASE64_STANDARD.encode(payload)),

@@ -72,6 +72,10 @@ async fn dev_takes_a_payment_to_its_settlement_proof_and_a_forced_transaction_to
     let mut proof = SettlementProof::from_bytes(fs::read(dir.join("paid.lksp")).unwrap()).unwrap();
     let offline = format!("--round-digest 0x{}", proof.round.header.digest());
     run(dir, 0, &format!("verify paid.lksp {offline}")).await;
+    assert_eq!(with_node(0, "receipt paid.lkpc --out paid.json").await["payload_text"], "hello");
+    with_node(0, "verify paid.json paid.lksp").await;
+    run(dir, 0, &format!("verify paid.json {offline}")).await;
+    assert_says(&run(dir, 1, "verify paid.json").await, "--ethereum-url");
     proof.round.header.closed_ms += 1;
     fs::write(dir.join("forged.lksp"), proof.to_bytes()).unwrap();
     with_node(3, "verify forged.lksp").await;
