@@ -23,3 +23,4 @@ The price is paid only by networks with a short lifetime: [a Byzantine quorum ca
 
 Entry 821 had moved them to a lifetime of 250 s, so that a log of 20 batches could still start midway, and they no longer met the default at all. They have 300 s again.
 One run in 16 of `hostile_caller` keeps the short lifetime and its short log. One in 64 starts midway in a log of 270 batches, and a planted bug that ignores the look-back must be found there.
+At first it was not: those runs never synced, and so stopped at the 64 batches of one write. They now sync, and then try to derive below the floor, as do some short runs.

@@ -114,7 +114,31 @@ impl Caller {
             if self.safety.log().last().height <= Height(made_before) {
                 self.adopt(&mut Choices(&[]));
             }
+            // One write holds only so many batches.
+            if !self.safety.may_adopt() {
+                self.sync_all(&mut Choices(&[]));
+            }
         }
+    }
+
+    /// Fetches more of that log, perhaps loses its end in a restart, and then has the member join too
+    /// soon and derive the next block. Random calls seldom get that far below the floor (R4, R18).
+    pub fn derive_early(&mut self, choices: &mut Choices) -> Option<()> {
+        let plainly = &mut Choices(&[]);
+        (0..choices.below(20)).for_each(|_| _ = self.adopt(plainly));
+        if choices.one_in(2) {
+            self.sync_all(plainly);
+            self.disk.cut_log(self.disk.batches.len().saturating_sub(choices.below(8).into()));
+            self.restart();
+        }
+        self.safety.join();
+        let root = self.safety.tree().root().ballot.block;
+        let next = self.peers.proposals.iter().rfind(|it| it.block.parent == root)?.clone();
+        self.fill(&next);
+        self.peers.note_votes(next.block.ballot(), OTHERS);
+        _ = self.safety.on_qc(MemberId(1), peers::qc(next.block.ballot(), OTHERS), true);
+        OTHERS.iter().for_each(|from| self.safety.on_claim(from, next.id(), MemberSet(15)));
+        self.sign_early(plainly)
     }
 
     pub fn step(&mut self, choices: &mut Choices) {

@@ -81,14 +81,17 @@ impl Choices<'_> {
 fn run(input: &[u8]) -> bool {
     let mut choices = Choices(&input[..input.len().min(MOST_INPUT_BYTES)]);
     // The last byte decides, so that the other runs have all of the input for their calls.
-    let (peers, starts_midway) = match choices.0.last() {
-        Some(byte) if byte % 16 == 15 => (Peers::new(&BRIEF), true),
-        Some(byte) if byte % 64 == 14 => (LONG_LOG.clone(), true),
-        _ => (Peers::new(committee()), false),
-    };
-    let mut caller = Caller::new(peers);
-    if starts_midway {
+    let kind = choices.0.last().map_or(0, |byte| byte % 64);
+    let (derives_early, is_brief) = (matches!(kind, 13 | 14), kind == 13 || kind % 16 == 15);
+    let mut caller = Caller::new(match kind {
+        14 => LONG_LOG.clone(),
+        _ => Peers::new(if is_brief { &BRIEF } else { committee() }),
+    });
+    if derives_early || is_brief {
         caller.start_midway(&mut choices);
+    }
+    if derives_early {
+        caller.derive_early(&mut choices);
     }
     while !choices.0.is_empty() {
         caller.step(&mut choices);
