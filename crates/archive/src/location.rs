@@ -1,6 +1,6 @@
 //! Turning a URL into an object store.
 
-use std::{fs, io, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fs, io, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use object_store::{
     ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider,
@@ -49,6 +49,9 @@ pub enum LocationError {
     /// The directory cannot be found or made.
     #[error("cannot use the directory {0}")]
     Directory(PathBuf, #[source] io::Error),
+    /// Two of a node's archives are one.
+    #[error("one archive is named twice, and would count as two copies")]
+    Repeated,
     /// No keys were given for S3.
     #[error(
         "S3 needs both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SKIP_SIGNATURE=true \
@@ -94,6 +97,21 @@ fn is_name(text: &str) -> bool {
 }
 
 impl Location {
+    /// Fails if two of these texts name one place.
+    pub fn require_distinct(texts: &[String]) -> Result<(), LocationError> {
+        let mut seen = BTreeSet::new();
+        for text in texts {
+            let place = match text.parse()? {
+                Self::Directory(path) => (None, prefix_of(&path)?),
+                Self::S3 { bucket, prefix } => (Some(bucket), prefix),
+            };
+            if !seen.insert(place) {
+                return Err(LocationError::Repeated);
+            }
+        }
+        Ok(())
+    }
+
     /// Opens the store, and makes no request. `variable` looks up an environment variable.
     pub fn open(
         &self,
@@ -105,15 +123,7 @@ impl Location {
                 let ready = match access {
                     Access::Read => fs::read_dir(path).map(drop),
                     Access::Await => {
-                        let found = fs::canonicalize(path).or_else(|_| std::path::absolute(path));
-                        let found =
-                            found.map_err(|error| LocationError::Directory(path.clone(), error))?;
-                        // A URL's parser removes any `..`, which an object's name may not have.
-                        let url = Url::from_file_path(found)
-                            .ok()
-                            .and_then(|it| Url::parse(it.as_str()).ok());
-                        let prefix = url.and_then(|it| Path::from_url_path(it.path()).ok());
-                        let prefix = prefix.ok_or(LocationError::Url)?;
+                        let prefix = prefix_of(path)?;
                         return Ok(Arc::new(PrefixStore::new(LocalFileSystem::new(), prefix)));
                     }
                     Access::Write => create_durably(path),
@@ -128,6 +138,15 @@ impl Location {
             }
         }
     }
+}
+
+/// The name, from the file system's root, of a directory that need not exist.
+fn prefix_of(path: &std::path::Path) -> Result<Path, LocationError> {
+    let found = fs::canonicalize(path).or_else(|_| std::path::absolute(path));
+    let found = found.map_err(|error| LocationError::Directory(path.to_owned(), error))?;
+    // A URL's parser removes any `..`, which an object's name may not have.
+    let url = Url::from_file_path(found).ok().and_then(|it| Url::parse(it.as_str()).ok());
+    url.and_then(|it| Path::from_url_path(it.path()).ok()).ok_or(LocationError::Url)
 }
 
 /// The library syncs what it makes below the archive's directory, but not that directory's name.
@@ -228,6 +247,20 @@ fn is_endpoint(text: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_archive_under_two_names_is_not_two_copies() {
+        for (names, are_distinct) in [
+            (["s3://a/log", "s3://a/log/"], false),
+            (["nowhere/log", "nowhere/other/../log/"], false),
+            (["/nowhere/log", "file:///nowhere/log"], false),
+            (["s3://a/log", "s3://b/log"], true),
+            (["s3://a/log", "/log"], true),
+        ] {
+            let checked = Location::require_distinct(&names.map(String::from));
+            assert_eq!(checked.is_ok(), are_distinct, "{names:?}");
+        }
+    }
 
     /// These tests build no client, so none of them could make a request even if a check were gone.
     fn settings(variables: &[(&str, &str)]) -> Result<S3Settings, LocationError> {

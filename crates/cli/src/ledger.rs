@@ -181,6 +181,7 @@ async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
         return Err(anyhow::anyhow!("--archive-copies is more than the number of archives"))
             .advise("repeat --archive");
     }
+    larkspur_archive::Location::require_distinct(&args.archive).advise("check each --archive")?;
     let tls_files = args.tls_certificate.zip(args.tls_key);
     let tls = tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?;
     reload_tls_on_hangup(tls.clone())?;

@@ -299,6 +299,7 @@ impl Config {
                 url.parse::<Location>()?.open(Access::Await, |it| std::env::var(it).ok())?;
             Ok(Archive::new(store, committee.clone()))
         };
+        Location::require_distinct(&self.archives)?;
         self.archives.iter().map(open).collect()
     }
 
