@@ -1,6 +1,11 @@
 //! Pruning (G28), and serving what has been pruned from the archives.
 
-use std::{future::pending, num::NonZero, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    num::NonZero,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use larkspur_api::{Code, Refusal, server::Connection};
@@ -61,6 +66,7 @@ impl Ledger {
                 return pending().await;
             };
             retention = updated;
+            self.metrics.waits_for_archives.store(gate.is_held_up(), Relaxed);
             unneeded.into_iter().flatten().for_each(|unneeded| gate.release(unneeded));
             sleep(PERIOD).await;
         }
