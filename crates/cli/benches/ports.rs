@@ -33,7 +33,7 @@ async fn main() -> ExitCode {
     let binary = env::var("LARKSPUR_BIN").unwrap_or(env!("CARGO_BIN_EXE_larkspur").into());
     let mut exit = ExitCode::SUCCESS;
     println!("p50_ms  p99_ms  rise_ms  peak_mib  attack");
-    for server in [Server::Member, Server::Follower, Server::Ledger] {
+    for server in [Server::Member, Server::Follower, Server::Ledger, Server::FollowerAsLedger] {
         let network = Network::start(&PathBuf::from(&binary)).await;
         let [p50, calm_p99] = p50_p99_ms(&network, server).await;
         let memory_mib = network.peak_memory_mib(server);

@@ -65,6 +65,7 @@ pub const TARGETS: &[Target] = &[
     servers::MEMBER_API,
     servers::LEDGER_API,
     servers::WATCHER_API,
+    servers::SETTLED_API,
     servers::ADMIN_API,
     servers::LINK,
     servers::CLIENT,

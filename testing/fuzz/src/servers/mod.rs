@@ -3,6 +3,7 @@
 mod client;
 mod ethereum;
 mod fake_server;
+mod follower;
 mod ledger;
 mod ledger_readers;
 mod link;
@@ -21,6 +22,7 @@ use larkspur_proof::{Transaction, codec::Codec};
 pub use self::{
     client::CLIENT,
     ethereum::ETHEREUM_NODE,
+    follower::SETTLED_API,
     ledger::{LEDGER_API, Ledger},
     ledger_readers::LEDGER_READERS,
     link::LINK,

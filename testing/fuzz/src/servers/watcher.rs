@@ -22,13 +22,13 @@ use crate::{
 
 const TAKE_IN: &[u8] = b"POST /v1/preconfirmations\n";
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+pub(super) static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(1).enable_all().build().expect("it can start")
 });
 
 /// A watcher's directory, with nothing but the chain in it.
-static CHAIN: LazyLock<Snapshot> = LazyLock::new(|| {
+pub(super) static CHAIN: LazyLock<Snapshot> = LazyLock::new(|| {
     let dir = tempfile::tempdir().expect("there is a temporary directory");
     let mut store = open_store(&dir.path().join("log")).expect("it is empty");
     SAMPLE.batches.iter().for_each(|batch| append(&mut store, batch));
@@ -36,7 +36,7 @@ static CHAIN: LazyLock<Snapshot> = LazyLock::new(|| {
     Snapshot::of(dir.path())
 });
 
-static UNREACHABLE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
+pub(super) static UNREACHABLE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
     let mut file = committee().file().clone();
     file.members.iter_mut().for_each(|member| member.url = NOWHERE.into());
     file.ledger.url = NOWHERE.into();

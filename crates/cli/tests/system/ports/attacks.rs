@@ -72,7 +72,8 @@ pub fn against(server: Server, network: &Network) -> Vec<Attack> {
     let own = match server {
         Server::Member => [of_the_log(network), of_a_member(network)].concat(),
         Server::Follower => [of_the_log(network), of_a_follower(network)].concat(),
-        Server::Ledger => of_the_ledger(network),
+        Server::Ledger => [of_the_ledger(network), of_the_settled_log(network)].concat(),
+        Server::FollowerAsLedger => [read_only(), of_the_settled_log(network)].concat(),
     };
     [standard(server), reads(server, network), own].concat()
 }
@@ -232,18 +233,12 @@ fn of_the_ledger(network: &Network) -> Vec<Attack> {
     uncertified.header.log_time_ms += 1;
     let empties = Request::raw_grpc(&method("Post"), &[10, 0].repeat(MAX_MESSAGE_BYTES / 2));
     let repeat = [network.large.certified.to_bytes(), vec![0; 16 << 20]].concat();
-    let read = v1::ReadRequest { from_height: header.height.0, count: 1 };
-    let read = Request::grpc(&method("Read"), &read);
-    let rounds = v1::RoundsRequest { from_round: header.round().0 };
-    let rounds = Request::grpc(&method("Rounds"), &rounds);
     let draft = network.client.draft(&[], Duration::ZERO);
     let absent =
         TransactionDraft { expiry_ms: network.small.certified.header().log_time_ms - 1, ..draft };
     let absent = absent.sign(&SecretKey::from_seed(&[1; 32]));
     let absence = v1::AbsenceRequest { transaction: absent.bytes().clone() };
     let settled = network.large.transaction.as_ref().unwrap();
-    let settle =
-        v1::SettleRequest { heights: (1..).take(larkspur_api::MAX_SETTLE_HEIGHTS).collect() };
     let witness = |request| Request::grpc(&method("Witness"), &request);
     let waiting = v1::WitnessRequest { wait: true, ..Default::default() };
     let (id, slot) = (*settled.id(), header.first);
@@ -266,6 +261,20 @@ fn of_the_ledger(network: &Network) -> Vec<Attack> {
         Attack::new(Kind::Served, "a repeat in a large batch", force(settled)),
         Attack::new(Kind::Refused, "a forgery", force(&forged(network))),
         Attack::new(Kind::Served, "a repeat in a large batch", in_json("/v1/forced", settled)),
+        Attack::new(Kind::Served, "plain", Request::grpc(&method("ProveAbsence"), &absence)),
+        Attack::new(Kind::Served, "plain", in_json("/v1/absences", &absent)),
+    ]
+}
+
+fn of_the_settled_log(network: &Network) -> Vec<Attack> {
+    let (method, header) = (|name| Server::Ledger.method(name), &network.large.certified.header());
+    let read = v1::ReadRequest { from_height: header.height.0, count: 1 };
+    let read = Request::grpc(&method("Read"), &read);
+    let rounds = v1::RoundsRequest { from_round: header.round().0 };
+    let rounds = Request::grpc(&method("Rounds"), &rounds);
+    let settle =
+        v1::SettleRequest { heights: (1..).take(larkspur_api::MAX_SETTLE_HEIGHTS).collect() };
+    vec![
         Attack::new(Kind::Served, "a large batch", read.clone()),
         Attack::new(Kind::Unread, "a large batch", read),
         Attack::new(Kind::Served, "from a large round", rounds.clone()),
@@ -273,9 +282,18 @@ fn of_the_ledger(network: &Network) -> Vec<Attack> {
         Attack::get(Kind::Served, "a large round", "/v1/rounds/{round}", header.round()),
         Attack::new(Kind::Served, "the most heights", Request::grpc(&method("Settle"), &settle)),
         Attack::new(Kind::Served, "plain", Request::get("/v1/settlements?heights=1,2,3")),
-        Attack::new(Kind::Served, "plain", Request::grpc(&method("ProveAbsence"), &absence)),
-        Attack::new(Kind::Served, "plain", in_json("/v1/absences", &absent)),
     ]
+}
+
+/// The ledger's calls that a follower refuses.
+fn read_only() -> Vec<Attack> {
+    let calls = ["Post", "Force", "ProveAbsence", "Witness"]
+        .map(|name| Request::raw_grpc(&Server::Ledger.method(name), &[]));
+    let posts = ["/v1/forced", "/v1/absences"].map(|path| Request::post(path, ""));
+    let empties =
+        Request::raw_grpc(&Server::Ledger.method("Post"), &[10, 0].repeat(MAX_SUBMIT_BYTES / 2));
+    let refused = calls.into_iter().chain(posts).map(|it| Attack::new(Kind::Refused, "plain", it));
+    refused.chain([Attack::new(Kind::Garbage, "empty batches", empties)]).collect()
 }
 
 /// What has become of an attack so far.

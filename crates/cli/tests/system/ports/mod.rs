@@ -88,3 +88,8 @@ async fn every_endpoint_of_a_follower_serves_a_light_client_under_attack() {
 async fn every_endpoint_of_the_ledger_serves_a_light_client_under_attack() {
     attack_every_endpoint(Server::Ledger).await;
 }
+
+#[tokio::test]
+async fn every_endpoint_of_a_followers_ledger_port_serves_a_light_client_under_attack() {
+    attack_every_endpoint(Server::FollowerAsLedger).await;
+}

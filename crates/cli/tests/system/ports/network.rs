@@ -34,11 +34,16 @@ pub enum Server {
     Member,
     Follower,
     Ledger,
+    /// The port of a follower's `--ledger-listen`.
+    FollowerAsLedger,
 }
 
 impl Server {
     pub fn method(self, name: &str) -> String {
-        let service = if self == Self::Ledger { "Ledger" } else { "Member" };
+        let service = match self {
+            Self::Member | Self::Follower => "Member",
+            Self::Ledger | Self::FollowerAsLedger => "Ledger",
+        };
         format!("/larkspur.v1.{service}/{name}")
     }
 }
@@ -49,7 +54,8 @@ pub struct Network {
     /// Of a transaction in a small batch, which has settled.
     pub small: Preconfirmation,
     pub client: Client,
-    follower: (Child, SocketAddr),
+    /// With the addresses of its two ports.
+    follower: (Child, SocketAddr, SocketAddr),
     cluster: Cluster,
 }
 
@@ -106,15 +112,17 @@ async fn settle(client: &Client, count: usize, payload_bytes: usize) -> Preconfi
     proof
 }
 
-async fn start_follower(binary: &Path, cluster: &Cluster) -> (Child, SocketAddr) {
+async fn start_follower(binary: &Path, cluster: &Cluster) -> (Child, SocketAddr, SocketAddr) {
     let (layout, mut command) = (cluster.layout(), Command::new(binary));
     command.args(["--json", "follower", "--listen", "127.0.0.1:0", "--committee"]);
     command.arg(layout.committee()).arg("--data").arg(layout.dir().join("follower"));
+    command.args(["--ledger-listen", "127.0.0.1:0"]);
     command.stderr(File::create(layout.dir().join("logs/follower.log")).unwrap());
     let mut child = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let line = BufReader::new(child.stdout.as_mut().unwrap()).lines().next_line().await;
     let started: serde_json::Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
-    (child, address(started["url"].as_str().unwrap()))
+    let [own, as_ledger] = ["url", "ledger_url"].map(|it| address(started[it].as_str().unwrap()));
+    (child, own, as_ledger)
 }
 
 impl Network {
@@ -129,6 +137,7 @@ impl Network {
         let settled = async { (settle(&client, 1, 100).await, settle(&client, 47, 65_536).await) };
         let (small, large) = timeout(TIMEOUT, settled).await.expect("they settle");
         insist(follower.1, &look_up(Server::Follower, &large)).await;
+        insist(follower.2, &look_up(Server::FollowerAsLedger, &large)).await;
         Self { large, small, client, follower, cluster }
     }
 
@@ -141,6 +150,7 @@ impl Network {
         match server {
             Server::Member => address(&file.members[0].url),
             Server::Follower => self.follower.1,
+            Server::FollowerAsLedger => self.follower.2,
             Server::Ledger => address(&file.ledger.url),
         }
     }
@@ -150,7 +160,7 @@ impl Network {
         let dir = self.cluster.layout().dir().display();
         let argument = match server {
             Server::Member => format!("{dir}/member-0/"),
-            Server::Follower => format!("{dir}/follower\0"),
+            Server::Follower | Server::FollowerAsLedger => format!("{dir}/follower\0"),
             Server::Ledger => format!("{dir}/ledger/"),
         };
         let process = fs::read_dir("/proc").unwrap().flatten().find(|process| {
@@ -164,8 +174,12 @@ impl Network {
 
     /// Every path in the server's router, which it logs as it starts.
     pub fn routes(&self, server: Server) -> BTreeSet<String> {
-        let name = if server == Server::Member { "member-0".into() } else { format!("{server:?}") };
-        let log = self.cluster.layout().dir().join(format!("logs/{}.log", name.to_lowercase()));
+        let name = match server {
+            Server::Member => "member-0",
+            Server::Follower | Server::FollowerAsLedger => "follower",
+            Server::Ledger => "ledger",
+        };
+        let log = self.cluster.layout().dir().join(format!("logs/{name}.log"));
         let (log, address) = (fs::read_to_string(log).unwrap(), self.address(server));
         let (_, paths) = log.split_once(&format!("address={address} paths=\"")).expect(&log);
         paths.split('"').next().unwrap().split(' ').map(String::from).collect()
@@ -190,6 +204,11 @@ impl Network {
                     link.ask(&Request::post("/v1/preconfirmations", self.small.to_bytes())).await?;
                 }
                 Server::Ledger => _ = link.ask(&force(&transaction)).await?,
+                // It takes no writes.
+                Server::FollowerAsLedger => {
+                    let path = format!("/v1/settlements?heights={}", self.small.header().height);
+                    link.ask(&Request::get(path)).await?;
+                }
             }
             link.ask(&look_up(server, &self.small)).await.map(drop)
         };
