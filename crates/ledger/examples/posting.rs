@@ -19,7 +19,7 @@ use larkspur_ledger::{
     poster::{self, Role, Source},
 };
 use larkspur_proof::{
-    Height, MemberId, Signature, TransactionDraft, Via, codec::Codec, fixtures::Fixture,
+    Height, MemberId, SecretKey, Signature, TransactionDraft, Via, codec::Codec, fixtures::Fixture,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -55,6 +55,9 @@ struct Args {
     /// This many neighbours are dead, and each second the next ones instead
     #[arg(long, default_value_t = 0)]
     dead: u8,
+    /// The posters show no member's token, so they get no assignments and post one at a time
+    #[arg(long)]
+    anonymous: bool,
 }
 
 /// A log made beforehand, which comes to light at the committee's pace.
@@ -135,7 +138,13 @@ async fn main() -> Result<()> {
     let url = format!("http://{}", delayed.local_addr()?);
     tokio::spawn(delay(delayed, direct, Duration::from_millis(args.round_trip_ms) / 2));
 
-    let connect = |_| StandIn::new(&url, fixture.committee.clone());
+    let connect = |member| {
+        let identity = SecretKey::from_seed(&Fixture::seed(member));
+        let ledger = StandIn::new(&url, fixture.committee.clone());
+        ledger.map(
+            |it| if args.anonymous { it } else { it.authenticated(MemberId(member), identity) },
+        )
+    };
     let handles = (0..MEMBERS).map(connect).collect::<Result<_, _>>()?;
     let posters = tokio::spawn(run_posters(handles, certified.clone(), args.dead));
     watch(&StandIn::new(&format!("http://{direct}"), fixture.committee.clone())?, &certified)

@@ -54,6 +54,8 @@ pub struct Status {
     pub round_length: Duration,
     /// Batches that are damaged or lost on its disk, and that it wants posted again.
     pub damaged: Range<Height>,
+    /// Whether the caller is a member, and should post only what the ledger assigns to it (G15a).
+    pub is_assigning: bool,
 }
 
 /// The answer to a post.
@@ -168,9 +170,21 @@ impl StandIn {
     /// Posts encoded batches of consecutive heights. Posts may overlap in time: one that arrives
     /// early waits a little for those before it.
     pub async fn post(&self, batches: Vec<Bytes>) -> Result<Posted, Refusal> {
-        let request = self.request(v1::PostRequest { batches });
+        let request = self.request(v1::PostRequest { batches, newest_height: 0 });
         let v1::PostResponse { status, repeats, .. } = answer(self.bulk().post(request)).await?;
         Ok(Posted { status: self.verify_status(status.unwrap_or_default())?, repeats })
+    }
+
+    /// Asks which of the heights up to `newest` this member should post now (G15a). There may be none.
+    pub(crate) async fn ask_for_assignment(
+        &self,
+        newest: Height,
+    ) -> Result<(Status, Range<Height>), Refusal> {
+        let request = self.request(v1::PostRequest { batches: vec![], newest_height: newest.0 });
+        let answered = answer(self.client.clone().post(request)).await?;
+        let from = Height(answered.assigned_from);
+        let status = self.verify_status(answered.status.unwrap_or_default())?;
+        Ok((status, from..from.plus(answered.assigned_count.into())))
     }
 
     /// The ledger's status.
@@ -330,7 +344,13 @@ impl StandIn {
         let from = Height(status.damaged_from);
         let damaged = from..from.plus(u64::from(status.damaged_count).min(MAX_POST_BATCHES as u64));
         let posted_height = Height(status.posted_height);
-        Ok(Status { posted_height, final_round, round_length, damaged })
+        Ok(Status {
+            posted_height,
+            final_round,
+            round_length,
+            damaged,
+            is_assigning: status.assigning,
+        })
     }
 }
 

@@ -15,7 +15,7 @@ const MAX_GRACE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Schedule {
     /// The poster polls once per cycle, at this phase of it.
-    cycle: Duration,
+    pub(super) cycle: Duration,
     phase: Duration,
     /// How long a batch may go unposted before the poster takes over.
     pub(super) grace: Duration,

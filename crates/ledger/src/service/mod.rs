@@ -1,6 +1,7 @@
 //! The stand-in ledger as a process: one writer thread, and handlers that check and read.
 
 mod admin;
+mod assignments;
 mod capacity;
 mod clock;
 mod feeds;
@@ -18,7 +19,10 @@ mod rollback;
 mod witnesses;
 mod writer;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use axum::middleware::from_fn_with_state;
 use futures::{FutureExt, future::join};
@@ -40,6 +44,7 @@ pub use self::pruning::Pruning;
 pub use self::rollback::{SEEN_RECEIPT_HEADER, SEEN_ROUND_HEADER};
 use self::{
     admin::Metrics,
+    assignments::Assignments,
     capacity::Capacity,
     clock::Reading,
     recent_slots::RecentSlots,
@@ -159,6 +164,7 @@ impl Service {
             tip: writer.tip(),
             commands: sender,
             queued,
+            assignments: Mutex::default(),
             metrics: Metrics::default(),
         };
         Ok(Self {
@@ -176,6 +182,15 @@ impl Service {
     #[must_use]
     pub fn with_test_controls(self, has_test_controls: bool) -> Self {
         Self { has_test_controls, ..self }
+    }
+
+    /// Stripes posting at any rate (G15a).
+    // Gains tests that do not depend on the machine's speed. Off because members then call the ledger
+    // all the time, and only it can make one take over. Turn it on only in tests (journal 981).
+    #[must_use]
+    pub fn always_assigning(self, is_on: bool) -> Self {
+        self.ledger.assignments().ignores_rate = is_on;
+        self
     }
 
     /// Prunes what these archives have, and serves that from them (G28). With none it prunes nothing.
@@ -244,6 +259,7 @@ struct Ledger {
     commands: mpsc::Sender<Command>,
     /// The greatest height that has been handed to the writer.
     queued: watch::Sender<Height>,
+    assignments: Mutex<Assignments>,
     capacity: Capacity,
     metrics: Metrics,
 }

@@ -1,22 +1,62 @@
 //! The checks of a post that can run in parallel, before it reaches the writer. Cheapest first.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, MutexGuard},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use larkspur_api::{Code, Refusal, server::Connection};
+use larkspur_api::{Code, Refusal, fair_share::Party, server::Connection};
 use larkspur_proof::{
-    Batch, CertifiedHeader, ClosingProof, Height,
+    Batch, CertifiedHeader, ClosingProof, Height, MemberId,
     codec::{Codec, length},
 };
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
-use super::{Ledger, writer::Command};
+use super::{Ledger, assignments::Assignments, writer::Command};
 use crate::{MAX_POST_BATCHES, Rejection};
 
 /// How long a post that has overtaken earlier ones waits for them, unless a round is shorter.
 const GAP_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A post that has been checked. Its caller may leave at any moment, and its heights are then awaited again.
+struct Arrival<'a>(&'a Ledger, Range<Height>);
+
+impl Drop for Arrival<'_> {
+    fn drop(&mut self) {
+        self.0.assignments().depart(&self.1);
+    }
+}
+
+fn member(party: Party) -> Option<MemberId> {
+    if let Party::Member(member) = party { Some(member) } else { None }
+}
+
 impl Ledger {
+    pub(super) fn assignments(&self) -> MutexGuard<'_, Assignments> {
+        self.assignments.lock().expect("nothing panics while it is held")
+    }
+
+    /// Striped posting (G15a): whether `party` should ask for assignments.
+    pub(super) fn is_assigning(&self, party: Party) -> bool {
+        member(party).is_some() && self.assignments().is_active(Instant::now())
+    }
+
+    /// The heights up to `newest` that `party` should post now. There may be none.
+    pub(super) fn assign(&self, party: Party, newest: Height) -> Range<Height> {
+        let (committee, mut assignments) = (self.committee(), self.assignments());
+        // Read under the lock, so that a post which has just been stored is not taken for missing.
+        let posted = self.tip.borrow().posted.height;
+        let assign = |it| assignments.assign(&committee, (it, newest), posted, Instant::now());
+        let heights = member(party).and_then(assign).unwrap_or_default();
+        self.metrics.assigned_batches.inc_by(heights.end.0 - heights.start.0);
+        heights
+    }
+
     /// Takes encoded batches from anyone, and says how many it already had.
     pub(super) async fn post(
         self: &Arc<Self>,
@@ -30,7 +70,8 @@ impl Ledger {
         self.metrics.post_bytes.inc_by(encodings.iter().map(|bytes| bytes.len() as u64).sum());
         let count = encodings.len();
         let batches = self.blocking(connection, |ledger| ledger.check(encodings)).await?;
-        let repeats = length(count - batches.len()) + self.enqueue(batches).await?;
+        let repeats =
+            length(count - batches.len()) + self.enqueue(connection.party, batches).await?;
         self.metrics.repeated_batches.inc_by(repeats.into());
         Ok(repeats)
     }
@@ -80,9 +121,12 @@ impl Ledger {
     }
 
     /// Queues checked batches behind those before them, and waits for the writer's answer.
-    async fn enqueue(&self, batches: Vec<Batch>) -> Result<u32, Refusal> {
+    async fn enqueue(&self, party: Party, batches: Vec<Batch>) -> Result<u32, Refusal> {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(0) };
         let (first, last) = (first.header().height, last.header().height);
+        let (count, bytes) = (batches.len(), batches.iter().map(Batch::data_bytes).sum());
+        self.assignments().arrive(first..last.next(), member(party), Instant::now());
+        let _arrival = Arrival(self, first..last.next());
         let mut queued = self.queued.subscribe();
         let in_order = async { queued.wait_for(|queued| queued.next() >= first).await.is_ok() };
         if timeout(GAP_TIMEOUT.min(self.round_length), in_order).await.is_err() {
@@ -93,6 +137,9 @@ impl Ledger {
         self.commands.send(Command::Post(batches, to)).await.map_err(|_| Code::ShuttingDown)?;
         self.queued.send_modify(|queued| *queued = last.max(*queued));
         let answer = answer.await.map_err(|_| Code::ShuttingDown)?;
+        if answer == Ok(0) {
+            self.assignments().note_stored(count, bytes, Instant::now());
+        }
         if let Err(rejection) = &answer
             && *rejection != Rejection::CatchingUp
         {

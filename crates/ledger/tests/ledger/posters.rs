@@ -243,6 +243,30 @@ async fn a_non_member_posts_when_members_corrupt_their_posts_and_resumes_after_a
     outsider.abort();
 }
 
+/// Ten members each take an assignment before the others start. They go on asking, and post nothing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_post_only_what_is_assigned_and_take_over_from_ten_that_never_deliver() {
+    const BATCHES: u64 = 200;
+    let mut ledger = TestLedger::with(Fixture::new(31), Duration::from_secs(1));
+    ledger.always_assigns = true;
+    ledger.restart();
+    let (backlog, mut log) = (Certified::default(), ledger.fixture.log());
+    (0..BATCHES).for_each(|_| backlog.grow(&ledger, &mut log, 1));
+    let base = |member| {
+        ledger.base().authenticated(MemberId(member), SecretKey::from_seed(&Fixture::seed(member)))
+    };
+    let ((_release, stuck), role) = (Held::new(&backlog), |member| Role::Member(MemberId(member)));
+    let _faulty =
+        JoinSet::from_iter((0..10).map(|it| poster::run(base(it), stuck.clone(), role(it))));
+    stuck.until_held(10).await;
+    let _honest =
+        JoinSet::from_iter((10..31).map(|it| poster::run(base(it), backlog.clone(), role(it))));
+    backlog.settled(&ledger).await;
+    let copies = backlog.copies(&ledger).await;
+    let delivered = ledger.metric("assigned_batches_total").await - 10;
+    assert!(copies * BATCHES as f64 <= delivered as f64, "{copies} copies of {delivered} batches");
+}
+
 /// Polls are answered at once. The first post is never answered, and each later one takes 6 s
 /// whatever its size, so small posts would clear the backlog only slowly.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

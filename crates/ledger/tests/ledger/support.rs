@@ -44,6 +44,7 @@ pub struct TestLedger {
     pub signing_delay: Duration,
     pub disowned_through: Round,
     pub min_free_disk_bytes: u64,
+    pub always_assigns: bool,
     pub dirs: Directories,
     dir: tempfile::TempDir,
     /// Kept across restarts, so that nobody else can take the ports.
@@ -71,6 +72,7 @@ impl TestLedger {
             signing_delay: Duration::ZERO,
             disowned_through: Round(0),
             min_free_disk_bytes: 0,
+            always_assigns: false,
             dirs,
             dir,
             listeners,
@@ -94,7 +96,7 @@ impl TestLedger {
     }
 
     pub fn start(&mut self) -> Result<(), ServiceError> {
-        let service = self.open()?;
+        let service = self.open()?.always_assigning(self.always_assigns);
         let listeners = self.listeners.each_ref().map(|listener| listener.try_clone().unwrap());
         let (stop, stopped) = oneshot::channel();
         let serve = async move {

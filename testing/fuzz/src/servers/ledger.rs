@@ -25,7 +25,7 @@ pub const LEDGER_API: Target = Target {
     seeds: || {
         let batches = [&SAMPLE.batches[0], &SAMPLE.fork].map(|it| it.to_bytes().into()).into();
         let own = vec![
-            grpc("Ledger/Post", &v1::PostRequest { batches }),
+            grpc("Ledger/Post", &v1::PostRequest { batches, ..Default::default() }),
             grpc("Ledger/Force", &v1::ForceRequest { transaction: unexpired(8).bytes().clone() }),
             grpc("Ledger/Rounds", &v1::RoundsRequest { from_round: 1 }),
             grpc("Ledger/Read", &v1::ReadRequest { from_height: 1, count: 2 }),
@@ -92,7 +92,7 @@ impl Ledger {
     /// last stays open.
     pub fn fill(&self) {
         let batches = vec![SAMPLE.batches[0].to_bytes().into()];
-        ask(self.api, &grpc("Ledger/Post", &v1::PostRequest { batches }));
+        ask(self.api, &grpc("Ledger/Post", &v1::PostRequest { batches, ..Default::default() }));
         let force = |salt| is_served(self.api, &post_json("/v1/forced", &unexpired(salt)));
         assert!(force(1) && self.close_round() && force(2) && self.close_round() && force(3));
     }

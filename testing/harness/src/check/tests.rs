@@ -412,7 +412,7 @@ async fn the_log_is_read_in_order_from_a_ledger_with_few_feeds_to_spare() {
     tokio::spawn(service.unwrap().serve(listener, None, async { _ = stopped.await }));
     let (mut ledger, mut log) = (larkspur_api::ledger_client(&url).unwrap(), fixture.log());
     let batches = (1..=40).map(|time_ms| log.append(time_ms, vec![]).to_bytes().into()).collect();
-    ledger.post(v1::PostRequest { batches }).await.unwrap();
+    ledger.post(v1::PostRequest { batches, ..Default::default() }).await.unwrap();
 
     let mut others = Vec::new();
     while let Ok(feed) = ledger.follow(v1::FollowRequest::of(None, true)).await {

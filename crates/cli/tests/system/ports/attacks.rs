@@ -228,7 +228,9 @@ fn of_a_follower(network: &Network) -> Vec<Attack> {
 
 fn of_the_ledger(network: &Network) -> Vec<Attack> {
     let (method, header) = (|name| Server::Ledger.method(name), &network.large.certified.header());
-    let post = |batches| Request::grpc(&method("Post"), &v1::PostRequest { batches });
+    let post = |batches| {
+        Request::grpc(&method("Post"), &v1::PostRequest { batches, ..Default::default() })
+    };
     let mut uncertified = (**network.large.certified.as_final().unwrap()).clone();
     uncertified.header.log_time_ms += 1;
     let empties = Request::raw_grpc(&method("Post"), &[10, 0].repeat(MAX_MESSAGE_BYTES / 2));

@@ -8,20 +8,26 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class PostRequest(_message.Message):
-    __slots__ = ("batches",)
+    __slots__ = ("batches", "newest_height")
     BATCHES_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     batches: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, batches: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    newest_height: int
+    def __init__(self, batches: _Optional[_Iterable[bytes]] = ..., newest_height: _Optional[int] = ...) -> None: ...
 
 class PostResponse(_message.Message):
-    __slots__ = ("status", "repeats", "catching_up")
+    __slots__ = ("status", "repeats", "catching_up", "assigned_from", "assigned_count")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     REPEATS_FIELD_NUMBER: _ClassVar[int]
     CATCHING_UP_FIELD_NUMBER: _ClassVar[int]
+    ASSIGNED_FROM_FIELD_NUMBER: _ClassVar[int]
+    ASSIGNED_COUNT_FIELD_NUMBER: _ClassVar[int]
     status: LedgerStatus
     repeats: int
     catching_up: bool
-    def __init__(self, status: _Optional[_Union[LedgerStatus, _Mapping]] = ..., repeats: _Optional[int] = ..., catching_up: _Optional[bool] = ...) -> None: ...
+    assigned_from: int
+    assigned_count: int
+    def __init__(self, status: _Optional[_Union[LedgerStatus, _Mapping]] = ..., repeats: _Optional[int] = ..., catching_up: _Optional[bool] = ..., assigned_from: _Optional[int] = ..., assigned_count: _Optional[int] = ...) -> None: ...
 
 class ForceRequest(_message.Message):
     __slots__ = ("transaction",)
@@ -106,20 +112,22 @@ class LedgerStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class LedgerStatus(_message.Message):
-    __slots__ = ("posted_height", "final_round", "settled_ahead", "round_ms", "damaged_from", "damaged_count")
+    __slots__ = ("posted_height", "final_round", "settled_ahead", "round_ms", "damaged_from", "damaged_count", "assigning")
     POSTED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
     SETTLED_AHEAD_FIELD_NUMBER: _ClassVar[int]
     ROUND_MS_FIELD_NUMBER: _ClassVar[int]
     DAMAGED_FROM_FIELD_NUMBER: _ClassVar[int]
     DAMAGED_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ASSIGNING_FIELD_NUMBER: _ClassVar[int]
     posted_height: int
     final_round: bytes
     settled_ahead: int
     round_ms: int
     damaged_from: int
     damaged_count: int
-    def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ..., damaged_from: _Optional[int] = ..., damaged_count: _Optional[int] = ...) -> None: ...
+    assigning: bool
+    def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ..., damaged_from: _Optional[int] = ..., damaged_count: _Optional[int] = ..., assigning: _Optional[bool] = ...) -> None: ...
 
 class Signed(_message.Message):
     __slots__ = ("final_round", "receipt", "complete")
