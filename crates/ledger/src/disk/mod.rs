@@ -141,8 +141,19 @@ impl Disk {
     /// Sync before answering (G12): makes every batch and forced transaction so far durable, and
     /// only then moves the commit point past them.
     pub(crate) fn sync(&mut self) -> Result<(), DiskError> {
+        self.begin_sync()?()
+    }
+
+    /// Syncs the small files, and returns the rest of [`Self::sync`]. Until that has succeeded, the
+    /// caller may only append batches.
+    pub(crate) fn begin_sync(
+        &mut self,
+    ) -> Result<impl FnOnce() -> Result<(), DiskError> + Send + use<>, DiskError> {
         self.rounds.forced.append(&std::mem::take(&mut self.unsynced_forced))?;
-        self.batches.sync(&self.committed)?;
+        let batches = self.batches.sync_headers()?;
+        let mut writes = Vec::from_iter(
+            (!batches.is_empty()).then(|| stores::write_of(batches, &self.committed)),
+        );
         let reached = CommitPoint {
             ledger: self.committed.ledger,
             posted: self.batches.reader().posted(),
@@ -150,10 +161,10 @@ impl Disk {
             forced_end: self.rounds.forced.end(),
         };
         if reached != self.committed && !self.is_provisional {
-            self.batches.commit(Vec::new(), &reached)?;
+            writes.push(stores::write_of([], &reached));
             self.committed = reached;
         }
-        Ok(())
+        Ok(self.batches.commit_later(writes))
     }
 
     /// Makes a round durable, but first all that it covers.

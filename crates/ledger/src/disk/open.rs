@@ -76,8 +76,8 @@ impl Disk {
         // What lies beyond stays there until the wait is over, so that a second start finds it too.
         let committed = CommitPoint { posted, ..point };
         let is_provisional = committed != CommitPoint { ledger, posted, round, forced_end };
-        let mut batches = BatchWriter::new(stores, headers.clone(), tree, rounds.clone());
-        batches.commit(Vec::new(), &committed)?;
+        let batches = BatchWriter::new(stores, headers.clone(), tree, rounds.clone());
+        batches.commit_later(vec![super::stores::write_of([], &committed)])()?;
 
         let files = [rounds.rounds.clone(), rounds.forced.clone(), headers];
         let small_files = Arc::new(SmallFiles::new(dirs.clone()));
