@@ -86,7 +86,7 @@ impl SettledLog for Settled {
     }
 
     async fn is_final(&self, round: Round) -> Result<bool, Refusal> {
-        Ok(self.newest_round().is_some_and(|it| (Round(1)..=it.header.round).contains(&round)))
+        self.has_reached(|newest| (Round(1)..=newest.round).contains(&round)).await
     }
 
     async fn look_up(
@@ -94,7 +94,7 @@ impl SettledLog for Settled {
         connection: &Connection,
         key: Key,
     ) -> Result<Inclusion, Refusal> {
-        self.inclusion(connection, key).await
+        self.find_or_deny(|| self.inclusion(connection, key)).await
     }
 
     async fn header_paths(
@@ -102,7 +102,7 @@ impl SettledLog for Settled {
         _: &Connection,
         heights: Vec<Height>,
     ) -> Result<HeaderPaths, Refusal> {
-        self.paths(&heights).await
+        self.find_or_deny(|| self.paths(&heights)).await
     }
 
     fn round_feed<T: Send + 'static>(
@@ -150,6 +150,8 @@ impl ledger_server::Ledger for Service {
 
     async fn read(&self, request: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
         let v1::ReadRequest { from_height, count } = *request.get_ref();
+        // An empty answer says that the batch is not settled.
+        self.0.has_reached(|newest| newest.settled_height.0 >= from_height).await?;
         let batches = self.0.range(Connection::of(&request)?, Height(from_height), count)?;
         Ok(Response::new(batches.map_ok(|batch| v1::ReadResponse { batch }).err_into().boxed()))
     }

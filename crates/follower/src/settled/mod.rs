@@ -11,6 +11,7 @@
 mod api;
 mod batches;
 mod feeds;
+mod freshness;
 mod keeper;
 mod proofs;
 mod rounds;
@@ -24,7 +25,7 @@ use larkspur_logserver::Host;
 use larkspur_proof::{FinalRound, RoundHeader};
 use tokio::{net::TcpListener, sync::watch};
 
-use self::rounds::Rounds;
+use self::{freshness::Freshness, rounds::Rounds};
 use crate::{error::Error, shared::Shared};
 
 struct Settled {
@@ -33,6 +34,7 @@ struct Settled {
     /// They supply what the follower has skipped or pruned.
     archives: Archives,
     newest: watch::Sender<Option<Newest>>,
+    freshness: watch::Sender<Freshness>,
 }
 
 /// The last round that has been checked and stored.
@@ -52,10 +54,12 @@ pub async fn run(shared: Arc<Shared>, listener: TcpListener) -> Result<Infallibl
     let archives: Archives = config.archive.iter().chain(&config.read_archive).cloned().collect();
     let options = config.server.clone();
     let rounds = Rounds::new(own, archives.clone());
-    let settled = Arc::new(Settled { shared, rounds, archives, newest: watch::Sender::default() });
+    let (newest, freshness) = Default::default();
+    let settled = Arc::new(Settled { shared, rounds, archives, newest, freshness });
     let serve = server::serve(listener, api::router(&settled), options, future::pending());
     tokio::select! {
         failed = settled.keep_rounds() => failed,
+        never = settled.compare_with_ledger() => match never {},
         never = serve.then(|()| future::pending()) => never,
     }
 }

@@ -18,7 +18,7 @@ impl Settled {
     pub(super) async fn paths(&self, heights: &[Height]) -> Result<HeaderPaths, Refusal> {
         let newest = self.newest_round().filter(|it| it.header.settled_height >= heights[0]);
         let Some(newest) = newest else {
-            return self.shared.check_serving().and(Err(not_settled(heights[0])));
+            return Err(not_settled(heights[0]));
         };
         let proving = self.rounds.settling(heights[0], newest.header.round).await?;
         let listed = heights.iter().take_while(|&&it| proving.round.digest_at(it).is_some());
@@ -40,7 +40,7 @@ impl Settled {
             (Some(newest), Key::Position(at)) => self.at(connection, at, &newest.header).await?,
             (None, _) => None,
         };
-        found.ok_or_else(|| self.shared.check_serving().err().unwrap_or(Code::NotFound.into()))
+        found.ok_or_else(|| Code::NotFound.into())
     }
 
     async fn of_id(

@@ -73,16 +73,19 @@ async fn it_proves_what_is_settled_in_any_epoch_and_still_does_after_a_restart_w
     stage.settle(chain.add(4..9).add(9..11)).await;
     let (settled, held) = (chain.batches.clone(), all_held(&chain.batches));
     stage.serve(0..8, chain.add(11..12));
-    for _ in 0..2 {
+    for has_ledger in [true, false] {
         stage.start();
         stage.until_height(Height(7)).await;
         until_shown(&client, Height(6)).await;
         assert_proves(&client, &held).await;
         let unsettled = chain.confirmed(7);
-        let mixed = client.settle(&[unsettled.clone(), held[0].clone()]).await.unwrap();
-        assert_eq!(mixed, [None, Some(client.wait_settled(Key::Id(held[0].id)).await.unwrap())]);
+        let denial = if has_ledger { Ok(()) } else { Err(Some(Code::Stalled)) };
+        let mixed = client.settle(&[unsettled.clone(), held[0].clone()]).await;
+        let proof = client.wait_settled(Key::Id(held[0].id)).await.unwrap();
+        assert_eq!(mixed.map_err(|it| it.code()), denial.map(|()| vec![None, Some(proof)]));
         for key in [Key::Id(unsettled.id), Key::Position(unsettled.position())] {
-            assert_eq!(client.ledger_inclusion(key).await, Ok(None));
+            let found = client.ledger_inclusion(key).await;
+            assert_eq!(found.map_err(|it| it.code()), denial.map(|()| None));
         }
         let reader = StandIn::new(&url, stage.committee.clone()).unwrap();
         let read = reader.unverified_batches(Height(1), 100).try_collect::<Vec<_>>();
@@ -91,6 +94,20 @@ async fn it_proves_what_is_settled_in_any_epoch_and_still_does_after_a_restart_w
     }
     let forced = client.force(&chain.fixture.transaction(0, 1)).await;
     assert_eq!(forced.unwrap_err().code(), Some(Code::ReadOnly));
+}
+
+#[tokio::test]
+async fn with_an_empty_disk_it_denies_nothing_that_has_settled() {
+    let (mut stage, mut chain) = Stage::new().await;
+    let (client, _) = stage.serve_settled().await;
+    stage.settle(chain.add(0..2)).await;
+    stage.silence_ledger();
+    stage.start();
+    let held = chain.confirmed(1);
+    for key in [Key::Id(held.id), Key::Position(held.position())] {
+        assert_eq!(client.ledger_inclusion(key).await.unwrap_err().code(), Some(Code::Stalled));
+    }
+    assert_eq!(client.settle(&[held]).await.unwrap_err().code(), Some(Code::Stalled));
 }
 
 #[tokio::test]
