@@ -100,7 +100,7 @@ async fn assert_pruned_and_not_denied(stage: &Stage, old: &Preconfirmation) {
     assert_eq!(refusal.code, Code::Pruned);
     let fate = within("the wait ends", client.wait_fate(transaction)).await;
     assert_eq!(fate.unwrap_err().code(), Some(Code::Pruned));
-    assert_eq!(client.force(transaction).await.unwrap_err().code(), Some(Code::Expired));
+    assert_eq!(client.force(transaction).await.unwrap_err().code(), Some(Code::Pruned));
     let found = client.ledger_inclusion(Key::Position(old.position())).await;
     assert!(matches!(&found, Ok(Some(Inclusion::Settled(it))) if it.id == old.id), "{found:?}");
     assert_eq!(client.wait_honoured(old).await.unwrap().id, old.id);
