@@ -64,6 +64,11 @@ impl PruningGate {
         _ = self.state.subscribe().wait_for(is_due).await;
     }
 
+    /// Waits until ids with this expiry are unneeded.
+    pub async fn until_expired(&self, expiry_ms: u64) {
+        _ = self.state.subscribe().wait_for(|it| expiry_ms < it.unneeded.before_expiry_ms).await;
+    }
+
     /// Notes that every batch of the store up to `last` is archived.
     pub fn confirm(&self, last: &Header) {
         self.update(|it| {

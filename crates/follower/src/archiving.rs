@@ -186,7 +186,8 @@ impl Archiver {
         let confirm = |chunk: Chunk| async move {
             self.written_when(|header| header.height >= chunk.last()).await;
             self.shared.tip_when(|tip| tip.height >= chunk.last()).await;
-            let last = self.until_done(|| self.own_header(chunk.last())).await;
+            let (last, expiry_ms) = self.until_done(|| self.own_header(chunk.last())).await;
+            self.shared.pruning.until_expired(expiry_ms).await;
             self.shared.pruning.until_due(&last).await;
             self.until_done(|| self.confirm(chunk)).await;
             last
@@ -208,9 +209,12 @@ impl Archiver {
         _ = self.archiving.written.subscribe().wait_for(is_reached).await;
     }
 
-    async fn own_header(&self, height: Height) -> Result<Header, Failure> {
-        let header =
-            self.shared.off_thread(move |shared| Ok(shared.reader.header(height)?)).await?;
+    /// With the latest expiry of the ids up to there.
+    async fn own_header(&self, height: Height) -> Result<(Header, u64), Failure> {
+        let read = move |Shared { reader, .. }: &Shared| {
+            Ok(reader.header(height)?.zip(Some(reader.latest_expiry_ms(height)?)))
+        };
+        let header = self.shared.off_thread(read).await?;
         Ok(header.expect("a batch is not pruned before its chunk is confirmed"))
     }
 

@@ -171,6 +171,21 @@ async fn what_the_store_lost_long_after_it_was_written_is_written_again_before_i
     until_whole(&stage, 64).await;
 }
 
+/// The store keeps a batch until its ids have expired, whatever the retention.
+#[tokio::test]
+async fn a_chunk_is_not_read_back_while_an_unexpired_id_keeps_it_from_being_pruned() {
+    let (mut stage, mut chain, _) = archiving().await;
+    stage.start();
+    let unexpired = grow(&mut chain, 40).fixture.transaction(1_000, u64::MAX / 2);
+    chain.batches.push(chain.log.append(chain.log.last.log_time_ms + 1, vec![unexpired]));
+    for _ in 0..3 {
+        settle_and_absorb(&stage, grow(&mut chain, 70)).await;
+        until_metric(&stage, "archive_height", 64).await;
+        until_metric(&stage, "archive_confirmed_height", 32).await;
+    }
+    assert_eq!(stage.metric("archive_confirmed_height").await, 32);
+}
+
 #[tokio::test]
 async fn a_follower_that_skipped_history_archives_it_from_the_ledger() {
     let (mut stage, mut chain, _) = archiving().await;
