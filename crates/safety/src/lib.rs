@@ -52,6 +52,7 @@ mod kept_blocks;
 mod own_start;
 mod phase;
 mod process_nonce;
+mod recent_votes;
 mod recovery;
 mod roll_call;
 mod safety;

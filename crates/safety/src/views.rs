@@ -7,13 +7,12 @@ use larkspur_proof::{Committee, Height, MemberId, MemberSet};
 
 use crate::{
     Authenticator, Misbehaviour, Qc, Tc, Timeout, Verified, Vote,
+    recent_votes::RecentVotes,
     tally::{Recent, nth_highest},
 };
 
 /// How many QCs are kept. Older ones are not needed to commit, as a later commit covers them.
 const KEPT_QCS: usize = 64;
-/// How many of each member's votes are kept. It is several times what a leader has in flight.
-const KEPT_VOTES: usize = 32;
 
 pub struct Views {
     committee: Arc<Committee>,
@@ -24,7 +23,7 @@ pub struct Views {
     /// Recent QCs, for blocks that the log has not passed.
     qcs: BTreeMap<Rank, Verified<Qc>>,
     /// Not verified until a quorum agree.
-    votes: Recent<Vote>,
+    votes: RecentVotes,
     /// Each member's newest timeout, verified.
     timeouts: Recent<Timeout>,
 }
@@ -35,7 +34,7 @@ impl Views {
             current: high_qc.view_after(),
             tc: None,
             qcs: [(high_qc.ballot.rank(), high_qc)].into(),
-            votes: Recent::new(committee.size(), KEPT_VOTES),
+            votes: RecentVotes::new(committee.size()),
             timeouts: Recent::new(committee.size(), 1),
             committee,
         }
@@ -67,7 +66,7 @@ impl Views {
     }
 
     pub fn voters_for(&self, block: BlockId) -> MemberSet {
-        self.votes.find(|vote| vote.ballot.block == block).map(|(member, _)| member).collect()
+        self.votes.voters_for(block)
     }
 
     pub fn newest_timeout(&self, member: MemberId) -> Option<&Timeout> {
@@ -105,11 +104,9 @@ impl Views {
         if ballot.rank() <= high {
             return Ok(None);
         }
-        let agreeing = self.votes.find(|vote| vote.ballot == ballot);
-        let votes: Vec<_> = agreeing.map(|(member, vote)| (member, vote.signature)).collect();
-        if votes.len() < self.committee.quorum() {
+        let Some(votes) = self.votes.signatures(ballot, self.committee.quorum()) else {
             return Ok(None);
-        }
+        };
         let (signers, signatures): (Vec<_>, _) = votes.iter().copied().unzip();
         let qc = Qc { ballot, signers: signers.into_iter().collect(), signatures };
         if let Some(qc) = authenticator.qc(Arc::new(qc)) {
@@ -118,7 +115,7 @@ impl Views {
         let mut members = MemberSet::default();
         for (member, signature) in votes {
             if !authenticator.all_signed([(member, Statement::Vote(ballot), signature)]) {
-                self.votes.of(member).clear();
+                self.votes.forget(member);
                 members.insert(member);
             }
         }
