@@ -8,6 +8,7 @@ use rand_chacha::{ChaCha20Rng, rand_core::Rng};
 
 use crate::{
     Recipient, Tuning,
+    cadence::Cadence,
     clock::Clock,
     disk::SyncTimer,
     message::NonVoting,
@@ -24,6 +25,7 @@ pub struct Context {
     pub clock: Clock,
     pub rng: ChaCha20Rng,
     pub pace: Pace,
+    pub cadence: Cadence,
     pub disk: SyncTimer,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
@@ -53,6 +55,16 @@ impl Context {
     /// once it has waited `linger_ms`.
     pub fn should_broadcast(&self, since_ms: u64, linger_ms: u64) -> bool {
         self.outbox.is_broadcasting() || self.clock.passed(since_ms, self.pace.stretch(linger_ms))
+    }
+
+    /// The least time between blocks that are not full.
+    pub fn block_ms(&self) -> u64 {
+        self.pace.stretch(self.tuning.block_ms)
+    }
+
+    /// Whether blocks are streaming (Q1), so that work can wait for the next.
+    pub fn is_streaming(&self) -> bool {
+        self.cadence.is_streaming(self.clock.now_ms, self.block_ms())
     }
 
     /// Whether a peer is reachable, and says that it has caught up.

@@ -72,6 +72,10 @@ impl Certifier {
         Some(EarlyBatch { certified: Arc::new(EarlyHeader { header, certificate }), entries })
     }
 
+    pub fn has_early_quorum(&self, height: Height) -> bool {
+        self.wanted_early.contains_key(&height) && self.early_shares.has_quorum(height)
+    }
+
     pub fn highest_shown(&self) -> Option<&Arc<CertifiedHeader>> {
         self.highest_shown.as_ref()
     }
@@ -161,10 +165,15 @@ impl Shares {
         }
     }
 
+    /// Whether a quorum has sent shares for this height. They need not agree, or be good.
+    fn has_quorum(&self, height: Height) -> bool {
+        self.by_height.count(height) >= self.quorum
+    }
+
     /// Aggregation (C3): a quorum's shares over one header are added up and verified once.
     fn sum(&mut self, authenticator: &mut Authenticator, header: &Header) -> Option<Certificate> {
         let height = header.height;
-        if self.by_height.at(height).count() < self.quorum {
+        if !self.has_quorum(height) {
             return None;
         }
         let digest = header.digest();
@@ -182,7 +191,7 @@ impl Shares {
             }
             // Checking one by one is twenty times the work, so a member that sent a bad share is
             // banned.
-            let before = self.by_height.at(height).count();
+            let before = self.by_height.count(height);
             for (member, share) in members.into_iter().zip(shares) {
                 if !authenticator.is_share_of(member, &message, share) {
                     self.by_height.forget(member);
@@ -190,7 +199,7 @@ impl Shares {
                 }
             }
             // Good shares have no good sum if a Byzantine quorum chose keys that add up to zero.
-            if self.by_height.at(height).count() == before {
+            if self.by_height.count(height) == before {
                 return None;
             }
         }

@@ -72,6 +72,10 @@ impl<T> ByHeight<T> {
         self.heights.get(&height).into_iter().flatten().map(|(&member, item)| (member, item))
     }
 
+    pub fn count(&self, height: Height) -> usize {
+        self.heights.get(&height).map_or(0, BTreeMap::len)
+    }
+
     pub fn forget(&mut self, member: MemberId) {
         self.heights.values_mut().for_each(|said| drop(said.remove(&member)));
     }

@@ -130,6 +130,8 @@ impl ByzantineEngine {
 
 impl Engine for ByzantineEngine {
     fn handle(&mut self, mut event: Event, now: Now) {
+        // The attacker may answer any event, even one that the replica never sees.
+        self.output_due_ms = Some(now.steady_ms);
         // The attack begins with the load. An empty bundle only tells of a start (R12).
         let is_load = match &event {
             Event::Message(_, Message::Bundle(bundle)) => !bundle.transactions().is_empty(),
@@ -155,6 +157,7 @@ impl Engine for ByzantineEngine {
     }
 
     fn step(&mut self, now: Now) -> Result<Vec<Action>, Halt> {
+        self.output_due_ms = None;
         if self.is_taking_head_start && self.replica.status().connected == self.peers {
             self.tick_ms.get_or_insert(now.steady_ms);
         }

@@ -27,6 +27,11 @@ impl Safety {
         self.certifier.add_early_share(from, height, header, share);
     }
 
+    /// Whether [`Self::certify_early`] has a quorum's shares to try for this height.
+    pub fn has_early_quorum(&self, height: Height) -> bool {
+        self.certifier.has_early_quorum(height)
+    }
+
     /// A batch that has just got an early certificate and has no final one (C10). Only batches that
     /// take from this member's own lane are looked at, and each is returned once at most.
     pub fn certify_early(&mut self) -> Option<EarlyBatch> {

@@ -52,6 +52,10 @@ impl World<'_> {
                 process.replica.handle(event, now);
             }
         }
+        if now.steady_ms < process.replica.wake_ms() && target.attacker.is_none() {
+            let wait_ms = process.replica.wake_ms() - now.steady_ms;
+            return self.wake(host, wait_ms);
+        }
         let actions = match process.replica.step(now) {
             Ok(actions) => actions,
             Err(halt) => return self.on_halt(host, &halt),
