@@ -52,9 +52,20 @@ impl Context {
     }
 
     /// Whether to broadcast what has been ready since `since_ms`: with another broadcast, or alone
-    /// once it has waited `linger_ms`.
-    pub fn should_broadcast(&self, since_ms: u64, linger_ms: u64) -> bool {
-        self.outbox.is_broadcasting() || self.clock.passed(since_ms, self.pace.stretch(linger_ms))
+    /// once it has waited `wait_ms`.
+    pub fn should_broadcast(&self, since_ms: u64, wait_ms: u64) -> bool {
+        self.outbox.is_broadcasting() || self.clock.passed(since_ms, wait_ms)
+    }
+
+    /// The longest that a message waits for another that is about to leave.
+    pub fn linger_ms(&self) -> u64 {
+        self.pace.stretch(self.tuning.linger_ms)
+    }
+
+    /// The tick (Q1): the longest that a transaction waits for its bundle, and that a message which
+    /// is not urgent waits for the next block's.
+    pub fn tick_ms(&self) -> u64 {
+        self.pace.stretch(self.tuning.bundle_ms + self.tuning.linger_ms)
     }
 
     /// The least time between blocks that are not full.
