@@ -1,9 +1,12 @@
-//! When to sync the log, and how long that is taking.
+//! When to sync, and how long the log's syncs are taking.
+//!
+//! Two syncs a block (Q4): an early certificate waits for one before the vote, and one before the
+//! early share. While blocks are streaming, all else goes with one of those.
 
 use larkspur_chain::Load;
-use larkspur_safety::WriteBuffer;
+use larkspur_safety::{Safety, SyncKind, Waiting, WriteBuffer};
 
-use crate::clock::Clock;
+use crate::{clock::Clock, context::Context};
 
 /// A certificate can be made again, so it waits this long for a sync that is needed anyway.
 const CERTIFICATE_LINGER_MS: u64 = 50;
@@ -16,10 +19,61 @@ pub fn is_backed_up(writes: &WriteBuffer) -> bool {
     writes.backlog() >= BACKED_UP_RECORDS
 }
 
+/// Begins each kind of sync that is due.
+pub fn begin_syncs(cx: &mut Context, safety: &mut Safety) {
+    let wait_ms = state_wait_ms(cx, safety.writes());
+    if cx.disk.state_due.has_come(&cx.clock, wait_ms) {
+        cx.outbox.sync(safety.begin_sync(SyncKind::SafetyState));
+    }
+    let wait_ms = log_wait_ms(cx, safety.writes());
+    if cx.disk.log_due.has_come(&cx.clock, wait_ms) {
+        cx.disk.syncing_since_ms = Some(cx.clock.now_ms);
+        cx.disk.syncing_bytes = std::mem::take(&mut cx.disk.waiting_bytes);
+        cx.outbox.sync(safety.begin_sync(SyncKind::Log));
+    }
+}
+
+/// How long a sync of the safety state alone may be put off, if one could begin.
+fn state_wait_ms(cx: &Context, writes: &WriteBuffer) -> Option<u64> {
+    let served = writes.unsynced().filter(|it| !matches!(it, Waiting::Vote | Waiting::Share));
+    served.map(|message| wait_ms(cx, message)).min().filter(|_| writes.is_safety_state_ready())
+}
+
+/// The same for the log. It is not hurried for what a sync of the safety state can serve.
+fn log_wait_ms(cx: &Context, writes: &WriteBuffer) -> Option<u64> {
+    let overtakes =
+        |it: &Waiting| matches!(it, Waiting::OrderVote | Waiting::EarlyShare) && writes.has_bulk();
+    let messages = writes.unsynced().filter(|it| !overtakes(it)).map(|it| wait_ms(cx, it));
+    let batches = writes.has_bulk().then(|| wait_ms(cx, Waiting::Share));
+    let waits = messages.chain(batches).chain(writes.must_save_state().then_some(0));
+    writes.is_log_ready().then(|| waits.fold(CERTIFICATE_LINGER_MS, u64::min))
+}
+
+/// An order vote waits for its block's early share, and a final share for the next block's vote.
+fn wait_ms(cx: &Context, message: Waiting) -> u64 {
+    match message {
+        Waiting::OrderVote if cx.is_streaming() => cx.linger_ms(),
+        Waiting::Share if cx.is_streaming() => cx.tick_ms(),
+        _ => 0,
+    }
+}
+
+/// When one kind of sync must begin, if anything waits for it.
+#[derive(Default)]
+struct Due(Option<u64>);
+
+impl Due {
+    /// Takes how long all that waits now could wait. What has waited already keeps its earlier time.
+    fn has_come(&mut self, clock: &Clock, wait_ms: Option<u64>) -> bool {
+        self.0 = wait_ms.map(|wait_ms| self.0.unwrap_or(u64::MAX).min(clock.now_ms + wait_ms));
+        self.0.take_if(|at_ms| clock.passed(*at_ms, 0)).is_some()
+    }
+}
+
 #[derive(Default)]
 pub struct SyncTimer {
-    /// Since when something has been waiting for a sync.
-    dirty_since_ms: Option<u64>,
+    log_due: Due,
+    state_due: Due,
     /// When the sync that is under way began.
     syncing_since_ms: Option<u64>,
     /// The longest that one has lately taken.
@@ -30,20 +84,6 @@ pub struct SyncTimer {
 }
 
 impl SyncTimer {
-    /// Whether to begin a sync now. If so, it is timed from here.
-    pub fn should_begin(&mut self, clock: &Clock, writes: &WriteBuffer) -> bool {
-        if !writes.is_log_ready() {
-            return false;
-        }
-        let since_ms = *self.dirty_since_ms.get_or_insert(clock.now_ms);
-        let is_due = writes.is_urgent() || clock.passed(since_ms, CERTIFICATE_LINGER_MS);
-        if is_due {
-            (self.dirty_since_ms, self.syncing_since_ms) = (None, Some(clock.now_ms));
-            self.syncing_bytes = std::mem::take(&mut self.waiting_bytes);
-        }
-        is_due
-    }
-
     pub fn on_voted(&mut self, block: Load) {
         self.waiting_bytes += block.bytes;
     }

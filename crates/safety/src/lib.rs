@@ -79,5 +79,5 @@ pub use tree::{BlockTree, Gap, Node};
 pub use verdicts::{Check, Checked};
 pub use votes::{EarlyShare, Progress, Qc, Vote};
 pub use write_buffer::{
-    Durable, PendingSync, SyncKind, Synced, Unsynced, VotingMessage, WriteBuffer,
+    Durable, PendingSync, SyncKind, Synced, Unsynced, VotingMessage, Waiting, WriteBuffer,
 };

@@ -53,6 +53,21 @@ impl Durable {
     }
 }
 
+/// The kind of a [`VotingMessage`] that waits. The message itself must not be seen yet (D1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waiting {
+    /// A vote.
+    Vote,
+    /// An order vote.
+    OrderVote,
+    /// A timeout.
+    Timeout,
+    /// A final share.
+    Share,
+    /// An early share.
+    EarlyShare,
+}
+
 /// What a sync writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SyncKind {
@@ -174,21 +189,32 @@ impl WriteBuffer {
 
     /// Whether there is something to write, and no sync of the log under way.
     pub fn is_log_ready(&self) -> bool {
-        !self.is_syncing_log && (self.is_urgent() || !self.records.is_empty())
+        let is_dirty =
+            self.must_save_state || self.unsynced().next().is_some() || !self.records.is_empty();
+        !self.is_syncing_log && is_dirty
     }
 
-    /// Whether anything waits but certificates, which can be made again.
-    pub fn is_urgent(&self) -> bool {
+    /// Whether the safety state must be saved although no message waits for it.
+    pub fn must_save_state(&self) -> bool {
         self.must_save_state
-            || self.held.iter().any(|held| self.lacks_a_sync(held))
-            || self.records.iter().any(|record| matches!(record, Record::Batch(..)))
+    }
+
+    /// The messages that wait for a sync to begin.
+    pub fn unsynced(&self) -> impl Iterator<Item = Waiting> {
+        self.held.iter().filter(|held| self.lacks_a_sync(held)).map(|held| match held.message {
+            VotingMessage::Vote(_) => Waiting::Vote,
+            VotingMessage::OrderVote(_) => Waiting::OrderVote,
+            VotingMessage::Timeout(..) => Waiting::Timeout,
+            VotingMessage::Share(..) => Waiting::Share,
+            VotingMessage::EarlyShare(..) => Waiting::EarlyShare,
+        })
     }
 
     /// Whether a sync of the safety state alone would let a message leave sooner. If the log is
-    /// idle and has little to write, one sync serves both.
+    /// idle and has nothing to write, its sync is the same.
     pub fn is_safety_state_ready(&self) -> bool {
         !self.is_syncing_state
-            && (self.is_syncing_log || self.has_bulk())
+            && (self.is_syncing_log || !self.records.is_empty())
             && self.free_to_overtake().any(|held| self.lacks_a_sync(held))
     }
 
@@ -201,7 +227,8 @@ impl WriteBuffer {
         held.needs > if held.needs_the_log() { self.begun_log } else { self.begun_small }
     }
 
-    fn has_bulk(&self) -> bool {
+    /// Whether any record waits but certificates, which can be made again.
+    pub fn has_bulk(&self) -> bool {
         self.records.iter().any(|record| !matches!(record, Record::Certificate(_)))
     }
 

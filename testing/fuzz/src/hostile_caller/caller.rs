@@ -614,7 +614,7 @@ impl Caller {
         _ = (safety.timed_out(), safety.highest_shown_height(), safety.has_lost_its_log());
         _ = (safety.newest_signed_by(choices.member()), safety.tree().ancestry(id).count());
         _ = (safety.newest_early_share_of(choices.member()), safety.writes().holds_a_vote());
-        _ = (safety.writes().backlog(), safety.writes().is_urgent());
+        _ = (safety.writes().backlog(), safety.writes().unsynced().count());
         _ = (safety.reach(), safety.lacks_reach_of(MemberId(1)), safety.awaits_fresh_block());
         let unused = Cursor { incarnation: u64::MAX, sequence: 0 };
         self.safety.sign_bundle(unused, &[peers::transaction(self.peers.committee, 0, choices)]);
