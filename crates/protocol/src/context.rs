@@ -11,6 +11,7 @@ use crate::{
     cadence::Cadence,
     clock::Clock,
     disk::SyncTimer,
+    final_demand::FinalDemand,
     message::NonVoting,
     outbox::Outbox,
     pace::Pace,
@@ -26,6 +27,7 @@ pub struct Context {
     pub rng: ChaCha20Rng,
     pub pace: Pace,
     pub cadence: Cadence,
+    pub final_demand: FinalDemand,
     pub disk: SyncTimer,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,

@@ -53,7 +53,9 @@ fn log_wait_ms(cx: &Context, writes: &WriteBuffer) -> Option<u64> {
 fn wait_ms(cx: &Context, message: Waiting) -> u64 {
     match message {
         Waiting::OrderVote if cx.is_streaming() => cx.linger_ms(),
-        Waiting::Share if cx.is_streaming() => cx.tick_ms(),
+        Waiting::Share if cx.is_streaming() && !cx.final_demand.exists(cx.clock.now_ms) => {
+            cx.tick_ms()
+        }
         _ => 0,
     }
 }

@@ -80,6 +80,7 @@ impl Member {
                 rng: ChaCha20Rng::from_seed([0; 32]),
                 pace: Pace::new(tuning.prompt_ms),
                 cadence: Default::default(),
+                final_demand: Default::default(),
                 disk: Default::default(),
                 round_trip_ms: 0,
                 peers: Peers::new(me, SIZE),

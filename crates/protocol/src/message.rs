@@ -155,6 +155,8 @@ messages! {
     32 => RollCall(number: u128),
     /// The answer.
     33 => Standing(number: u128, standing: Standing),
+    /// "A client of mine waits for a final certificate" (Q5).
+    38 => FinalWanted,
     /// "This epoch has closed, and I have left it" (N5).
     40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
 }

@@ -30,6 +30,7 @@ impl Urgency {
     pub fn of(event: &Event, safety: &Safety) -> Self {
         match event {
             Event::Submit(_) => Self::IfBundleIsDue,
+            Event::FinalWanted => Self::Never,
             Event::Message(_, message) => match message {
                 Message::Bundle(_) => Self::IfContentsAreMissing,
                 Message::Vote(_) => Self::IfQcAbove(safety.signer().high_qc().ballot.rank()),
@@ -39,6 +40,7 @@ impl Urgency {
                 | Message::OrderVote(_)
                 | Message::Committed(_)
                 | Message::Share(..)
+                | Message::FinalWanted
                 | Message::Time(..) => Self::Never,
                 _ => Self::Always,
             },

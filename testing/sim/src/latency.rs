@@ -154,7 +154,8 @@ impl Table {
         let light = Scenario::continent(0, self.members.into(), WARM_UP_MS / 1_000 + self.seconds);
         let traffic = Traffic { clients: 4, gap_ms: self.gap_ms, ..light.traffic };
         let tuning = Tuning { spare_checkers: self.spare_checkers, ..light.tuning };
-        Scenario { traffic, tuning, bandwidth_mbit: self.mbit, ..light }
+        let wants_final = self.certificate == CertificateKind::Final;
+        Scenario { traffic, tuning, wants_final, bandwidth_mbit: self.mbit, ..light }
     }
 }
 

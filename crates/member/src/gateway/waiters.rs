@@ -6,6 +6,7 @@
 
 use std::{
     iter, mem,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -19,7 +20,8 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::answers::{self, Submission, Ticket};
 
-pub(super) struct Waiters(Mutex<Table>);
+/// The table, and whether a new waiter wants a final certificate.
+pub(super) struct Waiters(Mutex<Table>, AtomicBool);
 
 struct Table {
     /// Bounded by what may be in flight.
@@ -55,7 +57,10 @@ pub(super) struct Admitted {
 
 impl Waiters {
     pub(super) fn new(head: Head) -> Self {
-        Self(Mutex::new(Table { by_id: HashMap::new(), head, earliest_give_up_ms: u64::MAX }))
+        Self(
+            Mutex::new(Table { by_id: HashMap::new(), head, earliest_give_up_ms: u64::MAX }),
+            AtomicBool::new(false),
+        )
     }
 
     /// Decides what becomes of submissions that are correctly signed, or expired. A position comes
@@ -85,6 +90,7 @@ impl Waiters {
         let mut refuse = |code, ticket| refused.entry(code).or_default().push(ticket);
         for (submission, index) in submissions.into_iter().zip(indexes) {
             let Submission { transaction, ticket, refusing: on_arrival } = submission;
+            let wants_final = ticket.kind == CertificateKind::Final;
             let (id, expiry_ms) = (*transaction.id(), transaction.id().expiry_ms());
             match (index, on_arrival.or(refusing)) {
                 (Some(index), _) if index < head.end_index => {
@@ -100,6 +106,9 @@ impl Waiters {
                 _ => {
                     table.add(id, ticket, expiry_ms);
                     admitted.fresh.push(transaction);
+                    if wants_final {
+                        self.1.store(true, Relaxed);
+                    }
                 }
             }
         }
@@ -132,6 +141,10 @@ impl Waiters {
             }
             (head, final_before_ms) = (table.head, head.log_time_ms);
         }
+    }
+
+    pub(super) fn take_final_wanted(&self) -> bool {
+        self.1.swap(false, Relaxed)
     }
 
     /// The last batch that has been matched.

@@ -44,8 +44,11 @@ impl World<'_> {
             return;
         }
         let now = process.now(now_ms, unix_ms);
-        if process.status.voting || now_ms >= process.holds_until_ms {
-            process.mailbox.extend(process.entry.hand_over(now_ms));
+        if (process.status.voting || now_ms >= process.holds_until_ms)
+            && let Some(submitted) = process.entry.hand_over(now_ms)
+        {
+            process.mailbox.push(submitted);
+            process.mailbox.extend(self.scenario.wants_final.then_some(Event::FinalWanted));
         }
         for mut event in process.mailbox.drain(..) {
             if target.attacker.as_mut().is_none_or(|it| it.on_event(&mut event, unix_ms)) {
