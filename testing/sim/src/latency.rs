@@ -54,9 +54,9 @@ pub struct Table {
     /// The kind of certificate that clients ask for: `early` or `final`.
     #[arg(long, default_value_t)]
     certificate: CertificateKind,
-    /// How many members beyond the f+1 needed check each signature.
-    #[arg(long, default_value_t = Tuning::default().spare_checkers)]
-    spare_checkers: usize,
+    /// How many members beyond the f+1 needed check each signature [default: half of f].
+    #[arg(long)]
+    spare_checkers: Option<usize>,
 }
 
 impl Table {

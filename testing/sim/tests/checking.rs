@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use larkspur_proof::{Height, MemberId, MemberSet};
 use larkspur_sim::{Attack, Fault, Kind, Options, Outcome, Path, Scenario, Traffic, run};
 
-/// With 31 members, a lane falls to its own and to 12 others in a row, and the rest step in by sevens.
+/// With 31 members and two spare checkers, a lane falls to its own member and to 12 others in a row,
+/// and the rest step in by sevens.
 const SIZE: u8 = 31;
 const ASKED: u8 = 12;
 const THIRD: u8 = 7;
@@ -16,7 +17,8 @@ const BEFORE_ROUND: Height = Height(40);
 
 /// Enough load that every lane is used.
 fn busy(seed: u64, size: u8) -> Scenario {
-    let calm = Scenario::calm(seed, size.into());
+    let mut calm = Scenario::calm(seed, size.into());
+    calm.tuning.spare_checkers = Some(2);
     Scenario {
         traffic: Traffic { gap_ms: 2, burst: 1, ..calm.traffic },
         round_ms: BUSY_MS,
@@ -97,7 +99,7 @@ fn assert_checkers(outcome: &Outcome, after: impl Fn(u8, Height) -> u8) {
 #[test]
 fn the_word_of_f_plus_one_checkers_is_enough() {
     let mut scenario = busy_once_all_are_up();
-    scenario.tuning.spare_checkers = 0;
+    scenario.tuning.spare_checkers = Some(0);
     assert_checkers(&played(&scenario), |_, _| 10);
 }
 
