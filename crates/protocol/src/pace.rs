@@ -36,6 +36,10 @@ impl Pace {
         }
     }
 
+    pub fn is_short_of_cpu(&self) -> bool {
+        self.mean_late_us > self.prompt_us
+    }
+
     /// `wait_ms`, multiplied according to how late the member has been woken.
     pub fn stretch(&self, wait_ms: u64) -> u64 {
         let excess_us = self.mean_late_us.saturating_sub(self.prompt_us);

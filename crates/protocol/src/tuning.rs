@@ -33,7 +33,7 @@ pub struct Tuning {
     /// How long a peer may go unheard, though asked, before it counts as silent.
     pub silence_ms: u64,
     /// How many members beyond the f+1 needed check each transaction's signature. The default
-    /// is half of f, and at least 2.
+    /// follows how many members are up (K1).
     pub spare_checkers: Option<usize>,
     /// The least that others have for their checks of a block, before this member steps in.
     pub check_grace_ms: u64,
@@ -62,12 +62,6 @@ impl Tuning {
     /// remote, since Byzantine members could make any other look so.
     pub fn own_term_ms(&self) -> u64 {
         if self.remote { self.term_ms / 10 } else { self.term_ms }
-    }
-
-    /// Assignment of checks (K1): with half of f to spare, half of the committee checks each lane.
-    /// Any three of four equal regions then have f+1 checkers, so no verdict waits for the fourth.
-    pub fn spare_checkers(&self, max_faulty: usize) -> usize {
-        self.spare_checkers.unwrap_or((max_faulty / 2).max(2))
     }
 
     /// How long a [`crate::Status`] may be believed. The replica steps at least twice in that time,

@@ -54,7 +54,7 @@ pub struct Table {
     /// The kind of certificate that clients ask for: `early` or `final`.
     #[arg(long, default_value_t)]
     certificate: CertificateKind,
-    /// How many members beyond the f+1 needed check each signature [default: half of f].
+    /// How many members beyond the f+1 needed check each signature [default: by how many are up].
     #[arg(long)]
     spare_checkers: Option<usize>,
 }
