@@ -319,3 +319,72 @@ fn known_issue_a_lane_full_of_copies_is_written_to_every_members_disk() {
     let proposed: usize = names.map(|name| name.load.transactions).sum();
     assert!(proposed <= copies.len(), "members write a lane's copies to disk: {proposed}");
 }
+
+/// A voter at which blocks are streaming at 1,000 ms.
+fn streaming() -> Member {
+    let mut member = Member::leader_of(0);
+    member.set_time(1_000);
+    (0..4).for_each(|_| member.cx.cadence.on_sequenced(1_000));
+    member
+}
+
+/// Gives `member` a bundle of the lane of the leader of `view`, and returns its name.
+fn receive(member: &mut Member, (view, sequence): (u64, u64), is_well_signed: bool) -> BundleRef {
+    let (cursor, transaction) =
+        (Cursor { incarnation: 1, sequence }, Fixture::new(SIZE).transaction(0, 9_000));
+    let mut bytes = Member::leader_of(view).safety.sign_bundle(cursor, &[transaction]).to_bytes();
+    *bytes.last_mut().unwrap() ^= u8::from(!is_well_signed);
+    let bundle = Arc::new(Bundle::from_bytes(bytes).unwrap());
+    let (Member { cx, safety, mempool, .. }, name) = (member, *bundle.name());
+    mempool.on_bundle(cx, safety, name.lane, bundle);
+    name
+}
+
+/// What the mempool does by itself at this time.
+fn tick(member: &mut Member, now_ms: u64) -> Vec<Action> {
+    member.set_time(now_ms);
+    let Member { cx, safety, mempool, .. } = member;
+    mempool.verify_if_due(cx, safety);
+    mempool.announce(cx, 0);
+    cx.outbox.take().into_iter().collect()
+}
+
+#[test]
+fn bundles_are_acknowledged_together_a_tick_after_the_first_came() {
+    let member = &mut streaming();
+    let first = receive(member, (2, 0), true);
+    member.set_time(1_010);
+    let second = receive(member, (3, 0), true);
+    assert!(tick(member, 1_021).is_empty() && member.mempool.bundle(&first).is_none());
+    let [Action::Send(Recipient::All, crate::Message::Acknowledgements(said))] =
+        &tick(member, 1_022)[..]
+    else {
+        panic!("there was not just one message");
+    };
+    assert_eq!(BTreeSet::from_iter(&said.held), [&first, &second].into());
+}
+
+#[test]
+fn a_bad_signature_in_a_batch_costs_only_its_sender() {
+    let member = &mut streaming();
+    let names = [((2, 0), true), ((3, 0), false), ((3, 1), true), ((4, 0), true)]
+        .map(|(place, is_well_signed)| receive(member, place, is_well_signed));
+    let blamed = tick(member, 1_022).into_iter().filter_map(|action| match action {
+        Action::Blame(peer, _) => Some(peer),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(blamed), [names[1].lane]);
+    let is_held = |name| member.mempool.bundle(&name).is_some();
+    assert_eq!(names.map(is_held), [true, false, false, true]);
+}
+
+#[test]
+fn at_most_128_bundles_wait_to_be_verified() {
+    let (mut member, mut sender) = (streaming(), Member::leader_of(2));
+    let bundle = Arc::new(sender.safety.sign_bundle(Cursor { incarnation: 1, sequence: 0 }, &[]));
+    let Member { cx, safety, mempool, .. } = &mut member;
+    for count in 1..=128 {
+        mempool.on_bundle(cx, safety, sender.cx.me, bundle.clone());
+        assert_eq!(mempool.has_unverified(), count < 128);
+    }
+}
