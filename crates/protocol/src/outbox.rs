@@ -53,6 +53,12 @@ impl Outbox {
             .any(|it| matches!(it, Action::Send(Recipient::All, it) if !it.is_bulk()))
     }
 
+    pub fn is_proposing_bundles(&self) -> bool {
+        self.actions.iter().any(
+            |it| matches!(it, Action::Send(_, Message::Proposal(it, _)) if !it.bundles.is_empty()),
+        )
+    }
+
     /// Goes before all but other syncs, so that the disk works while the rest is sent.
     pub fn sync(&mut self, pending: PendingSync) {
         let syncs = self.actions.iter().take_while(|it| matches!(it, Action::Sync(_))).count();

@@ -32,6 +32,8 @@ pub struct PooledLane {
     acknowledged: Queue,
     pub availability: Availability,
     barred_until_ms: u64,
+    /// Whether its member may have failed while it was sending its last bundle to everyone (L8).
+    pub is_quiet: bool,
 }
 
 impl PooledLane {
@@ -89,7 +91,7 @@ impl PooledLane {
     fn run(&self, from: Cursor, now_ms: u64) -> impl Iterator<Item = &BundleRef> {
         let next = move |cursor: Cursor| {
             let optimistic = || {
-                let held = self.acknowledged.names(cursor..).next();
+                let held = self.acknowledged.names(cursor..).next().filter(|_| !self.is_quiet);
                 let is_new =
                     |name: &&_| self.arrived_ms(name) >= Some(now_ms.saturating_sub(OPTIMISTIC_MS));
                 held.filter(|name| cursor.admits(name.cursor) && self.barred_until_ms <= now_ms)
@@ -132,6 +134,7 @@ impl Pool {
             acknowledged: Queue::default(),
             availability: Availability::new(committee),
             barred_until_ms: 0,
+            is_quiet: false,
         };
         let most = Load::lane_limit(committee);
         Self { lanes: committee.ids().map(lane).collect(), limit: most + most, cut_off: 0 }

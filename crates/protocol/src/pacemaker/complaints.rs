@@ -42,10 +42,21 @@ impl Complaints {
     }
 
     /// Counts this member's own complaint, and returns it if it has changed or is due again.
-    pub fn publish(&mut self, clock: &Clock, own: Complaint) -> Option<Complaint> {
+    /// A new suspicion of the `leader` does not wait, as clients wait for a quorum's (T9).
+    pub fn publish(
+        &mut self,
+        clock: &Clock,
+        own: Complaint,
+        leader: MemberId,
+    ) -> Option<Complaint> {
         self.on_complaint(self.me, own, clock.now_ms);
         let (sent, sent_ms) = self.sent;
-        let wait_ms = if own == sent { self.repeat_ms } else { LEAST_INTERVAL_MS };
+        let is_urgent = own.suspected.contains(leader) && !sent.suspected.contains(leader);
+        let wait_ms = match (is_urgent, own == sent) {
+            (true, _) => 0,
+            (false, false) => LEAST_INTERVAL_MS,
+            (false, true) => self.repeat_ms,
+        };
         let has_news = own != sent || own != Complaint::default();
         (has_news && sent_ms.is_none_or(|sent_ms| clock.passed(sent_ms, wait_ms))).then(|| {
             self.sent = (own, Some(clock.now_ms));

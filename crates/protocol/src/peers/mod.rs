@@ -6,7 +6,7 @@ mod buckets;
 use larkspur_proof::{MemberId, MemberSet};
 
 pub use self::buckets::{Buckets, PROOF_TOKENS};
-use crate::clock::Clock;
+use crate::{clock::Clock, heartbeat};
 
 /// How long a peer that was caught misbehaving is ignored.
 pub const BAN_MS: u64 = 60_000;
@@ -14,6 +14,8 @@ pub const BAN_MS: u64 = 60_000;
 const UNABLE_MS: u64 = 1_500;
 /// A peer that has left a ping unanswered for this long is not merely busy.
 const ABSENT_MS: u64 = 2_000;
+/// Heartbeats shorten the wait for a peer by this much at most, as a longer route also varies more.
+const MOST_SAVED_MS: u64 = 100;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -23,8 +25,20 @@ struct Peer {
     pinged_ms: Option<(u64, u64)>,
     /// About the longest that it has lately taken to answer.
     round_trip_ms: Option<u64>,
+    /// The shortest over this link.
+    least_trip_ms: u64,
+    /// Until when it is sure to send heartbeats.
+    beats_until_ms: u64,
     unable_until_ms: u64,
     banned_until_ms: u64,
+}
+
+impl Peer {
+    /// The part of the round trip that a ping sent at `pinged_ms` need not be given, as a heartbeat
+    /// should be on its way already.
+    fn saved_ms(&self, pinged_ms: u64) -> u64 {
+        if pinged_ms < self.beats_until_ms { self.least_trip_ms.min(MOST_SAVED_MS) } else { 0 }
+    }
 }
 
 pub struct Peers {
@@ -34,17 +48,21 @@ pub struct Peers {
     silent: MemberSet,
     /// Those whose answers to a ping are overdue, by their own round trips.
     overdue: MemberSet,
+    /// Those that a quorum suspects (T9), as of the last step. They need not be silent yet.
+    pub frozen: MemberSet,
 }
 
 impl Peers {
     pub fn new(me: MemberId, size: usize) -> Self {
         let silent = (0..size as u8).map(MemberId).filter(|&member| member != me).collect();
-        Self { me, peers: vec![Peer::default(); size], silent, overdue: MemberSet::default() }
+        let (overdue, frozen) = Default::default();
+        Self { me, peers: vec![Peer::default(); size], silent, overdue, frozen }
     }
 
     pub fn link_up(&mut self, member: MemberId, now_ms: u64) {
         let peer = &mut self.peers[member.index()];
         (peer.linked_since_ms, peer.round_trip_ms) = (Some(now_ms), None);
+        (peer.least_trip_ms, peer.beats_until_ms) = (u64::MAX, 0);
         self.hear(member, now_ms);
     }
 
@@ -56,8 +74,8 @@ impl Peers {
     pub fn hear(&mut self, member: MemberId, now_ms: u64) -> bool {
         let peer = &mut self.peers[member.index()];
         // A peer that was suspected by mistake is given longer the next time.
-        if let Some(((first_ms, _), trip_ms)) = peer.pinged_ms.zip(peer.round_trip_ms.as_mut()) {
-            *trip_ms = (now_ms - first_ms).max(*trip_ms);
+        if let Some(((first_ms, _), trip_ms)) = peer.pinged_ms.zip(peer.round_trip_ms) {
+            peer.round_trip_ms = Some(trip_ms.max(now_ms - first_ms + peer.saved_ms(first_ms)));
         }
         (peer.heard_ms, peer.pinged_ms) = (now_ms, None);
         peer.banned_until_ms <= now_ms
@@ -65,8 +83,14 @@ impl Peers {
 
     /// Takes the round trip that is measured each second (T5). A slow one is forgotten by eighths.
     pub fn on_round_trip(&mut self, member: MemberId, trip_ms: u64) {
-        let longest_ms = &mut self.peers[member.index()].round_trip_ms;
+        let Peer { round_trip_ms: longest_ms, least_trip_ms, .. } = &mut self.peers[member.index()];
+        *least_trip_ms = trip_ms.min(*least_trip_ms);
         *longest_ms = longest_ms.map(|ms| ms.min(ABSENT_MS) * 7 / 8).max(Some(trip_ms));
+    }
+
+    /// It has proposed bundles.
+    pub fn expect_heartbeats(&mut self, member: MemberId, now_ms: u64) {
+        self.peers[member.index()].beats_until_ms = now_ms + heartbeat::EXPECTED_MS;
     }
 
     pub fn set_able(&mut self, member: MemberId, able: bool, now_ms: u64) {
@@ -102,7 +126,8 @@ impl Peers {
                 to_ping.push(member);
             }
             let has_waited = |ms| peer.pinged_ms.is_some() && clock.passed(first_ms, ms);
-            if peer.round_trip_ms.is_some_and(|ms| has_waited(slack_ms.max(ms + slack_ms / 2))) {
+            let trip_ms = peer.round_trip_ms.map(|ms| ms.saturating_sub(peer.saved_ms(first_ms)));
+            if trip_ms.is_some_and(|ms| has_waited(slack_ms.max(ms + slack_ms / 2))) {
                 self.overdue.insert(member);
             }
             let unanswered = has_waited(silence_ms - quiet_ms);
@@ -153,6 +178,10 @@ impl Peers {
         self.others().filter(|&member| !self.is_silent(member)).collect()
     }
 
+    pub fn unheard_for(&self, wait_ms: u64, now_ms: u64) -> MemberSet {
+        self.others().filter(|it| self.peers[it.index()].heard_ms + wait_ms < now_ms).collect()
+    }
+
     pub fn linked(&self) -> MemberSet {
         self.others().filter(|&member| self.is_linked_since(member, u64::MAX)).collect()
     }
@@ -199,6 +228,18 @@ mod tests {
             let mut peers = linked();
             trip_ms.into_iter().for_each(|ms| peers.on_round_trip(PEER, ms));
             assert_eq!(waits_ms(&mut peers, 0, 400), [Some(suspected_ms), Some(300)]);
+        }
+    }
+
+    #[test]
+    fn a_peer_that_owes_heartbeats_is_given_only_the_spread_of_its_round_trips() {
+        for (trips_ms, heard_ms, suspected_ms) in
+            [([70, 70], 0, 100), ([70, 130], 0, 135), ([200, 200], 0, 175), ([70, 70], 200, 145)]
+        {
+            let mut peers = linked();
+            trips_ms.into_iter().for_each(|ms| peers.on_round_trip(PEER, ms));
+            peers.expect_heartbeats(PEER, 0);
+            assert_eq!(waits_ms(&mut peers, heard_ms, 400), [Some(suspected_ms), Some(300)]);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Members that restart together under load, and are needed soon after, and members that only say so.
 
-use larkspur_sim::{Attack, Fault, Flood, LastWrite, Outcome, Scenario};
+use larkspur_proof::MemberId;
+use larkspur_sim::{Answer, Attack, Fault, Flood, LastWrite, Outcome, Scenario};
 
 use crate::play;
 
@@ -104,6 +105,32 @@ fn a_frozen_leader_is_replaced_before_it_counts_as_silent() {
     let (leader, silence_ms) = (calm.leaders([1]), calm.tuning.silence_ms);
     let lost_ms = first_view_change_ms(&calm.with(3_000, 2_000, &leader, Fault::Pause));
     assert!(lost_ms < silence_ms, "the next view began {lost_ms} ms after the last block");
+}
+
+/// Of ten members, the leader and two more freeze, so every other vote is needed. The last bundle of one
+/// of them has reached the next leader, but not every voter (T9, L8, K1).
+#[test]
+fn no_client_waits_400_ms_when_the_leader_freezes_and_another_member_has_half_sent_a_bundle() {
+    let longest_ms = |seed| {
+        let mut calm = Scenario::continent(seed, 10, 3);
+        (calm.traffic.clients, calm.traffic.gap_ms) = (2, 1);
+        let (frozen, left_out) = (calm.leaders([1, 5, 6]), MemberId(calm.leaders([7])[0]));
+        let scenario = calm
+            .with(2_000, 1_000, &frozen[..2], Fault::Pause)
+            .with(2_000, 1_000, &frozen[2..], Fault::SilentLink(left_out))
+            .with(2_025, 975, &frozen[2..], Fault::Pause);
+        let mut answers = play(&scenario).answers;
+        answers.retain(|it| (1_500..2_500).contains(&it.sent_ms));
+        answers.retain(|it| !frozen.contains(&(it.host as u8)));
+        let confirmed_ms = |it: &Answer| it.confirmed_early_ms.or(it.confirmed_ms).unwrap();
+        answers
+            .iter()
+            .map(|it| confirmed_ms(it).saturating_sub(it.sent_ms.max(2_000)))
+            .max()
+            .unwrap_or(0)
+    };
+    let waits_ms = Vec::from_iter((0..6).map(longest_ms));
+    assert!(waits_ms.iter().all(|ms| (100..400).contains(ms)), "{waits_ms:?}");
 }
 
 /// The second starts just as the leader hands over for the first, so the next leader must propose its nonce.
