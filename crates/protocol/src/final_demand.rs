@@ -1,10 +1,14 @@
 //! Whether any member's client waits for a final certificate (Q5), so that final shares must not wait
 //! for the next vote. A Byzantine member can always say so, which costs one more sync for each block.
 
+use larkspur_chain::Load;
+
 use crate::{Recipient, context::Context, message::NonVoting};
 
 /// How long a member's word counts. It repeats it halfway through, if it has more such clients.
 const BELIEVED_MS: u64 = 1_000;
+/// Beside a block this large, one more sync costs little.
+const LARGE_BLOCK_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct FinalDemand {
@@ -19,6 +23,14 @@ impl FinalDemand {
 
     pub fn note(&mut self, now_ms: u64) {
         self.until_ms = now_ms + BELIEVED_MS;
+    }
+
+    /// A batch takes room in the congestion window until it has its final certificate (L6). So once
+    /// that window may be what limits the load, every client waits for them.
+    pub fn on_sequenced(&mut self, block: Load, is_window_busy: bool, now_ms: u64) {
+        if is_window_busy || block.bytes >= LARGE_BLOCK_BYTES {
+            self.note(now_ms);
+        }
     }
 
     /// Peers hear of it two message delays or more before the client's block can commit.
