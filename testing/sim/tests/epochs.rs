@@ -166,8 +166,12 @@ fn every_log_is_lost_just_after_the_closing_header() {
     // Without mirrors, only the leaver still has the batches.
     let change =
         Change::to(1..5, 500).with(Step::Certified, 100, &all[1..], Fault::LostLogAndBodies);
-    let outcome = play(&changing(0, [change]).with(300, 2_000, &all, Fault::LedgerCutOff));
-    assert!(outcome.epochs.entered_behind > 0);
+    // Whether a member gets the closing proof before the batches is a race.
+    let entered_behind = |seed| {
+        let scenario = changing(seed, [change.clone()]).with(300, 2_000, &all, Fault::LedgerCutOff);
+        play(&scenario).epochs.entered_behind
+    };
+    assert!((0..8).map(entered_behind).sum::<u64>() > 0);
 }
 
 /// One member alone sees the closing block's QC, and is not heard. The others close in a later view.

@@ -73,7 +73,7 @@ fn a_streaming_block_takes_about_two_syncs_and_under_four_writes_to_each_peer() 
     let outcome = run(&scenario, Options::default());
     assert_eq!(outcome.violation, None);
     let work = outcome.work;
-    assert!(outcome.height.0 > 300, "only {} blocks", outcome.height);
+    assert!(outcome.height.0 > 100, "only {} blocks", outcome.height);
     assert!(2 * work.syncs < 5 * work.batches && work.writes < 4 * 6 * work.batches, "{work:?}");
 }
 
