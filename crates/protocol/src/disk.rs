@@ -54,7 +54,7 @@ fn wait_ms(cx: &Context, message: Waiting) -> u64 {
     match message {
         Waiting::OrderVote if cx.is_streaming() => cx.linger_ms(),
         Waiting::Share if cx.is_streaming() && !cx.final_demand.exists(cx.clock.now_ms) => {
-            cx.tick_ms()
+            cx.block_ms() + cx.linger_ms()
         }
         _ => 0,
     }
