@@ -58,6 +58,13 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// Every member sends each other a few messages for each block and bundle. So a large committee
+    /// makes them less often (E2), and a member then gets about as many as in one of 48.
+    pub(crate) fn for_members(self, members: usize) -> Self {
+        let scaled = |ms: u64| ms.max(ms.saturating_mul(members as u64) / 48);
+        Self { block_ms: scaled(self.block_ms), bundle_ms: scaled(self.bundle_ms), ..self }
+    }
+
     /// Terms (E2): how long this member keeps the lead. It is the operator who says that a member is
     /// remote, since Byzantine members could make any other look so.
     pub fn own_term_ms(&self) -> u64 {
@@ -74,5 +81,16 @@ impl Tuning {
     /// long ago.
     pub fn max_lag_ms(&self) -> u64 {
         TIME_REQUEST_MS + 3 * self.timeout_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_committee_has_longer_intervals() {
+        let tunings = [4, 48, 100].map(|members| Tuning::default().for_members(members));
+        assert_eq!(tunings.map(|it| (it.bundle_ms, it.block_ms)), [(16, 32), (16, 32), (33, 66)]);
     }
 }
