@@ -17,8 +17,7 @@ const BEFORE_ROUND: Height = Height(40);
 
 /// Enough load that every lane is used.
 fn busy(seed: u64, size: u8) -> Scenario {
-    let mut calm = Scenario::calm(seed, size.into());
-    calm.tuning.spare_checkers = Some(2);
+    let calm = Scenario::calm(seed, size.into());
     Scenario {
         traffic: Traffic { gap_ms: 2, burst: 1, ..calm.traffic },
         round_ms: BUSY_MS,
@@ -31,7 +30,7 @@ fn busy(seed: u64, size: u8) -> Scenario {
 /// waits until each has heard that the others are up.
 fn busy_once_all_are_up() -> Scenario {
     let mut scenario = busy(0, SIZE);
-    scenario.traffic.from_ms = 50;
+    (scenario.traffic.from_ms, scenario.tuning.spare_checkers) = (50, Some(2));
     scenario
 }
 
