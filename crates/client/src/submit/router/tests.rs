@@ -34,6 +34,22 @@ fn a_heavy_client_spills_to_farther_members() {
     assert_eq!(model.copies(), 1.0);
 }
 
+#[test]
+fn members_that_confirm_slowly_are_avoided_and_then_tried_again() {
+    let mut model = Model::new();
+    (model.consensus_ms, model.slower) = (60, (vec![0, 4], 2));
+    model.run(3_000, PER_MS);
+    model.finish();
+    assert!(model.wait_ms(0, 1.0) >= 120 && model.wait_ms(600, 1.0) < 100);
+    model.slower.0.clear();
+    model.run(8_000, 1);
+    let before = model.sent[0];
+    model.run(2_000, PER_MS);
+    assert!(model.sent[0] - before > 2_000, "{:?}", model.sent);
+    model.finish();
+    assert_eq!(model.copies(), 1.0);
+}
+
 /// Fails the worst ten members under load, and gives the 5 s window that holds the damage.
 fn lose_ten(conduct: Conduct, stall_ms: u64) -> (Model, u64) {
     let mut model = Model::new();
