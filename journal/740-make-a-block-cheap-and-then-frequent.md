@@ -1,6 +1,6 @@
 # 740. Make a block cheap, and then frequent
 
-**Members follow none of this: it was built, and then reverted**, as every version of it failed fault tests. Only the simulator's counts remain. Rules Q1 to Q5, and the changes to K1, E2, R10 and R11, exist only in the reverted commits.
+**This was built, and then reverted**, as every version of it failed fault tests. [The savings came back later](940-cheaper-blocks-but-no-more-of-them.md). The vector of acknowledgements, and the changes to E2, R10 and R11, exist only in the reverted commits.
 They run from "protocol: have half of f spare checkers by default" to "protocol: sync final shares at once while a client waits for them".
 
 Pairs are p50/p99 in ms, for 31 members on `continent` at 40,000 a second unless stated. **[S]** is one run of `larkspur-sim outages` or `attacks`, where CPU is free and the load is 4,000 a second.

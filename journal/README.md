@@ -228,6 +228,9 @@ These twenty decisions still shape the design. The sections after this one list 
 - [783](783-a-quorum-suspects-a-frozen-leader.md) A leader is suspected by its round trips. Acting on f+1 such suspicions let attackers depose it, so it takes a quorum.
 - [784](784-a-repeat-costs-one-small-read.md) Trees are stored in pieces that each prove 64 entries, and a slow disk says `already_sequenced`.
 - [740](740-make-a-block-cheap-and-then-frequent.md) Reverted: fewer steps, syncs and writes for each block, and then more blocks. That saved a seventh of the CPU, which did not pay for blocks every 12 ms, and each version failed fault tests.
+- [940](940-cheaper-blocks-but-no-more-of-them.md) The savings came back once those failures were traced. Frequent blocks did not: with ten down, they overran the slowest machine.
+- [941](941-what-a-frozen-leader-costs.md) A frozen member's half-sent bundle held up the next view. Leaders now send heartbeats too.
+- [942](942-the-slowest-member-is-not-running.md) The slowest voter is short of CPU in everything that it does, and the SDK now avoids such members.
 
 ## Testing
 
