@@ -42,6 +42,7 @@ fn a_lane_takes_a_bundle_only_if_it_is_named_by_its_manifest() {
     let are_taken = [new, old].map(Arc::new).map(|bundle| {
         let Member { cx, safety, mempool, .. } = &mut Member::leader_of(1);
         mempool.on_bundle(cx, safety, peer.cx.me, bundle.clone());
+        mempool.verify(cx, safety);
         mempool.bundle(bundle.name()).is_some()
     });
     assert_eq!(are_taken, [true, false]);
@@ -313,6 +314,7 @@ fn known_issue_a_lane_full_of_copies_is_written_to_every_members_disk() {
         let bundle = attacker.safety.sign_bundle(Cursor { incarnation: 1, sequence }, &copies);
         mempool.on_bundle(cx, safety, attacker.cx.me, Arc::new(bundle));
     }
+    mempool.verify(cx, safety);
     mempool.acknowledge(cx, safety, 200);
     let blocks = leader.propose();
     let names = blocks.iter().flat_map(|block| &block.bundles);
