@@ -59,10 +59,13 @@ fn closed_twice() -> Scenario {
 #[test]
 #[should_panic(expected = "an honest member is blamed")]
 fn known_issue_after_two_closing_proofs_honest_members_ban_each_other() {
-    let violation = run(&closed_twice(), Options::default()).violation;
-    let is_blamed = violation.as_ref().is_some_and(|it| it.what.contains("blamed"));
-    assert!(!is_blamed, "an honest member is blamed: {violation:?}");
-    assert_eq!(violation, None);
+    // About half of all seeds show it.
+    for seed in 1..=SEEDS {
+        let violation = run(&Scenario { seed, ..closed_twice() }, Options::default()).violation;
+        let is_blamed = violation.as_ref().is_some_and(|it| it.what.contains("blamed"));
+        assert!(!is_blamed, "an honest member is blamed: {violation:?}");
+        assert_eq!(violation, None);
+    }
 }
 
 #[test]
