@@ -167,6 +167,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [062](062-resend-less-into-a-backlog.md) A client is slower to resend while the whole committee has a backlog.
 - [105](105-sign-and-verify-in-worker-threads.md) In Node, the SDK streams over gRPC, and signs and verifies in worker threads.
 - [106](106-one-future-for-many-transactions.md) In Python, many transactions share one future.
+- [1040](1040-a-feed-tries-a-rival-beside-its-source.md) A feed leaves a source only when a rival, read beside it, is faster.
 - [611](611-a-stream-goes-back-and-never-skips.md) A stream sends all that is unconfirmed again, and breaks rather than skip a transaction.
 - [612](612-pending-was-said-of-new-transactions.md) The SDKs said `pending` of transactions that no member had taken.
 

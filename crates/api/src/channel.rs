@@ -1,11 +1,20 @@
 //! The client's end of the transport.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use futures::TryFutureExt;
 use http_body_util::BodyExt;
 use hyper::{Response, Uri};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
+use tokio_util::io::InspectReader;
 use tonic::{
     Status,
     body::Body,
@@ -39,14 +48,35 @@ pub enum ChannelError {
     Tls(#[from] transport::Error),
 }
 
+/// Counts the bytes that arrive on some channels, whether or not they complete a message.
+#[derive(Clone, Default)]
+pub struct Meter(Arc<AtomicU64>);
+
+impl Meter {
+    /// How many have arrived so far.
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
 /// A channel that connects on first use, and again whenever it has broken. It notices a frozen
 /// server within ten seconds. `https` trusts the system's roots, or those in `SSL_CERT_FILE`.
 ///
 /// It must be called inside a tokio runtime.
 pub fn channel(url: &str) -> Result<Channel, ChannelError> {
+    metered_channel(url, Meter::default())
+}
+
+/// A [`channel`] that adds what it receives to `meter`.
+pub fn metered_channel(url: &str, meter: Meter) -> Result<Channel, ChannelError> {
     let endpoint = endpoint(url, ClientTlsConfig::new().with_native_roots())?;
     let mut turns = 0..;
-    let connector = service_fn(move |uri| connect(uri, turns.next().unwrap_or_default()));
+    let connector = service_fn(move |uri| {
+        let Meter(total) = meter.clone();
+        let count = move |read: &[u8]| _ = total.fetch_add(read.len() as u64, Relaxed);
+        connect(uri, turns.next().unwrap_or_default())
+            .map_ok(|socket| TokioIo::new(InspectReader::new(socket, count)))
+    });
     let channel = endpoint
         .connect_timeout(Duration::from_secs(3))
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -59,13 +89,13 @@ pub fn channel(url: &str) -> Result<Channel, ChannelError> {
     Ok(channel.map_response(without_details))
 }
 
-async fn connect(uri: Uri, turn: usize) -> io::Result<TokioIo<TcpStream>> {
+async fn connect(uri: Uri, turn: usize) -> io::Result<TcpStream> {
     let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
     let address = format!("{}:{port}", uri.host().unwrap_or_default());
     let socket = dial::first_to_connect(&address, turn, TcpStream::connect).await?;
     // Tuning fails only for a socket that is already broken, which its first use will show.
     _ = crate::socket::tune(&socket);
-    Ok(TokioIo::new(socket))
+    Ok(socket)
 }
 
 /// Whether [`channel`] accepts `url`, given a system with trusted roots.

@@ -16,7 +16,10 @@ pub mod token;
 #[cfg(feature = "server")]
 pub mod uptime;
 
-pub use channel::{Channel, ChannelError, channel, is_valid_url, ledger_client, member_client};
+pub use channel::{
+    Channel, ChannelError, Meter, channel, is_valid_url, ledger_client, member_client,
+    metered_channel,
+};
 pub use code::{Code, Retry};
 pub use refusal::{ErrorBody, Refusal};
 
@@ -48,6 +51,10 @@ pub const HEARTBEATS_HEADER: &str = "larkspur-heartbeats";
 /// A `Follow` call with this key in its metadata is served even by a member that is catching up. It
 /// is for members in standby, whom that one may be waiting for.
 pub const STANDBY_HEADER: &str = "larkspur-standby";
+/// A `Follow` call with this key in its metadata gets large batches in parts.
+// Shows a batch's progress to a client that cannot see its socket, such as the Python SDK. Off
+// unless asked for, because the client must join the parts (journal 1040).
+pub const PARTS_HEADER: &str = "larkspur-parts";
 /// A heartbeat comes this long after the response before it, and never sooner.
 pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(40);
 

@@ -99,7 +99,7 @@ async fn read<T>(
             Ok(Some(Item::Batch(bytes) | Item::CertifiedHeader(bytes))) => {
                 place.send(Ok(Message::Batch(on_arrival(bytes))));
             }
-            Ok(None) => return,
+            Ok(None | Some(Item::BatchPart(_))) => return,
             Err(status) => return place.send(Err(status.into())),
         }
     }

@@ -2,18 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, Refusal, v1};
-use larkspur_proof::{
-    CertifiedHeader, FinalRound, Height, MemberId, MemberSet, Preconfirmation, codec::Codec,
-};
+use larkspur_proof::{CertifiedHeader, FinalRound, Height, MemberId, MemberSet, Preconfirmation};
 use tokio::time::{Instant, timeout};
 
 use crate::{
     Client, Error, Key,
     error::answer,
-    feed::NewestSeen,
     inclusion::from_log,
     network::now_ms,
     roster::{Roster, Server},
@@ -73,14 +69,7 @@ impl Client {
         let server = server.ok_or(Refusal::new(Code::Unreachable, "there is no such server"))?;
         let status = self.unverified_status(server).await?;
         let (answered_in, committee) = (asked_at.elapsed(), &*self.network.certificates.newest());
-        let certified = match decode_optional(status.certified_header)? {
-            Some(claimed) => Some(self.network.certificates.adopt_final(claimed).await?),
-            None => None,
-        };
-        if let Some(CertifiedHeader { header, .. }) = certified.as_deref() {
-            let shown = NewestSeen { height: header.height, log_time_ms: header.log_time_ms };
-            self.network.newest_seen.send_modify(|newest| *newest = shown.max(*newest));
-        }
+        let certified = self.note_newest(status.certified_header).await?;
         let is_connected = |member: &MemberId| status.connected.contains(&member.0.into());
         Ok(MemberStatus {
             answered_in,
@@ -193,8 +182,4 @@ impl Client {
         }
         Ok(status)
     }
-}
-
-fn decode_optional<T: Codec>(bytes: Bytes) -> Result<Option<T>, Error> {
-    Ok((!bytes.is_empty()).then(|| T::from_bytes(bytes)).transpose()?)
 }

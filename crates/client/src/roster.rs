@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_api::{
-    Channel, ChannelError, Code, MAX_MESSAGE_BYTES, Refusal,
+    Channel, ChannelError, Code, MAX_MESSAGE_BYTES, Meter, Refusal, metered_channel,
     v1::{ledger_client::LedgerClient, member_client::MemberClient},
 };
 use larkspur_proof::Committee;
@@ -14,13 +14,15 @@ use crate::Options;
 #[derive(Clone)]
 pub(crate) struct Server {
     pub url: String,
+    pub meter: Meter,
     /// `None` if a later committee file gives a URL that cannot be dialled.
     channel: Option<Channel>,
 }
 
 impl Server {
     fn at(url: &str) -> Result<Self, ChannelError> {
-        Ok(Self { url: url.to_owned(), channel: Some(larkspur_api::channel(url)?) })
+        let meter = Meter::default();
+        Ok(Self { url: url.to_owned(), channel: Some(metered_channel(url, meter.clone())?), meter })
     }
 
     pub fn channel(&self) -> Result<Channel, Refusal> {
@@ -41,6 +43,7 @@ pub(crate) struct Roster {
     followers: Vec<Server>,
     pub ledger_channel: Channel,
     pub ledger_url: String,
+    pub ledger_meter: Meter,
 }
 
 impl Roster {
@@ -50,11 +53,13 @@ impl Roster {
         let members = committee.ids().zip(&file.members);
         let members = members.map(|(id, entry)| options.member_urls.get(&id).unwrap_or(&entry.url));
         let ledger_url = options.ledger_url.as_ref().unwrap_or(&file.ledger.url).clone();
+        let ledger_meter = Meter::default();
         Ok(Self {
             members: members.map(|url| Server::at(url)).collect::<Result<_, _>>()?,
             followers: (options.follower_urls.iter().map(|url| Server::at(url)))
                 .collect::<Result<_, _>>()?,
-            ledger_channel: larkspur_api::channel(&ledger_url)?,
+            ledger_channel: metered_channel(&ledger_url, ledger_meter.clone())?,
+            ledger_meter,
             ledger_url,
             committee,
         })
@@ -67,18 +72,24 @@ impl Roster {
             let mut before = self.committee.file().members.iter().zip(&self.members);
             match before.find(|(entry, _)| entry.url == *url) {
                 Some((_, server)) => server.clone(),
-                None => Server::at(options.later_urls.get(url).unwrap_or(url))
-                    .unwrap_or(Server { url: url.clone(), channel: None }),
+                None => Server::at(options.later_urls.get(url).unwrap_or(url)).unwrap_or(Server {
+                    url: url.clone(),
+                    meter: Meter::default(),
+                    channel: None,
+                }),
             }
         };
         let url = options.ledger_url.as_ref().unwrap_or(&committee.file().ledger.url);
-        let moved = (*url != self.ledger_url).then(|| larkspur_api::channel(url).ok()).flatten();
+        let ledger_meter = self.ledger_meter.clone();
+        let dial = || metered_channel(url, ledger_meter.clone()).ok();
+        let moved = (*url != self.ledger_url).then(dial).flatten();
         let (ledger_channel, ledger_url) = match moved {
             Some(channel) => (channel, url.clone()),
             None => (self.ledger_channel.clone(), self.ledger_url.clone()),
         };
         let members = committee.file().members.iter().map(|entry| server(&entry.url)).collect();
-        Self { members, followers: self.followers.clone(), ledger_channel, ledger_url, committee }
+        let followers = self.followers.clone();
+        Self { members, followers, ledger_channel, ledger_url, ledger_meter, committee }
     }
 
     /// Whom feeds read from: the followers if any are given, and otherwise the members.

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use larkspur_api::{Code, Refusal, STANDBY_HEADER, server::Connection, v1};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use larkspur_api::{Code, PARTS_HEADER, Refusal, STANDBY_HEADER, server::Connection, v1};
 use larkspur_proof::{Height, TxId, codec::Codec};
 use tonic::{Request, Response, Status};
 
@@ -12,6 +15,7 @@ use crate::{
     encoding::Encoding,
     feed::{self, Cursor, Item},
     lookup::{self, Key},
+    parts,
 };
 
 /// Answers `Lookup`.
@@ -34,22 +38,23 @@ pub async fn follow(
     if !request.metadata().contains_key(STANDBY_HEADER) {
         feed::check_ready(&*host)?;
     }
+    let in_parts = request.metadata().contains_key(PARTS_HEADER);
     let v1::FollowRequest { from, headers_only, stride } = request.into_inner();
     let from = from.map(Cursor::from);
     let feed =
         feed::open(host, connection, from, stride, Encoding { json: false, headers_only }).await?;
-    let feed = feed.map_ok(move |item| follow_response(item, headers_only));
-    Ok(Response::new(feed.map_err(Status::from).boxed()))
+    let responses =
+        move |item| stream::iter(parts::responses(on_wire(item, headers_only), in_parts).map(Ok));
+    Ok(Response::new(feed.map_err(Status::from).map_ok(responses).try_flatten().boxed()))
 }
 
-fn follow_response(item: Item, headers_only: bool) -> v1::FollowResponse {
+fn on_wire(item: Item, headers_only: bool) -> v1::follow_response::Item {
     use v1::follow_response::Item as Wire;
-    let item = match item {
+    match item {
         Item::Batch(header) if headers_only => Wire::CertifiedHeader(header),
         Item::Batch(batch) => Wire::Batch(batch),
         Item::Round(round) => Wire::FinalRound(round.to_bytes().into()),
-    };
-    v1::FollowResponse { item: Some(item) }
+    }
 }
 
 impl TryFrom<v1::LookupRequest> for Key {

@@ -596,6 +596,25 @@ async def test_a_member_is_left_only_when_another_proves_that_it_is_ahead(connec
     assert asked.is_set() == is_certified
 
 
+async def test_a_silent_member_is_left_once_another_proves_to_be_ahead_whatever_the_limit(connect):
+    stops, ahead = feeds({1: LOG[1]}), feeds(LOG) | shows(NEWEST.encoded)
+    client = await connect(stops, stops, stops, ahead, silence_s=3600)
+    async with aclosing(client.follow(1)) as feed, asyncio.timeout(60):
+        assert [await anext(feed) for _ in LOG] == list(map(VERIFIER.batch, LOG.values()))
+
+
+@pytest.mark.parametrize("size", [1, 16 << 10])
+async def test_a_member_cannot_hold_the_feed_with_parts_without_end(connect, size):
+    async def follow(request, context):
+        while True:
+            yield common_pb2.FollowResponse(batch_part=bytes(size)).SerializeToString()
+
+    attack = {"Follow": grpc.unary_stream_rpc_method_handler(follow)}
+    client = await connect(attack, feeds(LOG), DOWN, DOWN, silence_s=3600)
+    async with aclosing(client.follow(1)) as feed, asyncio.timeout(60):
+        assert await anext(feed) == VERIFIER.batch(LOG[1])
+
+
 async def test_a_member_cannot_start_a_feed_of_the_newest_at_an_old_batch(connect, monkeypatch):
     starts_old = feeds({0: LOG[1]}) | shows(VERIFIER.batch(LOG[1]).certified.encoded)
     client = await connect(starts_old, feeds(LOG) | shows(NEWEST.encoded), DOWN, DOWN, silence_s=1)
@@ -815,7 +834,7 @@ async def test_a_feed_gives_up_on_its_only_source_at_the_deadline(connect):
 async def test_a_feed_does_not_leave_its_only_source_for_being_ahead_of_itself(
     connect, monkeypatch
 ):
-    monkeypatch.setattr("larkspur._feed._TARGET_SHARE", 0.0001)
+    monkeypatch.setattr("larkspur._failover._TRIAL_SHARE", 0.0001)
     asked = []
 
     async def follow(request, context):

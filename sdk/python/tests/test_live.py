@@ -5,8 +5,9 @@ import os
 import signal
 import subprocess
 import time
-from contextlib import aclosing
+from contextlib import aclosing, closing, suppress
 from dataclasses import replace
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -183,6 +184,31 @@ async def test_nothing_sent_in_bulk_is_lost_with_the_member_in_use(own_dev, faul
             while unseen:
                 for position, tx in (await anext(feed)).entries:
                     unseen.remove((position, tx.id))
+
+
+async def test_a_batch_that_is_slow_on_our_own_link_is_not_taken_for_silence(dev):
+    async with Client(dev.committee, Options(certificate="final", prefer=[0])) as client:
+        large = (await client.submit(KEY.sign(dev.committee, bytes(65_000)))).preconfirmation
+
+    async def pipe(reader, writer):
+        with closing(writer), suppress(OSError):
+            while data := await reader.read(1_500):
+                await asyncio.sleep(len(data) / 16_000)
+                writer.write(data)
+
+    async def relay(reader, writer):
+        far = await asyncio.open_connection(
+            "127.0.0.1", urlsplit(dev.committee.members[0].url).port
+        )
+        await asyncio.gather(pipe(reader, far[1]), pipe(far[0], writer))
+
+    with closing(await asyncio.start_server(relay, "127.0.0.1")) as server:
+        urls = dict.fromkeys(range(4), f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        # The batch takes 4 s, and each of its parts 1 s. A silence of 3 s would end the feed.
+        client = Client(dev.committee, Options(member_urls=urls, silence_s=3, deadline_s=0))
+        feed = client.follow(large.certified.header.height)
+        async with asyncio.timeout(TIMEOUT_S), client, aclosing(feed):
+            assert (large.position, large.transaction) in (await anext(feed)).entries
 
 
 async def test_forcing_needs_no_member(own_dev):

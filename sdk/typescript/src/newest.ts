@@ -6,8 +6,6 @@ import type { Members } from "./members.js";
 import type { Header } from "./proof/header.js";
 import { Scope, sleep } from "./time.js";
 
-/** A feed asks one member for its newest header this often, each in turn. */
-const POLL_EVERY_MS = 500;
 const STATUS_TIMEOUT_MS = 3_000;
 /** The longest that a feed's start waits for members that do not answer. */
 const SURVEY_TIMEOUT_MS = 1_000;
@@ -21,19 +19,9 @@ export class Newest {
     readonly members: Members,
   ) {}
 
-  /** Keeps `header` up to date until `signal` aborts, if there is a second member to turn to. */
-  poll(signal: AbortSignal): void {
-    let { all, urls } = this.members;
-    if (urls.length < 2 || signal.aborted) return;
-    let turn = 0;
-    const ask = () => {
-      if (all !== this.members.all) ({ all, urls } = this.members);
-      return this.#ask(urls[++turn % urls.length]!, STATUS_TIMEOUT_MS, signal);
-    };
-    const timer = setInterval(ask, POLL_EVERY_MS);
-    // In Node, a feed that is no longer read must not keep the process running.
-    timer.unref?.();
-    signal.addEventListener("abort", () => clearInterval(timer), { once: true });
+  /** The height of the header that one member proves, or 0. It never rejects. */
+  async poll(url: string, signal: AbortSignal): Promise<bigint> {
+    return (await this.#ask(url, STATUS_TIMEOUT_MS, signal))?.height ?? 0n;
   }
 
   /** The highest certified height that f+1 members in sync show, so that an honest one is among them. */
@@ -41,16 +29,20 @@ export class Newest {
     const scope = new Scope(signal);
     let inSync = 0;
     const answers = this.members.urls.map(async (url) => {
-      const isInSync = await this.#ask(url, SURVEY_TIMEOUT_MS, scope.signal);
-      if (isInSync && ++inSync === this.members.weakQuorum) scope.close();
+      const shown = await this.#ask(url, SURVEY_TIMEOUT_MS, scope.signal);
+      if (shown?.isInSync && ++inSync === this.members.weakQuorum) scope.close();
     });
     await Promise.all(answers);
     scope.close();
     return this.header?.height;
   }
 
-  /** Whether the member showed a valid header, and said that it is in sync. */
-  async #ask(url: string, timeoutMs: number, signal: AbortSignal): Promise<boolean> {
+  /** What the member showed, if its header is valid. */
+  async #ask(
+    url: string,
+    timeoutMs: number,
+    signal: AbortSignal,
+  ): Promise<{ height: bigint; isInSync: boolean } | undefined> {
     const scope = new Scope(signal);
     void sleep(timeoutMs, scope.signal).then(scope.close);
     try {
@@ -58,9 +50,9 @@ export class Newest {
       const claimed = binary(status.certified as Json, "certified_header");
       const { header } = await this.epochs.verifierOf(url).certifiedHeader(claimed);
       if (header.height > (this.header?.height ?? 0n)) this.header = header;
-      return !status.refusing;
+      return { height: header.height, isInSync: !status.refusing };
     } catch {
-      return false;
+      return undefined;
     } finally {
       scope.close();
     }

@@ -143,6 +143,39 @@ test("a member is left when another proves that it is ahead", async (t) => {
   assert.deepEqual({ heights, failovers }, { heights: [1, 2, 3, 4], failovers: ["stalled"] });
 });
 
+test("a silent member is left as soon as another proves to be ahead, whatever the limit", async (t) => {
+  const ahead = showing(headerOf(log[3]).bytes, honest);
+  const members = [sendsBatches(log[0]), freezes, freezes, ahead];
+  const options = { silenceMs: 3_600_000, signal: AbortSignal.timeout(60_000) };
+  const { heights, failovers } = await follow(t, members, options);
+  assert.deepEqual({ heights, failovers }, { heights: [1, 2, 3, 4], failovers: ["stalled"] });
+});
+
+/** Sends the log with each line padded to 200 kB, so many bytes at a time, 50 times a second. */
+const sendsAt = (bytes) => (response, url) => {
+  const lines = log.slice(url.searchParams.get("height") - 1).map(batchLine);
+  let left = lines.map((line) => `${JSON.stringify(line).padEnd(200_000)}\n`).join("");
+  const timer = setInterval(() => {
+    response.write(left.slice(0, bytes));
+    left = left.slice(bytes);
+  }, 20);
+  response.on("close", () => clearInterval(timer));
+};
+
+for (const sources of [1, 4]) {
+  test(`a feed of ${sources} abandons no batch that is slow on our own link`, async (t) => {
+    const narrow = showing(headerOf(log[3]).bytes, sendsAt(4_000));
+    const { heights, failovers } = await follow(t, Array(sources).fill(narrow), { silenceMs: 800 });
+    assert.deepEqual({ heights, failovers }, { heights: [1, 2, 3, 4], failovers: [] });
+  });
+}
+
+test("a member cannot hold the feed by trickling a batch that is too large for a trial", async (t) => {
+  const options = { silenceMs: 2_000, signal: AbortSignal.timeout(60_000) };
+  const { heights, failovers } = await follow(t, [sendsAt(10), sendsAt(5_000)], options);
+  assert.deepEqual({ heights, failovers }, { heights: [1, 2, 3, 4], failovers: ["stalled"] });
+});
+
 test("a claim to be ahead without a certificate moves no feed", async (t) => {
   const { bytes } = headerOf(log[3]);
   const boasts = showing(bytes.with(32, bytes[32] + 1), honest);

@@ -1,60 +1,116 @@
-//! How long a feed waits for its source. Only waiting counts, so a slow reader is not held against it.
-//!
-//! A source has two deadlines. It must keep pace with log time, which catches one that is silent or
-//! slow. And it must soon deliver any batch that some server has proved to be certified, which
-//! catches one that replays the true log late.
-//!
-//! A faulty server cannot use the second deadline against an honest source that is in sync, since
-//! whatever is certified reaches that source at once. While a reader is too far behind for any
-//! source to meet it, all sources take equal turns, so f of 3f+1 waste at most a third of its time.
+//! When a feed's source is overdue, so that a rival is tried beside it. Only time spent waiting
+//! counts, so a slow reader is not held against its source.
 
 use std::time::Duration;
 
-use larkspur_proof::Height;
+use super::IN_SYNC_WITHIN;
 
+/// How long a source may send no byte of a batch that another server has proved to be certified.
+/// Members on one continent certify a batch within this of each other.
+const GRACE: Duration = Duration::from_millis(100);
+/// How long a source may stay behind another server while it does send, and how long a trial lasts.
+pub const TRIAL: Duration = Duration::from_millis(1_250);
+/// The mean pause between trials. A rival takes half of a full link, so trials cost a tenth of it.
+const REST: Duration = TRIAL.saturating_mul(4);
+/// A TLS record. Bytes may arrive in pieces of this size, so a rival must lead by more.
+pub const PIECE_BYTES: u64 = 16 << 10;
+/// A source that has sent neither a batch nor such a piece in this long loses to any rival that answers.
+const STALL_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
 pub struct Lag {
-    limit: Duration,
-    /// Waiting uses it up, and log time earns it back.
-    pace_left: Duration,
-    /// A certified height that the feed lacks, and the time left to deliver it.
-    target: Option<(Height, Duration)>,
+    /// Since the last byte.
+    silent: Duration,
+    /// Since the last batch or whole piece, with the bytes since. Pings alone break a silence.
+    stalled: (Duration, u64),
+    /// Since the feed last had every batch that is known to be certified.
+    owed: Duration,
+    /// Waiting adds to it, and log time takes from it. It needs no other server's word.
+    behind_log_time: Duration,
+    rest_left: Duration,
 }
 
 impl Lag {
-    pub fn new(limit: Duration) -> Self {
-        Self { limit, pace_left: limit, target: None }
+    pub fn is_silent(&self) -> bool {
+        self.silent > GRACE
     }
 
-    /// How much longer to wait.
-    pub fn left(&self) -> Duration {
-        self.target.map_or(self.pace_left, |(_, left)| left.min(self.pace_left))
+    pub fn is_stalled(&self) -> bool {
+        self.stalled.0 > STALL_LIMIT
     }
 
-    pub fn has_missed_target(&self) -> bool {
-        self.target.is_some_and(|(_, left)| left.is_zero())
+    pub fn is_overdue(&self) -> bool {
+        let is_behind = self.owed > TRIAL || self.behind_log_time > IN_SYNC_WITHIN;
+        self.rest_left.is_zero() && (is_behind || self.silent.min(self.owed) > GRACE)
     }
 
-    pub fn charge(&mut self, waited: Duration) {
-        self.pace_left = self.pace_left.saturating_sub(waited);
-        if let Some((_, left)) = &mut self.target {
-            *left = left.saturating_sub(waited);
+    /// `is_owed` says whether the awaited batch was known to be certified.
+    pub fn charge(&mut self, waited: Duration, is_owed: bool) {
+        self.silent += waited;
+        self.stalled.0 += waited;
+        self.behind_log_time = (self.behind_log_time + waited).min(IN_SYNC_WITHIN + TRIAL);
+        self.rest_left = self.rest_left.saturating_sub(waited);
+        if is_owed {
+            self.owed += waited;
+        } else if !std::mem::take(&mut self.owed).is_zero() {
+            self.rest_left = Duration::ZERO;
         }
     }
 
-    /// Lowers the limit, and what is left of both deadlines with it.
-    pub fn narrow(&mut self, limit: Duration) {
-        (self.limit, self.pace_left) = (limit, self.pace_left.min(limit));
-        self.target = self.target.map(|(height, left)| (height, left.min(limit / 2)));
+    pub fn note_bytes(&mut self, bytes: u64) {
+        self.silent = Duration::ZERO;
+        self.stalled.1 += bytes;
+        if self.stalled.1 >= PIECE_BYTES {
+            self.stalled = Default::default();
+        }
     }
 
+    /// A batch has come, which adds this much log time.
     pub fn credit(&mut self, log_time: Duration) {
-        self.pace_left = self.limit.min(self.pace_left.saturating_add(log_time));
+        self.stalled = Default::default();
+        self.behind_log_time = self.behind_log_time.saturating_sub(log_time);
     }
 
-    /// Makes `certified` the target once the last one is reached. It gets half of the limit, so that
-    /// a source that just meets it still leaves its reader in sync.
-    pub fn update_target(&mut self, next: Height, certified: Height) {
-        self.target = (self.target.filter(|&(target, _)| next <= target))
-            .or((next <= certified).then_some((certified, self.limit / 2)));
+    /// The source has kept up with a rival, so the slow link may be our own. The pause is random, or
+    /// a faulty source could be fast only during trials. It ends when the feed has caught up.
+    pub fn rest(&mut self) {
+        self.rest_left = REST.mul_f64(rand::random_range(0.5..1.5));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long the feed waits until its source is overdue, in steps of 10 ms.
+    fn overdue_after_ms(lag: &mut Lag, is_owed: bool, is_sending: bool) -> u64 {
+        let mut waited_ms = 0;
+        while !lag.is_overdue() {
+            lag.charge(Duration::from_millis(10), is_owed);
+            waited_ms += 10;
+            if is_sending {
+                lag.note_bytes(1);
+            }
+        }
+        waited_ms
+    }
+
+    #[test]
+    fn a_source_is_overdue_soonest_if_it_is_silent_while_another_is_ahead() {
+        assert_eq!(overdue_after_ms(&mut Lag::default(), true, false), 110);
+        assert_eq!(overdue_after_ms(&mut Lag::default(), true, true), 1_260);
+        assert_eq!(overdue_after_ms(&mut Lag::default(), false, false), 2_510);
+        assert_eq!(overdue_after_ms(&mut Lag::default(), false, true), 2_510);
+    }
+
+    #[test]
+    fn a_rest_lasts_only_while_the_feed_is_behind() {
+        let mut lag = Lag::default();
+        lag.rest();
+        assert!((2_500..=7_510).contains(&overdue_after_ms(&mut lag, true, true)));
+        lag.rest();
+        lag.credit(Duration::MAX);
+        lag.charge(Duration::ZERO, false);
+        assert_eq!(overdue_after_ms(&mut lag, true, false), 110);
     }
 }

@@ -1,10 +1,11 @@
-//! Following the log. `reader` finds a source and leaves it when it fails; `lag` decides how
-//! long to wait for it; `staleness` learns how far the other sources have got; `cursor` decides what
-//! may come next; `settlement` compares the ledger's rounds with what was given; `proved` shows
-//! that a batch is settled; `width` decides over how many connections to read; `source` opens them,
-//! and verifies what arrives.
+//! Following the log. `reader` finds a source and leaves it when it fails; `lag` says when it is
+//! overdue, and `failover` then tries a rival beside it; `staleness` learns how far the other sources
+//! have got; `cursor` decides what may come next; `settlement` compares the ledger's rounds with what
+//! was given; `proved` shows that a batch is settled; `width` decides over how many connections to
+//! read; `source` opens them, and verifies what arrives.
 
 mod cursor;
+mod failover;
 mod lag;
 mod proved;
 mod reader;
@@ -13,9 +14,8 @@ mod source;
 mod staleness;
 mod width;
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Position};
 use tokio::{
     sync::{mpsc, watch},
@@ -120,7 +120,6 @@ impl Client {
             tokio::select! {
                 () = Reader::new(client.clone(), start, history, extent, sender, round).run() => {}
                 () = client.poll_ledger(first_poll_after, shown) => {}
-                () = client.poll_sources().then(|()| pending()) => {}
             }
         });
         Feed { updates, failure: None, _reader: AbortOnDropHandle::new(reader) }

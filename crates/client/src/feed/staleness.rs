@@ -1,20 +1,17 @@
 //! Finding out how far the log has got, without relying on a feed's own source.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream, stream::FuturesUnordered};
-use larkspur_proof::Height;
-use tokio::time::{sleep, timeout};
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use larkspur_proof::{CertifiedHeader, Header, Height, codec::Codec};
+use tokio::time::timeout;
 
-use crate::{Client, network::now_ms};
+use crate::{Client, Error, network::now_ms};
 
 /// A reader is in sync while its [staleness](Client::staleness) is at most this. An idle committee
 /// still certifies a batch every second.
 pub const IN_SYNC_WITHIN: Duration = Duration::from_millis(2_500);
-/// A feed asks one source for its newest header this often, each in turn.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// Enough that sources which never answer do not delay the turns of the others.
-const MAX_OPEN_POLLS: usize = 8;
 /// The longest that a feed's start waits for sources that do not answer.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -35,17 +32,30 @@ impl Client {
         Duration::from_millis(present_ms.saturating_sub(log_time_ms))
     }
 
-    /// Keeps [`NewestSeen`] up to date. It ends at once if there is no second source to turn to.
-    pub(super) async fn poll_sources(&self) {
-        let count = self.network.roster().feed_sources().len();
-        if count > 1 {
-            let paced = stream::iter(rand::random_range(0..count)..).then(|turn| async move {
-                sleep(POLL_INTERVAL).await;
-                turn % self.network.roster().feed_sources().len()
-            });
-            let poll = |source| async move { _ = self.source_status(source).await };
-            paced.for_each_concurrent(MAX_OPEN_POLLS, poll).await;
+    pub(super) fn newest_height(&self) -> Height {
+        self.network.newest_seen.borrow().height
+    }
+
+    /// The height of a feed source's newest header, if it shows a valid one.
+    pub(super) async fn poll(&self, source: usize) -> Option<Height> {
+        let roster = self.network.roster();
+        let status = self.unverified_status(roster.feed_sources().get(source)?).await.ok()?;
+        Some(self.note_newest(status.certified_header).await.ok()??.header.height)
+    }
+
+    /// Verifies the header in a status, if it has one, and keeps [`NewestSeen`] up with it.
+    pub(crate) async fn note_newest(
+        &self,
+        claimed: Bytes,
+    ) -> Result<Option<Arc<CertifiedHeader>>, Error> {
+        if claimed.is_empty() {
+            return Ok(None);
         }
+        let certified = self.network.certificates.adopt_final(Codec::from_bytes(claimed)?).await?;
+        let Header { height, log_time_ms, .. } = certified.header;
+        let shown = NewestSeen { height, log_time_ms };
+        self.network.newest_seen.send_modify(|newest| *newest = shown.max(*newest));
+        Ok(Some(certified))
     }
 
     /// The highest certified height that f+1 sources in sync show, so that an honest one is among them.
@@ -60,6 +70,6 @@ impl Client {
             in_sync.take(self.network.certificates.newest().max_faulty() + 1).count(),
         )
         .await;
-        Some(self.network.newest_seen.borrow().height).filter(|&height| height > Height(0))
+        Some(self.newest_height()).filter(|&height| height > Height(0))
     }
 }

@@ -4,6 +4,7 @@ mod early;
 mod epochs;
 mod feed;
 mod ledger;
+mod link;
 mod member;
 mod reading;
 mod stage;

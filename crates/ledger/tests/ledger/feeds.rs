@@ -24,6 +24,7 @@ async fn next(feed: &mut tonic::Streaming<v1::FollowResponse>) -> String {
             format!("header {}", CertifiedHeader::from_bytes(bytes).unwrap().header.height)
         }
         Item::Batch(_) => "a batch".to_owned(),
+        Item::BatchPart(_) => "a part".to_owned(),
     }
 }
 

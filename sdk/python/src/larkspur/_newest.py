@@ -1,7 +1,7 @@
 """Finding out how far the log has got, without relying on a feed's own member."""
 
 import asyncio
-from collections.abc import Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager, suppress
 
 from ._errors import Refusal
@@ -9,8 +9,6 @@ from ._members import Members
 from ._rpc import Server, as_refusal
 from .v1.member_pb2 import MemberStatus, StatusRequest
 
-# A feed asks one member for its newest header this often, each in turn.
-_POLL_EVERY_S = 0.5
 _STATUS_TIMEOUT_S = 3.0
 # The longest that a feed's start waits for members that do not answer.
 _SURVEY_TIMEOUT_S = 1.0
@@ -23,29 +21,30 @@ class Newest:
         self._members = members
         self.height = 0
         self.log_time_ms = 0
-        self._pollers: set[asyncio.Task[None]] = set()
+        self._pollers: set[asyncio.Task[object]] = set()
+
+    def poll(self, server: Server, on_shown: Callable[[int], None]) -> None:
+        """Asks one member in the background. `on_shown` gets the height that it proves."""
+        self._spawn(self._ask(server, on_shown))
 
     @contextmanager
-    def polling(self, also: Coroutine[None, None, None]) -> Iterator[None]:
-        """Keeps it up to date meanwhile, and runs the feed's own poller `also` for as long."""
-        pollers = {asyncio.create_task(self._poll()), asyncio.create_task(also)}
-        self._pollers |= pollers
+    def running(self, poller: Coroutine[None, None, None]) -> Iterator[None]:
+        """Runs a feed's own poller meanwhile, or until the client is closed."""
+        task = self._spawn(poller)
         try:
             yield
         finally:
-            for poller in pollers:
-                poller.cancel()
-            self._pollers -= pollers
+            task.cancel()
 
     def close(self) -> None:
         for poller in self._pollers:
             poller.cancel()
 
-    async def _poll(self) -> None:
-        async with asyncio.TaskGroup() as polls:
-            for server in self._members.in_turn():
-                await asyncio.sleep(_POLL_EVERY_S)
-                polls.create_task(self._ask(server))
+    def _spawn(self, poller: Coroutine[None, None, object]) -> asyncio.Task[object]:
+        task = asyncio.create_task(poller)
+        self._pollers.add(task)
+        task.add_done_callback(self._pollers.discard)
+        return task
 
     async def survey(self) -> int | None:
         """The highest certified height that f+1 members in sync show, one of them honest."""
@@ -63,7 +62,7 @@ class Newest:
                 task.cancel()
         return self.height or None
 
-    async def _ask(self, server: Server) -> bool:
+    async def _ask(self, server: Server, on_shown: Callable[[int], None] | None = None) -> bool:
         """Whether the member showed a valid header, and said that it is in sync."""
         try:
             status = await server.call("Status", StatusRequest(), MemberStatus, _STATUS_TIMEOUT_S)
@@ -74,4 +73,6 @@ class Newest:
             return False
         if header.height > self.height:
             self.height, self.log_time_ms = header.height, header.log_time_ms
+        if on_shown:
+            on_shown(header.height)
         return not status.HasField("refusing")

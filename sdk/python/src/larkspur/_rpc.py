@@ -14,8 +14,9 @@ from ._errors import Invalid, Refusal, require
 
 Response = TypeVar("Response", bound=Message)
 
+MAX_MESSAGE_BYTES = 17 << 20
 _CHANNEL_OPTIONS = [
-    ("grpc.max_receive_message_length", 17 << 20),
+    ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES),
     # gRPC's own back-off grows to two minutes, during which a restarted member would go unused.
     ("grpc.max_reconnect_backoff_ms", 2_000),
     # Pings keep a quiet connection open, and end one whose server has vanished. A NAT may

@@ -44,11 +44,13 @@ class FollowRequest(_message.Message):
     def __init__(self, height: _Optional[int] = ..., position: _Optional[_Union[Position, _Mapping]] = ..., headers_only: _Optional[bool] = ..., stride: _Optional[int] = ...) -> None: ...
 
 class FollowResponse(_message.Message):
-    __slots__ = ("batch", "certified_header", "final_round")
+    __slots__ = ("batch", "certified_header", "final_round", "batch_part")
     BATCH_FIELD_NUMBER: _ClassVar[int]
     CERTIFIED_HEADER_FIELD_NUMBER: _ClassVar[int]
     FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
+    BATCH_PART_FIELD_NUMBER: _ClassVar[int]
     batch: bytes
     certified_header: bytes
     final_round: bytes
-    def __init__(self, batch: _Optional[bytes] = ..., certified_header: _Optional[bytes] = ..., final_round: _Optional[bytes] = ...) -> None: ...
+    batch_part: bytes
+    def __init__(self, batch: _Optional[bytes] = ..., certified_header: _Optional[bytes] = ..., final_round: _Optional[bytes] = ..., batch_part: _Optional[bytes] = ...) -> None: ...
