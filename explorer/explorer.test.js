@@ -207,7 +207,7 @@ test("the reader's own committee file overrules the member's", async (t) => {
     ["settlement_proofs", "in a later round", "Settled at 0:3"],
     ["evidence", "another parent", "broken chain"],
     ["preconfirmations", "early", "Early"],
-    ["evidence", "early, against a later view's final", "naming them takes one batch"],
+    ["evidence", "early, against a later view's final", "naming them takes an opening"],
     ["evidence", "opened by a TC that drops it", "member-0, member-2"],
   ]) {
     await drop(page, vector(section, name));
