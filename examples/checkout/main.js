@@ -2,20 +2,20 @@
 
 import { join } from "node:path";
 
-import { Client, Committee, Ledger, Sender } from "@larkspur/sdk";
+import { Client, Committee, Sender, Wallet } from "@larkspur/sdk";
 
 import { startLocalNetwork } from "./local-network.js";
 import { Payments } from "./payments.js";
 import { Till } from "./till.js";
-import { Wallet } from "./wallet.js";
 
 const [issuer, shop] = [new Sender(), new Sender()];
 const network = await startLocalNetwork(issuer.publicKey);
 const committee = Committee.parse(network.committeeFile);
-const [client, ledger] = [new Client(committee), new Ledger(committee)];
-const [bank, ada, eve] = [issuer, new Sender(), new Sender()].map(
-  (sender) => new Wallet(sender, join(network.dir, sender.publicKey), client, ledger),
-);
+const client = new Client(committee);
+const [adasKey, evesKey] = [new Sender(), new Sender()];
+const walletOf = (key, through = client, options) =>
+  new Wallet(through, key, join(network.dir, key.publicKey), options);
+const [bank, ada, eve] = [issuer, adasKey, evesKey].map((key) => walletOf(key));
 const payments = new Payments(network.paymentsUrl);
 const till = new Till(committee, shop.publicKey, payments);
 
@@ -32,21 +32,22 @@ try {
 
 async function deposit() {
   console.log("The bank deposits 10.00 for Ada, and 6.00 for Eve.");
-  await bank.pay(`deposit 1000 ${ada.account}`);
-  await payments.result((await bank.pay(`deposit 600 ${eve.account}`)).id);
+  await bank.pay("for Ada", `deposit 1000 ${adasKey.publicKey}`);
+  const { transaction } = await bank.pay("for Eve", `deposit 600 ${evesKey.publicKey}`);
+  await payments.result(transaction.id);
 }
 
 async function payAndCheat() {
   const [adasOrder, evesOrder, submitted] = [till.ringUp(450), till.ringUp(450), performance.now()];
-  const paid = await ada.pay(adasOrder.payload);
-  const adasFile = paid.bytes;
-  await handOver("Ada pays 4.50 for a coffee.", adasOrder, adasFile, paid.transaction.bytes);
-  ada.close(paid);
+  const adasFile = (await ada.pay(adasOrder.reference, adasOrder.payload)).proof;
+  await handOver("Ada pays 4.50 for a coffee.", adasOrder, adasFile);
   console.log(`  ${Math.round(performance.now() - submitted)} ms from submission to the result`);
 
   await handOver("Eve copies Ada's file, and asks for that coffee again.", adasOrder, adasFile);
   await handOver("Eve orders her own, and shows Ada's file.", evesOrder, adasFile);
-  const short = Buffer.from((await eve.pay(evesOrder.payload.replace("450", "100"))).bytes);
+  const short = Buffer.from(
+    (await eve.pay("too little", evesOrder.payload.replace("450", "100"))).proof,
+  );
   await handOver("Eve pays only 1.00.", evesOrder, short);
   short.write("pay 450", short.lastIndexOf("pay 100"));
   await handOver("Eve changes the amount in her file.", evesOrder, short);
@@ -54,24 +55,29 @@ async function payAndCheat() {
 
 async function spendTwice() {
   const order = till.ringUp(450);
-  await eve.pay(`pay 500 ${new Sender().publicKey}`);
-  const file = (await eve.pay(order.payload)).bytes;
+  await eve.pay("for a friend", `pay 500 ${new Sender().publicKey}`);
+  const file = (await eve.pay(order.reference, order.payload)).proof;
   await handOver("Eve sends her last 5.00 to a friend, and spends it here too.", order, file);
 }
 
 async function depositTooLate() {
   console.log("The bank was offline, and its deposit of 1.00 for Eve has expired.");
-  const expired = { expiryMs: BigInt(Date.now() - 10_000) };
-  const { id } = await bank.pay(`deposit 100 ${eve.account}`, expired);
-  console.log(`  ${(await payments.result(id)).outcome}`);
+  const [key, payload] = ["more for Eve", `deposit 100 ${evesKey.publicKey}`];
+  const offline = new Client(committee, { memberUrls: ["http://127.0.0.1:0"] });
+  const first = await walletOf(issuer, offline, { lifetimeMs: 1 }).pay(key, payload, {
+    timeoutMs: 500,
+  });
+  console.log(`  ${first.status}: it pays again with the same key`);
+  const { transaction } = await bank.pay(key, payload);
+  console.log(`  ${(await payments.result(transaction.id)).outcome}`);
 }
 
 async function withdrawPastTheCommittee() {
   network.freezeCommittee();
   console.log("The whole committee falls silent. Ada forces a withdrawal of 5.50.");
-  const withdrawal = await ada.finalProof(await ada.force("withdraw 550"));
-  const { stage, position } = withdrawal;
-  console.log(`  final on the ledger at ${position} (${stage})`);
+  const withdrawal = await ada.force("withdrawal", "withdraw 550");
+  const kind = Buffer.from(withdrawal.proof).toString("latin1", 0, 4).toLowerCase();
+  console.log(`  final on the ledger at ${withdrawal.position} (an .${kind} file)`);
   // The committee may have certified a payment of hers that the ledger has not seen yet.
   await showResult(withdrawal, 1_000);
 
@@ -80,9 +86,9 @@ async function withdrawPastTheCommittee() {
   await showResult(withdrawal);
 }
 
-async function showResult({ id }, waitMs) {
-  const result = await payments.result(id, waitMs);
-  const cents = await payments.balance(ada.account);
+async function showResult({ transaction }, waitMs) {
+  const result = await payments.result(transaction.id, waitMs);
+  const cents = await payments.balance(adasKey.publicKey);
   const balance = `${cents / 100n}.${String(cents % 100n).padStart(2, "0")}`;
   const text = result ? `executed at ${result.position}: ${result.outcome}` : "not executed yet";
   console.log(`  ${text}; Ada has ${balance}`);

@@ -3,19 +3,7 @@
 
 import { randomUUID } from "node:crypto";
 
-import {
-  ProofError,
-  verifyForcedProof,
-  verifyPreconfirmation,
-  verifySettlementProof,
-  verifyTransaction,
-} from "@larkspur/sdk";
-
-/** By the magic that begins each file. */
-const FINAL_PROOFS = new Map([
-  ["LKSP", verifySettlementProof],
-  ["LKFP", verifyForcedProof],
-]);
+import { ProofError, verifyPayment } from "@larkspur/sdk";
 
 export class Till {
   #committee;
@@ -37,7 +25,7 @@ export class Till {
   ringUp(cents) {
     const reference = randomUUID();
     const payload = `pay ${cents} ${this.#account} ${reference}`;
-    this.#orders.set(reference, { payload, proof: undefined });
+    this.#orders.set(reference, { payload, paid: undefined });
     return { reference, payload };
   }
 
@@ -48,23 +36,16 @@ export class Till {
   accept(reference, file, transactionFile) {
     const order = this.#orders.get(reference);
     if (!order) return refuse("there is no such order");
-    if (order.proof) return refuse("this order already has a payment");
+    if (order.paid) return refuse("this order already has a payment");
 
-    let proof;
     try {
-      proof = this.#verify(file, transactionFile);
+      const expected = { sender: null, payload: order.payload, transaction: transactionFile };
+      order.paid = verifyPayment(this.#committee, file, expected);
     } catch (error) {
-      if (error instanceof ProofError) return refuse(`not genuine: ${error.message}`);
+      if (error instanceof ProofError) return refuse(error.message);
       throw error;
     }
-    if (!proof.transaction) return refuse("the file does not show what was paid");
-    // Whole bytes are compared, so no payload can read one way here and another way elsewhere.
-    if (!Buffer.from(order.payload).equals(proof.transaction.payload)) {
-      return refuse("genuine, but not the payment for this order");
-    }
-
-    order.proof = proof;
-    return { accepted: true, position: proof.position, payer: proof.transaction.sender };
+    return { accepted: true, position: order.paid.position };
   }
 
   /**
@@ -73,19 +54,11 @@ export class Till {
    */
   async outcome(reference) {
     const order = this.#orders.get(reference);
-    const { proof } = order;
-    const result = await this.#payments.result(proof.id);
+    const { paid } = order;
+    const result = await this.#payments.result(paid.transaction.id);
     if (!result) return "pending";
-    if (result.outcome !== "succeeded" && order.proof === proof) order.proof = undefined;
+    if (result.outcome !== "succeeded" && order.paid === paid) order.paid = undefined;
     return result.outcome;
-  }
-
-  #verify(file, transactionFile) {
-    const verifyFinal = FINAL_PROOFS.get(Buffer.from(file.subarray(0, 4)).toString());
-    if (!verifyFinal) return verifyPreconfirmation(this.#committee, file);
-    const proof = verifyFinal(this.#committee, file);
-    const transaction = transactionFile && verifyTransaction(this.#committee, transactionFile);
-    return transaction?.id === proof.id ? { ...proof, transaction } : proof;
   }
 }
 

@@ -81,6 +81,8 @@ def signed(payload, *options):
 
 def check(ledger, member):
     member.look_up(member.succeed("POST", "/v1/transactions", body=signed("submitted")))
+    many = {"transactions": [signed("listed")["transaction"], ""]}
+    member.succeed("POST", "/v1/submissions", body=many)
     member.succeed("GET", "/v1/committee")
     ledger.look_up(ledger.succeed("POST", "/v1/forced", body=signed("forced")))
     ledger.succeed("GET", "/v1/rounds/{round}", path_parameters={"round": 1})

@@ -27,7 +27,7 @@ pub struct Client {
 }
 
 impl Client {
-    const LIFETIME: Duration = Duration::from_secs(60);
+    pub(crate) const LIFETIME: Duration = Duration::from_secs(60);
 
     /// A client that connects when it is first used.
     ///

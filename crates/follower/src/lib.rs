@@ -15,6 +15,7 @@ mod claims;
 mod config;
 mod epochs;
 mod error;
+mod excerpts;
 mod files;
 mod held;
 mod http;

@@ -44,6 +44,7 @@ use crate::{alarms::Alarm, config::Upstream, shared::Shared};
         http::by_id,
         http::by_position,
         http::follow,
+        crate::excerpts::excerpts,
         status,
         http::committee,
         larkspur_api::server::epochs::closings
@@ -61,6 +62,7 @@ pub fn router(shared: &Arc<Shared>) -> Router {
         .route("/v1/transactions", post(async || Refusal::from(Code::ReadOnly)))
         .route("/v1/status", get(status))
         .route("/v1/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
+        .merge(crate::excerpts::router(shared))
         .merge(http::router(shared.clone()))
         .merge(forensics::router(shared.log.clone(), Arc::default()))
         .with_state(shared.clone())

@@ -15,6 +15,6 @@ pub mod json;
 pub mod ledger;
 pub mod log;
 pub mod lookup;
-mod parts;
+pub mod parts;
 
 pub use host::Host;

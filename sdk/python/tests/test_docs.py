@@ -29,7 +29,9 @@ def python(dev, *arguments):
 
 @pytest.mark.parametrize("path", ["sdk/python/README.md", "docs/integrate/python.md"])
 def test_the_first_program(dev, path):
-    assert "confirmed at" in python(dev, "-c", blocks(path)[0])
+    assert "confirmed at" in (output := python(dev, "-c", blocks(path)[0]))
+    assert python(dev, "-c", blocks(path)[0]) == output, "it paid again"
+    assert len(blocks(path)[0].splitlines()) < 30
 
 
 async def test_the_rest_of_the_guide(dev, monkeypatch):

@@ -3,10 +3,11 @@ import { openStream } from "#runtime";
 import { Epochs } from "./epochs.js";
 import { EthereumNode } from "./ethereum.js";
 import { Feed, type FeedEvent, type FollowOptions } from "./feed.js";
-import { about, binary, type Key, open, pathOf, readJson } from "./http.js";
+import { about, binary, type Json, type Key, open, pathOf, readJson } from "./http.js";
 import { type Answer, Members } from "./members.js";
 import { Newest } from "./newest.js";
 import { type Carrier, OrderedStream, type StreamOptions } from "./ordered.js";
+import { Posts } from "./posts.js";
 import type { Committee } from "./proof/committee.js";
 import { Committees, type Trusted } from "./proof/epochs.js";
 import { ensure } from "./proof/error.js";
@@ -17,12 +18,14 @@ import type { Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, type Refusal } from "./refusal.js";
 import type { Sender } from "./sender.js";
 import { Slots } from "./slots.js";
-import { abortable, type Call, currentToken, type Submitter, type Token } from "./transport.js";
+import { abortable, type Call, type Submitter, type Token } from "./transport.js";
 import { SafetyViolation } from "./violation.js";
 
 export interface ClientOptions {
   /** The members to ask, nearest first. By default all those of the newest committee, shuffled. */
   memberUrls?: readonly string[];
+  /** Followers for feeds to read from, instead of the members. */
+  followerUrls?: readonly string[];
   /** Where to ask for closing proofs, and feeds for the newest round. By default as in the committee file. */
   ledgerUrl?: string;
   /** On a network that settles on Ethereum: a node that you trust. Feeds give rounds only with one. */
@@ -40,12 +43,11 @@ export interface ClientOptions {
   certificate?: CertificateKind;
   /** The credential to send with submissions, if members ask for one. */
   token?: Token;
-  // Works behind a proxy that does not pass gRPC. Off because it is much slower: the SDK submitted
-  // 130 a second over HTTP and 31,000 over gRPC, though faster signatures are part of that, and HTTP
-  // alone was not measured (journal 105). Turn it on only if gRPC cannot get through.
+  // Works behind a proxy that does not pass gRPC. Off because it has no heartbeats, and is slower in
+  // bulk (journal 1043). Turn it on only if gRPC cannot get through.
   /**
-   * Submits with one HTTP request for each transaction, in place of a gRPC stream. That is much
-   * slower. It is what browsers do, and what is done for a member whose URL has a path.
+   * Submits with HTTP requests, in place of a gRPC stream. It is what browsers do, and what is done
+   * for a member whose URL has a path.
    */
   httpOnly?: boolean;
 }
@@ -74,20 +76,23 @@ export type Outcome =
 export class Client {
   /** The pinned committee, and all that has been learnt since. */
   readonly committees: Committees;
-  readonly #options: ClientOptions;
+  /** @internal */
+  readonly options: ClientOptions;
   readonly #members: Members;
+  readonly #feedSources: Members;
   readonly #epochs: Epochs;
   readonly #newest: Newest;
   readonly #token: Token | undefined;
   readonly #certificate: CertificateKind;
   readonly #submitters = new Map<string, Submitter | undefined>();
+  readonly #posts = new Map<string, Posts>();
   readonly #maxInFlight: number;
   readonly #slots: Slots;
 
   /** It follows changes of committee. Given `Committees`, it adds what it learns to those. */
   constructor(trusted: Trusted, options: ClientOptions = {}) {
     const committees = (this.committees = Committees.from(trusted));
-    const { memberUrls, ledgerUrl } = (this.#options = options);
+    const { memberUrls, followerUrls, ledgerUrl } = (this.options = options);
     const epochs = new Epochs(committees, ledgerUrl);
     this.#members = new Members(
       committees,
@@ -96,7 +101,10 @@ export class Client {
       () => memberUrls ?? epochs.suspectAChange(this.#members.all),
     );
     this.#epochs = epochs;
-    this.#newest = new Newest(epochs, this.#members);
+    this.#feedSources = followerUrls?.length
+      ? new Members(committees, () => followerUrls, this.#members.hedgeAfterMs)
+      : this.#members;
+    this.#newest = new Newest(epochs, this.#feedSources);
     this.#token = options.token;
     this.#certificate = options.certificate ?? "early";
     this.#maxInFlight = options.maxInFlight ?? 10_000;
@@ -192,12 +200,12 @@ export class Client {
 
   /**
    * The certified log, without gaps or repeats, for as long as it is read. It changes member by
-   * itself. It throws only a `ForkError`, `SettledElsewhere`, or the refusal `pruned`.
+   * itself. It throws only a `ForkError`, `SettledElsewhere`, or the refusal `pruned` or `unknown_path`.
    */
   follow(options: FollowOptions = {}): AsyncGenerator<FeedEvent, void> {
     this.#epochs.watchLedger();
-    const node = EthereumNode.of(this.committees, this.#options.ethereumUrl);
-    return new Feed(this.#epochs, this.#members, this.#newest, options, node).events();
+    const node = EthereumNode.of(this.committees, this.options.ethereumUrl);
+    return new Feed(this.#epochs, this.#feedSources, this.#newest, options, node).events();
   }
 
   /**
@@ -218,7 +226,7 @@ export class Client {
   #submitterTo(url: string): Submitter | undefined {
     if (!this.#submitters.has(url)) {
       // gRPC has no way to put a prefix before its paths.
-      const streams = !this.#options.httpOnly && /^https?:\/\/[^/]+\/?$/.test(url);
+      const streams = !this.options.httpOnly && /^https?:\/\/[^/]+\/?$/.test(url);
       const [verifier, silenceMs] = [this.#epochs.verifierOf(url), this.#members.hedgeAfterMs / 5];
       const stream = streams
         ? openStream?.(url, verifier, this.#token, silenceMs, this.#certificate)
@@ -229,25 +237,36 @@ export class Client {
   }
 
   #send(url: string, transaction: Transaction, onSilence: () => void): Call<Preconfirmation> {
-    return (
-      this.#submitterTo(url)?.submit(transaction, onSilence) ??
-      this.#request(url, "/v1/transactions", transaction.id, transaction)
+    return this.#submitterTo(url)?.submit(transaction, onSilence) ?? this.#post(url, transaction);
+  }
+
+  #post(url: string, transaction: Transaction): Call<Preconfirmation> {
+    const posts = this.#posts.get(url) ?? new Posts(url, this.#token, this.#certificate);
+    this.#posts.set(url, posts);
+    return abortable(async (signal) =>
+      this.#verify(url, transaction.id, this.#certificate, await posts.submit(transaction, signal)),
     );
   }
 
-  #request(url: string, path: string, key: Key, transaction?: Transaction): Call<Preconfirmation> {
-    return abortable(async (signal) => {
-      const token = transaction && (await currentToken(this.#token, url));
-      const kind = transaction ? this.#certificate : "final";
-      const body = await readJson(await open(url, path, signal, transaction, token, kind));
-      const found = await this.#epochs
-        .verifierOf(url)
-        .preconfirmation(binary(body, "preconfirmation"));
-      if (kind === "final") asFinal(found.certified);
-      // Without it the proof is still valid, but shows nobody what was paid.
-      ensure(found.transaction !== undefined, "malformed", "the transaction is left out");
-      return about(key, found);
-    });
+  #request(url: string, path: string, key: Key): Call<Preconfirmation> {
+    return abortable(async (signal) =>
+      this.#verify(url, key, "final", await readJson(await open(url, path, signal))),
+    );
+  }
+
+  async #verify(
+    url: string,
+    key: Key,
+    kind: CertificateKind,
+    body: Json,
+  ): Promise<Preconfirmation> {
+    const found = await this.#epochs
+      .verifierOf(url)
+      .preconfirmation(binary(body, "preconfirmation"));
+    if (kind === "final") asFinal(found.certified);
+    // Without it the proof is still valid, but shows nobody what was paid.
+    ensure(found.transaction !== undefined, "malformed", "the transaction is left out");
+    return about(key, found);
   }
 
   #ask(

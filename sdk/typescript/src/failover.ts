@@ -137,8 +137,10 @@ export class Failover {
   async #endPass(): Promise<void> {
     if (this.#failures.size === 0 || (this.#own && !this.#lag.isSilent)) return;
     if (!this.#others.every((url) => this.#failures.has(url))) return;
-    const pruned = [...this.#failures.values()].filter(({ code }) => code === "pruned");
-    if (pruned.length >= this.members.weakQuorum) throw pruned[0];
+    for (const lasting of ["pruned", "unknown_path"]) {
+      const refusals = [...this.#failures.values()].filter(({ code }) => code === lasting);
+      if (refusals.length >= this.members.weakQuorum) throw refusals[0];
+    }
     this.#failures.clear();
     this.members.onTrouble();
     await sleep(PASS_PAUSE_MS, this.settings.signal);

@@ -9,7 +9,8 @@ import { binary, type Json } from "./http.js";
 import type { Members } from "./members.js";
 import type { Newest } from "./newest.js";
 import type { Batch, Entry } from "./proof/batch.js";
-import { decode } from "./proof/codec.js";
+import { decode, type Hex } from "./proof/codec.js";
+import { ensure } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
 import { closesEpoch, follows, type Header, readCertifiedHeader } from "./proof/header.js";
 import { type FinalRound, verifyFinalRound } from "./proof/settlement.js";
@@ -21,6 +22,8 @@ import type { Verifier } from "./verifier.js";
 import { ForkError } from "./violation.js";
 import { LedgerWatch } from "./watch.js";
 
+const MAX_SENDERS = 100;
+
 export interface FollowOptions {
   /** The first height to give: to resume, your last plus one. By default, the newest. */
   fromHeight?: bigint;
@@ -28,6 +31,11 @@ export interface FollowOptions {
   // want the transactions. Turn it on to follow only heights and log time (journal 043).
   /** Leaves `entries` empty, and the batches' data unsent. */
   headersOnly?: boolean;
+  /**
+   * Gives only the entries of these public keys, at most 100, each with its `preconfirmation`. Only
+   * followers serve that: see `followerUrls`. A follower can leave an entry out unnoticed.
+   */
+  senders?: readonly Hex[];
   /**
    * How far a member may fall behind log time before another is tried beside it, by default 5 s.
    * That happens much sooner if another proves that it is ahead. Raise it if a round trip takes a second.
@@ -65,6 +73,17 @@ export class Feed {
     readonly options: FollowOptions,
     node?: EthereumNode,
   ) {
+    const { senders, headersOnly } = options;
+    const areKeys = Array.isArray(senders) && senders.every((it) => /^[0-9a-f]{64}$/.test(it));
+    if (
+      senders !== undefined &&
+      (!areKeys || senders.length === 0 || senders.length > MAX_SENDERS)
+    ) {
+      throw new RangeError(
+        `senders must list 1 to ${MAX_SENDERS} keys of 64 hex digits in lower case`,
+      );
+    }
+    if (senders && headersOnly) throw new RangeError("give either senders or headersOnly");
     this.#watch = new LedgerWatch(epochs, this.#settlement, node);
     this.verifier = epochs.verifier;
   }
@@ -116,7 +135,9 @@ export class Feed {
     const { headersOnly = false, checkEveryMs: everyMs = DEFAULT_CHECK_EVERY_MS } = this.options;
     const firstHeight = this.#nextHeight;
     const from = firstHeight === undefined ? "" : `&height=${firstHeight}`;
-    const path = `/v1/feed?headers_only=${headersOnly}${from}`;
+    const { senders } = this.options;
+    const path =
+      (senders ? `/v1/excerpts?senders=${senders}` : `/v1/feed?headers_only=${headersOnly}`) + from;
     const verifier = this.epochs.verifierOf(url);
     const parse = (body: Json) => this.#parse(body, verifier);
     return new Source(url, { path, firstHeight, everyMs, signal, parse });
@@ -150,10 +171,21 @@ export class Feed {
         ? verifyFinalRound(verifier.committee, binary(body, "final_round"))
         : undefined;
     const hasData = body.type === "batch" && !this.options.headersOnly;
-    const data = hasData ? verifier.batchData(binary(body, "batch")) : undefined;
+    const data = hasData ? this.#data(body, verifier) : undefined;
     // The feed may be left before this line's turn comes.
     data?.catch(() => {});
     return { body, round, data };
+  }
+
+  async #data(body: Json, verifier: Verifier): Promise<Batch> {
+    const { senders } = this.options;
+    if (!senders) return verifier.batchData(binary(body, "batch"));
+    const excerpt = await verifier.excerpt(binary(body, "excerpt"));
+    const isAsked = excerpt.entries.every(({ transaction }) =>
+      senders.includes(transaction.sender),
+    );
+    ensure(isAsked, "mismatch", "an entry is another sender's");
+    return excerpt;
   }
 
   /** The very first batch makes up for any wait. */
@@ -194,7 +226,7 @@ export class Feed {
       run.push(batch);
       if (closesEpoch(batch.certified.header)) {
         yield* this.#accept(run.splice(0));
-        if (data) this.epochs.committees.learnOne(batch);
+        if (data && !this.options.senders) this.epochs.committees.learnOne(batch);
       }
     }
     yield* this.#accept(run);

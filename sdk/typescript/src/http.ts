@@ -1,11 +1,10 @@
 // HTTP calls to servers that may be Byzantine: every body is bounded, and no field is taken on trust.
 
-import { fromBase64 } from "#primitives";
+import { fromBase64, toBase64 } from "#primitives";
 import { request, requestAndClose } from "#runtime";
 
 import type { Hex } from "./proof/codec.js";
 import { ensure, ProofError } from "./proof/error.js";
-import type { CertificateKind } from "./proof/header.js";
 import { Position } from "./proof/position.js";
 import type { Transaction } from "./proof/transaction.js";
 import { Refusal, refusalIn } from "./refusal.js";
@@ -15,6 +14,8 @@ import { authorization, type HttpResponse } from "./transport.js";
 const MAX_LINE_CHARS = 23 << 20;
 /** Room for a proof with the largest transaction. */
 const MAX_ANSWER_CHARS = 1 << 20;
+/** Room for the proofs of all that one request can hold. */
+const MAX_LIST_CHARS = 4 << 20;
 
 export type Json = Record<string, unknown>;
 
@@ -22,19 +23,31 @@ export type Json = Record<string, unknown>;
 export type Key = Hex | Position;
 
 /** GETs `path`, or POSTs a transaction to it. Throws the server's `Refusal`, if it gives one. */
-export async function open(
+export function open(
   url: string,
   path: string,
   signal: AbortSignal,
   transaction?: Transaction,
-  token = "",
-  certificate?: CertificateKind,
 ): Promise<HttpResponse> {
-  const post = transaction && {
-    headers: { "content-type": "application/json", ...authorization(token) },
-    body: JSON.stringify({ transaction: toBase64(transaction.bytes), certificate }),
-  };
-  const response = await request(url.replace(/\/$/, "") + path, signal, post);
+  if (transaction) return post(url, path, signal, { transaction: toBase64(transaction.bytes) });
+  return accepted(request(url.replace(/\/$/, "") + path, signal));
+}
+
+export function post(
+  url: string,
+  path: string,
+  signal: AbortSignal,
+  body: Json,
+  token = "",
+): Promise<HttpResponse> {
+  const headers = { "content-type": "application/json", ...authorization(token) };
+  return accepted(
+    request(url.replace(/\/$/, "") + path, signal, { headers, body: JSON.stringify(body) }),
+  );
+}
+
+async function accepted(pending: Promise<HttpResponse>): Promise<HttpResponse> {
+  const response = await pending;
   if (!response.ok) throw refusalIn(await readJson(response));
   return response;
 }
@@ -48,12 +61,23 @@ export async function getAndClose(url: string, path: string, signal: AbortSignal
 }
 
 export async function readJson(response: HttpResponse): Promise<Json> {
+  return parseJson(await readText(response, MAX_ANSWER_CHARS));
+}
+
+/** Its items may be anything. */
+export async function readJsonList(response: HttpResponse): Promise<Json[]> {
+  const { list } = parseJson(`{"list":${await readText(response, MAX_LIST_CHARS)}}`);
+  if (!Array.isArray(list)) throw new Refusal("internal", "The answer is not a list.");
+  return list;
+}
+
+async function readText(response: HttpResponse, maxChars: number): Promise<string> {
   let text = "";
   for await (const chunk of chunks(response)) {
     text += chunk;
-    if (text.length > MAX_ANSWER_CHARS) throw new Refusal("internal", "The answer is too long.");
+    if (text.length > maxChars) throw new Refusal("internal", "The answer is too long.");
   }
-  return parseJson(text);
+  return text;
 }
 
 /** The body's whole lines. */
@@ -83,10 +107,6 @@ export function parseJson(text: string): Json {
     // It is refused below.
   }
   throw new Refusal("internal", "The answer is not a JSON object.");
-}
-
-function toBase64(bytes: Uint8Array): string {
-  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
 }
 
 /** The bytes of a base64 field. */

@@ -28,6 +28,7 @@ export {
   mayLeadTo,
 } from "./proof/header.js";
 export type { Opening } from "./proof/opening.js";
+export { type ExpectedPayment, type Paid, verifyPayment } from "./proof/payment.js";
 export { Position } from "./proof/position.js";
 export { type Preconfirmation, verifyPreconfirmation } from "./proof/preconfirmation.js";
 export {
@@ -63,3 +64,10 @@ export { SettledElsewhere } from "./settled.js";
 export { type Code, Refusal, type Retry } from "./refusal.js";
 export type { Token } from "./transport.js";
 export { ForkError, SafetyViolation } from "./violation.js";
+export {
+  type Payment,
+  Wallet,
+  WalletError,
+  type WalletOptions,
+  type WalletStore,
+} from "./wallet.js";

@@ -68,6 +68,10 @@ export class Refusal extends Error {
     this.code = Object.hasOwn(RETRY, code) ? (code as Code) : "internal";
     this.retry = RETRY[this.code];
   }
+
+  toJSON(): object {
+    return { ...this, message: this.message };
+  }
 }
 
 /** Whether to stop sending, once an honest server is known to have said so. */

@@ -4,6 +4,7 @@
 import { type Runner, TASKS } from "./tasks.js";
 import type { Committee } from "./proof/committee.js";
 import type { HttpRequest, OpenStream } from "./transport.js";
+import type { WalletStore } from "./wallet.js";
 
 /** A certificate check blocks the thread here, so a feed spaces its checks by this much. */
 export const DEFAULT_CHECK_EVERY_MS: number = 100;
@@ -28,6 +29,10 @@ async function* bodyOf(response: Response): AsyncGenerator<Uint8Array, void> {
     if (done) return;
     yield value;
   }
+}
+
+export function openDirectory(_path: string): WalletStore {
+  throw new TypeError("a browser has no directories: give the wallet a WalletStore");
 }
 
 /** Browsers cannot speak gRPC. */

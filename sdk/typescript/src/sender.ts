@@ -7,6 +7,7 @@ import { runnerFor } from "#runtime";
 
 import { type Hex, u32, u64, VERSION } from "./proof/codec.js";
 import type { Committee } from "./proof/committee.js";
+import { withJson } from "./proof/json.js";
 import {
   BYTES_BEFORE_PAYLOAD,
   checkSize,
@@ -139,7 +140,7 @@ export class Sender {
     bytes.set(data, payloadAt);
     const id = idOf(expiryMs, bytes.subarray(0, bodyLength));
 
-    return {
+    return withJson({
       id,
       ledgerOnly,
       committeeOnly,
@@ -151,7 +152,7 @@ export class Sender {
       payload: bytes.subarray(payloadAt, bodyLength),
       signature: bytes.subarray(bodyLength),
       bytes,
-    };
+    });
   }
 }
 

@@ -7,6 +7,7 @@ import { ed25519Signer } from "#primitives";
 import { readBatch } from "./proof/batch.js";
 import { decode, Reader } from "./proof/codec.js";
 import type { Committee } from "./proof/committee.js";
+import { checkExcerpt, readExcerpt } from "./proof/excerpt.js";
 import { checkCertifiedHeader, type ConfirmedHeader, readConfirmedHeader } from "./proof/header.js";
 import {
   checkAfterCertificate,
@@ -43,6 +44,7 @@ export const TASKS = {
   preconfirmation: (committee, bytes) =>
     void checkAfterCertificate(committee, decodePreconfirmation(bytes), Date.now()),
   batch: (_, bytes) => void decode(bytes, readBatch),
+  excerpt: (committee, bytes) => checkExcerpt(committee, decode(bytes, readExcerpt)),
   group: (committee, bytes) => {
     const { certified, inclusions } = decode(bytes, readGroup);
     for (const inclusion of inclusions) {

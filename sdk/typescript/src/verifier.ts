@@ -8,6 +8,7 @@ import { type Batch, type Entry, readBatchFront } from "./proof/batch.js";
 import { decode, type Hex, Reader } from "./proof/codec.js";
 import type { Committee } from "./proof/committee.js";
 import { Committees, type Trusted } from "./proof/epochs.js";
+import { readExcerpt } from "./proof/excerpt.js";
 import {
   type CertifiedHeader,
   type ConfirmedHeader,
@@ -103,6 +104,15 @@ export class Verifier {
       if (!voids.has(slot)) entries.push({ position: first.plus(slot), transaction });
     }
     return { certified, checkpoint, entries };
+  }
+
+  /** @internal The caller must still check the certificate of one that has no entries. */
+  async excerpt(bytes: Uint8Array): Promise<Batch> {
+    const excerpt = decode(bytes, readExcerpt);
+    if (excerpt.entries.length > 0) {
+      await this.#run("excerpt", bytes, await this.#checkCertified(excerpt.certified));
+    }
+    return excerpt;
   }
 
   /** Resolves to the committee that certified it. */

@@ -39,6 +39,13 @@ test("the guide's code runs against the packed SDK", async (t) => {
   const env = { ...process.env, LARKSPUR_COMMITTEE: network.committeePath };
   const { stdout } = await run(process.execPath, ["pay.mjs"], { cwd: network.scratch, env });
 
+  const [first] = /^```js\n(.*?)^```/ms.exec(guide).slice(1);
+  assert.ok(first.split("\n").length < 30);
+  writeFileSync(join(network.scratch, "pay.mjs"), first);
+  const again = await run(process.execPath, ["pay.mjs"], { cwd: network.scratch, env });
+  assert.match(again.stdout, /^paid at (\d+:\d+)\nthe payment settled at \1\n$/);
+  assert.ok(stdout.startsWith(again.stdout), "it paid again");
+
   const [, position] = /^confirmed at (\d+:\d+)$/m.exec(stdout);
   for (const line of [
     "offline: pay 5 to Bo at",

@@ -66,6 +66,20 @@ test("a committee file's bytes must be UTF-8, with no byte order mark", () => {
   }
 });
 
+test("proofs of possession that are right only in sum are refused", () => {
+  const file = structuredClone(vectors.committees.of_4);
+  const [, second, third] = file.members;
+  [second.possession, third.possession] = [third.possession, second.possession];
+  assert.throws(() => sdk.Committee.parse(JSON.stringify(file)), /member 1 has no proof/);
+});
+
+test("the program's own use of the pairing library changes no verdict", async () => {
+  const { default: mcl } = await import("mcl-wasm");
+  await mcl.init(mcl.BN254);
+  const { fingerprint } = sdk.Committee.parse(JSON.stringify(vectors.committees.of_4));
+  assert.equal(fingerprint, committees.of_4.fingerprint);
+});
+
 describe("signing", () => {
   for (const item of vectors.signing) {
     test(item.name, () => {

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use larkspur_client::{Excerpt, Senders};
 use larkspur_proof::{
     AbsenceProof, Batch, CertifiedHeader, Claim, Evidence, ForcedProof, ForcedReceipt, Inbox,
     Preconfirmation, SettlementProof, Transaction, Verifier, codec::Codec,
@@ -65,6 +66,22 @@ pub const PRECONFIRMATION: Target = Target {
         let is_true = |tx: &Transaction| *tx.id() == proof.id && SAMPLE.transactions.contains(tx);
         assert!(proof.transaction.iter().all(is_true), "forged: {:?}", proof.transaction);
         true
+    },
+};
+
+pub const EXCERPT: Target = Target {
+    name: "excerpt",
+    seeds: || {
+        let senders = Senders::new([SAMPLE.fixture.sender.public()]).expect("there is one");
+        SAMPLE.certified().map(|batch| Excerpt::of(batch, &senders).to_bytes()).collect()
+    },
+    run: |input| {
+        let good =
+            canonical::<Excerpt>(input).filter(|it| it.certified.verify(committee()).is_ok());
+        for (position, transaction) in good.iter().flat_map(Excerpt::positions) {
+            SAMPLE.assert_placed(transaction.id(), position);
+        }
+        good.is_some()
     },
 };
 

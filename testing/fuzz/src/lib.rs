@@ -34,6 +34,7 @@ pub const TARGETS: &[Target] = &[
     formats::CERTIFIED_HEADER,
     formats::PRECONFIRMATION,
     formats::BATCH,
+    formats::EXCERPT,
     formats::INBOX,
     formats::FORCED_RECEIPT,
     formats::FORCED_PROOF,

@@ -24,3 +24,4 @@ mod streams;
 mod surroundings;
 mod till;
 mod upgrade;
+mod wallets;

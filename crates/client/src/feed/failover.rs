@@ -17,9 +17,9 @@ use tokio::{
 
 use super::{
     cursor::Cursor,
+    item::Item,
     lag::{Lag, PIECE_BYTES, TRIAL},
-    reader::Item,
-    source::{Opened, Source, Verifying},
+    source::{Call, Opened, Source, Verifying},
 };
 use crate::{Client, Error};
 
@@ -105,7 +105,7 @@ impl<T: Item> Failover<T> {
         loop {
             let is_owed = self.is_owed(cursor);
             self.lag.charge(Duration::ZERO, is_owed);
-            self.poll_another(opened.source);
+            self.poll_another(opened.call.source);
             self.review_trial(opened, cursor)?;
             let asked_at = Instant::now();
             let message = tokio::select! {
@@ -140,13 +140,13 @@ impl<T: Item> Failover<T> {
         if !self.lag.is_overdue() {
             self.trial = None;
         } else if self.trial.is_none() {
-            let source = self.choose_rival(opened.source, cursor.next_height());
-            tracing::debug!(source = ?opened.source, rival = ?source, "the feed tries a rival");
+            let source = self.choose_rival(opened.call.source, cursor.next_height());
+            tracing::debug!(source = ?opened.call.source, rival = ?source, "the feed tries a rival");
             // A cancelled call leaves what is queued on its connection to drain through our link. A
             // new connection can be closed, but its handshake would delay leaving a silent source.
             let is_apart = !self.lag.is_silent();
-            let opened =
-                Opened::new(&self.client, source, cursor.request(), opened.connections, is_apart);
+            let call = Call { source, from: cursor.request(), is_apart, ..opened.call.clone() };
+            let opened = Opened::new(&self.client, call);
             let rival = Some(Rival { opened, round: None, batch: None });
             self.trial = Some(Trial { rival, ends_at: Instant::now() + TRIAL, source_bytes: 0 });
         }
@@ -208,7 +208,7 @@ async fn overtakes<T: Item>(trial: &mut Option<Trial<T>>, next: Option<Height>) 
         && let Some(rival) = &mut trial.rival
     {
         let Err(error) = rival.reach(next).await else { return };
-        tracing::debug!(rival = ?rival.opened.source, %error, "the feed's rival has failed");
+        tracing::debug!(rival = ?rival.opened.call.source, %error, "the feed's rival has failed");
         (trial.rival, trial.ends_at) = (None, trial.ends_at.min(Instant::now() + RIVAL_PAUSE));
     }
     pending().await

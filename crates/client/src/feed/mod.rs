@@ -6,6 +6,7 @@
 
 mod cursor;
 mod failover;
+mod item;
 mod lag;
 mod proved;
 mod reader;
@@ -23,10 +24,13 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use self::reader::{Extent, Item, Reader};
 pub(crate) use self::staleness::NewestSeen;
+use self::{
+    item::Item,
+    reader::{Extent, Reader},
+};
 pub use self::{settlement::History, staleness::IN_SYNC_WITHIN};
-use crate::{Client, Error};
+use crate::{Client, Error, Excerpt, Senders};
 
 /// How many updates are read ahead of the caller. Beyond it, the source is made to wait.
 const READ_AHEAD: usize = 4;
@@ -76,32 +80,45 @@ impl<T> Feed<T> {
 impl Client {
     /// The certified log, from a near member. What members have pruned comes from the ledger.
     pub fn follow(&self, start: Start) -> Feed<Batch> {
-        self.feed(start, None, Extent::Certified)
+        self.feed(start, None, Extent::Certified, None)
     }
 
     /// [`Self::follow`], without the transactions.
     pub fn follow_headers(&self, start: Start) -> Feed<Arc<CertifiedHeader>> {
-        self.feed(start, None, Extent::Certified)
+        self.feed(start, None, Extent::Certified, None)
+    }
+
+    /// [`Self::follow`], with only the entries of `senders`, and a proof of each. It saves bandwidth
+    /// only with [`follower_urls`](crate::Options::follower_urls). A follower can leave an entry out
+    /// unnoticed.
+    pub fn follow_senders(&self, senders: Senders, start: Start) -> Feed<Excerpt> {
+        self.feed(start, None, Extent::Certified, Some(senders))
     }
 
     /// The settled log, from the ledger alone. It gives a batch only once a signed round has proved it
     /// to be settled, for which it reads the headers up to that round first.
     pub fn follow_settled(&self, start: Start) -> Feed<Batch> {
-        self.feed(start, None, Extent::Settled)
+        self.feed(start, None, Extent::Settled, None)
     }
 
     /// [`Self::follow`], from the batch after `history`. The feed also fails if the log has turned
     /// away from that history, which the ledger's rounds show even if no source serves it any more.
     pub fn resume(&self, history: History) -> Feed<Batch> {
-        self.feed(Start::Height(history.last.height), Some(history), Extent::Certified)
+        self.feed(Start::Height(history.last.height), Some(history), Extent::Certified, None)
     }
 
     /// [`Self::resume`], for the settled log.
     pub fn resume_settled(&self, history: History) -> Feed<Batch> {
-        self.feed(Start::Height(history.last.height), Some(history), Extent::Settled)
+        self.feed(Start::Height(history.last.height), Some(history), Extent::Settled, None)
     }
 
-    fn feed<T: Item>(&self, start: Start, history: Option<History>, extent: Extent) -> Feed<T> {
+    fn feed<T: Item>(
+        &self,
+        start: Start,
+        history: Option<History>,
+        extent: Extent,
+        senders: Option<Senders>,
+    ) -> Feed<T> {
         let history = history.filter(|it| it.last.height > Height(0));
         // A reader that stops at a fork is often restarted, and must not run on for a while each time.
         let first_poll_after = if history.is_some() { Duration::ZERO } else { ASK_LEDGER_EVERY };
@@ -111,14 +128,14 @@ impl Client {
         let reader = self.runtime.spawn(async move {
             let (shown, round) = watch::channel(None);
             if extent == Extent::Settled {
-                return Reader::new(client, start, history, extent, sender, round).run().await;
+                return Reader::new(client, start, history, extent, senders, sender, round).run().await;
             }
             let start = match start {
                 Start::Newest => client.survey_newest().await.map_or(start, Start::Height),
                 _ => start,
             };
             tokio::select! {
-                () = Reader::new(client.clone(), start, history, extent, sender, round).run() => {}
+                () = Reader::new(client.clone(), start, history, extent, senders, sender, round).run() => {}
                 () = client.poll_ledger(first_poll_after, shown) => {}
             }
         });

@@ -9,15 +9,15 @@ use larkspur_api::{
     ChannelError, Code, MAX_MESSAGE_BYTES, Meter, Refusal, metered_channel,
     stripes::{Message, Stripes},
     v1::{
-        FollowRequest, follow_request::From, ledger_client::LedgerClient,
-        member_client::MemberClient,
+        FollowRequest, FollowSendersRequest, follow_request::From, follower_client::FollowerClient,
+        ledger_client::LedgerClient, member_client::MemberClient,
     },
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::reader::Item;
+use super::item::Item;
 use crate::{
-    Client, Error,
+    Client, Error, Senders,
     certificates::{joined, off_thread},
     ledger::LEDGER_TIMEOUT,
 };
@@ -39,36 +39,39 @@ pub struct Verified<T> {
     pub bytes: usize,
 }
 
+/// What to ask of whom.
+#[derive(Clone)]
+pub struct Call {
+    pub source: Source,
+    pub from: Option<From>,
+    pub senders: Option<Senders>,
+    pub connections: usize,
+    /// With this, or over several connections, the call makes its own, which close with it.
+    pub is_apart: bool,
+}
+
 /// One source's feed. It connects when it is first read.
 pub struct Opened<T> {
-    pub source: Source,
-    pub connections: usize,
+    pub call: Call,
     pub messages: BoxStream<'static, Result<Message<Verifying<T>>, Refusal>>,
     meter: Meter,
     counted_bytes: u64,
 }
 
 impl<T: Item> Opened<T> {
-    /// With `is_apart`, or over several connections, it makes its own, which close with it.
-    pub fn new(
-        client: &Client,
-        source: Source,
-        from: Option<From>,
-        connections: usize,
-        is_apart: bool,
-    ) -> Self {
+    pub fn new(client: &Client, call: Call) -> Self {
         let roster = client.network.roster();
-        let meter = match source {
+        let meter = match call.source {
             Source::Server(it) => roster.feed_sources().get(it).map(|it| it.meter.clone()),
             Source::Ledger => Some(roster.ledger_meter.clone()),
         };
         let meter = meter.unwrap_or_default();
         let read = |mut stripes: Stripes<_>| async { Some((stripes.next().await, stripes)) };
-        let messages = open(client.clone(), source, from, connections, is_apart, meter.clone())
+        let messages = open(client.clone(), call.clone(), meter.clone())
             .map_ok(move |stripes| stream::unfold(stripes, read))
             .try_flatten_stream()
             .boxed();
-        Self { source, connections, messages, counted_bytes: meter.bytes(), meter }
+        Self { call, messages, counted_bytes: meter.bytes(), meter }
     }
 
     /// Cancelling it loses nothing.
@@ -85,10 +88,7 @@ impl<T: Item> Opened<T> {
 
 async fn open<T: Item>(
     client: Client,
-    source: Source,
-    from: Option<From>,
-    connections: usize,
-    is_apart: bool,
+    Call { source, from, senders, connections, is_apart }: Call,
     meter: Meter,
 ) -> Result<Stripes<Verifying<T>>, Refusal> {
     let (roster, is_striped, meter) = (client.network.roster(), connections > 1, &meter);
@@ -100,6 +100,9 @@ async fn open<T: Item>(
         }
         Source::Ledger => (&roster.ledger_url, roster.ledger_channel.clone()),
     };
+    // Only followers pick senders' entries out. From any other source, the feed does that itself.
+    let is_follower = source != Source::Ledger && !client.network.options.follower_urls.is_empty();
+    let chosen = &senders.as_ref().filter(|_| is_follower).map(Senders::encoded);
     let call = |request| async move {
         let channel = match is_striped || is_apart {
             true => metered_channel(url, meter.clone()).map_err(unreachable)?,
@@ -111,6 +114,10 @@ async fn open<T: Item>(
             // A feed of the settled log has no rival to turn to.
             let opened = tokio::time::timeout(LEDGER_TIMEOUT, ledger.follow(request)).await;
             opened.map_err(|_| Code::Unreachable)??
+        } else if let Some(senders) = chosen.clone() {
+            let mut follower =
+                FollowerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+            follower.follow_senders(FollowSendersRequest { feed: Some(request), senders }).await?
         } else {
             let mut server =
                 MemberClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
@@ -118,7 +125,13 @@ async fn open<T: Item>(
         })
     };
     let on_arrival = move |encoding| {
-        let task = tokio::spawn(verify(client.clone(), encoding, is_striped));
+        let task = tokio::spawn(verify(
+            client.clone(),
+            encoding,
+            senders.clone(),
+            is_follower,
+            is_striped,
+        ));
         AbortOnDropHandle::new(task).then(joined).boxed()
     };
     Stripes::open(FollowRequest::of(from, T::HEADERS_ONLY), connections, call, on_arrival).await
@@ -127,10 +140,17 @@ async fn open<T: Item>(
 async fn verify<T: Item>(
     client: Client,
     encoding: bytes::Bytes,
+    senders: Option<Senders>,
+    is_from_follower: bool,
     is_striped: bool,
 ) -> Result<Verified<T>, Error> {
     let bytes = encoding.len();
-    let mut item = off_thread(|| T::from_bytes(encoding)).await?;
+    let chosen = senders.clone();
+    let decode = move || match is_from_follower {
+        true => T::from_bytes(encoding),
+        false => T::from_follow(encoding, chosen.as_ref()),
+    };
+    let mut item = off_thread(decode).await?;
     let (claimed, certificates) = (item.certified().clone(), &client.network.certificates);
     if let Some(proof) = item.closing_proof() {
         certificates.learn(proof).await?;
@@ -141,6 +161,10 @@ async fn verify<T: Item>(
         off_thread(move || claimed.verify(&committee)).await?;
     } else {
         *item.certified() = certificates.adopt_final(claimed).await?;
+    }
+    if let Some(senders) = senders {
+        let committee = certificates.committee_of(&item.certified().header)?;
+        item = off_thread(move || item.check_chosen(&senders, &committee).map(|()| item)).await?;
     }
     Ok(Verified { item, bytes })
 }

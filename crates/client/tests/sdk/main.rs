@@ -2,6 +2,7 @@
 
 mod early;
 mod epochs;
+mod excerpts;
 mod feed;
 mod ledger;
 mod link;

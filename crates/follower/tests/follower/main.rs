@@ -8,5 +8,6 @@ mod ledger;
 mod member;
 mod merchants;
 mod readers;
+mod senders;
 mod settled;
 mod stage;

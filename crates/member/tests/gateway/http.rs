@@ -90,6 +90,37 @@ async fn one_post_returns_a_file_that_verifies_and_can_be_looked_up() {
     assert_eq!(get(&rig, "/v1/status").await.1["certified"]["height"], 1);
 }
 
+async fn post_many(to: SocketAddr, transactions: Vec<Vec<u8>>) -> (u16, Value) {
+    let transactions = Vec::from_iter(transactions.iter().map(|it| BASE64_STANDARD.encode(it)));
+    let body = json!({ "transactions": transactions, "certificate": "final" });
+    json(call(to, "POST", "/v1/submissions", body.to_string()).await).await
+}
+
+#[tokio::test]
+async fn a_post_of_many_answers_each_in_the_order_sent() {
+    let mut rig = Rig::new();
+    let (to, sent) = (rig.gateway.api_address(), rig.transactions(999));
+    let mut listed = Vec::from_iter(sent.iter().map(Codec::to_bytes));
+    listed.insert(40, b"not a transaction".to_vec());
+    for refused in [Vec::new(), [&listed[..], &listed[..1]].concat()] {
+        assert_eq!(post_many(to, refused).await.1["code"], "malformed");
+    }
+    let posting = tokio::spawn(post_many(to, listed));
+    assert_eq!(rig.take(999).await.len(), 999);
+    rig.certify(&sent[500..]);
+    rig.certify(&sent[..500]);
+    let (200, Value::Array(mut answers)) = posting.await.unwrap() else { panic!("no list") };
+    assert_eq!(answers.remove(40)["code"], "malformed");
+    let committee = Committee::from_json(&get(&rig, "/v1/committee").await.1.to_string()).unwrap();
+    let mut verifier = larkspur_proof::Verifier::new(committee);
+    assert_eq!(answers.len(), sent.len());
+    for (number, answer) in answers.iter().enumerate() {
+        let file: Preconfirmation = decode(&answer["preconfirmation"]);
+        assert_eq!(verifier.verify(&file), Ok(at(0, (number as u32 + 499) % 999)));
+        assert_eq!(file.transaction.as_ref(), Some(&sent[number]));
+    }
+}
+
 #[tokio::test]
 async fn a_post_that_asks_for_heartbeats_gets_its_answer() {
     let mut rig = Rig::new();

@@ -12,8 +12,17 @@ from ._client import Client
 from ._committee import Committee, Contract, Member, Parameters
 from ._encoding import Position
 from ._epochs import ClosingProof, Committees
-from ._errors import Invalid, LarkspurError, Refusal, Retry, SafetyViolation
+from ._errors import (
+    DamagedWallet,
+    Invalid,
+    KeyReused,
+    LarkspurError,
+    Refusal,
+    Retry,
+    SafetyViolation,
+)
 from ._evidence import Claim, Conflict, Evidence, Opening, Verdict
+from ._excerpt import Excerpt
 from ._ledger import (
     AbsenceProof,
     Dead,
@@ -32,11 +41,13 @@ from ._ordered import OrderedStream
 from ._stream import Token
 from ._submit import Confirmed, Outcome, Refused, Unknown
 from ._transaction import SenderKey, Transaction
-from ._verifier import Verifier
+from ._verifier import Paid, Verifier
+from ._wallet import Cancelled, Payment, Wallet
 
 __all__ = [
     "AbsenceProof",
     "Batch",
+    "Cancelled",
     "CertificateKind",
     "CertifiedHeader",
     "Claim",
@@ -48,8 +59,10 @@ __all__ = [
     "ConfirmedHeader",
     "Conflict",
     "Contract",
+    "DamagedWallet",
     "Dead",
     "Evidence",
+    "Excerpt",
     "Fate",
     "FinalRound",
     "ForcedProof",
@@ -58,6 +71,7 @@ __all__ = [
     "Inbox",
     "InclusionStatus",
     "Invalid",
+    "KeyReused",
     "LarkspurError",
     "Member",
     "NotYetKnown",
@@ -65,7 +79,9 @@ __all__ = [
     "Options",
     "OrderedStream",
     "Outcome",
+    "Paid",
     "Parameters",
+    "Payment",
     "Position",
     "Preconfirmation",
     "Refusal",
@@ -80,4 +96,5 @@ __all__ = [
     "Unknown",
     "Verdict",
     "Verifier",
+    "Wallet",
 ]

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -18,6 +18,7 @@ from ._epochs import Committees
 from ._errors import Invalid, Refusal, SafetyViolation, require
 from ._ethereum import EthereumNode
 from ._evidence import Claim, Evidence, Opening
+from ._excerpt import Excerpt
 from ._feed import Feed
 from ._ledger import (
     NO_SIGNATURE,
@@ -44,6 +45,7 @@ from .v1 import common_pb2, ledger_pb2, member_pb2
 T = TypeVar("T")
 
 _POLL_S = 0.25
+_MAX_SENDERS = 100
 _MAX_SETTLE_HEIGHTS = 256
 # It doubles with each look-up that finds nothing.
 _FIRST_UPGRADE_PAUSE_S = 0.025
@@ -70,7 +72,10 @@ class Client:
         contract, url = self.committee.contract, options.ethereum_url
         self._node = EthereumNode(contract, url, options.deadline_s) if contract and url else None
         self._members = Members(self.verifier, options, self._catch_up)
-        self._newest = Newest(self._members)
+        self._sources = self._members
+        if options.follower_urls:
+            self._sources = Members(self.verifier, options, self._catch_up, options.follower_urls)
+        self._newest = Newest(self._sources)
         self._has_room = asyncio.Event()
         self._turn_to_wait = asyncio.Lock()
         self._in_flight: dict[Submission | BulkSubmission, int] = {}
@@ -108,7 +113,8 @@ class Client:
         for stream in list(self._streams):
             stream.close()
         self._newest.close()
-        await self._members.close()
+        for servers in {self._members, self._sources}:
+            await servers.close()
         await self._catch_up.close()
         for ledger in self._ledgers.values():
             await ledger.channel.close()
@@ -292,14 +298,29 @@ class Client:
         `Refusal` if the start is pruned, or no member serves anything for `deadline_s`.
         """
         verify = self.verifier.batch
-        return Feed(self._members, self._newest, self._poll_round, verify, False, start).items()
+        return Feed(self._sources, self._newest, self._poll_round, verify, False, start).items()
 
     def follow_headers(
         self, start: int | CertifiedHeader | None = None
     ) -> AsyncGenerator[CertifiedHeader, None]:
         """Like `follow`, without the transactions."""
         verify = self.verifier.certified_header
-        return Feed(self._members, self._newest, self._poll_round, verify, True, start).items()
+        return Feed(self._sources, self._newest, self._poll_round, verify, True, start).items()
+
+    def follow_senders(
+        self, senders: Iterable[bytes], start: int | CertifiedHeader | None = None
+    ) -> AsyncGenerator[Excerpt, None]:
+        """Like `follow`, with only the entries of these public keys, and a proof of each.
+
+        It needs `Options.follower_urls`. A follower can leave an entry out unnoticed.
+        """
+        keys = frozenset(senders)
+        are_keys = all(isinstance(key, bytes) and len(key) == 32 for key in keys)
+        if not (are_keys and 0 < len(keys) <= _MAX_SENDERS):
+            raise ValueError(f"senders must list 1 to {_MAX_SENDERS} public keys of 32 bytes")
+        verify = partial(self.verifier.excerpt, senders=keys)
+        feed = Feed(self._sources, self._newest, self._poll_round, verify, False, start, keys)
+        return feed.items()
 
     def staleness_s(self, log_time_ms: int) -> float:
         """How far behind a reader is whose last batch has this log time.

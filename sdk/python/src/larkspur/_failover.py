@@ -201,9 +201,10 @@ class Failover(Generic[Item]):
         refusals = [failures[url] for url in map(self._url, members.current()) if url in failures]
         if len(refusals) < len(members.current()):
             return
-        pruned = [refusal for refusal in refusals if refusal.code == "pruned"]
-        if len(pruned) >= members.verifier.committee.quorum:
-            raise pruned[0]
+        for code in ("pruned", "unknown_path"):
+            lasting = [refusal for refusal in refusals if refusal.code == code]
+            if len(lasting) >= min(members.verifier.committee.quorum, len(refusals)):
+                raise lasting[0]
         if time.monotonic() > deadline:
             raise Refusal("unreachable", f"no member serves the feed: {refusals[-1]}")
         if self._failures:

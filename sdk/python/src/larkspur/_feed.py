@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection
 from contextlib import closing, suppress
 from typing import Any, Generic, TypeVar
 
@@ -12,6 +12,7 @@ from ._chain import Batch, CertifiedHeader
 from ._epochs import ClosingProof
 from ._errors import Refusal, SafetyViolation
 from ._evidence import Claim, Evidence
+from ._excerpt import Excerpt
 from ._failover import Failover
 from ._ledger import FinalRound
 from ._members import Members
@@ -21,7 +22,7 @@ from ._settlement import Settlement, settled_elsewhere
 from ._source import Source
 from .v1.common_pb2 import FollowRequest, FollowResponse
 
-Item = TypeVar("Item", Batch, CertifiedHeader)
+Item = TypeVar("Item", Batch, CertifiedHeader, Excerpt)
 
 # A feed asks the ledger for its newest round this often, whatever the members do.
 _LEDGER_EVERY_S = 10.0
@@ -36,7 +37,9 @@ class Feed(Generic[Item]):
         verify: Callable[[bytes], Item],
         headers_only: bool,
         start: int | CertifiedHeader | None,
+        senders: Collection[bytes] = (),
     ) -> None:
+        self._senders = senders
         self._members = members
         self._newest = newest
         self._final_round = final_round
@@ -100,7 +103,9 @@ class Feed(Generic[Item]):
 
     def _open(self, member: int) -> Source:
         request = FollowRequest(height=self._height, headers_only=self._headers_only)
-        return Source(member, self._members.servers[member], request, self._add_round)
+        return Source(
+            member, self._members.servers[member], request, self._senders, self._add_round
+        )
 
     def _add_round(self, data: bytes) -> None:
         # On Ethereum a member's round proves nothing, and only `_watch_ledger` compares any.

@@ -55,6 +55,8 @@ class Options:
 
     In later epochs, each applies for as long as a member has that URL.
     """
+    follower_urls: Sequence[str] = ()
+    """Followers for feeds to read from, instead of the members."""
     ledger_url: str | None = None
     """Replaces the committee file's."""
     ethereum_url: str | None = field(default=None, repr=False)
@@ -72,11 +74,17 @@ class Options:
 
 
 class Members:
-    """Those of the pinned committee have their numbers here, and later ones the next free."""
+    """Those of the pinned committee have their numbers here, and later ones the next free.
 
-    def __init__(self, verifier: Verifier, options: Options, catch_up: CatchUp) -> None:
+    Given `followers`, it holds those instead, whatever the committee.
+    """
+
+    def __init__(
+        self, verifier: Verifier, options: Options, catch_up: CatchUp, followers: Sequence[str] = ()
+    ) -> None:
+        self._are_followers = bool(followers)
         self._committee = verifier.committees.pinned
-        members = self._committee.members
+        members = () if followers else self._committee.members
         self.verifier = verifier
         self.options = options
         self.timers = Timers()
@@ -88,8 +96,10 @@ class Members:
         self._backoff_until: list[float] = []
         for number, member in enumerate(members):
             self._add(member.url, options.member_urls.get(number, member.url))
+        for url in followers:
+            self._add(url, url)
         # Shuffled, so that clients with nothing to go by do not all choose member 0.
-        self._order = random.sample(range(len(members)), len(members))
+        self._order = random.sample(range(len(self.servers)), len(self.servers))
         self._check_again = asyncio.Event()
         self._health_checker = asyncio.create_task(self._check_health())
         self._answered = asyncio.Event()
@@ -112,7 +122,7 @@ class Members:
         return self._order
 
     def _move_to(self, committee: Committee) -> None:
-        urls = {member.url for member in committee.members}
+        urls = set() if self._are_followers else {member.url for member in committee.members}
         for url in urls - self._by_listed_url.keys():
             # A URL that cannot be dialled makes its member one of the faulty.
             with suppress(ValueError):
@@ -198,5 +208,6 @@ class Members:
         return True
 
     def _sort(self) -> None:
-        rank = {member: place for place, member in enumerate(self.options.prefer)}
+        prefer = () if self._are_followers else self.options.prefer
+        rank = {member: place for place, member in enumerate(prefer)}
         self._order.sort(key=lambda m: (rank.get(m, len(rank)), self._round_trip_s[m]))

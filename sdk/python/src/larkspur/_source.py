@@ -1,7 +1,7 @@
 """One member's call of `Follow`."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any
 
 import grpc
@@ -9,6 +9,7 @@ import grpc
 from ._errors import Refusal, require
 from ._rpc import MAX_MESSAGE_BYTES, Server, as_refusal
 from .v1.common_pb2 import FollowRequest, FollowResponse
+from .v1.follower_pb2 import FollowSendersRequest
 
 _PART_BYTES = 16 << 10
 
@@ -17,13 +18,20 @@ class Source:
     """gRPC shows nothing of a message until it is whole, so this asks for batches in parts."""
 
     def __init__(
-        self, member: int, server: Server, request: FollowRequest, on_round: Callable[[bytes], None]
+        self,
+        member: int,
+        server: Server,
+        request: FollowRequest,
+        senders: Collection[bytes],
+        on_round: Callable[[bytes], None],
     ) -> None:
         self.member, self.server = member, server
         self.received_bytes = 0
         """Of batches alone, so that rounds cannot fill a silence."""
-        follow: Any = server.channel.unary_stream(server.path("Follow"))
-        self._call = follow(request.SerializeToString(), metadata=(("larkspur-parts", "1"),))
+        method = "Follower/FollowSenders" if senders else "Follow"
+        asked = FollowSendersRequest(feed=request, senders=senders) if senders else request
+        follow: Any = server.channel.unary_stream(server.path(method))
+        self._call = follow(asked.SerializeToString(), metadata=(("larkspur-parts", "1"),))
         self._headers_only = request.headers_only
         self._on_round = on_round
         # The height of its next batch, if the member is honest.

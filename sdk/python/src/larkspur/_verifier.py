@@ -1,19 +1,34 @@
 """Offline verification: bytes in, and what they prove out."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
 from functools import lru_cache
 from typing import TypeVar
 
 from ._chain import Batch, CertifiedHeader, ConfirmedHeader, Preconfirmation
 from ._committee import Committee
-from ._encoding import Reader, decode
+from ._encoding import Position, Reader, decode
 from ._epochs import Committees
-from ._errors import require
+from ._errors import Invalid, require
 from ._evidence import Evidence, Verdict
+from ._excerpt import Excerpt
 from ._ledger import AbsenceProof, FinalRound, ForcedProof, ForcedReceipt, Inbox, SettlementProof
 from ._transaction import Transaction
 
 Signed = TypeVar("Signed", Transaction, ForcedReceipt, AbsenceProof)
+
+
+@dataclass(frozen=True, slots=True)
+class Paid:
+    """A transaction that has a position for ever, and the verified proof of that."""
+
+    transaction: Transaction
+    proof: Preconfirmation | SettlementProof | ForcedProof
+
+    @property
+    def position(self) -> Position:
+        """With a forced proof, it is this position or an earlier one."""
+        return self.proof.position
 
 
 class Verifier:
@@ -42,6 +57,37 @@ class Verifier:
     def committee(self) -> Committee:
         """The newest committee that it knows."""
         return self.committees.newest
+
+    def payment(
+        self,
+        proof: bytes,
+        *,
+        sender: bytes | None,
+        payload: bytes,
+        transaction: bytes | None = None,
+    ) -> Paid:
+        """Verifies that a pre-confirmation, settlement proof or forced proof is of this payment.
+
+        `sender` is the payer's public key, or None if anyone may pay. Put a reference of your own
+        in `payload`, or one payment could serve for two orders. The ledger's proofs name only an
+        id, so they need the signed `transaction`.
+        """
+        proved: Preconfirmation | SettlementProof | ForcedProof
+        if proof.startswith(b"LKSP"):
+            proved = self.settlement_proof(proof)
+        elif proof.startswith(b"LKFP"):
+            proved = self.forced_proof(proof)
+        else:
+            proved = self.preconfirmation(proof)
+        paid = proved.transaction if isinstance(proved, Preconfirmation) else None
+        if paid is None:
+            if transaction is None:
+                raise Invalid("mismatch", "the proof does not show what was paid")
+            paid = self.transaction(transaction)
+        require(paid.id == proved.id, "mismatch", "the proof is of another transaction")
+        require(sender in (None, paid.sender), "mismatch", "the payment is from another sender")
+        require(paid.payload == payload, "mismatch", "the payment has another payload")
+        return Paid(paid, proved)
 
     def preconfirmation(
         self, data: bytes, *, id: bytes | None = None, now_ms: int | None = None
@@ -80,6 +126,14 @@ class Verifier:
         batch = decode(data, Batch.read)
         self._check(batch.certified)
         return batch
+
+    def excerpt(self, data: bytes, senders: Collection[bytes]) -> Excerpt:
+        """Verifies some entries of a batch, which must be those of `senders`."""
+        excerpt = decode(data, Excerpt.read)
+        is_asked = all(transaction.sender in senders for _, transaction in excerpt.entries)
+        require(is_asked, "mismatch", "an entry is another sender's")
+        excerpt.verify_entries(self._check(excerpt.certified))
+        return excerpt
 
     def transaction(self, data: bytes) -> Transaction:
         return self._signed(data, Transaction.read)

@@ -4,13 +4,11 @@
 import { hash } from "node:crypto";
 import { createRequire } from "node:module";
 
-import { bls12_381 } from "@noble/curves/bls12-381.js";
-import type * as Mcl from "mcl-wasm";
-
-import type { Ed25519Signer, G1Point, G2Point } from "../proof/primitives.js";
+import type { Ed25519Signer } from "../proof/primitives.js";
 import * as portable from "../proof/primitives.js";
 
-export type { Ed25519Signer, G1Point, G2Point };
+export type { Ed25519Signer };
+export { blsHolds, type BlsKey, blsKey, blsSum } from "./bls.js";
 
 interface Sodium {
   crypto_sign_seed_keypair(key: Uint8Array, secret: Uint8Array, seed: Uint8Array): void;
@@ -21,7 +19,6 @@ interface Sodium {
 const require = createRequire(import.meta.url);
 // package.json pins its version, as 5.3.0 crashes Node 20 when it is loaded.
 const sodium: Sodium = require("sodium-native");
-let mcl: typeof Mcl | undefined;
 
 /** Short inputs are assembled here, because allocating a buffer costs more than hashing it. */
 const scratch = Buffer.alloc(8192);
@@ -35,6 +32,10 @@ export function toHex(bytes: Uint8Array): string {
 /** `hex` must be valid. */
 export function fromHex(hex: string): Uint8Array {
   return Buffer.from(hex, "hex");
+}
+
+export function toBase64(bytes: Uint8Array): string {
+  return Buffer.from(bytes).toString("base64");
 }
 
 /** Skips what is not base64. That is harmless, because the result is then verified. */
@@ -82,37 +83,4 @@ export function ed25519Verify(
     sodium.crypto_sign_verify_detached(signature, Buffer.from(message), key) ||
     portable.ed25519Verify(key, message, signature)
   );
-}
-
-/** mcl can only be loaded asynchronously, so it is the worker threads that use it. */
-export async function loadFastPairing(): Promise<void> {
-  const library: typeof Mcl = require("mcl-wasm");
-  await library.init(library.BLS12_381);
-  library.setMapToMode(library.IRTF);
-  // The points come from noble, which has checked their subgroups.
-  library.verifyOrderG1(false);
-  library.verifyOrderG2(false);
-  mcl = library;
-}
-
-/** The only domain separation tag with which mcl hashes to G1. Certificates use it. */
-const MCL_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-
-export function blsVerify(
-  key: G2Point,
-  dst: string,
-  message: Uint8Array,
-  signature: G1Point,
-): boolean {
-  if (!mcl || dst !== MCL_DST) return portable.blsVerify(key, dst, message, signature);
-  const { G1, G2, finalExp, hashAndMapToG1, millerLoop, mul, neg } = mcl;
-  const toG2 = (point: G2Point) => {
-    const [converted, { x, y }] = [new G2(), point.toAffine()];
-    converted.setStr(`1 ${x.c0} ${x.c1} ${y.c0} ${y.c1}`, 10);
-    return converted;
-  };
-  const [signed, { x, y }] = [new G1(), signature.toAffine()];
-  signed.setStr(`1 ${x} ${y}`, 10);
-  const left = millerLoop(neg(signed), toG2(bls12_381.G2.Point.BASE));
-  return finalExp(mul(left, millerLoop(hashAndMapToG1(message), toG2(key)))).isOne();
 }

@@ -6,7 +6,6 @@ import { type Task, TASKS } from "../tasks.js";
 import type { CommitteeFile } from "../proof/committee-file.js";
 import { Committee } from "../proof/committee.js";
 import { ProofError, type ProofErrorCode } from "../proof/error.js";
-import { loadFastPairing } from "./primitives.js";
 
 export type File = CommitteeFile & { readonly fingerprint: string };
 
@@ -24,7 +23,6 @@ export interface Request {
 /** For each task of a request, its result or its error. The first reply is empty, and means "ready". */
 export type Reply = (Uint8Array | void | { code: ProofErrorCode; message: string })[];
 
-await loadFastPairing();
 const committees = new Map([[workerData.fingerprint, Committee.ofChecked(workerData)]]);
 const port = parentPort!;
 

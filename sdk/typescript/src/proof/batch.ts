@@ -12,6 +12,7 @@ import {
 } from "./header.js";
 import { entryLeaf, root, voidLeaf } from "./merkle.js";
 import type { Position } from "./position.js";
+import type { Preconfirmation } from "./preconfirmation.js";
 import { readParts, signaturesHash } from "./signatures.js";
 import { readTransaction, type Transaction } from "./transaction.js";
 
@@ -21,6 +22,8 @@ const MAX_BATCH_BYTES = 16 << 20;
 export interface Entry {
   readonly position: Position;
   readonly transaction: Transaction;
+  /** Only a feed of chosen senders has it. */
+  readonly preconfirmation?: Preconfirmation;
 }
 
 export interface Batch {

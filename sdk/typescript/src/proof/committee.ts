@@ -2,6 +2,8 @@
 
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
+import { blsHolds, type BlsKey, blsKey, blsSum } from "#primitives";
+
 import { type Hex, u32, u64 } from "./codec.js";
 import {
   type CommitteeFile,
@@ -9,8 +11,8 @@ import {
   type Parameters,
   parseCommitteeFile,
 } from "./committee-file.js";
-import { blsHolds, type BlsKey, blsKey, hash, POP, SIG } from "./crypto.js";
-import { ensure } from "./error.js";
+import { hash, POP, SIG } from "./crypto.js";
+import { ensure, ProofError } from "./error.js";
 
 /** Half a minute of batches at the default pace. Beyond it the oldest is forgotten. */
 const REMEMBERED_CERTIFICATES = 1024;
@@ -33,7 +35,7 @@ export class Committee implements CommitteeFile {
   readonly #keys: BlsKey[];
   readonly #goodCertificates = new Set<string>();
 
-  /** Checks a committee file, with every proof of possession. That blocks for 25 ms a member. */
+  /** Checks a committee file, with every proof of possession. That blocks for 4 ms a member, or 25 in a browser. */
   static parse(source: string | Uint8Array): Committee {
     // By default the decoder would hide a byte order mark, which the specification forbids.
     const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
@@ -46,7 +48,7 @@ export class Committee implements CommitteeFile {
       const fits = file.protocol !== undefined && file.parameters.maxPayloadBytes <= 65_536;
       ensure(fits, "bad_committee", "a contract needs version 2, and payloads of at most 64 KiB");
     }
-    return new Committee(file, file.members.map(possessedKey));
+    return new Committee(file, possessedKeys(file.members));
   }
 
   /** @internal A worker thread's copy of a committee that its parent has checked. */
@@ -104,12 +106,7 @@ export class Committee implements CommitteeFile {
       "bad_signature",
       "a signer is not a member",
     );
-    const holds = blsHolds(
-      keys.reduce((sum, key) => sum.add(key)),
-      SIG,
-      digest,
-      signature,
-    );
+    const holds = blsHolds(SIG, [{ key: blsSum(keys), message: digest, signature }]);
     ensure(holds, "bad_signature", "the committee's signature does not verify");
 
     this.#goodCertificates.add(certificate);
@@ -143,11 +140,20 @@ function checkParameters({
 }
 
 /** Without the proof, one member could publish a key that cancels the others', and certify alone. */
-function possessedKey({ certifyingKey, possession }: Member, number: number): BlsKey {
-  const key = blsKey(certifyingKey);
-  const possessed = key !== undefined && blsHolds(key, POP, certifyingKey, possession);
-  ensure(possessed, "bad_committee", `member ${number} has no proof that it holds its key`);
-  return key;
+function possessedKeys(members: readonly Member[]): BlsKey[] {
+  const lacksProof = (number: number) => `member ${number} has no proof that it holds its key`;
+  const proofs = members.map(({ certifyingKey, possession }, number) => {
+    const key = blsKey(certifyingKey);
+    ensure(key !== undefined, "bad_committee", lacksProof(number));
+    return { key, message: certifyingKey, signature: possession };
+  });
+  if (!blsHolds(POP, proofs)) {
+    throw new ProofError(
+      "bad_committee",
+      lacksProof(proofs.findIndex((it) => !blsHolds(POP, [it]))),
+    );
+  }
+  return proofs.map(({ key }) => key);
 }
 
 /** What makes a round true, as a fingerprint has it. */

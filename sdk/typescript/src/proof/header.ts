@@ -6,6 +6,7 @@ import { type Hex, type Reader, ZERO } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { hash } from "./crypto.js";
 import { ensure, ProofError } from "./error.js";
+import { withJson } from "./json.js";
 import { headerLeaf, type Path, proves } from "./merkle.js";
 import { MAX_U64, Position } from "./position.js";
 
@@ -71,7 +72,7 @@ const [VOUCHED, EARLY] = [1, 2];
 export function readHeader(reader: Reader): Header {
   const start = reader.at;
   reader.version(2);
-  return {
+  return withJson({
     network: reader.hex(8),
     epoch: reader.u64(),
     view: reader.u64(),
@@ -91,7 +92,7 @@ export function readHeader(reader: Reader): Header {
     next: reader.digest(),
     digest: hash("header", reader.since(start)),
     bytes: reader.since(start),
-  };
+  });
 }
 
 export function readCertifiedHeader(reader: Reader): CertifiedHeader {

@@ -12,7 +12,7 @@ export const headerLeaf = (digest: Hex): Uint8Array => sha256(fromHex(`03${diges
 
 const NODE_PREFIX = Uint8Array.of(1);
 
-function node(left: Uint8Array, right: Uint8Array): Uint8Array {
+export function node(left: Uint8Array, right: Uint8Array): Uint8Array {
   return sha256(NODE_PREFIX, left, right);
 }
 

@@ -1,5 +1,7 @@
 // Section 7: pre-confirmations.
 
+import { toBase64 } from "#primitives";
+
 import { decodeFile, encodeFile, type Hex, type Reader } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { Committees, type Trusted } from "./epochs.js";
@@ -11,6 +13,7 @@ import {
   type Header,
   readConfirmedHeader,
 } from "./header.js";
+import { withJson } from "./json.js";
 import { entryLeaf, type Path, proves } from "./merkle.js";
 import type { Position } from "./position.js";
 import { checkSlot, checkTransaction, readTransaction, type Transaction } from "./transaction.js";
@@ -37,6 +40,21 @@ export interface Preconfirmation {
   /** The whole `.lkpc` file. */
   readonly bytes: Uint8Array;
 }
+
+const AS_IN_THE_HTTP_API = {
+  toJSON(this: Preconfirmation) {
+    const { header, kind, signers } = this.certified;
+    return {
+      preconfirmation: toBase64(this.bytes),
+      id: this.id,
+      position: this.position,
+      height: Number(header.height),
+      log_time_ms: Number(header.logTimeMs),
+      certificate: kind,
+      signers,
+    };
+  },
+};
 
 export function readInclusion(reader: Reader): Inclusion {
   const start = reader.at;
@@ -79,7 +97,10 @@ export function preconfirmationOf(
   const optional = transaction ? [PRESENT, transaction.bytes] : [ABSENT];
   const bytes = encodeFile("LKPC", certified.bytes, inclusion.bytes, ...optional);
   const position = certified.header.first.plus(inclusion.slot);
-  return { id: inclusion.id, position, certified, inclusion, transaction, bytes };
+  return withJson(
+    { id: inclusion.id, position, certified, inclusion, transaction, bytes },
+    AS_IN_THE_HTTP_API,
+  );
 }
 
 /** The same pre-confirmation under a verified final certificate, unless that is another header's. */
@@ -98,7 +119,10 @@ export function decodePreconfirmation(file: Uint8Array): Preconfirmation {
     const inclusion = readInclusion(reader);
     const transaction = reader.flag() ? readTransaction(reader) : undefined;
     const position = certified.header.first.plus(inclusion.slot);
-    return { id: inclusion.id, position, certified, inclusion, transaction, bytes: reader.all };
+    return withJson(
+      { id: inclusion.id, position, certified, inclusion, transaction, bytes: reader.all },
+      AS_IN_THE_HTTP_API,
+    );
   });
 }
 

@@ -1,15 +1,16 @@
 // The primitives in plain JavaScript, for browsers. In Node, `#primitives` resolves to
 // ../node/primitives.ts, which gives the same results faster.
 
-import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 as nobleSha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 
 export { bytesToHex as toHex, hexToBytes as fromHex } from "@noble/hashes/utils.js";
+export { blsHolds, type BlsKey, blsKey, blsSum } from "./bls.js";
 
-export type G1Point = typeof bls12_381.G1.Point.BASE;
-export type G2Point = typeof bls12_381.G2.Point.BASE;
+export function toBase64(bytes: Uint8Array): string {
+  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+}
 
 /** May throw if `text` is not base64. */
 export function fromBase64(text: string): Uint8Array {
@@ -44,15 +45,4 @@ export function ed25519Verify(
   signature: Uint8Array,
 ): boolean {
   return ed25519.verify(signature, message, key, { zip215: true });
-}
-
-/** Whether e(signature, g2) = e(H(message), key). The points are in their subgroups, and finite. */
-export function blsVerify(
-  key: G2Point,
-  dst: string,
-  message: Uint8Array,
-  signature: G1Point,
-): boolean {
-  const scheme = bls12_381.shortSignatures;
-  return scheme.verify(signature, scheme.hash(message, dst), key);
 }

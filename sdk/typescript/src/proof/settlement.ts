@@ -8,6 +8,7 @@ import { ed25519Holds, hash, tagged } from "./crypto.js";
 import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 import { checkHeader, checkInHistory, end, type Header, readHeader } from "./header.js";
+import { withJson } from "./json.js";
 import { entryLeaf, headerLeaf, proves, root } from "./merkle.js";
 import { Position } from "./position.js";
 import {
@@ -60,7 +61,7 @@ export interface LedgerProof {
 
 export function readFinalRound(reader: Reader): FinalRound {
   const start = reader.at;
-  return {
+  return withJson({
     network: reader.hex(8),
     round: reader.u64(),
     closedMs: reader.u64(),
@@ -75,7 +76,7 @@ export function readFinalRound(reader: Reader): FinalRound {
     settledLogTimeMs: reader.u64(),
     digest: hash("round", reader.since(start)),
     signature: reader.take(64),
-  };
+  });
 }
 
 function checkLedgerSigned(committee: Committee, message: Uint8Array, signature: Uint8Array): void {

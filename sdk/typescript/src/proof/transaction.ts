@@ -7,6 +7,7 @@ import type { Committee } from "./committee.js";
 import { ed25519Holds, hash, tagged } from "./crypto.js";
 import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
+import { withJson } from "./json.js";
 
 export const BYTES_BEFORE_PAYLOAD = 62;
 export const LEDGER_ONLY = 1;
@@ -59,7 +60,7 @@ export function readTransaction(reader: Reader): Transaction {
   const id = idOf(expiryMs, reader.since(start));
   const signature = reader.take(64);
   const bytes = reader.since(start);
-  return {
+  return withJson({
     id,
     ledgerOnly,
     committeeOnly,
@@ -71,7 +72,7 @@ export function readTransaction(reader: Reader): Transaction {
     payload,
     signature,
     bytes,
-  };
+  });
 }
 
 export function checkTransaction(committee: Committee, transaction: Transaction): void {

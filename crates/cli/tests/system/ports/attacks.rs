@@ -192,6 +192,11 @@ fn of_a_member(network: &Network) -> Vec<Attack> {
     let renewals = Request::grpc(&path, &v1::SubmitRequest { token, ..Default::default() });
     let settled = network.large.transaction.as_ref().unwrap();
     let post = in_json("/v1/transactions", settled);
+    let post_many = |transaction: &Transaction| {
+        let text = BASE64_STANDARD.encode(transaction.bytes());
+        let copies = vec![&text; (MAX_SUBMIT_BYTES / (text.len() + 30)).min(1_000)];
+        Request::post("/v1/submissions", json!({ "transactions": copies }).to_string())
+    };
     vec![
         Attack::new(Kind::Garbage, "empty transactions", empties.endless()),
         Attack::new(Kind::Garbage, "a megabyte of them", many_empties.endless()),
@@ -204,6 +209,9 @@ fn of_a_member(network: &Network) -> Vec<Attack> {
         Attack::new(Kind::Served, "repeats from disk", full_of(settled)),
         Attack::new(Kind::Served, "a repeat from disk", post.clone()),
         Attack::new(Kind::Refused, "a forgery", in_json("/v1/transactions", &forged(network))),
+        Attack::new(Kind::Served, "many repeats from disk", post_many(settled)),
+        Attack::new(Kind::Unread, "many repeats from disk", post_many(settled)),
+        Attack::new(Kind::Served, "many forgeries", post_many(&forged(network))),
         Attack::new(Kind::Garbage, "a false token", Request { authorization, ..post }),
         Attack::new(Kind::Refused, "a false approval", forged_plan(network)),
     ]
@@ -216,7 +224,17 @@ fn of_a_follower(network: &Network) -> Vec<Attack> {
     uncertified.certified = certified.into();
     let hand_in = |bytes| Request::post("/v1/preconfirmations", bytes);
     let submit = Request::raw_grpc(&Server::Follower.method("Submit"), &[]);
+    let sender = network.large.transaction.as_ref().unwrap().sender();
+    let height = network.large.header().height.0;
+    let feed = Some(v1::FollowRequest::of(Some(follow_request::From::Height(height)), false));
+    let follow = v1::FollowSendersRequest { feed, senders: vec![sender.to_bytes().into()] };
+    let follow = Request::grpc("/larkspur.v1.Follower/FollowSenders", &follow);
+    let excerpts = Request::get(format!("/v1/excerpts?senders={sender}&height={height}"));
     let attacks = vec![
+        Attack::new(Kind::Served, "all of a large batch", follow.clone()),
+        Attack::new(Kind::Unread, "all of a large batch", follow),
+        Attack::new(Kind::Served, "all of a large batch", excerpts.clone()),
+        Attack::new(Kind::Unread, "all of a large batch", excerpts),
         Attack::new(Kind::Served, "a true one", hand_in(network.small.to_bytes())),
         Attack::new(Kind::Garbage, "a false certificate", hand_in(uncertified.to_bytes())),
         Attack::new(Kind::Refused, "plain", submit),

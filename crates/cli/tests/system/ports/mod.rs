@@ -20,7 +20,8 @@ use crate::stage::{BINARY, seats, within};
 
 /// A light client can be done before an attack has built up.
 const LEAST_ATTACK: Duration = Duration::from_millis(500);
-const PROTOS: [&str; 3] = [
+const PROTOS: [&str; 4] = [
+    include_str!("../../../../api/proto/larkspur/v1/follower.proto"),
     include_str!("../../../../api/proto/larkspur/v1/epochs.proto"),
     include_str!("../../../../api/proto/larkspur/v1/member.proto"),
     include_str!("../../../../api/proto/larkspur/v1/ledger.proto"),

@@ -1,0 +1,175 @@
+//! The Rust SDK's wallet. The log says how often each payment was made.
+
+use std::{env, fs, time::Duration};
+
+use futures::future::join_all;
+use larkspur_client::{
+    Client, ExpectedPayment, Options, Outcome, Paid, Payment, Start, Update, Wallet, WalletError,
+};
+use larkspur_proof::{Height, SecretKey, Transaction, codec::Codec};
+use tempfile::TempDir;
+
+use crate::stage::{Stage, committee_of, within};
+
+mod guide {
+    include!("wallets/guide.rs");
+
+    pub fn run() {
+        main().unwrap();
+    }
+}
+
+struct Customer {
+    stage: Stage,
+    dir: TempDir,
+}
+
+fn key() -> SecretKey {
+    SecretKey::from_seed(&[7; 32])
+}
+
+impl Customer {
+    async fn new() -> Self {
+        Self { stage: Stage::start(committee_of(4)).await, dir: TempDir::new().unwrap() }
+    }
+
+    fn wallet(&self) -> Wallet {
+        Wallet::open(self.stage.client.clone(), key(), &self.dir).unwrap()
+    }
+
+    /// It reaches the ledger and no member.
+    fn cut_off(&self, deadline: Duration) -> Wallet {
+        let committee = self.stage.cluster.committee();
+        let member_urls = committee.ids().map(|id| (id, "http://127.0.0.1:0".into())).collect();
+        let options = Options { member_urls, deadline, ..self.stage.cluster.client_options(0) };
+        Wallet::open(Client::new(committee.clone(), options).unwrap(), key(), &self.dir).unwrap()
+    }
+
+    /// Begins the payment "k", and returns its transaction, which no member has seen.
+    async fn begin(&self, lifetime: Duration) -> Transaction {
+        let mut wallet = self.cut_off(Duration::ZERO);
+        wallet.lifetime = lifetime;
+        assert!(matches!(wallet.pay("k", b"pay 5").await, Ok(Payment::Unknown { .. })));
+        assert_eq!(wallet.unfinished().await.unwrap(), [("k".into(), b"pay 5".into())].into());
+        Transaction::from_bytes(fs::read(self.dir.path().join("6b.0.lktx")).unwrap()).unwrap()
+    }
+
+    async fn in_log(&self) -> Vec<Transaction> {
+        let client = &self.stage.client;
+        let outcome = client.submit(client.sign(b"", &SecretKey::from_seed(&[8; 32]))).await;
+        let Outcome::Confirmed(last) = outcome else { panic!("{outcome:?}") };
+        let (mut feed, mut found) = (client.follow(Start::Height(Height(1))), Vec::new());
+        loop {
+            let Update::Batch(batch) = within("a batch", feed.next()).await.unwrap() else {
+                continue;
+            };
+            let all = batch.positions().map(|(_, transaction)| transaction.clone());
+            found.extend(all.filter(|it| it.sender() == key().public()));
+            if batch.header().end() > last.position() {
+                return found;
+            }
+        }
+    }
+
+    /// The log has just this payment, a till takes it, and the wallet needs nobody to repeat it.
+    async fn assert_paid_once(&self, payment: Result<Payment, WalletError>) -> Paid {
+        let Ok(Payment::Paid(paid)) = payment else { panic!("{payment:?}") };
+        let id = larkspur_client::Key::Id(*paid.transaction.id());
+        within("it settles", self.stage.client.wait_settled(id)).await.unwrap();
+        assert_eq!(self.in_log().await, std::slice::from_ref(&paid.transaction));
+        let expected = ExpectedPayment { sender: Some(key().public()), payload: b"pay 5" };
+        let (known, shown) = (self.stage.client.committees(), &paid.transaction.bytes()[..]);
+        assert_eq!(expected.verify(&known, &paid.proof, Some(shown)).as_ref(), Ok(&paid));
+        let offline = self.cut_off(Duration::ZERO);
+        assert!(offline.unfinished().await.unwrap().is_empty());
+        for again in [offline.pay("k", b"pay 5").await, offline.cancel("k").await] {
+            assert!(matches!(again, Ok(Payment::Paid(it)) if it.transaction == paid.transaction));
+        }
+        paid
+    }
+}
+
+#[tokio::test]
+async fn the_guides_first_program_pays_once_however_often_it_runs() {
+    let program = include_str!("wallets/guide.rs");
+    assert!(
+        include_str!("../../../../docs/integrate/rust.md").contains(&format!("\n{program}```"))
+    );
+    assert!(program.lines().count() < 30);
+    let customer = Customer::new().await;
+    env::set_current_dir(&customer.dir).unwrap();
+    fs::create_dir("larkspur-dev").unwrap();
+    let file = serde_json::to_vec(customer.stage.cluster.committee().file()).unwrap();
+    fs::write("larkspur-dev/committee.json", file).unwrap();
+    for _ in 0..2 {
+        within("the program ends", tokio::task::spawn_blocking(guide::run)).await.unwrap();
+    }
+    env::set_current_dir(env!("CARGO_MANIFEST_DIR")).unwrap();
+    assert_eq!(customer.in_log().await.len(), 1);
+}
+
+#[tokio::test]
+async fn many_callers_replace_a_payment_that_has_expired_unsent_once() {
+    let customer = Customer::new().await;
+    let first = customer.begin(Duration::from_millis(1)).await;
+    within("its fate", customer.stage.client.wait_fate(&first)).await.unwrap();
+    let wallets = Vec::from_iter((0..20).map(|_| customer.wallet()));
+    let mut payments = join_all(wallets.iter().map(|it| it.pay("k", b"pay 5"))).await;
+    assert!(payments.iter().all(|it| matches!(it, Ok(Payment::Paid(_)))), "{payments:?}");
+    assert_ne!(customer.assert_paid_once(payments.remove(0)).await.transaction, first);
+}
+
+#[tokio::test]
+async fn an_unknown_payment_is_cancelled_only_once_it_is_dead() {
+    let customer = Customer::new().await;
+    let kept = customer.begin(Duration::from_secs(120)).await;
+    let impatient = customer.cut_off(Duration::from_secs(2));
+    for payment in [impatient.pay("k", b"pay 5").await, impatient.cancel("k").await] {
+        assert!(matches!(payment, Ok(Payment::Unknown { .. })), "{payment:?}");
+    }
+    let mut brief = customer.cut_off(Duration::ZERO);
+    brief.lifetime = Duration::from_millis(1);
+    assert!(matches!(brief.pay("other", b"pay 6").await, Ok(Payment::Unknown { .. })));
+    for key in ["other", "never begun"] {
+        assert_eq!(customer.wallet().cancel(key).await.unwrap(), Payment::Cancelled);
+        assert_eq!(customer.wallet().pay(key, b"pay 6").await.unwrap(), Payment::Cancelled);
+    }
+    let forced = customer.cut_off(Duration::from_secs(60)).force("k", b"pay 5").await;
+    let paid = customer.assert_paid_once(forced).await;
+    assert_eq!(paid.transaction, kept);
+
+    let expected = ExpectedPayment { sender: None, payload: b"pay 5" };
+    let twin = customer.stage.client.sign(b"pay 5", &key());
+    for shown in [None, Some(&twin.bytes()[..])] {
+        assert!(expected.verify(&customer.stage.client.committees(), &paid.proof, shown).is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_lost_answer_a_reused_key_or_a_damaged_file_leads_to_no_second_payment() {
+    let (customer, stranger) = (Customer::new().await, SecretKey::from_seed(&[9; 32]));
+    let (client, wallet) = (&customer.stage.client, customer.wallet());
+    let sent = customer.begin(Duration::from_secs(120)).await;
+    assert!(matches!(client.submit(sent.clone()).await, Outcome::Confirmed(_)));
+
+    assert!(matches!(wallet.pay("k", b"pay 50").await, Err(WalletError::KeyReused)));
+    let others = Wallet::open(client.clone(), stranger.clone(), &customer.dir).unwrap();
+    assert!(matches!(others.pay("k", b"pay 5").await, Err(WalletError::KeyReused)));
+    for key in [String::new(), "é".repeat(51)] {
+        assert!(matches!(wallet.pay(&key, b"pay 5").await, Err(WalletError::BadKey)));
+    }
+    let (saved, mut flipped) = (customer.dir.path().join("6b.0.lktx"), sent.to_bytes());
+    flipped[50] ^= 1;
+    for damaged in [&[], &sent.bytes()[..100], &flipped[..]] {
+        fs::write(&saved, damaged).unwrap();
+        assert!(matches!(wallet.pay("k", b"pay 5").await, Err(WalletError::Damaged(..))));
+        assert!(matches!(wallet.cancel("k").await, Err(WalletError::Damaged(..))));
+    }
+    fs::write(&saved, sent.bytes()).unwrap();
+    let paid = customer.assert_paid_once(wallet.pay("k", b"pay 5").await).await;
+
+    for (sender, payload) in [(Some(stranger.public()), &b"pay 5"[..]), (None, b"pay 50")] {
+        let expected = ExpectedPayment { sender, payload };
+        assert!(expected.verify(&client.committees(), &paid.proof, None).is_err());
+    }
+}

@@ -1,0 +1,67 @@
+//! A merchant's check of the proof that a customer hands over.
+
+use bytes::Bytes;
+use larkspur_proof::{Committees, Error, Position, PublicKey, Transaction, codec::Codec};
+
+use crate::Inclusion;
+
+/// A transaction that has a position for ever, and the verified proof of that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Paid {
+    /// What was paid, and by whom.
+    pub transaction: Transaction,
+    /// With a forced proof, it has this position or an earlier one.
+    pub position: Position,
+    /// The file that proves it: a pre-confirmation, a settlement proof or a forced proof.
+    pub proof: Bytes,
+}
+
+/// The payment that a merchant has asked for.
+#[derive(Clone, Copy, Debug)]
+pub struct ExpectedPayment<'a> {
+    /// The payer's public key, or `None` if anyone may pay.
+    pub sender: Option<PublicKey>,
+    /// The whole payload. Put a reference of your own in it, or one payment could serve for two orders.
+    pub payload: &'a [u8],
+}
+
+impl ExpectedPayment<'_> {
+    /// Verifies, with no network, that the file `proof` is of this payment. The ledger's proofs name
+    /// only an id, so they need the signed `transaction`.
+    pub fn verify(
+        &self,
+        committees: &Committees,
+        proof: &[u8],
+        transaction: Option<&[u8]>,
+    ) -> Result<Paid, Error> {
+        let proof = Bytes::copy_from_slice(proof);
+        let inclusion = match proof.first_chunk() {
+            Some(b"LKSP") => Inclusion::Settled(Codec::from_bytes(proof.clone())?),
+            Some(b"LKFP") => Inclusion::SettledAhead(Codec::from_bytes(proof.clone())?),
+            _ => Inclusion::Certified(Codec::from_bytes(proof.clone())?),
+        };
+        let (position, id) = (inclusion.verify_with(committees)?, *inclusion.id());
+        let held = if let Inclusion::Certified(it) = inclusion { it.transaction } else { None };
+        let transaction = match (held, transaction) {
+            (Some(held), _) => held,
+            (None, Some(bytes)) => Transaction::from_bytes(bytes.to_vec())?,
+            (None, None) => return Err(Error::Malformed("the proof does not show what was paid")),
+        };
+        transaction.verify(committees.newest())?;
+        if *transaction.id() != id {
+            return Err(Error::Mismatch("the transaction"));
+        }
+        self.check(&transaction)?;
+        Ok(Paid { transaction, position, proof })
+    }
+
+    pub(crate) fn check(&self, transaction: &Transaction) -> Result<(), Error> {
+        if self.sender.is_some_and(|sender| sender != transaction.sender()) {
+            Err(Error::Mismatch("the expected sender"))
+        } else if self.payload != transaction.payload() {
+            Err(Error::Mismatch("the expected payload"))
+        } else {
+            Ok(())
+        }
+    }
+}

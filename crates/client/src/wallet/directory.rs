@@ -1,0 +1,72 @@
+//! A wallet's files, in a directory that processes may share without a lock.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+};
+
+use tempfile::NamedTempFile;
+
+use crate::certificates::off_thread;
+
+pub struct Directory(PathBuf);
+
+impl Directory {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        let path = path.canonicalize()?;
+        // An earlier process may have made some of these directories, and then crashed.
+        for parent in path.ancestors().skip(1) {
+            use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+            unless(&[PermissionDenied, InvalidInput, ReadOnlyFilesystem], sync(parent))?;
+        }
+        Ok(Self(path))
+    }
+
+    pub fn path_of(&self, name: &str) -> PathBuf {
+        self.0.join(name)
+    }
+
+    pub async fn names(&self) -> io::Result<Vec<String>> {
+        let dir = self.0.clone();
+        let name =
+            |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
+        off_thread(move || fs::read_dir(dir)?.map(name).collect()).await
+    }
+
+    pub async fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let path = self.path_of(name);
+        off_thread(|| unless(&[ErrorKind::NotFound], fs::read(path))).await
+    }
+
+    /// Stores `bytes` unless the name is taken. Returns what it then holds, once that is durable.
+    pub async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<Vec<u8>> {
+        let (dir, path, bytes) = (self.0.clone(), self.path_of(name), bytes.to_vec());
+        off_thread(move || {
+            if !path.try_exists()? {
+                let mut file = NamedTempFile::with_suffix_in(".tmp", &dir)?;
+                file.write_all(&bytes)?;
+                file.as_file().sync_all()?;
+                // The name appears with the whole file, and never replaces another.
+                let named = file.persist_noclobber(&path).map_err(io::Error::from);
+                unless(&[ErrorKind::AlreadyExists], named)?;
+            }
+            // Whoever made the file may not have got this far.
+            sync(&dir)?;
+            fs::read(path)
+        })
+        .await
+    }
+}
+
+fn sync(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+fn unless<T>(expected: &[ErrorKind], result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if expected.contains(&error.kind()) => Ok(None),
+        result => result.map(Some),
+    }
+}

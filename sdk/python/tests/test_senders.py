@@ -1,0 +1,88 @@
+"""The feed of chosen senders, from real followers."""
+
+import base64
+import json
+import os
+import signal
+import subprocess
+import urllib.request
+from contextlib import ExitStack, aclosing, suppress
+
+import pytest
+
+from larkspur import Client, Invalid, Options, Refusal, SenderKey
+
+KEYS = [SenderKey.generate() for _ in range(7)]
+CHOSEN = [key.public for key in KEYS[:2]]
+
+
+@pytest.fixture
+def followers(dev, tmp_path):
+    """Two followers' processes, by URL."""
+    with ExitStack() as stack:
+        started = {}
+        for name in "ab":
+            flags = "--json", "--listen=127.0.0.1:0", "--skip-history", f"--data={tmp_path / name}"
+            command = os.environ["LARKSPUR_BIN"], "follower", *flags
+            process = subprocess.Popen(command, cwd=dev.dir, stdout=subprocess.PIPE)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            started[json.loads(process.stdout.readline())["url"]] = process
+        yield started
+
+
+async def send(client, count):
+    """Returns the pre-confirmations of the chosen senders' among them."""
+    signed = [KEYS[n % len(KEYS)].sign(client.committee, bytes(n)) for n in range(count)]
+    proofs = [outcome.preconfirmation for outcome in await (await client.send_all(signed))]
+    return sorted(
+        (it for it in proofs if it.transaction.sender in CHOSEN), key=lambda it: it.position
+    )
+
+
+async def test_it_gives_just_their_entries_with_proofs_whichever_follower_freezes(dev, followers):
+    client = Client(dev.committee, Options(follower_urls=list(followers)))
+    async with client, aclosing(client.follow_senders(CHOSEN)) as feed:
+        await anext(feed)
+        for frozen in followers.values():
+            frozen.send_signal(signal.SIGSTOP)
+            expected, given = await send(client, 1) + await send(client, 501), []
+            while len(given) < len(expected):
+                excerpt = await anext(feed)
+                proofs = [
+                    client.verifier.preconfirmation(it.encoded) for it in excerpt.preconfirmations
+                ]
+                assert [(it.position, it.transaction) for it in proofs] == list(excerpt.entries)
+                given += excerpt.entries
+            assert given == [(it.position, it.transaction) for it in expected]
+            frozen.send_signal(signal.SIGCONT)
+
+
+async def test_no_changed_byte_of_an_excerpt_passes(dev, followers):
+    client = Client(dev.committee, Options(follower_urls=list(followers)[:1]))
+    async with client, aclosing(client.follow_headers()) as headers:
+        await anext(headers)
+        height = (await send(client, 5))[0].certified.header.height
+        while (await anext(headers)).header.height < height:
+            pass
+    url = f"{client.options.follower_urls[0]}/v1/excerpts?senders={CHOSEN[0].hex()}&height={height}"
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as lines:
+        line = next(it for it in map(json.loads, lines) if it["type"] == "batch")
+    data = base64.b64decode(line["excerpt"])
+    assert len(client.verifier.excerpt(data, CHOSEN).entries) == 1
+    with pytest.raises(Invalid, match="another sender"):
+        client.verifier.excerpt(data, CHOSEN[1:])
+    for at in range(len(data)):
+        for changed in (data[:at], data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]):
+            with suppress(Invalid):
+                client.verifier.excerpt(changed, CHOSEN)
+                pytest.fail(f"a change at byte {at} passed")
+
+
+async def test_it_needs_a_follower_and_a_list_of_keys(dev):
+    async with Client(dev.committee) as client:
+        with pytest.raises(Refusal, match="unknown_path"):
+            await anext(client.follow_senders(CHOSEN))
+        for senders in ([], CHOSEN[0], [CHOSEN[0].hex()], [bytes([n] * 32) for n in range(101)]):
+            with pytest.raises(ValueError):
+                client.follow_senders(senders)

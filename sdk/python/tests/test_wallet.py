@@ -1,0 +1,232 @@
+"""The wallet against `larkspur dev`, whose log says how often each payment was made."""
+
+import asyncio
+import os
+import signal
+import sys
+from contextlib import aclosing
+from dataclasses import replace
+
+import pytest
+
+from larkspur import (
+    Cancelled,
+    Client,
+    DamagedWallet,
+    Dead,
+    Invalid,
+    KeyReused,
+    Paid,
+    Refusal,
+    Refused,
+    SenderKey,
+    SettlementProof,
+    Unknown,
+    Wallet,
+)
+
+KEY = SenderKey(bytes([7] * 32))
+
+
+class Crash(Exception):
+    pass
+
+
+async def crash(transaction):
+    raise Crash(transaction)
+
+
+class Faulty:
+    """A client with another `submit`."""
+
+    def __init__(self, client, submit, deadline_s):
+        self._client, self.submit = client, submit
+        self.options = replace(client.options, deadline_s=deadline_s)
+
+    def __getattr__(self, name):
+        return getattr(self._client, name)
+
+
+class Story:
+    def __init__(self, client, dir):
+        self.client, self.dir, self.payload = client, dir, os.urandom(16).hex().encode()
+        self.wallet = Wallet(client, KEY, dir)
+
+    def faulty(self, submit, deadline_s=30, **options):
+        return Wallet(Faulty(self.client, submit, deadline_s), KEY, self.dir, **options)
+
+    def refusing(self, code, sends_on=False, **options):
+        async def submit(transaction):
+            if sends_on:
+                await self.client.send(transaction)
+            return Refused(transaction, Refusal(code, code))
+
+        return self.faulty(submit, **options)
+
+    async def in_log(self):
+        last = (await self.client.submit(KEY.sign(self.client.committee, b""))).preconfirmation
+        found = []
+        async with aclosing(self.client.follow(self.first_height)) as feed:
+            async for batch in feed:
+                found += [tx for _, tx in batch.entries if tx.payload.startswith(self.payload)]
+                if batch.header.end > last.position:
+                    return found
+
+    async def ends(self, kind, payment):
+        """The log has just this payment, and its outcome needs no member any more."""
+        assert isinstance(payment, kind)
+        offline = self.faulty(crash)
+        assert not offline.unfinished()
+        again = await offline.pay("k", self.payload)
+        assert isinstance(again, kind) and again == await offline.cancel("k")
+        if kind is Paid:
+            await self.client.wait_settled(payment.transaction.id)
+            assert again.transaction == payment.transaction
+        assert await self.in_log() == ([payment.transaction] if kind is Paid else [])
+
+
+@pytest.fixture
+async def it(dev, tmp_path):
+    async with Client(dev.committee) as client, aclosing(client.follow_headers()) as headers:
+        story = Story(client, tmp_path / "wallet")
+        story.first_height = (await anext(headers)).header.height
+        yield story
+
+
+async def test_many_callers_at_once_pay_once(it):
+    calls = [Wallet(it.client, KEY, it.dir).pay("k", it.payload) for _ in range(30)]
+    payments = await asyncio.gather(*calls)
+    assert len({payment.transaction.id for payment in payments}) == 1
+    await it.ends(Paid, payments[0])
+
+
+KILLED = """
+import asyncio, os, signal, sys
+from larkspur import Client, Committee, SenderKey, Wallet
+
+class Killed(Client):
+    async def submit(self, transaction):
+        await super().submit(transaction)
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    async def wait_fate(self, transaction):
+        await asyncio.Future()
+
+async def main():
+    async with Killed(Committee.load("larkspur-dev/committee.json")) as client:
+        await Wallet(client, SenderKey(bytes([7] * 32)), sys.argv[1]).pay("k", sys.argv[2].encode())
+
+asyncio.run(main())
+"""
+
+
+async def test_processes_that_are_killed_when_the_answer_comes_pay_once(it, dev):
+    command = sys.executable, "-c", KILLED, it.dir, it.payload
+    for process in [await asyncio.create_subprocess_exec(*command, cwd=dev.dir) for _ in range(2)]:
+        assert await process.wait() == -signal.SIGKILL
+    assert it.wallet.unfinished() == {"k": it.payload}
+    await it.ends(Paid, await it.wallet.pay("k", it.payload))
+
+
+async def test_one_that_has_expired_unsent_is_replaced_once(it):
+    with pytest.raises(Crash) as crashed:
+        await it.faulty(crash, lifetime_ms=1).pay("k", it.payload)
+    assert isinstance(await it.client.wait_fate(*crashed.value.args), Dead)
+    payments = await asyncio.gather(*[it.wallet.pay("k", it.payload) for _ in range(3)])
+    await it.ends(Paid, payments[0])
+
+
+async def test_one_that_members_call_expired_is_not_replaced_if_it_settles(it):
+    payment = await it.refusing("expired", sends_on=True).pay("k", it.payload)
+    assert isinstance(payment.proof, SettlementProof)
+    await it.ends(Paid, payment)
+
+
+async def test_one_that_members_call_expired_can_still_be_forced(it):
+    wallet = it.refusing("expired", deadline_s=1.5)
+    kept = await wallet.pay("k", it.payload)
+    assert isinstance(kept, Unknown) and isinstance(await wallet.cancel("k"), Unknown)
+    await it.client.force(kept.transaction)
+    await it.ends(Paid, await it.wallet.cancel("k"))
+
+
+@pytest.mark.parametrize("sends_on", [True, False])
+async def test_cancelling_tells_whether_a_refused_payment_was_made(it, sends_on):
+    wallet = it.refusing("token_expired", sends_on, lifetime_ms=60_000 if sends_on else 500)
+    assert (await wallet.pay("k", it.payload)).last_refusal.code == "token_expired"
+    await it.ends(Paid if sends_on else Cancelled, await it.wallet.cancel("k"))
+
+
+async def test_a_payment_and_its_cancellation_agree(it):
+    paid, cancelled = await asyncio.gather(it.wallet.pay("k", it.payload), it.wallet.cancel("k"))
+    await it.ends(Cancelled if isinstance(cancelled, Cancelled) else Paid, paid)
+
+
+@pytest.mark.parametrize("was_begun", [True, False])
+async def test_forcing_goes_on_with_the_same_payment(it, was_begun):
+    if was_begun:
+        await it.refusing("token_missing").pay("k", it.payload)
+    paid = await it.faulty(crash).force("k", it.payload)
+    assert paid.transaction.ledger_only != was_begun
+    await it.ends(Paid, paid)
+
+
+async def test_a_reused_key_or_a_damaged_file_sends_nothing(it):
+    paid = await it.wallet.pay("k", it.payload)
+    with pytest.raises(KeyReused):
+        await it.wallet.pay("k", it.payload + b"0")
+    with pytest.raises(KeyReused):
+        await Wallet(it.client, SenderKey.generate(), it.dir).pay("k", it.payload)
+    saved, whole = it.dir / "6b.0.lktx", paid.transaction.encoded
+    for damaged in (b"", whole[:-1], whole[:50] + bytes([whole[50] ^ 1]) + whole[51:]):
+        saved.write_bytes(damaged)
+        for call in (it.wallet.pay("k", it.payload), it.wallet.cancel("k")):
+            with pytest.raises(DamagedWallet):
+                await call
+    saved.write_bytes(whole)
+    (it.dir / "torn.tmp").write_bytes(whole[:9])
+    await it.ends(Paid, paid)
+    (it.dir / "6b.0.proof").write_bytes(paid.proof.encoded[:9])
+    assert (await it.wallet.pay("k", it.payload)).position == paid.position
+
+
+async def test_a_key_is_only_text_and_two_keys_are_two_payments(it):
+    for key in (None, 17, "", "é" * 51, "\ud800"):
+        with pytest.raises(ValueError):
+            await it.wallet.pay(key, b"x")
+    keys = ("a", "A", "../a", "a\0", "é" * 50)
+    payments = await asyncio.gather(*[it.wallet.pay(key, b"x") for key in keys])
+    assert len({payment.transaction.id for payment in payments}) == len(keys)
+
+
+async def test_a_transaction_and_its_names_are_synced_before_it_is_sent(it, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino))
+    # The second start cannot know whether the first got as far as syncing the names.
+    for written in ([it.dir / "6b.0.lktx"], []):
+        synced.clear()
+        with pytest.raises(Crash):
+            await it.faulty(crash).pay("k", it.payload)
+        assert synced >= {path.stat().st_ino for path in (*written, it.dir, it.dir.parent)}
+
+
+async def test_a_till_takes_only_the_payment_that_it_expects(it):
+    paid, other = await asyncio.gather(it.wallet.pay("a", b"pay 5"), it.wallet.pay("b", b"pay 5"))
+
+    def check(proof, **change):
+        expected = {"sender": KEY.public, "payload": b"pay 5"} | change
+        return it.client.verifier.payment(proof.encoded, **expected)
+
+    settled = await it.client.wait_settled(paid.transaction.id)
+    assert check(paid.proof) == check(paid.proof, sender=None) == paid
+    assert check(settled, transaction=paid.transaction.encoded).position == paid.position
+    forced = KEY.sign(it.client.committee, b"pay 5")
+    for why, proof, change in [
+        ("another sender", paid.proof, {"sender": SenderKey.generate().public}),
+        ("another payload", paid.proof, {"payload": b"pay 50"}),
+        ("does not show", settled, {}),
+        ("another transaction", settled, {"transaction": other.transaction.encoded}),
+        ("malformed", await it.client.force(forced), {"transaction": forced.encoded}),
+    ]:
+        with pytest.raises(Invalid, match=why):
+            check(proof, **change)

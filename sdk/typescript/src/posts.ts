@@ -1,0 +1,82 @@
+// Submitting to one member over HTTP. What is submitted in one turn of the event loop shares a request.
+
+import { toBase64 } from "#primitives";
+
+import { type Json, post, readJson, readJsonList } from "./http.js";
+import type { CertificateKind } from "./proof/header.js";
+import type { Transaction } from "./proof/transaction.js";
+import { Refusal, refusalIn } from "./refusal.js";
+import { nextTurn } from "./time.js";
+import { currentToken, type Token } from "./transport.js";
+
+/** Well within a member's limits, which are 1,000 and 1 MiB of base64. */
+const MAX_GROUP_TRANSACTIONS = 500;
+const MAX_GROUP_BYTES = 512 << 10;
+
+interface Group {
+  readonly transactions: Transaction[];
+  readonly answers: Promise<Json[]>;
+  readonly controller: AbortController;
+  bytes: number;
+  cancelled: number;
+}
+
+export class Posts {
+  #hasPostedThisTurn = false;
+  #filling: Group | undefined;
+
+  constructor(
+    readonly url: string,
+    readonly token: Token | undefined,
+    readonly certificate: CertificateKind,
+  ) {}
+
+  /** The member's confirmation, not verified. The first transaction of a turn goes at once, alone. */
+  async submit(transaction: Transaction, signal: AbortSignal): Promise<Json> {
+    if (this.#hasPostedThisTurn) {
+      try {
+        return await this.#join(transaction, signal);
+      } catch (error) {
+        // Clients are upgraded before members, and the first release takes only one at a time.
+        if (!(error instanceof Refusal && error.code === "unknown_path")) throw error;
+      }
+    } else {
+      this.#hasPostedThisTurn = true;
+      void nextTurn().then(() => (this.#hasPostedThisTurn = false));
+    }
+    const body = { transaction: toBase64(transaction.bytes) };
+    return readJson(await this.#post("/v1/transactions", body, signal));
+  }
+
+  async #join(transaction: Transaction, signal: AbortSignal): Promise<Json> {
+    const group = (this.#filling ??= this.#newGroup());
+    const number = group.transactions.push(transaction) - 1;
+    group.bytes += transaction.bytes.length;
+    if (number + 1 >= MAX_GROUP_TRANSACTIONS || group.bytes >= MAX_GROUP_BYTES)
+      this.#filling = undefined;
+    signal.addEventListener("abort", () => {
+      if (++group.cancelled < group.transactions.length) return;
+      if (this.#filling === group) this.#filling = undefined;
+      group.controller.abort();
+    });
+    const answer = (await group.answers)[number];
+    if (!answer?.preconfirmation) throw refusalIn(answer ?? {});
+    return answer;
+  }
+
+  #newGroup(): Group {
+    const controller = new AbortController();
+    const answers = nextTurn().then(async () => {
+      if (this.#filling === group) this.#filling = undefined;
+      const transactions = group.transactions.map(({ bytes }) => toBase64(bytes));
+      return readJsonList(await this.#post("/v1/submissions", { transactions }, controller.signal));
+    });
+    const group: Group = { transactions: [], answers, controller, bytes: 0, cancelled: 0 };
+    return group;
+  }
+
+  async #post(path: string, body: Json, signal: AbortSignal) {
+    const token = await currentToken(this.token, this.url);
+    return post(this.url, path, signal, { ...body, certificate: this.certificate }, token);
+  }
+}

@@ -1,0 +1,68 @@
+// A merchant's check of the proof that a customer hands over.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+
+import type { Hex } from "./codec.js";
+import type { Trusted } from "./epochs.js";
+import { ensure } from "./error.js";
+import { withJson } from "./json.js";
+import type { Position } from "./position.js";
+import { type Preconfirmation, verifyPreconfirmation } from "./preconfirmation.js";
+import { verifyForcedProof, verifySettlementProof } from "./settlement.js";
+import { type Transaction, verifyTransaction } from "./transaction.js";
+
+/** A transaction that has a position for ever. */
+export interface Paid {
+  readonly transaction: Transaction;
+  /** With a forced proof, it is this position or an earlier one. */
+  readonly position: Position;
+  /** The file that proves it: a pre-confirmation, a settlement proof or a forced proof. */
+  readonly proof: Uint8Array;
+  /** The proof, if it is a pre-confirmation. The other two are final already. */
+  readonly preconfirmation?: Preconfirmation | undefined;
+}
+
+export interface ExpectedPayment {
+  /** The payer's public key, or `null` if anyone may pay. */
+  readonly sender: Hex | null;
+  /** The whole payload. Put a reference of your own in it, or one payment could serve for two orders. */
+  readonly payload: Uint8Array | string;
+  /** The signed transaction. The ledger's proofs need it, as they name only its id. */
+  readonly transaction?: Uint8Array | undefined;
+}
+
+/** Verifies, with no network, that `proof` is of the expected payment. Throws a `ProofError` if not. */
+export function verifyPayment(
+  trusted: Trusted,
+  proof: Uint8Array,
+  expected: ExpectedPayment,
+): Paid {
+  const { sender, payload } = expected;
+  if (sender === undefined || payload === undefined) {
+    throw new TypeError("give the payload that you expect, and the sender, or null for anyone");
+  }
+  const magic = String.fromCharCode(...proof.subarray(0, 4));
+  const verifyFinal = magic === "LKFP" ? verifyForcedProof : verifySettlementProof;
+  const preconfirmation = ["LKFP", "LKSP"].includes(magic)
+    ? undefined
+    : verifyPreconfirmation(trusted, proof);
+  const proved = preconfirmation ?? verifyFinal(trusted, proof);
+  const transaction =
+    preconfirmation?.transaction ??
+    (expected.transaction && verifyTransaction(trusted, expected.transaction));
+  ensure(!!transaction, "mismatch", "the proof does not show what was paid");
+  ensure(transaction.id === proved.id, "mismatch", "the proof is of another transaction");
+  const isFromSender = sender === null || transaction.sender === sender.toLowerCase();
+  ensure(isFromSender, "mismatch", "the payment is from another sender");
+  ensure(hasPayload(transaction, payload), "mismatch", "the payment has another payload");
+  return withJson({ transaction, position: proved.position, proof: proved.bytes, preconfirmation });
+}
+
+/** Whole bytes are compared, so no payload can read one way here and another way elsewhere. */
+export function hasPayload(transaction: Transaction, payload: Uint8Array | string): boolean {
+  return equalBytes(
+    transaction.payload,
+    typeof payload === "string" ? utf8ToBytes(payload) : payload,
+  );
+}

@@ -1,0 +1,93 @@
+// The feed of chosen senders, from a real follower.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { Client, Committee, Sender, verifyPreconfirmation } from "@larkspur/sdk";
+
+import { base64, serve } from "./fakes.js";
+import { startNetwork } from "./network.js";
+
+const network = await startNetwork();
+const committee = Committee.parse(network.committeeText);
+const follower = await network.startFollower();
+const client = new Client(committee, { followerUrls: [follower] });
+after(() => (client.close(), network.stop()));
+
+const keys = Array.from({ length: 7 }, () => new Sender());
+const senders = keys.slice(0, 2).map((key) => key.publicKey);
+const summary = ({ position, transaction }) => `${position} ${transaction.id}`;
+
+/** Returns the pre-confirmations of the chosen senders' among them. */
+async function send(count) {
+  const signed = Array.from({ length: count }, (_, n) =>
+    keys[n % keys.length].sign(committee, `${n}`),
+  );
+  return (await Promise.all(signed.map((it) => client.submit(it))))
+    .map((outcome) => outcome.preconfirmation)
+    .filter(({ transaction }) => senders.includes(transaction.sender))
+    .sort((a, b) => a.position.compare(b.position));
+}
+
+async function assertGives(client, expected, onFailover) {
+  const given = [];
+  const fromHeight = expected[0].certified.header.height;
+  for await (const { entries = [] } of client.follow({ senders, fromHeight, onFailover })) {
+    for (const entry of entries) {
+      given.push(summary(entry));
+      assert.equal(
+        summary(verifyPreconfirmation(committee, entry.preconfirmation.bytes)),
+        summary(entry),
+      );
+    }
+    if (given.length >= expected.length) break;
+  }
+  assert.deepEqual(given, expected.map(summary));
+}
+
+test("it gives just their entries, each with a proof", async () => {
+  await assertGives(client, [...(await send(1)), ...(await send(501))]);
+});
+
+test("a follower that changes an excerpt, or adds another sender's entry, is left", async (t) => {
+  const expected = await send(5);
+  await assertGives(client, expected);
+  const { header } = expected[0].certified;
+  const excerptOf = async (senders) => {
+    let text = "";
+    const { body } = await fetch(
+      `${follower}/v1/excerpts?senders=${senders}&height=${header.height}`,
+    );
+    for await (const bytes of body) {
+      const [, rounds, found] =
+        /^([^]*?)[^\n]*"excerpt":"(.*?)"/.exec((text += Buffer.from(bytes))) ?? [];
+      if (found) return { rounds, bytes: Buffer.from(found, "base64") };
+    }
+  };
+  const { rounds, bytes } = await excerptOf(senders);
+  const at = bytes.indexOf(expected[0].transaction.bytes);
+  const flipped = (at) => bytes.with(at, bytes.at(at) ^ 1);
+  const changes = {
+    "the certificate": flipped(at - 9),
+    "a slot": flipped(at - 1),
+    "a salt": flipped(at + 50),
+    "a signature": flipped(at + expected[0].transaction.bytes.length - 40),
+    "the end": flipped(-1),
+    "the senders": (await excerptOf(keys.map((key) => key.publicKey))).bytes,
+  };
+  for (const [what, changed] of Object.entries(changes)) {
+    const line = JSON.stringify({ type: "batch", excerpt: base64(changed) });
+    const { urls } = await serve(t, (response) => response.write(`${rounds}${line}\n`));
+    const left = [];
+    const reader = new Client(committee, { followerUrls: [...urls, follower] });
+    await assertGives(reader, expected, (url, { code }) => left.push([url, code]));
+    assert.deepEqual(left[0], [urls[0], "internal"], what);
+  }
+});
+
+test("it needs a follower, and a list of keys", async () => {
+  await assert.rejects(new Client(committee).follow({ senders }).next(), { code: "unknown_path" });
+  for (const bad of [[], "", senders[0], [`${senders[0]}&height=1`], Array(101).fill(senders[0])]) {
+    assert.throws(() => client.follow({ senders: bad }), RangeError);
+  }
+});

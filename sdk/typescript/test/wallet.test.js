@@ -1,0 +1,296 @@
+// The wallet against a real committee, whose log says how often each payment was made.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import fs from "node:fs";
+import { join } from "node:path";
+import { after, describe, test } from "node:test";
+
+import {
+  Client,
+  Committee,
+  Ledger,
+  Refusal,
+  Sender,
+  verifyPayment,
+  verifyPreconfirmation,
+  Wallet,
+} from "@larkspur/sdk";
+
+import { startNetwork } from "./network.js";
+
+const network = await startNetwork();
+const committee = Committee.parse(network.committeeText);
+const [client, ledger] = [new Client(committee), new Ledger(committee)];
+after(() => (client.close(), network.stop()));
+
+const SEED = new Uint8Array(32).fill(7);
+const sender = new Sender(SEED);
+const refused = (code) => ({ status: "refused", refusal: new Refusal(code, code) });
+const crash = () => Promise.reject(new Error("crash"));
+const silent = async (_, { signal }) => {
+  await once(signal, "abort");
+  signal.throwIfAborted();
+};
+
+/** The ids in the log that have this payload. */
+async function inLog(payload) {
+  const { preconfirmation: last } = await client.submit(sender.sign(committee, "the last"));
+  const ids = [];
+  for await (const { header, entries = [] } of client.follow({ fromHeight: 1n })) {
+    for (const { transaction } of entries) {
+      if (Buffer.from(payload).equals(transaction.payload)) ids.push(transaction.id);
+    }
+    if (header?.height >= last.certified.header.height) return ids;
+  }
+}
+
+/** `tell` returns the payment, which must be all that the log has of it. `faulty` has its own `submit`. */
+function story(name, tell) {
+  test(name, async () => {
+    const payload = `pay 5 ${randomUUID()}`;
+    const dir = join(network.scratch, randomUUID());
+    const faulty = (submit, lifetimeMs) =>
+      new Wallet({ committee, submit }, sender, dir, { ledger, lifetimeMs });
+    const payment = await tell({ wallet: new Wallet(client, sender, dir), faulty, payload, dir });
+    assert.notEqual(payment.status, "unknown");
+    if (payment.status === "paid") await ledger.waitSettled(payment.transaction.id);
+    assert.deepEqual(
+      await inLog(payload),
+      payment.status === "paid" ? [payment.transaction.id] : [],
+    );
+    assert.deepEqual(await faulty(crash).unfinished(), []);
+    // The outcome is saved, so it needs no member any more.
+    assert.deepEqual(await faulty(crash).cancel("k"), await faulty(crash).pay("k", payload));
+    assert.equal((await faulty(crash).cancel("k")).status, payment.status);
+    if (payment.status !== "paid") return;
+    const expected = { sender: sender.publicKey, payload, transaction: payment.transaction.bytes };
+    assert.deepEqual(verifyPayment(committee, payment.proof, expected).position, payment.position);
+  });
+}
+
+function expect(status, payment) {
+  assert.equal(payment.status, status);
+  return payment;
+}
+
+describe("a payment is made at most once", { concurrency: 4 }, () => {
+  story("by many callers at once", async ({ payload, dir }) => {
+    const calls = Array.from({ length: 30 }, () =>
+      new Wallet(client, sender, dir).pay("k", payload),
+    );
+    const payments = await Promise.all(calls);
+    assert.equal(new Set(payments.map((it) => it.transaction.id)).size, 1);
+    return payments[0];
+  });
+
+  story("by processes that are killed when the answer comes", async ({ wallet, payload, dir }) => {
+    const script = `
+      import { Client, Committee, Sender, Wallet } from "@larkspur/sdk";
+      const [, text, dir, payload] = process.argv;
+      const client = new Client(Committee.parse(text));
+      const submit = client.submit.bind(client);
+      client.submit = (it) => submit(it).then(() => process.kill(process.pid, "SIGKILL"));
+      const ledger = { waitFate: () => new Promise(() => {}) };
+      await new Wallet(client, new Sender(new Uint8Array(32).fill(7)), dir, { ledger }).pay("k", payload);`;
+    const flags = ["--input-type=module", "-e", script, network.committeeText, dir, payload];
+    const run = () =>
+      once(spawn(process.execPath, flags, { cwd: import.meta.dirname, stdio: "inherit" }), "exit");
+    assert.deepEqual(await Promise.all([run(), run()]), Array(2).fill([null, "SIGKILL"]));
+    const [open, ...others] = await wallet.unfinished();
+    assert.deepEqual([open.key, others], ["k", []]);
+    return expect("paid", await wallet.pay(open.key, open.payload));
+  });
+
+  story("after a crash before it was sent", async ({ wallet, faulty, payload }) => {
+    await assert.rejects(faulty(crash).pay("k", payload), /crash/);
+    return expect("paid", await wallet.pay("k", payload));
+  });
+
+  story("after it has expired unsent", async ({ wallet, faulty, payload }) => {
+    let first;
+    await assert.rejects(faulty((it) => ((first = it), crash()), 1).pay("k", payload), /crash/);
+    assert.equal((await ledger.waitFate(first)).status, "dead");
+    return expect("paid", (await Promise.all([1, 2, 3].map(() => wallet.pay("k", payload))))[0]);
+  });
+
+  story("if members call it expired, and it settles", async ({ faulty, payload }) => {
+    const payment = await faulty(async (it) => (await client.submit(it), refused("expired"))).pay(
+      "k",
+      payload,
+    );
+    assert.equal(Buffer.from(payment.proof).toString("latin1", 0, 4), "LKSP");
+    return payment;
+  });
+
+  story(
+    "if members call it expired, and it is forced later",
+    async ({ wallet, faulty, payload }) => {
+      let kept;
+      const keeps = async (it) => ((kept = it), refused("expired"));
+      expect("unknown", await faulty(keeps).pay("k", payload, { timeoutMs: 2_500 }));
+      expect("unknown", await wallet.cancel("k", { timeoutMs: 500 }));
+      await ledger.force(kept);
+      return expect("paid", await wallet.cancel("k"));
+    },
+  );
+
+  story("after a refusal of what a member sends on", async ({ wallet, faulty, payload }) => {
+    const submit = async (it) => (void client.submit(it), refused("token_expired"));
+    assert.equal(
+      expect("unknown", await faulty(submit).pay("k", payload)).refusal.code,
+      "token_expired",
+    );
+    return expect("paid", await wallet.cancel("k"));
+  });
+
+  story("or never, if it is refused and cancelled", async ({ wallet, faulty, payload }) => {
+    expect("unknown", await faulty(async () => refused("token_expired"), 1_000).pay("k", payload));
+    expect("cancelled", await wallet.cancel("k"));
+    return expect("cancelled", await wallet.pay("k", payload));
+  });
+
+  story("if it races its cancellation", async ({ wallet, payload }) => {
+    const [paid, cancelled] = await Promise.all([wallet.pay("k", payload), wallet.cancel("k")]);
+    return expect(cancelled.status, paid);
+  });
+
+  story("if it is forced while members are silent", async ({ faulty, payload }) => {
+    let forcing;
+    const wallet = faulty((...call) => ((forcing = wallet.force("k", payload)), silent(...call)));
+    const paid = await wallet.pay("k", payload);
+    assert.equal(paid.transaction.id, (await forcing).transaction.id);
+    return paid;
+  });
+
+  story("if it is forced from the start, beside one that is stuck", async ({ faulty, payload }) => {
+    const [wallet, controller] = [faulty(silent), new AbortController()];
+    const stuck = wallet.pay("stuck", "another", { signal: controller.signal });
+    const paid = await wallet.force("k", payload);
+    assert.equal(paid.transaction.ledgerOnly, true);
+    controller.abort();
+    await assert.rejects(stuck, { name: "AbortError" });
+    await ledger.waitSettled((await wallet.force("stuck", "another")).transaction.id);
+    return paid;
+  });
+
+  story("if its key is used for something else", async ({ wallet, payload, dir }) => {
+    const paid = await wallet.pay("k", payload);
+    await assert.rejects(wallet.pay("k", `${payload}0`), { code: "key_reused" });
+    await assert.rejects(new Wallet(client, new Sender(), dir).pay("k", payload), {
+      code: "key_reused",
+    });
+    assert.deepEqual(await inLog(`${payload}0`), []);
+    return paid;
+  });
+
+  story("if its files are damaged", async ({ wallet, payload, dir }) => {
+    const paid = await wallet.pay("k", payload);
+    const [saved, proof, { bytes }] = [
+      join(dir, "6b.0.lktx"),
+      join(dir, "6b.0.proof"),
+      paid.transaction,
+    ];
+    for (const damaged of ["", bytes.subarray(0, -1), bytes.with(50, bytes[50] ^ 1)]) {
+      fs.writeFileSync(saved, damaged);
+      await assert.rejects(wallet.pay("k", payload), { code: "damaged" });
+      await assert.rejects(wallet.cancel("k"), { code: "damaged" });
+    }
+    fs.writeFileSync(saved, bytes);
+    fs.writeFileSync(join(dir, "torn.tmp"), bytes.subarray(0, 9));
+    fs.truncateSync(proof, 9);
+    assert.deepEqual((await wallet.pay("k", payload)).position, paid.position);
+    fs.writeFileSync(proof, paid.proof);
+    return paid;
+  });
+});
+
+test("a key is only text, and two keys are two payments", async () => {
+  const wallet = new Wallet(client, sender, join(network.scratch, "keys"));
+  for (const key of [undefined, 17, "", "é".repeat(51), "\ud800"]) {
+    await assert.rejects(wallet.pay(key, "x"), RangeError);
+  }
+  const keys = ["a", "A", "\ufeffa", "../a", "a\0", "é".repeat(50)];
+  const payments = await Promise.all(keys.map((key) => wallet.pay(key, "x")));
+  assert.equal(new Set(payments.map((it) => it.transaction.id)).size, keys.length);
+});
+
+test("a till takes only the payment that it expects", async () => {
+  const wallet = new Wallet(client, sender, join(network.scratch, "till"));
+  const [paid, other] = await Promise.all([wallet.pay("a", "pay 5"), wallet.pay("b", "pay 5")]);
+  const expected = { sender: sender.publicKey, payload: "pay 5" };
+  const check = (proof, change) => verifyPayment(committee, proof, { ...expected, ...change });
+  assert.equal(check(paid.proof, { sender: null }).transaction.id, paid.transaction.id);
+  assert.throws(() => check(paid.proof, { sender: undefined }), TypeError);
+  assert.throws(() => check(paid.proof, { sender: new Sender().publicKey }), /another sender/);
+  assert.throws(() => check(paid.proof, { payload: "pay 50" }), /another payload/);
+  const { bytes } = await ledger.waitSettled(paid.transaction.id);
+  assert.throws(() => check(bytes), /does not show/);
+  assert.throws(
+    () => check(bytes, { transaction: other.transaction.bytes }),
+    /another transaction/,
+  );
+  const forced = sender.sign(committee, "pay 5");
+  const receipt = await ledger.force(forced);
+  assert.throws(() => check(receipt.bytes, { transaction: forced.bytes }), { code: "malformed" });
+});
+
+test("a transaction and its names are synced before it is sent, whoever saved it", async (t) => {
+  const root = fs.realpathSync(fs.mkdtempSync(join(network.scratch, "wallet-")));
+  const [outer, own] = [join(root, "wallets"), join(root, "wallets", "ann")];
+  const synced = new Set();
+  const handle = await fs.promises.open(root);
+  await handle.close();
+  t.mock.method(fs, "fsyncSync", (file) => synced.add(fs.fstatSync(file).ino));
+  t.mock.method(Object.getPrototypeOf(handle), "sync", async function () {
+    fs.fsyncSync(this.fd);
+  });
+  t.mock.method(fs, "accessSync", (path) => assert.ok(path.startsWith(root), "not writable"));
+  // The second start cannot know whether the first got as far as syncing the names.
+  for (const written of [[join(own, "6b.0.lktx")], []]) {
+    synced.clear();
+    const submit = () => {
+      const expected = [...written, own, outer, root].map((it) => fs.statSync(it).ino);
+      assert.deepEqual(synced, new Set(expected));
+      return crash();
+    };
+    await assert.rejects(
+      new Wallet({ committee, submit }, sender, own, { ledger }).pay("k", "x"),
+      /crash/,
+    );
+  }
+});
+
+test("outcomes, payments and a feed's events can be written as JSON", async () => {
+  const viaJson = (value) => JSON.parse(JSON.stringify(value));
+  const outcome = await client.submit(sender.sign(committee, "x"));
+  const { id, position, certified } = outcome.preconfirmation;
+  const file = Buffer.from(viaJson(outcome).preconfirmation.preconfirmation, "base64");
+  assert.deepEqual(verifyPreconfirmation(committee, file).position, position);
+
+  const member = new Client(committee, { memberUrls: network.members.slice(0, 1) });
+  const final = await member
+    .upgrade(outcome.preconfirmation)
+    .then(() => ledger.waitSettled(id))
+    .then(() => member.lookup(id));
+  assert.deepEqual(
+    viaJson(final),
+    await (await fetch(`${network.members[0]}/v1/transactions/${id}`)).json(),
+  );
+
+  const { refusal } = viaJson(await client.submit(sender.sign(committee, "x", { expiryMs: 1n })));
+  assert.deepEqual(
+    [refusal.code, refusal.retry, refusal.message.length > 0],
+    ["expired", "check_fate", true],
+  );
+  const paid = await new Wallet(client, sender, join(network.scratch, "json")).pay("k", "x");
+  assert.equal(viaJson(paid).proof, Buffer.from(paid.proof).toString("base64"));
+  assert.equal(viaJson(paid).transaction.expiryMs, `${paid.transaction.expiryMs}`);
+  for await (const event of client.follow({ fromHeight: certified.header.height })) {
+    if (event.type === "batch")
+      assert.equal(viaJson(event).header.height, `${event.header.height}`);
+    else return assert.equal(viaJson(event).round.round, `${event.round.round}`);
+  }
+});
