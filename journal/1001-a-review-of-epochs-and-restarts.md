@@ -26,6 +26,11 @@ The runbook tripped a new operator in four more places. `show` did not call the 
 | 1,500 fresh seeds from 82,000,100,000: 2,987 changes, 3,338 faults at their steps, 195 members that slept through several | No promise broken |
 | 1,000 more, changed to have what the drawn ones lack: links of 200 Mbit/s under a flood, Ethereum, ordered streams, rotated real keys, or pruning with 40% forced | Two missed the liveness bound. Both pair `future-log-time` with a lifetime of 1.5 s, under which everything expires. Drawn seeds avoid that pair. |
 | Each of the 37 ordinary attacks through two changes and a stalled ledger, by a leaver and a joiner, and by a member that stays | No promise broken |
+| Real processes at 500 a second, by the operators' commands: 16 changes in 150 s. At the plan or the close, a member was killed or wiped, all were killed, the ledger was, or a member slept through two more epochs | Every change completed, and all that was confirmed or forced settled. 622 of 75,000 were refused, near the moments when all were killed. |
+| The same with a real Byzantine member in every committee: 15 changes in 130 s, 7 attacks | All 65,000 confirmed and settled. The longest gap was 1,081 ms. |
+| An upgrade between two binaries, of four members at 5,000 a second on 3 cores, in a development build | A gap of 619 ms, and nothing refused. With the ledger down, 2,623 ms, and 7,643 refused. Nothing went unanswered. |
+
+The second binary is a copy of the first with its version raised by one byte, as a second build would cost the checks minutes. So no test changes a message or a stored format at an epoch's end.
 
 Byzantine members can still delay a change. A leader may ignore the plan for its term, or strip the nonces from it, which costs the first view. A source can keep a joiner 2 s behind, as that still counts as recent.
 Anyone who holds a quorum's signed copies can carry the plan out without `submit`'s checks.
