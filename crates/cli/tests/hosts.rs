@@ -1,7 +1,7 @@
 //! `larkspur host`: a run on many machines, played here with one process for each machine.
 
 use std::{
-    fs,
+    fs, mem,
     net::TcpListener,
     path::Path,
     process::{Child, Command},
@@ -56,7 +56,9 @@ fn init(dir: &Path) -> u16 {
     };
     let is_free =
         |&base: &u16| offsets().all(|it| TcpListener::bind(("127.0.0.1", base + it)).is_ok());
-    let base = std::iter::repeat_with(|| rand::random_range(20_000..27_000)).find(is_free).unwrap();
+    // The last port of a range stays open, so that no other test takes the range before it is in use.
+    let claim = |&base: &u16| TcpListener::bind(("127.0.0.1", base + 499)).map(mem::forget).is_ok();
+    let base = (20_000..28_000).step_by(500).filter(claim).find(is_free).unwrap();
     assert_eq!(
         run(dir, &format!("init --dir net --base-port {base} --set warm_memory_mib=0")).0,
         0
