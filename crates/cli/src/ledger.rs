@@ -1,5 +1,5 @@
 use std::{
-    fs::{self, File},
+    fs,
     net::SocketAddr,
     num::NonZero,
     path::{Path, PathBuf},
@@ -241,7 +241,7 @@ fn read_disowned(path: &Path) -> Result<Option<Round>> {
 /// what the chosen directory has signed since.
 fn delete_choice(path: &Path) -> Result {
     fs::remove_file(path)
-        .and_then(|()| File::open(path.with_file_name("."))?.sync_all())
+        .and_then(|()| larkspur_store::durable::sync_name(path))
         .with_context(|| format!("cannot delete {}", path.display()))
         .map_err(|error| Failure::from(error).advise(CHOICE_FILE))
 }

@@ -1,8 +1,7 @@
 //! Directories of small files, each of which is there whole or not at all.
 
 use std::{
-    fs::{self, File},
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -10,17 +9,10 @@ use crate::error::Error;
 
 type Contents = io::Result<Vec<u8>>;
 
-/// Writes and syncs a file. Only one caller at a time may write in a directory.
+/// Writes and syncs a file. Only one caller at a time may write it.
 pub fn write(dir: &Path, name: &str, bytes: &[u8]) -> Result<(), Error> {
-    let (temporary, path) = (dir.join("temporary"), dir.join(name));
-    let write = || {
-        let mut file = File::create(&temporary)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(&temporary, &path)?;
-        File::open(dir)?.sync_all()
-    };
-    write().map_err(|error| Error::File(path.clone(), error))
+    let path = dir.join(name);
+    larkspur_store::durable::replace(&path, bytes).map_err(|error| Error::File(path, error))
 }
 
 /// Makes `dir` if it is missing, and reads its files that have `extension`, in order of name. Each

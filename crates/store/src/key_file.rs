@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
-    path::{self, Path, PathBuf},
+    path::{Path, PathBuf},
 };
 
 /// Why a key file cannot be used.
@@ -33,7 +33,7 @@ pub fn create(path: &Path, text: &str) -> Result<(), KeysError> {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        File::open(path::absolute(path)?.with_file_name("."))?.sync_all()
+        crate::durable::sync_name(path)
     };
     write().map_err(|error| KeysError::Create(path.to_owned(), error))
 }

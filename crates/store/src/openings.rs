@@ -9,8 +9,6 @@
 //! masked with random bytes that are drawn afterwards, and nobody can plant a record in one.
 
 use std::{
-    fs::{self, File},
-    io::Write,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -18,12 +16,11 @@ use std::{
 use bytes::Bytes;
 use larkspur_chain::{ChainLink, Openings};
 use larkspur_proof::{Digest, Height, codec::Codec};
-use rustix::fs::FallocateFlags;
 
 use crate::{
-    block_file::is_in_place,
     checksum::{CHECKSUM_BYTES, seal, unseal},
-    directory::{OPENINGS, write_synced},
+    directory::OPENINGS,
+    durable::AppendFile,
     error::{At, Error, NO_PANIC},
     reads::read_file,
 };
@@ -45,30 +42,7 @@ pub struct OpeningsFile {
     kept: Arc<Mutex<Openings>>,
     unsaved: Mutex<Vec<u8>>,
     /// Locked for a whole sync, so that a second caller waits for the first.
-    copies: Mutex<Vec<CopyFile>>,
-}
-
-/// The file in one directory.
-struct CopyFile {
-    path: PathBuf,
-    file: File,
-    length: usize,
-}
-
-impl CopyFile {
-    fn append(&mut self, bytes: &[u8]) -> Result<(), Error> {
-        self.length += bytes.len();
-        self.file.write_all(bytes).and_then(|()| self.file.sync_data()).at(&self.path)
-    }
-
-    /// Replaces the file atomically.
-    fn rewrite(&mut self, bytes: &[u8]) -> Result<(), Error> {
-        let next = self.path.with_added_extension("next");
-        write_synced(&next, bytes).inspect_err(|_| _ = fs::remove_file(&next))?;
-        fs::rename(&next, &self.path).at(&self.path)?;
-        (self.file, self.length) = (append_to(&self.path)?, bytes.len());
-        Ok(())
-    }
+    copies: Mutex<Vec<AppendFile>>,
 }
 
 impl OpeningsFile {
@@ -83,9 +57,9 @@ impl OpeningsFile {
         let (mut kept, mut copies, mut contents) = (Openings::default(), Vec::new(), Vec::new());
         let mut is_damaged = false;
         for path in dirs.iter().map(|dir| dir.join(OPENINGS)) {
-            let (file, bytes) = (append_to(&path)?, read_file(&path)?);
+            copies.push(AppendFile::open(&path).at(&path)?.reserving(RESERVED_BYTES));
+            let bytes = read_file(&path)?;
             is_damaged |= read_links(&path, &bytes, &mut kept)?;
-            copies.push(CopyFile { path, file, length: bytes.len() });
             contents.push(bytes);
         }
         kept.forget_up_to(certified);
@@ -123,7 +97,7 @@ impl OpeningsFile {
         let unsaved = self.unsaved.lock().expect(NO_PANIC).clone();
         if !unsaved.is_empty() {
             let bytes = twice(&unsaved);
-            copies.iter_mut().try_for_each(|copy| copy.append(&bytes))?;
+            copies.iter_mut().try_for_each(|copy| copy.append(&bytes).at(copy.path()))?;
             self.unsaved.lock().expect(NO_PANIC).drain(..unsaved.len());
         }
         Ok(())
@@ -137,8 +111,8 @@ impl OpeningsFile {
             kept.forget_up_to(certified);
             records(kept.links())
         };
-        for copy in copies.iter_mut().filter(|it| it.length > 2 * needed.len() + MAX_STALE_BYTES) {
-            match copy.rewrite(&twice(&needed)) {
+        for copy in copies.iter_mut().filter(|it| it.bytes() > 2 * needed.len() + MAX_STALE_BYTES) {
+            match rewrite(copy, &needed) {
                 // The old file still has reserved room.
                 Err(Error::Full(_)) => {}
                 written => written?,
@@ -151,10 +125,10 @@ impl OpeningsFile {
     pub(crate) fn restore_missing(&self) -> Result<Option<Error>, Error> {
         let mut damage = None;
         for copy in self.copies.lock().expect(NO_PANIC).iter_mut() {
-            if !is_in_place(&copy.file, &copy.path, copy.length as u64)? {
+            if !copy.is_in_place()? {
                 let needed = records(self.kept.lock().expect(NO_PANIC).links());
-                copy.rewrite(&twice(&needed))?;
-                damage = Some(Error::damaged(&copy.path, "the file is missing or too short"));
+                rewrite(copy, &needed)?;
+                damage = Some(Error::damaged(copy.path(), "the file is missing or too short"));
             }
         }
         Ok(damage)
@@ -217,12 +191,8 @@ fn split_record(bytes: &[u8]) -> Option<(Vec<u8>, &[u8])> {
     Some((masked(link, mask), after))
 }
 
-/// Opens or creates the file, reserves room for it, and makes its name durable.
-fn append_to(path: &Path) -> Result<File, Error> {
-    let file = File::options().append(true).create(true).open(path).at(path)?;
-    // If there is no room, the write that needs it says so.
-    _ = rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, RESERVED_BYTES);
-    let dir = path.parent().expect("it was joined to a directory");
-    File::open(dir).and_then(|dir| dir.sync_all()).at(dir)?;
-    Ok(file)
+fn rewrite(copy: &mut AppendFile, records: &[u8]) -> Result<(), Error> {
+    let new = AppendFile::rewrite(copy.path(), &twice(records)).at(copy.path())?;
+    *copy = new.reserving(RESERVED_BYTES);
+    Ok(())
 }

@@ -1,9 +1,9 @@
 //! The two ends of a rotation: making a member's next keys, and erasing those that they replaced.
 
 use std::{
-    fs::{self, File},
+    fs,
     io::{self, Write},
-    path::{self, PathBuf},
+    path::PathBuf,
 };
 
 use anyhow::{Context, anyhow};
@@ -94,7 +94,7 @@ pub async fn retire(args: RetireArgs, output: Output) -> Result {
     }
     let replace = || {
         fs::rename(KeyRing::next_file(&config), &config.key)?;
-        File::open(path::absolute(&config.key)?.with_file_name("."))?.sync_all()
+        larkspur_store::durable::sync_name(&config.key)
     };
     replace().with_context(|| format!("cannot replace {}", config.key.display())).advise("the old keys may go. If they are a credential, load the new one under this name, and delete the old")?;
     let text = format!(

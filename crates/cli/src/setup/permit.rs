@@ -6,8 +6,8 @@
 //! without its permit gets no founding disk.
 
 use std::{
-    fs::{self, File},
-    path::{self, Path, PathBuf},
+    fs,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, anyhow};
@@ -36,7 +36,7 @@ pub(super) fn spend(key: &Path) -> anyhow::Result<()> {
     let path = beside(key);
     let remove = || {
         fs::remove_file(&path)?;
-        File::open(path::absolute(&path)?.with_file_name("."))?.sync_all()
+        larkspur_store::durable::sync_name(&path)
     };
     remove().with_context(|| format!("cannot remove {}", path.display()))
 }

@@ -4,9 +4,9 @@
 use std::{fs, sync::Arc};
 
 use larkspur_proof::{ClosingProof, Committee, Committees, Height};
+use larkspur_store::durable;
 
 use super::{At, Disk, DiskError};
-use crate::replace_file;
 
 /// A `.lkcp` file. It needs no checksum, as its signatures are verified.
 const FILE_NAME: &str = "closing-proofs";
@@ -17,7 +17,7 @@ impl Disk {
         let (mut contents, bytes) = (self.small_files.lock(), known.closing_proofs());
         for path in self.dirs.both().map(|dir| dir.join(FILE_NAME)) {
             if !fs::read(&path).is_ok_and(|found| found == bytes) {
-                replace_file(&path, &bytes).at(&path)?;
+                durable::replace(&path, &bytes).at(&path)?;
             }
         }
         contents.insert(FILE_NAME, bytes);

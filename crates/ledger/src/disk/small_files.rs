@@ -7,8 +7,9 @@ use std::{
     sync::{Mutex, MutexGuard},
 };
 
+use larkspur_store::durable;
+
 use super::{At, Directories, DiskError};
-use crate::replace_file;
 
 pub(super) type Contents = BTreeMap<&'static str, Vec<u8>>;
 
@@ -34,7 +35,9 @@ impl SmallFiles {
                 // Each is overwritten in place, so something of a longer one may follow.
                 if !fs::read(&path).is_ok_and(|found| found.starts_with(bytes)) {
                     tracing::warn!(path = %path.display(), "a copy is missing: writing it again");
-                    fs::create_dir_all(dir).and_then(|()| replace_file(&path, bytes)).at(&path)?;
+                    fs::create_dir_all(dir)
+                        .and_then(|()| durable::replace(&path, bytes))
+                        .at(&path)?;
                 }
             }
         }

@@ -3,9 +3,10 @@
 use std::{fs, io};
 
 use larkspur_proof::{Committee, codec::Codec};
+use larkspur_store::durable;
 
 use super::{At, CommitPoint, Directories, Disk, DiskError, sync_with_parent};
-use crate::{replace_file, witness::Seen};
+use crate::witness::Seen;
 
 /// It needs no checksum, as its signatures are verified.
 pub(super) const FILE_NAME: &str = "catching-up";
@@ -21,7 +22,7 @@ pub(super) fn pass_on(
     for (from, to) in [(0, 1), (1, 0)] {
         let (source, copy) = (&paths[from], &paths[to]);
         if reach[to] < reach[from] && source.try_exists().at(source)? {
-            replace_file(copy, &fs::read(source).at(source)?).at(copy)?;
+            durable::replace(copy, &fs::read(source).at(source)?).at(copy)?;
         }
     }
     Ok(())
@@ -29,7 +30,7 @@ pub(super) fn pass_on(
 
 pub(super) fn write(dirs: &Directories, target: &Seen) -> Result<(), DiskError> {
     let paths = dirs.both().map(|dir| dir.join(FILE_NAME));
-    paths.iter().try_for_each(|path| replace_file(path, &target.to_bytes()).at(path))
+    paths.iter().try_for_each(|path| durable::replace(path, &target.to_bytes()).at(path))
 }
 
 impl Disk {

@@ -2,13 +2,13 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
 use larkspur_proof::{FinalRound, Position, Round, codec::Codec};
+use larkspur_store::durable::AppendFile;
 
 use super::Seen;
 use crate::excerpt::{Excerpt, SignedSlots, Wanted};
@@ -32,8 +32,8 @@ pub(crate) struct Backup {
     slots: BTreeMap<Position, SignedSlots>,
     slot_bytes: usize,
     path: Option<PathBuf>,
-    /// The file's length. `None` if it must be written anew, as its end may be torn or obsolete.
-    file_bytes: Option<usize>,
+    /// `None` if it must be written anew, as its end may be torn or obsolete.
+    file: Option<AppendFile>,
 }
 
 impl Backup {
@@ -140,28 +140,24 @@ impl Backup {
     fn save(&mut self, record: &[u8]) {
         let Some(path) = &self.path else { return };
         let kept_bytes = self.slot_bytes + self.rounds.len() * size_of::<FinalRound>();
-        let saved = match self.file_bytes.filter(|&bytes| bytes < 2 * kept_bytes + SPARE_BYTES) {
-            Some(bytes) => append(path, record).map(|()| bytes + record.len()),
+        let may_grow = |file: &AppendFile| {
+            file.bytes() < 2 * kept_bytes + SPARE_BYTES && file.is_in_place().unwrap_or(false)
+        };
+        let saved = match self.file.take().filter(may_grow) {
+            Some(mut file) => file.append(record).map(|()| file),
             None => self.write_anew(path),
         };
         let report = |error: &io::Error| {
             tracing::error!(%error, file = %path.display(), "cannot save what the ledger signed");
         };
-        self.file_bytes = saved.inspect_err(report).ok();
+        self.file = saved.inspect_err(report).ok();
     }
 
-    fn write_anew(&self, path: &Path) -> io::Result<usize> {
+    fn write_anew(&self, path: &Path) -> io::Result<AppendFile> {
         let rounds = self.rounds.values().cloned().collect();
         let all = Excerpt { rounds, slots: self.slots.values().cloned().collect() };
-        let bytes = [vec![VERSION], record_of(&all)].concat();
-        crate::replace_file(path, &bytes)?;
-        Ok(bytes.len())
+        AppendFile::rewrite(path, &[vec![VERSION], record_of(&all)].concat())
     }
-}
-
-fn append(path: &Path, record: &[u8]) -> io::Result<()> {
-    let mut file = File::options().append(true).open(path)?;
-    file.write_all(record).and_then(|()| file.sync_data())
 }
 
 fn record_of(excerpt: &Excerpt) -> Vec<u8> {

@@ -13,7 +13,7 @@ use larkspur_api::v1;
 use larkspur_proof::{
     Committee, Error, FinalRound, ForcedReceipt, Position, Round, codec::Codec, codec_of_fields,
 };
-use larkspur_store::Error as StoreError;
+use larkspur_store::{Error as StoreError, durable};
 use tokio::sync::watch;
 
 use super::backup::Backup;
@@ -187,7 +187,7 @@ impl SlotFile {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => self.writes = 0,
         }
-        File::open(self.path.with_file_name("."))?.sync_all()
+        durable::sync_name(&self.path)
     }
 
     fn write(&mut self, seen: &Seen) -> io::Result<()> {
@@ -203,7 +203,7 @@ impl SlotFile {
         file.write_all_at(&slots, self.writes % 2 * SLOT_BYTES as u64)?;
         file.sync_data()?;
         if is_new {
-            File::open(self.path.with_file_name("."))?.sync_all()?;
+            durable::sync_name(&self.path)?;
         }
         self.writes = writes;
         Ok(())

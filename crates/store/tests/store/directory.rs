@@ -168,7 +168,7 @@ mod full_disk {
         store.reader.prune(Height(40), u64::MAX, u64::MAX);
         assert!(matches!(commit_until_it_fails(&mut store), Error::Full(_)));
         drop(store);
-        fs::remove_file(disk.file("manifest.next")).unwrap();
+        assert!(!disk.file("manifest.next").exists());
         assert_eq!(disk.open().reader.heights(), Some(Height(1)..=Height(40)));
     }
 }
