@@ -6,6 +6,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -87,6 +88,7 @@ def start_recorder(cluster, args, number, until):
         "recorders": args.recorders,
         "rate": args.rate // args.recorders,
         "until": until,
+        "outlast": f"{cluster.work}/playing",
         "lifetime_ms": args.lifetime_ms,
         "payload_bytes": args.payload_bytes,
         "drain_seconds": 8,
@@ -199,12 +201,14 @@ def run(cluster, args):
     assert not cluster.wait_ready(cluster.nodes, 60), "the committee did not start"
     say(cluster, f"seed {args.seed}, working in {cluster.work}")
     until = int(time.time()) + args.seconds
+    os.mkdir(f"{cluster.work}/playing")
     clients = [start_recorder(cluster, args, number, until) for number in range(args.recorders)]
     time.sleep(6)
     episodes = EthereumEpisodes(cluster, args, random.Random(args.seed))
     if args.sdk_rate:
         steady = episodes.start_load(f"--rate={args.sdk_rate}", f"--seconds={int(until - time.time()) - 20}")
     played = play(cluster, args, episodes, until)
+    os.rmdir(f"{cluster.work}/playing")
     if args.sdk_rate:
         steady.wait()
     assert all(client.wait() == 0 for client in clients), "a recorder failed"
@@ -234,6 +238,7 @@ def main():
         os.execvpe("unshare", again, {**os.environ, "IN_NAMESPACE": "1"})
     work, memory = tempfile.mkdtemp(prefix="faults-"), tempfile.mkdtemp(prefix="faults-", dir="/dev/shm")
     cluster = None
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         cluster = (EthereumCluster if args.anvil else Cluster)(args, work, memory)
         run(cluster, args)

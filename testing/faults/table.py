@@ -4,8 +4,8 @@
 usage: table.py COMMIT DIRECTORY...
 
 A row's check names, in backticks, what to count: checks of the audit or the player, and episodes.
-If it names runs too, only those count. What follows `Not:` is a part that no run checks, and a link
-to known-issues.md marks the row as broken whatever the runs found.
+If runs follow `in`, only those count. What follows `Not:` is a part that no run checks, and a
+link to known-issues.md marks the row as broken whatever the runs found.
 """
 
 # The rest of the player has no annotations.
@@ -17,9 +17,7 @@ from pathlib import Path
 
 from summary import NEVER, Run
 
-HERE = Path(__file__).resolve().parent
-PAGE = HERE / "../../docs/promises.md"
-RUN_NAMES = set(re.findall(r"(?m)^  \[([\w-]+)\]=", (HERE / "check.sh").read_text()))
+PAGE = Path(__file__).resolve().parents[2] / "docs/promises.md"
 # These are times, which one machine judges poorly.
 TIMED = {"p3_fast", "windows"}
 
@@ -30,10 +28,9 @@ def tally(name: str, runs: list[Run]) -> tuple[int, int]:
 
 def result(check: str, runs: list[Run]) -> str:
     counted, is_partial, _ = check.partition("Not:")
-    names = re.findall(r"`([\w-]+)`", counted)
-    scope = RUN_NAMES.intersection(names)
+    names, _, scope = (re.findall(r"([\w-]+)`", it) for it in counted.partition(" in `"))
     runs = [it for it in runs if it.name in scope or not (scope or it.name == "control")]
-    tallies = {name: tally(name, runs) for name in names if name not in scope}
+    tallies = {name: tally(name, runs) for name in names}
     failed = {name for name, (_, violated) in tallies.items() if violated}
     counts = "; ".join(
         f"{violated:,} of {checked:,} failed" if violated else f"{checked:,}"
