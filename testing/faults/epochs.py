@@ -127,7 +127,7 @@ class EpochEpisodes(UpgradeEpisodes):
         self._depend_on([])
 
     def _carry_out(self, *copies: str) -> None:
-        """`submit` gives up if every node is down. The guide then has it run again."""
+        """`submit` gives up if all, or too many next members, are down. It is then run again."""
         end, was_all_down = time.time() + PATIENCE_SECONDS, False
         while not any(self.c.status(it).get("epoch", 0) > self.epoch for it in self.c.members):
             try:
@@ -135,6 +135,7 @@ class EpochEpisodes(UpgradeEpisodes):
                 return
             except AssertionError as error:
                 was_all_down |= '"error":"unreachable' in str(error)
+                was_all_down |= "would lack a quorum" in str(error) and "power_all" in self.detail
                 if not was_all_down or time.time() > end:
                     raise
                 time.sleep(0.5)
