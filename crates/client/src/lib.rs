@@ -1,4 +1,4 @@
-#![doc = include_str!("../../../docs/integrate/rust.md")]
+#![doc = include_str!("guide.md")]
 
 mod blame;
 mod certificates;

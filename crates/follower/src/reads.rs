@@ -36,7 +36,6 @@ use crate::{alarms::Alarm, config::Upstream, shared::Shared};
 #[openapi(
     info(
         title = "Larkspur follower API",
-        version = "1",
         description = "The part of the member API that reads the log.",
         license(name = "MIT OR Apache-2.0")
     ),

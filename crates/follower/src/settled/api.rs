@@ -29,7 +29,6 @@ use super::Settled;
 #[openapi(
     info(
         title = "Larkspur follower's ledger API",
-        version = "1",
         description = "The part of the ledger API that reads the settled log.",
         license(name = "MIT OR Apache-2.0")
     ),

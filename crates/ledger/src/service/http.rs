@@ -25,7 +25,6 @@ use super::{
 #[openapi(
     info(
         title = "Larkspur ledger API",
-        version = "1",
         description = "Force a transaction past the committee, and get proofs of settlement.",
         license(name = "MIT OR Apache-2.0")
     ),

@@ -20,7 +20,6 @@ use super::{json::MemberStatus, posts, shared::Shared};
 #[openapi(
     info(
         title = "Larkspur member API",
-        version = "1",
         description = "Submit a signed transaction, and get a pre-confirmation to verify offline.",
         license(name = "MIT OR Apache-2.0")
     ),
