@@ -17,6 +17,8 @@ use crate::poster::POST_BYTES;
 /// at a quarter, so that a rate near either does not switch it back and forth.
 const START_BYTES_PER_S: f64 = 48e6;
 const STOP_BYTES_PER_S: f64 = 24e6;
+/// Striping goes on for this long at a lower rate. Posts that share a full link all arrive at once.
+const STOP_DELAY: Duration = Duration::from_secs(5);
 /// Batches may suddenly be larger than those before, so no assignment has more.
 const MAX_BATCHES: usize = 8;
 /// The most that one member has yet to deliver. With one, its link would idle for a round trip.
@@ -31,10 +33,10 @@ const MARGIN: Duration = Duration::from_millis(200);
 /// Who has been asked for which of the heights after the posted one.
 #[derive(Default)]
 pub(super) struct Assignments {
-    /// New bytes, each decaying with a time constant of 1 s, which makes the sum a rate.
+    /// Posted bytes, each decaying with a time constant of 1 s, which makes the sum a rate.
     bytes_per_s: f64,
     measured_at: Option<Instant>,
-    is_active: bool,
+    active_until: Option<Instant>,
     /// See [`Service::always_assigning`](super::Service::always_assigning).
     pub(super) ignores_rate: bool,
     /// The mean size of the batches in the last post.
@@ -60,19 +62,21 @@ impl Assignments {
     pub(super) fn is_active(&mut self, now: Instant) -> bool {
         let elapsed = now - self.measured_at.replace(now).unwrap_or(now);
         self.bytes_per_s *= (-elapsed.as_secs_f64()).exp();
-        let least = if self.is_active { STOP_BYTES_PER_S } else { START_BYTES_PER_S };
-        self.is_active = self.bytes_per_s >= least || self.ignores_rate;
-        if !self.is_active {
+        let was_active = self.active_until > Some(now);
+        if self.bytes_per_s >= if was_active { STOP_BYTES_PER_S } else { START_BYTES_PER_S } {
+            self.active_until = Some(now + STOP_DELAY);
+        } else if !was_active && !self.ignores_rate {
             self.open.clear();
+            return false;
         }
-        self.is_active
+        true
     }
 
-    /// Counts a post that had no repeats, and is on disk.
-    pub(super) fn note_stored(&mut self, batches: usize, bytes: usize, now: Instant) {
+    /// Counts a member's post. Repeats count too, as rivals' copies can crowd out all that is new.
+    pub(super) fn note_post(&mut self, batches: usize, bytes: usize, now: Instant) {
         self.is_active(now);
         self.bytes_per_s += bytes as f64;
-        self.batch_bytes = bytes / batches.max(1);
+        self.batch_bytes = bytes.checked_div(batches).unwrap_or(self.batch_bytes);
     }
 
     /// Notes a post that has been checked. Call [`Self::depart`] when it is stored or given up.
@@ -103,7 +107,7 @@ impl Assignments {
         if !self.is_active(now) || self.suspended.contains(&member) {
             return None;
         }
-        let (timeout, mut late, mut held) = (self.timeout(committee), None, 0);
+        let (timeout, mut late, mut held) = (self.timeout(committee, now), None, 0);
         for (index, it) in self.open.iter().enumerate().filter(|(_, it)| self.is_awaited(it)) {
             let &(holder, since) = it.holders.last()?;
             held += usize::from(holder == member);
@@ -139,8 +143,15 @@ impl Assignments {
     }
 
     /// Each member counts once, so f of them cannot move the median beyond an honest member's time.
-    fn timeout(&self, committee: &Committee) -> Duration {
-        let time = |member| self.delivery_times.get(&member).copied().unwrap_or(MARGIN);
+    /// A delivery that is under way counts too, or a link that has just filled would make all late.
+    fn timeout(&self, committee: &Committee, now: Instant) -> Duration {
+        let mut longest = self.delivery_times.clone();
+        let awaited = self.open.iter().filter(|it| self.is_awaited(it));
+        for &(member, since) in awaited.filter_map(|it| it.holders.last()) {
+            let time = longest.entry(member).or_insert(MARGIN);
+            *time = (now - since).max(*time);
+        }
+        let time = |member| longest.get(&member).copied().unwrap_or(MARGIN);
         let mut times = Vec::from_iter(committee.ids().map(time));
         times.sort_unstable();
         2 * times[times.len() / 2] + MARGIN
@@ -172,13 +183,13 @@ mod tests {
         let (committee, began) = (Fixture::new(31).committee, Instant::now());
         let (mut table, mut posted, mut under_way) = (Assignments::default(), Height(0), vec![]);
         let (mut highest, mut again, mut newest) = (Height(0), 0, Height(0));
-        table.note_stored(26, 26 * BATCH_BYTES, began);
+        table.note_post(26, 26 * BATCH_BYTES, began);
         for ms in 0..20_000 {
             let now = began + Duration::from_millis(ms);
             newest = Height(BACKLOG + ms / BATCH_MS);
             // As a lone poster does, when striping has stopped.
             if !table.is_active(now) {
-                table.note_stored(1, BATCH_BYTES, now);
+                table.note_post(1, BATCH_BYTES, now);
             }
             for member in committee.ids() {
                 let (claimed, takes_ms) = match faulty {
@@ -206,7 +217,7 @@ mod tests {
                 table.depart(&post);
                 if post.start > posted {
                     posted = post.start;
-                    table.note_stored(1, BATCH_BYTES, now);
+                    table.note_post(1, BATCH_BYTES, now);
                 }
             }
             assert!(table.open.len() <= WINDOW);
@@ -230,16 +241,24 @@ mod tests {
     }
 
     #[test]
-    fn members_that_are_all_slow_soon_stop_being_taken_for_late() {
+    fn members_that_are_all_slow_are_not_taken_for_late() {
         let (unposted, again) = play(1_000, Faulty::Never);
-        assert!(unposted < BACKLOG + 550 && again < 31, "{unposted}, {again}");
+        assert!(unposted < BACKLOG + 550 && again == 0, "{unposted}, {again}");
+    }
+
+    #[test]
+    fn striping_outlasts_a_few_seconds_in_which_nothing_arrives() {
+        let (mut table, began) = (Assignments::default(), Instant::now());
+        table.note_post(13, 13 * BATCH_BYTES, began);
+        let active = [0, 4, 6].map(|seconds| table.is_active(began + Duration::from_secs(seconds)));
+        assert_eq!(active, [true, true, false]);
     }
 
     #[test]
     fn nothing_is_assigned_at_a_rate_that_one_poster_carries() {
         let (mut table, began) = (Assignments::default(), Instant::now());
         for now in (0..100).map(|tenth| began + Duration::from_millis(100 * tenth)) {
-            table.note_stored(5, 4_000_000, now);
+            table.note_post(5, 4_000_000, now);
             assert!(!table.is_active(now));
         }
     }

@@ -22,6 +22,9 @@ use crate::{MAX_POST_BATCHES, Rejection};
 
 /// How long a post that has overtaken earlier ones waits for them, unless a round is shorter.
 const GAP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same while posts are assigned. Dozens then overtake each other, and each that gave up would be
+/// uploaded again over a link that is already full. A poster waits for 30 s.
+const ASSIGNED_GAP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A post that has been checked. Its caller may leave at any moment, and its heights are then awaited again.
 struct Arrival<'a>(&'a Ledger, Range<Height>);
@@ -67,9 +70,12 @@ impl Ledger {
             let message = format!("a post holds at most {MAX_POST_BATCHES} batches");
             return Err(Refusal::new(Code::Oversized, message));
         }
-        self.metrics.post_bytes.inc_by(encodings.iter().map(|bytes| bytes.len() as u64).sum());
-        let count = encodings.len();
+        let (count, bytes) = (encodings.len(), encodings.iter().map(Bytes::len).sum::<usize>());
+        self.metrics.post_bytes.inc_by(bytes as u64);
         let batches = self.blocking(connection, |ledger| ledger.check(encodings)).await?;
+        if member(connection.party).is_some() {
+            self.assignments().note_post(count, bytes, Instant::now());
+        }
         let repeats =
             length(count - batches.len()) + self.enqueue(connection.party, batches).await?;
         self.metrics.repeated_batches.inc_by(repeats.into());
@@ -124,12 +130,15 @@ impl Ledger {
     async fn enqueue(&self, party: Party, batches: Vec<Batch>) -> Result<u32, Refusal> {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(0) };
         let (first, last) = (first.header().height, last.header().height);
-        let (count, bytes) = (batches.len(), batches.iter().map(Batch::data_bytes).sum());
+        let longest_wait = match self.is_assigning(party) {
+            true => ASSIGNED_GAP_TIMEOUT,
+            false => GAP_TIMEOUT.min(self.round_length),
+        };
         self.assignments().arrive(first..last.next(), member(party), Instant::now());
         let _arrival = Arrival(self, first..last.next());
         let mut queued = self.queued.subscribe();
         let in_order = async { queued.wait_for(|queued| queued.next() >= first).await.is_ok() };
-        if timeout(GAP_TIMEOUT.min(self.round_length), in_order).await.is_err() {
+        if timeout(longest_wait, in_order).await.is_err() {
             let posted = self.tip.borrow().posted.height;
             return Err(Rejection::Gap { found: first, posted }.into());
         }
@@ -137,9 +146,6 @@ impl Ledger {
         self.commands.send(Command::Post(batches, to)).await.map_err(|_| Code::ShuttingDown)?;
         self.queued.send_modify(|queued| *queued = last.max(*queued));
         let answer = answer.await.map_err(|_| Code::ShuttingDown)?;
-        if answer == Ok(0) {
-            self.assignments().note_stored(count, bytes, Instant::now());
-        }
         if let Err(rejection) = &answer
             && *rejection != Rejection::CatchingUp
         {

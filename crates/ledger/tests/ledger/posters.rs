@@ -267,6 +267,23 @@ async fn members_post_only_what_is_assigned_and_take_over_from_ten_that_never_de
     assert!(copies * BATCHES as f64 <= delivered as f64, "{copies} copies of {delivered} batches");
 }
 
+#[tokio::test]
+async fn an_assigned_post_waits_for_longer_than_a_round_for_the_one_before() {
+    let mut ledger = TestLedger::with(Fixture::new(4), Duration::from_millis(100));
+    ledger.always_assigns = true;
+    ledger.restart();
+    let mut log = ledger.fixture.log();
+    let [first, second] = [1, 2].map(|time_ms| vec![log.append(time_ms, vec![]).to_bytes().into()]);
+    let member = ledger.base().authenticated(MemberId(0), SecretKey::from_seed(&Fixture::seed(0)));
+    let overtaken = async {
+        eventually("it arrives", async || ledger.metric("post_bytes_total").await > 0).await;
+        let round = ledger.metric("round").await;
+        eventually("rounds close", async || ledger.metric("round").await > round + 3).await;
+        member.post(first).await
+    };
+    tokio::try_join!(member.post(second), overtaken).unwrap();
+}
+
 /// Polls are answered at once. The first post is never answered, and each later one takes 6 s
 /// whatever its size, so small posts would clear the backlog only slowly.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
