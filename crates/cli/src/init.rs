@@ -47,9 +47,11 @@ pub struct Args {
 pub fn run(args: Args, output: Output) -> Result {
     let data = args.data.map(std::path::absolute).transpose()?;
     let topology = Topology::named(&args.topology)?;
+    let hosts = (0..args.members).zip(args.hosts.iter().cycle());
+    let hosts = Vec::from_iter(hosts.map(|(m, host)| host.replace("{m}", &m.to_string())));
     let member = |(m, host): (u8, &String)| {
-        let endpoints =
-            Endpoints::numbered(&host.replace("{m}", &m.to_string()), args.base_port, MemberId(m));
+        let endpoints = Endpoints::numbered(host, args.base_port, MemberId(m));
+        let is_shared = hosts.iter().filter(|&other| other == host).count() > 1;
         let disk = data.as_ref().map(|dir| format!("{}/member-{m}", dir.display()));
         let disk = disk.map(|path| Setting::new("data", path));
         (
@@ -57,13 +59,14 @@ pub fn run(args: Args, output: Output) -> Result {
             topology
                 .settings_of(MemberId(m))
                 .into_iter()
+                .chain(is_shared.then(Setting::for_a_shared_machine).into_iter().flatten())
                 .chain(args.set.clone())
                 .chain(disk)
                 .collect(),
         )
     };
     let plan = Plan {
-        members: (0..args.members).zip(args.hosts.iter().cycle()).map(member).collect(),
+        members: (0..).zip(&hosts).map(member).collect(),
         ledger_url: format!("http://{}:{}", args.ledger_host, args.base_port),
         parameters: args.parameters.into(),
     };

@@ -75,9 +75,9 @@ pub struct Config {
     /// Memory that the member takes from the system as it starts, rather than when the load comes.
     #[serde(default = "default_warm_memory_mib")]
     pub warm_memory_mib: u16,
-    /// Threads for the protocol and the links to other members.
-    #[serde(default = "default_link_threads")]
-    pub link_threads: NonZero<usize>,
+    /// Threads for the protocol and the links to other members. Numbers of threads that are not set
+    /// follow the machine's cores.
+    pub link_threads: Option<NonZero<usize>>,
     /// Addresses that replace those in the committee file, by a member's name, or by its number in
     /// the first file.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -97,11 +97,6 @@ pub struct Config {
     /// The protocol's timing.
     #[serde(default)]
     pub tuning: Tuning,
-}
-
-/// One would save half a microsecond a transaction at peak, but is saturated at 250,000 a second.
-fn default_link_threads() -> NonZero<usize> {
-    const { NonZero::new(2).unwrap() }
 }
 
 fn default_warm_memory_mib() -> u16 {
@@ -163,9 +158,9 @@ impl Default for Clients {
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Threads that serve connections.
-    pub io_threads: NonZero<usize>,
+    pub io_threads: Option<NonZero<usize>>,
     /// Threads that check signatures.
-    pub checker_threads: NonZero<usize>,
+    pub checker_threads: Option<NonZero<usize>>,
     /// At this many, the address that has the most connections gives way.
     pub max_connections: NonZero<usize>,
     /// At this many, the address that has the most feeds gives way.
@@ -177,8 +172,8 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            io_threads: NonZero::<usize>::MIN,
-            checker_threads: NonZero::<usize>::MIN,
+            io_threads: None,
+            checker_threads: None,
             max_connections: const { NonZero::new(12_000).unwrap() },
             max_feeds: 64,
             idle_timeout_seconds: const { NonZero::new(60).unwrap() },
@@ -244,7 +239,7 @@ impl Config {
             archive_copies: None,
             min_free_disk_mib: default_min_free_disk_mib(),
             warm_memory_mib: default_warm_memory_mib(),
-            link_threads: default_link_threads(),
+            link_threads: None,
             dial: BTreeMap::new(),
             tls: None,
             clients: Clients::default(),

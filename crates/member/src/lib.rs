@@ -22,6 +22,7 @@ mod reload;
 mod repair;
 mod run;
 mod serving;
+mod sizing;
 mod stages;
 mod status;
 mod tasks;

@@ -1,25 +1,20 @@
 //! The threads that do the replica's work on transactions: deriving batches, indexing their ids, and
 //! checking clients' signatures.
 
-use std::{io, num::NonZero, sync::Arc, thread::JoinHandle, time::Instant};
+use std::{io, sync::Arc, thread::JoinHandle, time::Instant};
 
 use larkspur_proof::Transaction;
 use larkspur_protocol::{Check, Event, Job, JobKind, batch_check};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tokio::sync::mpsc;
 
-use crate::{input::Input, metrics::Metrics};
+use crate::{input::Input, metrics::Metrics, sizing::Sizing};
 
 /// A check is split only into parts of at least this many signatures, as a smaller batch costs more
 /// for each.
 const LEAST_PART: usize = 1_024;
 /// More threads than a full block has parts would only wake each other.
 const MOST_CHECKERS: usize = 12;
-
-/// The cores that this process may use.
-pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, NonZero::get)
-}
 
 /// The replica has one job of each kind under way at most, and a few checks, so nothing here waits
 /// for room.
@@ -53,7 +48,7 @@ impl Workers {
         };
         let ((deriver, first), (indexer, second)) = (spawn("derive")?, spawn("index")?);
         // A quarter of the cores stay free for votes and links.
-        let threads = (cores() - cores() / 4).min(MOST_CHECKERS);
+        let threads = (Sizing::cores() * 3).div_ceil(4).min(MOST_CHECKERS);
         let checkers =
             ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "check".into());
         let checkers = Arc::new(checkers.build().map_err(io::Error::other)?);

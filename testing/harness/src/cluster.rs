@@ -201,6 +201,7 @@ impl Cluster {
         let (mut members, parameters) = (network.members.clone(), options.parameters);
         for (id, (_, settings)) in (0..).map(MemberId).zip(&mut members) {
             settings.extend(options.topology.settings_of(id));
+            settings.extend(Setting::for_a_shared_machine());
             // Many clusters may share a machine, and only a benchmark needs its members warm.
             settings.push(Setting::new("warm_memory_mib", 0));
             if anvil.is_some() {

@@ -80,6 +80,12 @@ pub struct Setting {
 }
 
 impl Setting {
+    /// The fewest threads. Members that share a machine would each take enough for all of its cores.
+    pub fn for_a_shared_machine() -> [Self; 3] {
+        [("link_threads", 2), ("limits.io_threads", 1), ("limits.checker_threads", 1)]
+            .map(|(path, threads)| Self::new(path, threads))
+    }
+
     /// `path` is the key, after its tables and dots.
     pub fn new(path: &str, value: impl Into<toml::Value>) -> Self {
         let mut tables: Vec<_> = path.split('.').map(|name| name.trim().to_owned()).collect();

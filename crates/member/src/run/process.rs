@@ -26,9 +26,10 @@ use crate::{
     links::Port,
     metrics::{Metrics, UnmirroredBatches},
     plans::Plans,
-    reload, upgrade,
+    reload,
+    sizing::Sizing,
+    upgrade,
     witnessing::Reports,
-    workers::cores,
 };
 
 /// Chunks of checked transactions on their way to the replica. Beyond this, the gateway refuses. The
@@ -76,7 +77,7 @@ impl Member<'_> {
         start: &Start<'_, E>,
     ) -> Result<(), RunError> {
         let Self { config, pinned, settings, .. } = self;
-        let main = threads("replica", config.link_threads.get(), cores().min(4))?;
+        let main = threads("replica", Sizing::of(config).link_threads, Sizing::cores().min(4))?;
         let side = threads("background", 1, 2)?;
         let (main, side) = (main.handle(), side.handle());
         let openings = self.openings(&store)?;

@@ -12,8 +12,8 @@ use crate::rig::{Rig, Stream, at, forged, soon, until};
 #[tokio::test]
 async fn each_stream_keeps_its_order_among_several_checkers() {
     let mut rig = Rig::with(4, |config| {
-        config.limits.checker_threads = NonZero::new(3).unwrap();
-        config.limits.io_threads = NonZero::new(2).unwrap();
+        config.limits.checker_threads = NonZero::new(3);
+        config.limits.io_threads = NonZero::new(2);
     });
     let mut streams = [rig.stream().await, rig.stream().await];
     let sent = [rig.transactions(1_500), rig.transactions(1_500)];

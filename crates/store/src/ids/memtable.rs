@@ -118,6 +118,12 @@ impl Shard {
 
     /// Says whether the key was new.
     pub fn insert(&mut self, Key { scrambled, bucket }: Key, index: u64) -> bool {
+        // Under a steady load, the next second gets as many ids as the last, and its table need not grow.
+        if let Some((&last, table)) = self.buckets.last_key_value()
+            && last + 1 == bucket
+        {
+            self.buckets.insert(bucket, Table::with_capacity(table.len()));
+        }
         let table = self.buckets.entry(bucket).or_default();
         let same = |entry: &([u64; 2], u64)| entry.0 == scrambled;
         let Entry::Vacant(vacant) =
