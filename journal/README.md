@@ -219,6 +219,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [760](760-derive-before-the-verdict.md) Deriving and indexing are jobs on other threads, and a block is derived before its signatures are judged.
 - [761](761-sign-the-load-from-tables.md) The load generator signs from tables, and a report names the busiest thread. Larger limits showed no gain yet.
 - [762](762-a-lane-pauses-while-it-is-not-acknowledged.md) Lanes filled behind a full link, and delayed recovery. A lane now pauses while a quorum does not acknowledge it.
+- [960](960-blocks-grow-with-the-log.md) A block holds 32 ms of the log's recent rate, and voters bound what is in flight by their own.
+- [961](961-the-slowest-machine-sets-the-rate.md) Why 31 machines stalled at 500,000 a second. The window has a slow start, and slow members shed their checks.
 - [980](980-read-the-log-once-while-the-load-runs.md) One more machine checks the settled log while the load runs, in place of every load machine afterwards.
 - [981](981-the-ledger-assigns-heights-to-posters.md) At high rates the ledger tells each member which heights to post. That doubled what it takes.
 - [982](982-what-a-second-look-at-the-archive-found.md) A follower denies nothing while it is behind the ledger, and three more faults around the archive.

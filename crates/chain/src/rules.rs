@@ -36,8 +36,10 @@ pub fn max_skipped_views(committee: &Committee) -> usize {
 impl Load {
     /// The most in one bundle. The largest transaction that any network allows fits.
     pub const BUNDLE_LIMIT: Self = Self { transactions: 1024, bytes: 256 << 10 };
-    /// The most in one block's bundles.
-    pub const BLOCK_LIMIT: Self = Self { transactions: 8192, bytes: 2 << 20 };
+    /// The most in one block's bundles. With a full round of forced transactions, it fits in a batch.
+    pub const BLOCK_LIMIT: Self = Self { transactions: 32_768, bytes: 8 << 20 };
+    /// What a block may always hold. A larger one gets votes only under a load that needs it (E7).
+    pub const BASE_BLOCK: Self = Self { transactions: 8192, bytes: 2 << 20 };
 }
 
 #[cfg(test)]
@@ -47,11 +49,12 @@ mod tests {
     /// If this fails, raise [`PROTOCOL_VERSION`] before updating the other numbers.
     #[test]
     fn the_constants_are_those_of_this_version() {
-        let loads = [Load::BUNDLE_LIMIT, Load::BLOCK_LIMIT].map(|it| (it.transactions, it.bytes));
+        let loads = [Load::BUNDLE_LIMIT, Load::BASE_BLOCK, Load::BLOCK_LIMIT]
+            .map(|it| (it.transactions, it.bytes));
         assert_eq!(PROTOCOL_VERSION, 10);
         assert_eq!((BLOCK_BUNDLES, BLOCK_RECOVERY_NONCES, VIEW_BLOCKS), (1024, 128, 4096));
         assert_eq!((LOG_TIME_AHEAD_MS, LOG_TIME_BEHIND_MS), (2_000, 5_000));
         assert_eq!(LONGEST_SKIP, 6);
-        assert_eq!(loads, [(1024, 256 << 10), (8192, 2 << 20)]);
+        assert_eq!(loads, [(1024, 256 << 10), (8192, 2 << 20), (32_768, 8 << 20)]);
     }
 }

@@ -7,7 +7,7 @@ use larkspur_safety::Misbehaviour;
 use rand_chacha::{ChaCha20Rng, rand_core::Rng};
 
 use crate::{
-    Recipient, Tuning,
+    Load, Recipient, Tuning,
     cadence::Cadence,
     clock::Clock,
     disk::SyncTimer,
@@ -16,6 +16,8 @@ use crate::{
     outbox::Outbox,
     pace::Pace,
     peers::{Buckets, Peers},
+    relief::Relief,
+    scale::Scale,
 };
 
 /// Holds nothing about blocks, views or the log.
@@ -29,9 +31,11 @@ pub struct Context {
     pub cadence: Cadence,
     pub final_demand: FinalDemand,
     pub disk: SyncTimer,
+    pub scale: Scale,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
     pub peers: Peers,
+    pub relief: Relief,
     pub buckets: Buckets,
     pub outbox: Outbox,
 }
@@ -78,6 +82,22 @@ impl Context {
     /// Whether blocks are streaming (Q1), so that work can wait for the next.
     pub fn is_streaming(&self) -> bool {
         self.cadence.is_streaming(self.clock.now_ms, self.block_ms())
+    }
+
+    /// Large blocks (E7): what a full block holds under the present load.
+    pub fn full_block(&self) -> Load {
+        self.scale.full_block(self.clock.now_ms)
+    }
+
+    /// Whether the load has lately been high enough for blocks to grow.
+    pub fn is_load_high(&self) -> bool {
+        self.full_block() != Load::BASE_BLOCK
+    }
+
+    /// Optimistic proposals (L8): the most that a leader may have to serve to every voter. At its least,
+    /// twenty copies take 170 ms on a link of 1 Gbit/s, which the deadline allows for.
+    pub fn optimistic_bytes(&self) -> usize {
+        self.full_block().bytes / 2
     }
 
     /// Whether a peer is reachable, and says that it has caught up.

@@ -93,7 +93,7 @@ impl SyncTimer {
     /// How long blocks queue for the disk. A sync of less than a full block is no queue, however
     /// long it takes, since less load would not shorten it.
     pub fn queue_ms(&self, now_ms: u64) -> u64 {
-        let beyond_bytes = self.syncing_bytes.saturating_sub(Load::BLOCK_LIMIT.bytes) as u64;
+        let beyond_bytes = self.syncing_bytes.saturating_sub(Load::BASE_BLOCK.bytes) as u64;
         self.sync_ms(now_ms) * beyond_bytes / (self.syncing_bytes as u64).max(1)
     }
 

@@ -15,12 +15,8 @@ use crate::admission::cost;
 const BARRED_MS: u64 = 60_000;
 /// A lane's turn has at most this many bundles, so that tiny ones cannot fill a block either.
 const TURN_BUNDLES: usize = BLOCK_BUNDLES / 8;
-/// Optimistic proposals (L8): the most that a leader may have to serve to every voter. On a link of
-/// 1 Gbit/s, twenty copies take 170 ms, which the deadline allows for.
-pub const OPTIMISTIC_BYTES: usize = 1 << 20;
-
-/// That only saves the time that acknowledgements take. A bundle that has no quorum after this long
-/// has been kept from some members, and they would have to fetch it.
+/// Optimistic proposals (L8) only save the time that acknowledgements take. A bundle that has no quorum
+/// after this long has been kept from some members, and they would have to fetch it.
 const OPTIMISTIC_MS: u64 = 500;
 
 /// One lane, as this member sees it.
@@ -115,6 +111,8 @@ pub struct Pool {
     pub lanes: Vec<PooledLane>,
     /// For each of a lane's two queues.
     limit: Load,
+    /// For what it selects (E7).
+    pub block_limit: Load,
     /// The lane whose turn it was when a block last became full.
     cut_off: usize,
 }
@@ -137,7 +135,12 @@ impl Pool {
             is_quiet: false,
         };
         let most = Load::lane_limit(committee);
-        Self { lanes: committee.ids().map(lane).collect(), limit: most + most, cut_off: 0 }
+        Self {
+            lanes: committee.ids().map(lane).collect(),
+            limit: most + most,
+            block_limit: Load::BASE_BLOCK,
+            cut_off: 0,
+        }
     }
 
     /// Adds an unsequenced bundle that came from its own member.
@@ -210,7 +213,7 @@ impl Pool {
         mut optimistic_bytes: usize,
         now_ms: u64,
     ) -> Selection {
-        let (size, most) = (cursors.len(), Load::BLOCK_LIMIT);
+        let (size, most) = (cursors.len(), self.block_limit);
         let share = Load { transactions: most.transactions / size, bytes: most.bytes / size };
         let (mut turn_limit, mut turn_bundles) = (share, (BLOCK_BUNDLES / size).min(TURN_BUNDLES));
         let (mut cursors, mut bundles, mut load) = (cursors.to_vec(), Vec::new(), Load::default());

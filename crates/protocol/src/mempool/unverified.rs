@@ -3,16 +3,14 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::Bundle;
+use larkspur_chain::{Bundle, Load};
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Authenticator;
-
-use super::OPTIMISTIC_BYTES;
 
 /// At either bound they are verified at once. A larger batch would be hardly any cheaper, and with
 /// more bytes the leader could run out of optimism before they are acknowledged (L8).
 const MOST_BUNDLES: usize = 128;
-const MOST_BYTES: usize = OPTIMISTIC_BYTES / 2;
+const MOST_BYTES: usize = Load::BASE_BLOCK.bytes / 4;
 
 pub struct Arrival {
     pub from: MemberId,

@@ -17,16 +17,19 @@ use crate::{Load, admission::cost};
 
 /// With no queue, the window is at least this. Like TCP's initial window, it is only where probing
 /// starts: a smaller one ramps for longer, and a larger one lets more of a sudden overload in.
-const OPEN: u64 = 7 * cost(Load::BLOCK_LIMIT);
+const OPEN: u64 = 7 * cost(Load::BASE_BLOCK);
 /// It is also twice what the present rate needs, so that the rate can double in a few blocks.
 const OPEN_ROUND_TRIPS: u64 = 6;
+/// A committee that cannot certify [`OPEN`] in the median latency that is promised (P3) has no use for
+/// a slow start.
+const SLOW_START_PER_MS: u64 = OPEN / 300;
 /// It never closes, or a queue that load does not explain would stop the committee.
-const LEAST: u64 = cost(Load::BLOCK_LIMIT) / 2;
+const LEAST: u64 = cost(Load::BASE_BLOCK) / 2;
 /// Nor does it narrow below what the committee has shown that it can certify in this time, which
 /// with [`QUEUE_MS`] is within the median latency that is promised (P3).
 const PROVEN_MS: u64 = 250;
 /// That floor is only to carry the peak load, of which this is 350 ms.
-const PROVEN_MOST: u64 = 2 * cost(Load::BLOCK_LIMIT);
+const PROVEN_MOST: u64 = 2 * cost(Load::BASE_BLOCK);
 /// The standing queue that a busy committee keeps: a tenth of the median latency that is promised
 /// (P3), which is about one block.
 pub const QUEUE_MS: u64 = 300 / 10;
@@ -34,6 +37,9 @@ pub const QUEUE_MS: u64 = 300 / 10;
 const CERTIFICATE_DELAYS: u64 = 5;
 /// After this long without a queue, the overload is over, and the capacity may have changed.
 pub const REOPEN_MS: u64 = 2_000;
+/// Under a high load, a queue that has stood for less than this shows no overload, so the window opens
+/// as soon as it is gone. Cold connections and the backlog of a failed view make such queues.
+const TRANSIENT_MS: u64 = 1_000;
 const SAMPLE_MS: u64 = 50;
 /// Rates are means over this many samples. A sample takes at least two thirds of a round trip, so
 /// that is twice the time in which a change of the window shows.
@@ -53,8 +59,12 @@ struct Sample {
 pub struct Window {
     size: u64,
     most: u64,
+    /// Whether blocks have grown with the load (E7).
+    is_load_high: bool,
     /// For how long the mean queue has been under half of [`QUEUE_MS`].
     quiet_ms: u64,
+    /// For how long in all it has been over that, since the committee became busy.
+    queued_ms: u64,
     /// The highest mean rate since the queue was last over [`PROVEN_MS`]. A queue that long shows
     /// that the capacity may have fallen.
     proven_per_ms: u64,
@@ -76,8 +86,10 @@ impl Window {
     pub fn new(lanes: usize, most: u64) -> Self {
         Self {
             most,
+            is_load_high: false,
             size: OPEN,
             quiet_ms: REOPEN_MS,
+            queued_ms: 0,
             proven_per_ms: 0,
             level: OPEN,
             batches: VecDeque::new(),
@@ -91,6 +103,10 @@ impl Window {
 
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    pub fn set_most(&mut self, most: u64, is_load_high: bool) {
+        (self.most, self.is_load_high) = (most, is_load_high);
     }
 
     /// The queue at a quorum, as of the last step.
@@ -124,7 +140,7 @@ impl Window {
     }
 
     fn uncertified_share(&self, lane: MemberId) -> u64 {
-        let at_once = cost(Load::BLOCK_LIMIT).min(2 * self.size / self.lately.len() as u64);
+        let at_once = cost(Load::BASE_BLOCK).min(2 * self.size / self.lately.len() as u64);
         self.level.min(at_once + self.lately[lane.index()])
     }
 
@@ -184,16 +200,28 @@ impl Window {
         // A member that pauses now and then shows a queue at any load. The rate would then follow
         // the window down, and the window the rate.
         self.proven_per_ms = per_ms.max(if queue_ms > PROVEN_MS { 0 } else { self.proven_per_ms });
-        let ideal = ideal.max(PROVEN_MOST.min(self.proven_per_ms * PROVEN_MS));
+        let proven = self.proven_per_ms * PROVEN_MS;
+        let ideal = ideal.max(if self.is_load_high { proven } else { proven.min(PROVEN_MOST) });
         let newest = self.samples[0];
         self.quiet_ms = if 2 * queue_ms > QUEUE_MS { 0 } else { self.quiet_ms + newest.ms };
-        let size = if newest.queue > QUEUE_MS * newest.ms {
+        let is_queueing = newest.queue > QUEUE_MS * newest.ms;
+        self.queued_ms = if self.is_busy() { self.queued_ms } else { 0 };
+        let has_queue = 2 * newest.queue > QUEUE_MS * newest.ms;
+        self.queued_ms += if has_queue { newest.ms } else { 0 };
+        let has_passed = self.is_load_high && self.queued_ms < TRANSIENT_MS && !has_queue;
+        let size = if is_queueing {
             ideal.min(self.size)
-        } else if self.is_busy() {
+        } else if self.is_busy() && !has_passed {
             ideal.max(self.size)
         } else {
             let open = OPEN.max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
-            ideal.max(open.clamp(self.size - self.size / 32, self.size + self.size / 8))
+            let open = open.clamp(self.size - self.size / 32, self.size + self.size / 8);
+            // Slow start: a window that is nearly full grows by what is certified, and so doubles
+            // in the time that a certificate takes. One that a queue has narrowed reopens gently.
+            let is_full = 3 * newest.uncertified > 2 * newest.size;
+            let is_fast = newest.certified >= SLOW_START_PER_MS * newest.ms;
+            let doubles = is_full && is_fast && !has_queue && self.size >= OPEN;
+            ideal.max(open).max(if doubles { self.size + newest.certified } else { 0 })
         };
         self.size = size.min(self.most);
     }

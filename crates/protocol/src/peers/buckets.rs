@@ -57,8 +57,8 @@ impl Buckets {
     pub fn new(committee: &Committee, now_ms: u64) -> Self {
         let lane_bytes = Load::lane_limit(committee).bytes;
         // A full lane, and four blocks for all else that is on its way.
-        let capacity = (lane_bytes + 4 * Load::BLOCK_LIMIT.bytes) as i64;
-        let serving_capacity = (lane_bytes + 2 * Load::BLOCK_LIMIT.bytes) as i64;
+        let capacity = (lane_bytes + 4 * Load::BASE_BLOCK.bytes) as i64;
+        let serving_capacity = (lane_bytes + 2 * Load::BASE_BLOCK.bytes) as i64;
         let full = Bucket {
             tokens: capacity,
             throttled_until_ms: None,
@@ -119,9 +119,9 @@ impl Buckets {
     }
 
     /// A batch from elsewhere does not say whose bundles it was made of, so all are refunded.
-    pub fn on_adopted(&mut self) {
+    pub fn on_adopted(&mut self, bytes: usize) {
         for peer in 0..self.buckets.len() as u8 {
-            self.refund(MemberId(peer), Load::BLOCK_LIMIT.bytes);
+            self.refund(MemberId(peer), bytes.max(Load::BASE_BLOCK.bytes));
         }
     }
 
@@ -157,7 +157,7 @@ impl Buckets {
     /// Throttling (F3): throttles the peers whose buckets are negative, but leaves a quorum to be
     /// read. Any peer may already have sent the `behind_blocks` that this member has yet to sequence.
     fn throttle(&mut self, clock: &Clock, behind_blocks: u64, absent: MemberSet) {
-        let behind = behind_blocks.min(u32::MAX.into()) as i64 * Load::BLOCK_LIMIT.bytes as i64;
+        let behind = behind_blocks.min(u32::MAX.into()) as i64 * Load::BASE_BLOCK.bytes as i64;
         for Bucket { tokens, throttled_until_ms, repeats_until_ms, .. } in &mut self.buckets {
             let is_read = throttled_until_ms.is_none_or(|until_ms| clock.passed(until_ms, 0));
             let repeated = if *repeats_until_ms > Some(clock.now_ms) { self.lane_bytes } else { 0 };

@@ -56,7 +56,7 @@ fn forged_bundles(context: &mut Context) -> Vec<Arc<Bundle>> {
     let scalar_at = bytes.len() - 32;
     bytes[scalar_at] ^= 1;
     let forged = Transaction::from_bytes(bytes).expect("only its signature has changed");
-    let count = (Load::BLOCK_LIMIT.transactions - 1) / context.honest.len();
+    let count = (Load::BASE_BLOCK.transactions - 1) / context.honest.len();
     let mut many = vec![context.transaction(); count.min(Load::BUNDLE_LIMIT.transactions)];
     many[0] = forged;
     let cursor = Cursor { incarnation: u64::MAX, sequence: 0 };

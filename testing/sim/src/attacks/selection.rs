@@ -134,7 +134,7 @@ impl Behavior for Overfull {
         let forgery = self.forgeries.of(&block, |block| {
             block.bundles = self.names.clone();
             for name in block.bundles.iter_mut().filter(|_| block.view.0.is_multiple_of(2)) {
-                name.load.bytes = Load::BLOCK_LIMIT.bytes / self.names.len();
+                name.load.bytes = Load::BASE_BLOCK.bytes / self.names.len();
             }
             block.bundles = interleave(&context.committee, block.id().height, &block.bundles);
         });
@@ -142,7 +142,7 @@ impl Behavior for Overfull {
     }
 
     fn on_tick(&mut self, context: &mut Context, _: Status) {
-        if self.names.len() * LARGE_BYTES < 4 * Load::BLOCK_LIMIT.bytes {
+        if self.names.len() * LARGE_BYTES <= Load::BLOCK_LIMIT.bytes {
             let cursor = Cursor { incarnation: 1 << 62, sequence: self.names.len() as u64 };
             let bundle = context.bundle(cursor, LARGE_BYTES);
             self.names.push(*bundle.name());

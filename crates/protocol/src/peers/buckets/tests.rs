@@ -6,7 +6,7 @@ use crate::Now;
 const PEER: MemberId = MemberId(1);
 const NOBODY: MemberSet = MemberSet(0);
 const MIB: usize = 1 << 20;
-const FULL_BYTES: usize = Load::BLOCK_LIMIT.bytes;
+const FULL_BYTES: usize = Load::BASE_BLOCK.bytes;
 
 /// The buckets of a committee, and how much a lane holds: 9 MiB with 31 members.
 fn buckets(members: u8) -> (Buckets, usize) {
