@@ -16,6 +16,7 @@ mod links;
 mod metrics;
 pub mod operator;
 mod plans;
+mod progress;
 mod pruning;
 mod readiness;
 mod reload;

@@ -18,6 +18,7 @@ use crate::{
     driver::{Clocks, Disk, Driver},
     hold::{HOLD_MS, Hold},
     keys::Seat,
+    progress::Progress,
     witnessing,
     workers::Workers,
 };
@@ -87,6 +88,7 @@ impl Process<'_> {
             hold: if is_level { Hold::AT_A_SWITCH } else { Hold::default() },
             failed_views: 0,
             closing_proof: None,
+            progress: Progress::if_wanted(),
         };
         // As a task, the replica shares a thread with the links, and a message wakes no other.
         let stop = self.stop.clone();
