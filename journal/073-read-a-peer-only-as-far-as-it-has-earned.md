@@ -8,7 +8,7 @@ caught lying. A lower rate is no answer: one honest lane may need all of it.
 
 What tells an honest peer from a flooder is that its bytes turn up in the log. So each peer has a
 budget, which its messages spend and its sequenced bundles refill
-([F1 to F5](../docs/spec/protocol.md#floods)). The core keeps it, so the simulator covers it, and
+([F1 to F5](../docs/spec/timing.md#floods)). The core keeps it, so the simulator covers it, and
 fails any run in which an honest peer goes unread. The link only obeys.
 
 - An overdrawn peer is not read, but keeps its link, until its heartbeats have gone unread for 6 s. Were we

@@ -363,7 +363,7 @@ What is left:
 
 The last runs on 31 machines are of `fd7cac6`: four seeds, and 141 million transactions. **Two seeds
 passed. The other two had one violation each**, and were not run again. No transaction was lost, moved,
-forged or settled twice. [R8](../docs/spec/protocol.md#coming-back) and the limit on how fast intake rises came after that commit, and have
+forged or settled twice. [R8](../docs/spec/recovery.md#falling-behind) and the limit on how fast intake rises came after that commit, and have
 been audited on one machine only.
 
 | run | commit | transactions | faults | violations |

@@ -13,7 +13,7 @@ was read at 32 MiB a second. Yet `flood-bundles` was the worst attack on 31 mach
 - **A rate that grows with the log, the same for all.** Each flooder could then send as much as the whole committee.
 - **A bucket in the link,** which could charge a frame before it is decoded. The simulator would no longer cover it, and could not fail a run
   in which an honest peer is throttled.
-- **A bucket in the replica, with refunds for what is useful.** We built only this one ([F1 to F4](../docs/spec/protocol.md#floods)).
+- **A bucket in the replica, with refunds for what is useful.** We built only this one ([F1 to F4](../docs/spec/timing.md#floods)).
 
 ## What it replaces
 

@@ -6,7 +6,7 @@ A certificate took three rounds after the proposal: votes, order votes and share
 round decides nothing: once a quorum has order-voted, the block is committed. So a share can travel with the order vote.
 
 The difficulty is P7. It rested on an honest member signing one header a height. A member that signs before the commit must sometimes sign a
-second, when the view fails, and evidence must still never name it. [The specification](../docs/spec/protocol.md#early-certificates) has the rules
+second, when the view fails, and evidence must still never name it. [The specification](../docs/spec/safety.md#early-certificates) has the rules
 (B7, C7 to C10, A1 to A3) and the proofs. This entry has the choices.
 
 ## Does a view's first block have to commit first?

@@ -7,7 +7,7 @@ which was false: a member can withhold its early share without giving up the vie
 The leader's client got an early certificate, and the other three then certified a rival. Nobody was Byzantine. Asking the ledger ([188](188-members-on-old-disks-did-not-ask-the-ledger.md)) does not help, as nothing had been posted.
 
 **Cause.** Joining takes what a quorum knows at that moment. A share that is on its way to a slow member is not among that, and can still become part of a certificate afterwards.
-So a member on an old disk is faulty for longer than it looks, and the run has two faults at once. [The specification](../docs/spec/protocol.md#old-disks-in-turn) has the run, and the argument.
+So a member on an old disk is faulty for longer than it looks, and the run has two faults at once. [The specification](../docs/spec/recovery.md#old-disks-in-turn) has the run, and the argument.
 
 **What we tried.** Each was played with the script in `crates/protocol/tests/old_disks.rs`, unless it says otherwise.
 

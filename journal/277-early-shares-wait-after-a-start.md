@@ -5,7 +5,7 @@ It found that a member can withhold only its *early* share, which no rule for li
 
 **Cause.** Joining takes what a quorum knows at that moment. What the member signed and forgot can still become part of a certificate, a TC or a commit afterwards.
 
-**Fix.** [R12 to R14](../docs/spec/protocol.md#old-disks-in-turn). They only withhold early shares and drop a restarted member's order votes, so the model checker's runs include all that they allow. We did not add them to it.
+**Fix.** [R12 to R14](../docs/spec/recovery.md#old-disks-in-turn). They only withhold early shares and drop a restarted member's order votes, so the model checker's runs include all that they allow. We did not add them to it.
 They differ from what the checker proposed:
 
 | proposed | built | why |

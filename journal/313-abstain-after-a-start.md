@@ -5,7 +5,7 @@ An independent checker and an independent tester then scripted three more, one o
 
 **Cause.** A member that started could vote in views in which it had already signed. It also said ready while its timeouts could still hide an order vote. So it stayed faulty for a term after it looked well, and faults added up.
 
-**Fix.** [R12](../docs/spec/protocol.md#old-disks-in-turn) is new, and has an argument. A member abstains in every view that a quorum's answers show may have begun. It says ready once it has committed a block made after its start, and has given up those views on disk.
+**Fix.** [R12](../docs/spec/recovery.md#old-disks-in-turn) is new, and has an argument. A member abstains in every view that a quorum's answers show may have begun. It says ready once it has committed a block made after its start, and has given up those views on disk.
 Until then it counts toward f, and afterwards it does not. The rule reads no clock. R13 and R14 are not needed for the argument. They stay, as they prevent the shortest runs in which nobody waits for ready.
 
 The fresh block is normally the one with the start nonce. A leader could leave that out, so the member also opens its lane with an empty bundle, which becomes due like any other. That serves R3 too, and so fixes another known issue:

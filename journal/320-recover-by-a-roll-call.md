@@ -6,7 +6,7 @@ and the committee never voted again. From 26 to 50 confirmations never settled, 
 **Cause.** A recovering member waited for a quorum to commit its nonce (R3), and no quorum was left. The confirmations that did not settle were those of the last blocks.
 They had early certificates, or final shares that the kill had scattered. The ledger takes only final certificates, and those need a quorum's shares, so the survivor could not post them.
 
-**Fix.** The roll call (R15, R16), which [the specification](../docs/spec/protocol.md#more-than-f-lost-disks) proves. A recovering member asks all the others who else is recovering. It then gives up each
+**Fix.** The roll call (R15, R16), which [the specification](../docs/spec/recovery.md#more-than-f-lost-disks) proves. A recovering member asks all the others who else is recovering. It then gives up each
 view that all the survivors have given up, and signs again once that is beyond all that it may have forgotten. The next view extends the survivors' highest QC, so those blocks are committed, certified and posted.
 A member also counts its highest QC as signed (R7) until it has a header from a view that it has not given up, as it may have forgotten shares up to there.
 

@@ -2,7 +2,7 @@
 //!
 //! Leaders propose [`Block`]s, which refer to [`Bundle`]s of transactions. [`ChainState`] says which
 //! blocks may extend a chain, and [`Log`] turns each committed block into a batch, the same on every
-//! member. Rule numbers (B1, S2, ...) are those of `docs/spec/protocol.md`.
+//! member. Rule numbers (B1, S2, ...) are those of `docs/spec/safety.md`.
 //!
 //! | file | decides | rules |
 //! |---|---|---|

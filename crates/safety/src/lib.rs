@@ -12,7 +12,7 @@
 //! The `hostile_caller` target in `testing/fuzz` tests the claim against a caller that does
 //! anything else.
 //!
-//! Rule numbers are those of `docs/spec/protocol.md`. Read the files in this order:
+//! Rule numbers are those of `docs/spec/safety.md` and `recovery.md`. Read the files in this order:
 //!
 //! | file | decides | rules |
 //! |---|---|---|
