@@ -42,7 +42,7 @@ The seven cases kept the promise, with a worst p50 of 276 ms and a worst p99 of 
 At `316cfc1` the machine's host was short of CPU, so both builds were slow. 31 members had a p50 of 332 ms (246 to 341) and a p99 of 705 (378 to 802), against 289 (234 to 327) and 420 (337 to 716) for `7351ada`.
 Two runs of three missed the latency promise, for each build. The seven cases kept it, with a worst p50 of 270 ms and a worst p99 of 729.
 
-The ledger also needs twice the disk, and twice the memory for ids. [The changelog](../CHANGELOG.md#formats-and-protocols) lists the changes of format, and each bug's entry in the journal has its other costs.
+The ledger also needs twice the disk, and twice the memory for ids. The changelog of `df182bc1` lists the changes of format, and each bug's entry in the journal has its other costs.
 
 ## The committee
 
