@@ -38,7 +38,7 @@ The price is that the creation code can never change for a network that is runni
 ## Sending
 
 The spike's poster used alloy's cached nonces, and left a gap after a refused call or a reorganisation. Tracking receipts needs a case for each way in which a transaction can vanish.
-The sender now tracks nothing but its last fees: it reads the contract, and sends what is still needed (X5). Deploying, forcing, closing and posting share that loop.
+The sender now tracks nothing but its last fees: it reads the contract, and sends what is still needed (U5). Deploying, forcing, closing and posting share that loop.
 
 ## Dead
 

@@ -130,7 +130,7 @@ impl Client {
         Ok(Some(Inclusion::SettledAhead(proof)))
     }
 
-    /// Fate on Ethereum (X6). The contract knows what was forced, but only a follower knows the log.
+    /// Fate on Ethereum (U6). The contract knows what was forced, but only a follower knows the log.
     pub(crate) async fn fate_on_ethereum(&self, transaction: &Transaction) -> Result<Fate, Error> {
         let (id, node, options) = (*transaction.id(), self.node()?, &self.network.options);
         // The round comes first, so that the look-up sees at least what that settled.

@@ -85,7 +85,7 @@ const SALT: B256 = B256::ZERO;
 /// What `contracts/src` compiles to. `contracts/build.sh` fails if it is not.
 const CREATION_CODE: &str = include_str!("../Settlement.hex");
 
-/// Where the contract of a network with this first committee is, or will be (X1). The address depends
+/// Where the contract of a network with this first committee is, or will be (U1). The address depends
 /// on the code and all of the constructor's arguments, and on nothing else: not on who deploys it, and
 /// not on the ledger that `first` names.
 pub fn contract_for(

@@ -1,4 +1,4 @@
-//! Compares the contract with a member's log (X3), and shows the member the last posted header (R5).
+//! Compares the contract with a member's log (U3), and shows the member the last posted header (R5).
 
 use std::{convert::Infallible, mem::discriminant, time::Duration};
 

@@ -1,4 +1,4 @@
-//! The connection to a node, and the comparison of its chain with the committee file (X1).
+//! The connection to a node, and the comparison of its chain with the committee file (U1).
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 

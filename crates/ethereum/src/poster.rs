@@ -1,4 +1,4 @@
-//! A watcher's posts (X4): one certified header a round, which also closes that round.
+//! A watcher's posts (U4): one certified header a round, which also closes that round.
 
 use std::{
     convert::Infallible,

@@ -1,4 +1,4 @@
-//! Reading rounds and forced slots (X2).
+//! Reading rounds and forced slots (U2).
 
 use alloy::{primitives::U256, providers::Provider, rpc::types::Filter, sol_types::SolEvent};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};

@@ -1,4 +1,4 @@
-//! Getting one call into a block (X5).
+//! Getting one call into a block (U5).
 //!
 //! A caller never waits for a receipt. It reads the contract at the latest block, and offers its call
 //! for as long as that is still needed. So a transaction that was dropped, outbid, reorganised away or

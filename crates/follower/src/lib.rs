@@ -113,7 +113,7 @@ impl Follower {
             let (log, role) = (shared.reader.clone(), larkspur_base::Role::NonMember);
             let (poster, mut alarms) =
                 (shared.ledger.run_poster(log, role), shared.alarms.subscribe());
-            // The stand-in refuses a log that breaks a rule. A contract cannot tell (X4).
+            // The stand-in refuses a log that breaks a rule. A contract cannot tell (U4).
             // Either side of a fork may be posted: that is how the ledger comes to decide it.
             let is_own_fault = |alarm: &Alarm| alarm.fork_in_epoch.is_none();
             let has_contract = shared.config.committee.file().ledger.contract().is_some();

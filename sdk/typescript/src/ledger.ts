@@ -367,7 +367,7 @@ export class Ledger {
     return verifyFinalRound(this.committee, bytes, digest);
   }
 
-  /** On Ethereum, the round by which the transaction is dead if nothing is found of it (X6). */
+  /** On Ethereum, the round by which the transaction is dead if nothing is found of it (U6). */
   async #decidingRound(node: EthereumNode, transaction: Transaction, options: CallOptions) {
     if (!transaction.ledgerOnly && !this.#isOwnFollower) return undefined;
     const round = transaction.ledgerOnly

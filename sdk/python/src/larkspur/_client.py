@@ -612,7 +612,7 @@ class Client:
         return Dead(absence)
 
     async def _deciding_round(self, node: EthereumNode, tx: Transaction) -> FinalRound | None:
-        """On Ethereum, the round by which the transaction is dead if nothing is found (X6)."""
+        """On Ethereum, the round by which the transaction is dead if nothing is found (U6)."""
         if not (tx.ledger_only or (self.options.is_own_follower and self.options.ledger_url)):
             return None
         final = await (node.newest() if tx.ledger_only else self.final_round())

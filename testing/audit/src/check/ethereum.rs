@@ -9,7 +9,7 @@ impl Checker<'_> {
         self.committee.ledger.key().is_none()
     }
 
-    /// Every round is the contract's, and nobody showed one before it was final (X2).
+    /// Every round is the contract's, and nobody showed one before it was final (U2).
     pub(super) fn check_on_chain(&mut self) {
         for (index, round) in self.log.rounds.iter().enumerate() {
             let (number, finalized) = (round.header.round, self.faults.seen.finalized.get(index));
