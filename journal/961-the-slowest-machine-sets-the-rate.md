@@ -40,6 +40,9 @@ The simulator timed each change alone: 16 members on 5 Gbit/s, with each transac
 The spares cost two checks in seven there, and two in twelve with 31 members. We kept them because machines differ, and members agree on relief only roughly. With and without the window's changes, the stockpile attack gave the same
 figures in three seeds, at 1 Gbit/s and at 300 Mbit/s. At first the passing queue counted at any load. That took a light client's median beside one flooded member from 296 to 313 ms, so it now needs a high load.
 
+The table's slow start, which is also that of the runs below, acted at any rate. In the model of a slow committee spread over the world it then overshot, to 1,231 ms against a bound of 690.
+It now needs an open window and a rate of 160,000 a second.
+
 ## On 31 machines, with all of this
 
 Members had default settings. This build also had cheaper blocks and striped posting, and the hosts took less, so the gain is not this entry's alone. The leader and nine others failed at 6 s, and returned at 11 s.
