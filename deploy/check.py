@@ -149,7 +149,8 @@ def check_every_named_metric_is_exported(network):
     texts = {"alerts.yml": ALERTS, "dashboard.json": DASHBOARD}
     texts |= {name: (DOCS / name).read_text() for name in ("monitoring.md", "runbook.md")}
     for source, text in texts.items():
-        named = set(re.findall(r"\blarkspur_\w+", text))
+        # A name before `::` is a crate's, in a filter for logs.
+        named = set(re.findall(r"\blarkspur_\w+\b(?!::)", text))
         # Only a watcher on Ethereum has these. The system tests of posting look for them.
         named = {name for name in named if not name.startswith("larkspur_watcher_poster_")}
         assert named and named <= exported, f"{source} names {named - exported}"
