@@ -38,6 +38,11 @@ The planted bugs and the lints keep their normal priority, as they are long chai
 
 Latency shows no difference, and the same work takes a tenth more CPU time, as the caches are shared. So the checks that fill their cores or judge throughput lend none.
 
+## The first whole run
+
+It took 1,014 s, with about a hundred more tests and a new check of installs that uses 1,547 s of CPU. The builds, now without debug information, ended at 262 s. No timed check failed on time.
+The campaigns stopped at a failing seed after 2,810 s of CPU, which is about half. From then on a third of the machine was idle for 290 s, so the rest should add little.
+
 ## Also
 
 - A run left 150 temporary directories, or 9 GB. Tests dropped their directory before their store, which then created it again (W21). Nextest now runs each test in a directory that it removes.
