@@ -217,6 +217,23 @@ test("a key is only text, and two keys are two payments", async () => {
   assert.equal(new Set(payments.map((it) => it.transaction.id)).size, keys.length);
 });
 
+test("a proof is kept although a later one contradicts it", async () => {
+  const dir = join(network.scratch, "rivals");
+  const ledger = { waitFate: silent };
+  const pay = (submit) => new Wallet({ committee, submit }, sender, dir, { ledger }).pay("k", "x");
+  const confirmed = (text) => ({
+    status: "confirmed",
+    preconfirmation: { bytes: Buffer.from(text) },
+  });
+  const later = await pay(
+    async () => (await pay(async () => confirmed("first")), confirmed("second")),
+  );
+  assert.deepEqual(
+    [fs.readFileSync(join(dir, "6b.0.proof"), "utf8"), `${later.proof}`],
+    ["first", "second"],
+  );
+});
+
 test("a till takes only the payment that it expects", async () => {
   const wallet = new Wallet(client, sender, join(network.scratch, "till"));
   const [paid, other] = await Promise.all([wallet.pay("a", "pay 5"), wallet.pay("b", "pay 5")]);

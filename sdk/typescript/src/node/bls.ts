@@ -36,17 +36,19 @@ export function blsSum(keys: readonly BlsKey[]): BlsKey {
  * that two bad signatures cannot cancel out.
  */
 export function blsHolds(dst: string, all: readonly Signed<BlsKey>[]): boolean {
-  let [signatures, product] = [new mcl.G1(), new mcl.GT()];
-  product.setInt(1);
-  for (const [index, { key, message, signature }] of all.entries()) {
-    const signed = point(mcl.deserializeHexStrToG1, signature);
-    if (!signed || key.isZero()) return false;
+  const signatures = all.map(({ signature }) => point(mcl.deserializeHexStrToG1, signature));
+  if (!signatures.every((it) => it !== undefined) || all.some(({ key }) => key.isZero()))
+    return false;
+  const weights = all.map((_, index) => {
     const weight = new mcl.Fr();
     weight.setLittleEndian(index === 0 ? Uint8Array.of(1) : randomBytes(16));
-    signatures = mcl.add(signatures, mcl.mul(signed, weight));
-    product = mcl.mul(product, mcl.millerLoop(mcl.mul(hashToG1(dst, message), weight), key));
-  }
-  return mcl.finalExp(mcl.mul(product, mcl.millerLoop(mcl.neg(signatures), GENERATOR))).isOne();
+    return weight;
+  });
+  const pairs = all.map(({ key, message }, index) =>
+    mcl.millerLoop(mcl.mul(hashToG1(dst, message), weights[index]!), key),
+  );
+  pairs.push(mcl.millerLoop(mcl.neg(mcl.mulVec(signatures, weights)), GENERATOR));
+  return mcl.finalExp(pairs.reduce((product, pair) => mcl.mul(product, pair))).isOne();
 }
 
 /** RFC 9380. mcl's own function has a fixed tag, and its map already clears the cofactor. */

@@ -35,7 +35,7 @@ export class Committee implements CommitteeFile {
   readonly #keys: BlsKey[];
   readonly #goodCertificates = new Set<string>();
 
-  /** Checks a committee file, with every proof of possession. That blocks for 4 ms a member, or 25 in a browser. */
+  /** Checks a committee file, with every proof of possession. That blocks for about 6 ms a member, or 50 in a browser. */
   static parse(source: string | Uint8Array): Committee {
     // By default the decoder would hide a byte order mark, which the specification forbids.
     const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
