@@ -168,6 +168,9 @@ These twenty decisions still shape the design. The sections after this one list 
 - [105](105-sign-and-verify-in-worker-threads.md) In Node, the SDK streams over gRPC, and signs and verifies in worker threads.
 - [106](106-one-future-for-many-transactions.md) In Python, many transactions share one future.
 - [1040](1040-a-feed-tries-a-rival-beside-its-source.md) A feed leaves a source only when a rival, read beside it, is faster.
+- [1041](1041-a-payment-has-a-key.md) A wallet knows a payment by its key, and writes each attempt once, with no lock.
+- [1042](1042-a-feed-of-chosen-senders.md) A feed of chosen senders has an excerpt of every batch, with one proof for all its entries.
+- [1043](1043-time-each-call-through-each-interface.md) HTTP takes many transactions in a call, and Node checks a committee's keys together.
 - [611](611-a-stream-goes-back-and-never-skips.md) A stream sends all that is unconfirmed again, and breaks rather than skip a transaction.
 - [612](612-pending-was-said-of-new-transactions.md) The SDKs said `pending` of transactions that no member had taken.
 
