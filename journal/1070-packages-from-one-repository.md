@@ -15,4 +15,5 @@ We guessed that `publish = false` only stops publishing. It also keeps a crate o
 The second repeats the version and the dependencies, so `tools/check-versions` compares them. The SDK's own manifest is packed too, as Node resolves `#primitives` by the nearest one.
 
 **The check.** `cargo install` in the checkout's target directory would replace the binary that other checks are running. So the check has its own, and shares only Cargo's build directory, as the planted bugs do.
-The program that uses the Rust SDK has other features and another profile, and builds its dependencies afresh. The first run took 18 core-minutes in all, and the four payments 15 s.
+The program that uses the Rust SDK has other features and another profile, and builds its dependencies afresh. With the tests' profile the installs took 18 core-minutes, and 26 beside the other checks, which also waited for the build directory.
+With our own crates unoptimised they take 8, and the binary 65 s on three cores. The four payments take about 15 s.

@@ -19,8 +19,9 @@ program typescript js >"$home/project/pay.mjs"
 program python python >"$home/project/pay.py"
 
 # The binary shares the tests' builds of third-party crates. tools/planting.py explains the wrapper.
+# Our own crates are not optimised, as that would be most of this check's time.
 export CARGO_TARGET_DIR=$home/target
-CARGO_BUILD_BUILD_DIR=$target RUSTC_WORKSPACE_WRAPPER=/usr/bin/env \
+CARGO_BUILD_BUILD_DIR=$target RUSTC_WORKSPACE_WRAPPER=/usr/bin/env CARGO_PROFILE_DEV_OPT_LEVEL=0 \
   cargo install --quiet --locked --debug --root "$home" --path "$home/source/crates/cli"
 
 # The Rust SDK. Building a program from the packages verifies them.
