@@ -20,6 +20,9 @@ const FAULTS: &str = "\
 3500,wipe,3,
 ";
 
+const MERGE: &str = "check --merge out/load-0.tally out/load-1.tally --events out/ledger.events \
+                     out/member-0.events out/member-1.events out/member-2.events out/member-3.events";
+
 const CHECKER_OFFSET: u16 = 2;
 
 /// Killed when dropped, so that a test that fails leaves nothing running.
@@ -52,7 +55,7 @@ fn init(dir: &Path) -> u16 {
     let offsets = || {
         [0, 1, CHECKER_OFFSET]
             .into_iter()
-            .chain((1..=3).flat_map(|kind| kind * 100..kind * 100 + 4))
+            .chain((1..=3).flat_map(|kind| kind * 100..kind * 100 + 8))
     };
     let is_free =
         |&base: &u16| offsets().all(|it| TcpListener::bind(("127.0.0.1", base + it)).is_ok());
@@ -77,17 +80,26 @@ fn one_checker_follows_the_ledger_and_judges_every_history() {
     play(true);
 }
 
-fn play(has_checker: bool) {
+#[test]
+fn hosts_replace_members_and_rotate_keys() {
     let dir = tempfile::tempdir().unwrap();
-    let dir = dir.path();
+    let report = report_of(dir.path(), "0,replace,0 1,\n0,rotate,all,\n", 20, false);
+    assert!(report["epochs"] == 3 && report["settled"] == report["confirmed"], "{report}");
+    assert_eq!(report["faults"][0]["members"], json!([0, 1]));
+    assert_eq!(report["unexpected_exits"], json!([]));
+    let joiners_log = fs::read_to_string(dir.path().join("out/member-0-2.log")).unwrap();
+    assert!(joiners_log.contains("starting member=0 epoch=3"), "{joiners_log}");
+}
+
+fn report_of(dir: &Path, faults: &str, seconds: u32, has_checker: bool) -> Value {
     let port = init(dir) + CHECKER_OFFSET;
     let checker = if has_checker { format!("--checker 127.0.0.1:{port}") } else { String::new() };
-    fs::write(dir.join("faults.csv"), FAULTS).unwrap();
+    fs::write(dir.join("faults.csv"), faults).unwrap();
     let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() + 8000;
     let host = |part: &str| {
         let arguments = format!(
             "host {part} --net net --dir {} --out out --start-unix-ms {start_ms} --loads 2 \
-             --rate 200 --seconds 8 --round-seconds 1 --faults faults.csv {checker}",
+             --rate 200 --seconds {seconds} --round-seconds 1 --faults faults.csv {checker}",
             part.replace(' ', "-")
         );
         Running(command(dir, &arguments).spawn().unwrap())
@@ -97,20 +109,21 @@ fn play(has_checker: bool) {
     for mut load in ["load 0", "load 1"].map(host).into_iter().chain(checker) {
         assert!(load.0.wait().unwrap().success());
     }
-    let logs = ["ledger", "member-0", "member-1", "member-2", "member-3"]
-        .map(|it| format!("out/{it}.events"));
-    let read = |log: &str| fs::read_to_string(dir.join(log)).unwrap();
     for mut server in servers {
         kill_process(Pid::from_child(&server.0), Signal::TERM).unwrap();
         assert!(server.0.wait().unwrap().success());
     }
     assert!(!dir.join("member-0").exists() && !dir.join("load-0").exists());
 
-    let merge =
-        format!("check --merge out/load-0.tally out/load-1.tally --events {}", logs.join(" "));
-    let (exit, printed) = run(dir, &merge);
+    let (exit, printed) = run(dir, MERGE);
     assert_eq!(exit, 0, "{printed}");
-    let report: Value = serde_json::from_str(&printed).unwrap();
+    serde_json::from_str(&printed).unwrap()
+}
+
+fn play(has_checker: bool) {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    let report = report_of(dir, FAULTS, 8, has_checker);
     assert!(report["offered"] == 1600 && report["confirmed"] != 0, "{report}");
     assert!(
         report["settled"] == report["confirmed"] && report["cpu_us_per_tx"].is_f64(),
@@ -122,10 +135,11 @@ fn play(has_checker: bool) {
     assert_eq!(json!(hit[2..]), json!([[], [], [3], [3]]));
     assert_eq!(report["unexpected_exits"], json!([]));
 
-    let log = read(&logs[4]);
+    let path = dir.join("out/member-3.events");
+    let log = fs::read_to_string(&path).unwrap();
     let without_wipe: Vec<_> = log.lines().filter(|line| !line.contains(r#""row":5"#)).collect();
-    fs::write(dir.join(&logs[4]), without_wipe.join("\n")).unwrap();
-    let (exit, printed) = run(dir, &merge);
+    fs::write(path, without_wipe.join("\n")).unwrap();
+    let (exit, printed) = run(dir, MERGE);
     assert!(exit == 1 && printed.contains("3500,wipe,3,: only 4 of 5 hosts"), "{printed}");
 }
 

@@ -92,7 +92,13 @@ impl Keys {
     /// Fresh keys for the same member, which open the same data.
     #[must_use]
     pub fn successor(&self) -> Self {
-        Self { first_identity: Some(self.first_identity()), ..Self::generate() }
+        Self::generate().replacing(self)
+    }
+
+    /// These keys, as the successors of `old`.
+    #[must_use]
+    pub fn replacing(self, old: &Self) -> Self {
+        Self { first_identity: Some(old.first_identity()), ..self }
     }
 
     /// The member's number in the network's first committee, whatever keys it has now.

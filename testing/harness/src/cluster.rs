@@ -247,7 +247,7 @@ impl Cluster {
             servers,
             anvil,
             ethereum: None,
-            changes: changes::Changes::new(&committee, &options.binary),
+            changes: changes::Changes::new(&committee, &options.binary, &logs),
             network: Some(network),
             machine: None,
             _snapshots: None,

@@ -1,9 +1,13 @@
 //! Changes of committee, made as the operators would make them. Each runs beside the schedule, so
 //! that other faults can hit it.
+//!
+//! On many machines, every host keeps a copy of every member's folder, and works out the same keys and
+//! plan. The ledger's host signs for all, and submits the plan.
 
 use std::{
     collections::BTreeMap,
     fs,
+    net::IpAddr,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
@@ -16,12 +20,13 @@ use larkspur_proof::{
     Committee, CommitteeFile, Committees, MemberEntry, MemberId, MemberSet, Plan,
 };
 use rustix::process::Signal;
+use sha2::{Digest, Sha256};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     Cluster,
-    network::{self, Spare},
+    network::Spare,
     server::{Health, Server, Surroundings},
 };
 use crate::{
@@ -29,6 +34,7 @@ use crate::{
     error::{Doing, failed},
     events::{self, Node},
     faults::Action,
+    layout::Endpoints,
 };
 
 const POLL: Duration = Duration::from_millis(100);
@@ -42,6 +48,7 @@ pub(super) struct Changes {
     known: Committees,
     /// What joiners run.
     binary: PathBuf,
+    logs: PathBuf,
     /// Ends once the epoch has closed.
     under_way: Option<AbortOnDropHandle<Committees>>,
     /// Each with its name.
@@ -50,9 +57,16 @@ pub(super) struct Changes {
 }
 
 impl Changes {
-    pub(super) fn new(first: &Arc<Committee>, binary: &Path) -> Self {
+    pub(super) fn new(first: &Arc<Committee>, binary: &Path, logs: &Path) -> Self {
         let (under_way, joiners, leavers) = Default::default();
-        Self { known: first.clone().into(), binary: binary.into(), under_way, joiners, leavers }
+        Self {
+            known: first.clone().into(),
+            binary: binary.into(),
+            logs: logs.into(),
+            under_way,
+            joiners,
+            leavers,
+        }
     }
 
     /// The members that run without a seat.
@@ -74,11 +88,6 @@ impl Cluster {
         action: Action,
         targets: MemberSet,
     ) -> Result<(), Error> {
-        if !self.is_whole() {
-            return Err(Error::Input(
-                "a change of committee needs all members on one machine".into(),
-            ));
-        }
         self.finish_change().await?;
         let current = self.changes.known.newest().clone();
         let mut file = CommitteeFile {
@@ -90,18 +99,24 @@ impl Cluster {
         let mut operators = Vec::new();
         for (id, entry) in current.ids().zip(&mut file.members) {
             let config = Config::load(&self.layout.config(id)).map_err(failed)?;
+            let ip = ip_of(&entry.peer_address).await?;
             if targets.contains(id) && action == Action::Rotate {
-                *entry = next_keys(&config)?.entry(&entry.name, &entry.peer_address, &entry.url);
+                let keys = next_keys(&config, file.epoch)?;
+                *entry = keys.entry(&entry.name, &entry.peer_address, &entry.url);
             } else if targets.contains(id) {
-                let config = self.start_joiner(id, &config, entry)?;
-                operators.push(Operator::new(config, true)?);
+                let config = self.start_joiner(id, file.epoch, &config, entry)?;
+                operators.push(Operator::new(config, ip, true)?);
             }
-            operators.push(Operator::new(config, false)?);
+            operators.push(Operator::new(config, ip, false)?);
         }
         let expiry_ms = events::unix_ms(SystemTime::now() + PLAN_LIFETIME);
         let file = serde_json::to_vec(&file).map_err(failed)?.into();
         let plan = Plan::new(&current, file, expiry_ms).map_err(failed)?;
-        let change = tokio::spawn(carry_out(self.changes.known.clone(), plan, operators));
+        let known = self.changes.known.clone();
+        let change = match self.servers.contains_key(&Node::Ledger) {
+            true => tokio::spawn(carry_out(known, plan, operators)),
+            false => tokio::spawn(async move { until_closed(&known, &operators).await }),
+        };
         self.changes.under_way = Some(AbortOnDropHandle::new(change));
         Ok(())
     }
@@ -110,18 +125,18 @@ impl Cluster {
     fn start_joiner(
         &mut self,
         id: MemberId,
+        epoch: u64,
         old: &Config,
         entry: &mut MemberEntry,
     ) -> Result<Config, Error> {
-        let spares = self.network.as_mut().map(|network| &mut network.spares);
-        let spare = spares.and_then(|it| it.extract_if(.., |spare| spare.member == id).next());
-        let Spare { name, endpoints, .. } =
-            spare.ok_or(Error::Input("the cluster has too few `replacements`".into()))?;
-        let (keys, own) = (Keys::generate(), endpoints.config());
-        *entry = keys.entry(&name, own.peer_listen.to_string(), network::url(own.api_listen));
+        let Spare { name, endpoints, .. } = self.take_spare(id, epoch, old, entry)?;
+        let (keys, own) =
+            (derive_keys(&Keys::load(&old.key).map_err(failed)?, epoch), endpoints.config());
+        let [peer, api] = [endpoints.peer_port, endpoints.api_port]
+            .map(|port| format!("{}:{port}", endpoints.host));
+        *entry = keys.entry(&name, peer, format!("http://{api}"));
         let Config { key, data, mirror, peer_listen, api_listen, admin_listen, .. } = own;
-        let committee =
-            std::path::absolute(self.layout.committee()).doing("find the committee file")?;
+        let committee = std::path::absolute(&old.committee).doing("find the committee file")?;
         let config = Config {
             committee,
             key,
@@ -129,15 +144,19 @@ impl Cluster {
             mirror,
             peer_listen,
             api_listen,
-            admin_listen,
+            admin_listen: (old.admin_listen.ip(), admin_listen.port()).into(),
             joins_later: true,
             ..old.clone()
         };
         let mut layout = self.layout.clone();
         layout.replace(id, name.clone());
         layout.write_member(id, &keys, config, &[], &self.committee)?;
+        if !self.servers.contains_key(&Node::Member(id)) {
+            self.layout = layout;
+            return Config::load(&self.layout.config(id)).map_err(failed);
+        }
 
-        let (logs, snapshots) = (layout.dir().join("logs"), layout.dir().join("snapshots"));
+        let (logs, snapshots) = (self.changes.logs.clone(), layout.dir().join("snapshots"));
         let surroundings =
             Surroundings { layout: &layout, logs: &logs, group: self.killer.group() };
         let command = vec![self.changes.binary.clone().into(), "member".into()];
@@ -145,6 +164,25 @@ impl Cluster {
         server.process.start()?;
         self.changes.joiners.insert(id, (name, server));
         Config::load(&layout.config(id)).map_err(failed)
+    }
+
+    /// On many machines, a joiner shares the leaver's, at ports as much higher as the committee is large.
+    fn take_spare(
+        &mut self,
+        id: MemberId,
+        epoch: u64,
+        old: &Config,
+        entry: &MemberEntry,
+    ) -> Result<Spare, Error> {
+        if let Some(network) = &mut self.network {
+            let spare = network.spares.extract_if(.., |spare| spare.member == id).next();
+            return spare.ok_or(Error::Input("the cluster has too few `replacements`".into()));
+        }
+        let host = entry.peer_address.rsplit_once(':').unwrap_or_default().0.into();
+        let [peer_port, api_port, admin_port] = [old.peer_listen, old.api_listen, old.admin_listen]
+            .map(|address| address.port() + self.committee.size() as u16);
+        let endpoints = Endpoints { host, peer_port, api_port, admin_port };
+        Ok(Spare { member: id, name: format!("member-{id}-{epoch}"), endpoints })
     }
 
     /// Waits until any change that is under way has closed its epoch.
@@ -207,13 +245,28 @@ impl Cluster {
     }
 }
 
+async fn ip_of(address: &str) -> Result<IpAddr, Error> {
+    let found = tokio::net::lookup_host(address).await.doing("look a member's host up")?;
+    let ip = found.map(|it| it.ip()).find(IpAddr::is_ipv4);
+    ip.ok_or_else(|| Error::Input(format!("{address} has no IPv4 address")))
+}
+
+/// Keys for `epoch`, on which all hosts agree without talking.
+fn derive_keys(old: &Keys, epoch: u64) -> Keys {
+    let seed = |kind: u8| {
+        Sha256::digest([&old.identity_seed()[..], &epoch.to_be_bytes(), &[kind]].concat()).into()
+    };
+    Keys::from_seeds(seed(0), seed(1))
+}
+
 /// Retires the keys of any earlier rotation, and makes the next ones.
-fn next_keys(config: &Config) -> Result<Keys, Error> {
+fn next_keys(config: &Config, epoch: u64) -> Result<Keys, Error> {
     let path = KeyRing::next_file(config);
     if path.exists() {
         fs::rename(&path, &config.key).doing_to("rename", &path)?;
     }
-    let keys = Keys::load(&config.key).map_err(failed)?.successor();
+    let old = Keys::load(&config.key).map_err(failed)?;
+    let keys = derive_keys(&old, epoch).replacing(&old);
     keys.save(&path).map_err(failed)?;
     Ok(keys)
 }
@@ -227,7 +280,8 @@ struct Operator {
 }
 
 impl Operator {
-    fn new(config: Config, is_awaited: bool) -> Result<Self, Error> {
+    fn new(mut config: Config, ip: IpAddr, is_awaited: bool) -> Result<Self, Error> {
+        config.admin_listen.set_ip(ip);
         let keys = KeyRing::load(&config).map_err(failed)?;
         Ok(Self { config, keys, is_awaited, has_signed: false })
     }
@@ -262,15 +316,25 @@ async fn carry_out(known: Committees, mut plan: Plan, mut operators: Vec<Operato
         }
         sleep(POLL).await;
     }
+    // A member that restarts forgets the plan, so it is submitted again.
+    let submitting = async {
+        loop {
+            _ = timeout(ANSWER_TIME, operator::submit(&plan, &current.file().members)).await;
+            sleep(20 * POLL).await;
+        }
+    };
+    tokio::select! {
+        never = submitting => never,
+        later = until_closed(&known, &operators) => later,
+    }
+}
+
+async fn until_closed(known: &Committees, operators: &[Operator]) -> Committees {
     loop {
-        _ = timeout(ANSWER_TIME, operator::submit(&plan, &current.file().members)).await;
-        // A member that restarts forgets the plan, so it is submitted again.
-        for _ in 0..20 {
-            sleep(POLL).await;
-            let operator = &operators[rand::random_range(0..operators.len())];
-            if let Some(later) = operator.later_committees(known.clone()).await {
-                return later;
-            }
+        sleep(POLL).await;
+        let operator = &operators[rand::random_range(0..operators.len())];
+        if let Some(later) = operator.later_committees(known.clone()).await {
+            return later;
         }
     }
 }

@@ -148,8 +148,8 @@ impl Cluster {
     /// here, it fails if the disk is nearly full. Cancelling it loses nothing.
     pub async fn watch(&mut self) -> Result<(), Error> {
         self.note_exits();
+        self.watch_change().await?;
         if self.is_whole() {
-            self.watch_change().await?;
             let free_mib = disk::free_mib(self.layout.dir())?;
             if free_mib < MIN_FREE_MIB {
                 return Err(Error::DiskNearlyFull { free_mib });

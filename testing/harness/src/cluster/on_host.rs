@@ -10,6 +10,7 @@ use std::{
 };
 
 use hyper::Uri;
+use larkspur_member::Config;
 use larkspur_proof::Committee;
 
 use super::{
@@ -24,7 +25,7 @@ use crate::{
     Error,
     error::{Doing, failed},
     events::{self, EventLog, Node, What},
-    faults::{self, Action, Fault},
+    faults::{self, Action, Fault, Target},
     layout::{Layout, Setting},
 };
 
@@ -33,7 +34,8 @@ use crate::{
 pub struct HostOptions {
     /// Which it is.
     pub node: Node,
-    /// What `larkspur init` wrote. Only the committee file and the node's own folder are read.
+    /// What `larkspur init` wrote. Only the committee file and the node's own folder are read,
+    /// unless the committee is to change.
     pub net: PathBuf,
     /// Where that folder is copied to, on the disk under test. It must be empty or absent.
     pub dir: PathBuf,
@@ -73,6 +75,7 @@ impl Cluster {
         if let Some(fault) = faults.iter().find(needs_machine).filter(|_| !options.dedicated) {
             return Err(Error::Input(format!("the fault {fault} needs --dedicated")));
         }
+        check_changes(&committee, faults)?;
         fs::create_dir_all(&options.out).doing_to("create", &options.out)?;
         // This comes before the event log reads the clock, which an earlier runner may have skewed.
         let machine = options.dedicated.then(|| take_over(options, &committee)).transpose()?;
@@ -93,7 +96,7 @@ impl Cluster {
             .then(|| Volume::if_possible(&layout.folder(node)))
             .flatten();
         if !is_resumed {
-            layout.copy_from(&Layout::at(&options.net), node, &options.settings)?;
+            copy_folders(options, &layout, &committee, faults)?;
         }
 
         let surroundings =
@@ -119,7 +122,7 @@ impl Cluster {
         }
         Ok(Self {
             killer,
-            changes: super::changes::Changes::new(&committee, &options.binary),
+            changes: super::changes::Changes::new(&committee, &options.binary, &options.out),
             servers: [(node, server)].into(),
             anvil: None,
             ethereum: None,
@@ -135,6 +138,43 @@ impl Cluster {
             log,
         })
     }
+}
+
+fn check_changes(committee: &Committee, faults: &[Fault]) -> Result<(), Error> {
+    let by_leader = |it: &&Fault| matches!(it.target, Target::Leader | Target::WithLeader(_));
+    if let Some(fault) = faults.iter().filter(by_leader).find(|it| it.action.begins_epoch()) {
+        return Err(Error::Input(format!(
+            "hosts may not agree on whom {fault} hits: give numbers"
+        )));
+    }
+    let most = Committee::MAX_SIZE / committee.size() - 1;
+    if faults.iter().filter(|it| it.action == Action::Replace).count() > most {
+        return Err(Error::Input(format!(
+            "this committee's hosts have ports for {most} replacements"
+        )));
+    }
+    Ok(())
+}
+
+/// A change of committee needs every member's keys, and an admin port that other hosts can reach.
+fn copy_folders(
+    options: &HostOptions,
+    layout: &Layout,
+    committee: &Committee,
+    faults: &[Fault],
+) -> Result<(), Error> {
+    let (net, has_change) =
+        (Layout::at(&options.net), faults.iter().any(|it| it.action.begins_epoch()));
+    if !has_change || options.node == Node::Ledger {
+        layout.copy_from(&net, options.node, &options.settings)?;
+    }
+    for id in committee.ids().filter(|_| has_change) {
+        let config = Config::load(&net.config(id)).map_err(failed)?;
+        let admin = SocketAddr::new(config.api_listen.ip(), config.admin_listen.port());
+        let admin = [Setting::new("admin_listen", admin.to_string())];
+        layout.copy_from(&net, Node::Member(id), &[&options.settings[..], &admin].concat())?;
+    }
+    Ok(())
 }
 
 /// Whether the log is of this very run, whose runner was killed before the end.

@@ -72,8 +72,8 @@ impl Cluster {
                 self.cut(action, members)?
             }
             Action::External(_) | Action::ExternalEnd => {}
-            _ if nodes.is_empty() => {}
             Action::Replace | Action::Rotate => self.begin_change(action, members).await?,
+            _ if nodes.is_empty() => {}
             Action::Kill => self.kill(&nodes).await,
             Action::PowerLoss => {
                 self.kill(&nodes).await;
