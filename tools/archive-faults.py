@@ -45,6 +45,7 @@ class Proxy(http.server.BaseHTTPRequestHandler):
     hits: ClassVar[Counter[str]] = Counter()
     # Objects that were written during this fault, and that it has yet to hit.
     fresh: ClassVar[dict[str, int]] = {}
+    locks: ClassVar[dict[str, threading.Lock]] = {}
 
     def forward(self) -> None:
         sent = self.rfile.read(int(self.headers.get("content-length", 0)))
@@ -53,9 +54,11 @@ class Proxy(http.server.BaseHTTPRequestHandler):
             self.send_error(503)
             return
         server = http.client.HTTPConnection(os.environ["AWS_ENDPOINT_URL"].removeprefix("http://"))
-        server.request(self.command, self.path, sent, dict(self.headers))
-        answer = server.getresponse()
-        body = self.spoil(len(sent), answer.read()) if answer.status < 300 else answer.read()
+        # Otherwise a reader could see good bytes that the fault then destroys.
+        with self.locks.setdefault(self.path, threading.Lock()):
+            server.request(self.command, self.path, sent, dict(self.headers))
+            answer = server.getresponse()
+            body = self.spoil(len(sent), answer.read()) if answer.status < 300 else answer.read()
         server.close()
         self.send_response_only(answer.status)
         for name, value in answer.getheaders():
@@ -93,10 +96,10 @@ class Network:
         self.proxied = {**os.environ, "AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy_port}"}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
 
-    def run(self, arguments: str) -> str:
+    def run(self, arguments: str, may_fail: bool = False) -> str:
         command = [self.binary, "--json", *arguments.split()]
         done = subprocess.run(command, capture_output=True, text=True)
-        assert done.returncode == 0, f"{arguments}: {done.stdout[:2000]} {done.stderr[-2000:]}"
+        assert may_fail or done.returncode == 0, f"{arguments}: {done.stdout} {done.stderr}"
         return done.stdout
 
     def start(self, name: str, arguments: str) -> None:
@@ -123,7 +126,12 @@ class Network:
     def verify_pruned(self, when: str) -> None:
         oldest = self.oldest()
         print(f"{when}: the ledger, the follower and the members keep from {oldest}", flush=True)
-        self.run(f"archive verify {ARCHIVE} --to {max(oldest[0], oldest[1], min(oldest[2:])) - 1}")
+        pruned = max(oldest[0], oldest[1], min(oldest[2:])) - 1
+        lines = self.run(f"archive verify {ARCHIVE} --to {pruned}", may_fail=True).splitlines()
+        *faults, summary = map(json.loads, lines)
+        # The head is only a hint, and a store that forgets has none.
+        excused = ["head"] if Proxy.fault == "forgets" else []
+        assert summary["batches"] == pruned and all(it["object"] in excused for it in faults), lines
 
     def prunes_on(self) -> None:
         settled = self.of_ledger("settled_height")
