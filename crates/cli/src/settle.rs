@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Inclusion, Options};
 use larkspur_proof::{Committees, Preconfirmation, SettlementProof, codec::Codec};
+use rayon::prelude::*;
 use serde_json::json;
 
 use crate::{
@@ -48,7 +49,9 @@ pub async fn run(args: Args, output: Output) -> Result {
     let client = user::connect(&args.committee, options)?;
     let mut files = list(args.paths)?;
     let known = client.committees();
-    let mut held = files.iter().map(|it| read(it, &known)).collect::<Result<Vec<_>>>()?;
+    let mut held = Vec::from_par_iter(files.par_iter().map(|it| read(it, &known)))
+        .into_iter()
+        .collect::<Result<Vec<_>>>()?;
     let total = files.len();
     loop {
         let proofs = match client.settle(&held).await {
@@ -57,9 +60,13 @@ pub async fn run(args: Args, output: Output) -> Result {
             }
             proofs => proofs.map_err(user::explain)?,
         };
-        for (file, proof) in files.iter().zip(&proofs) {
-            if let Some(proof) = proof {
-                write(&file.with_extension("lksp"), proof, &client).await?;
+        let created = files.par_iter().zip(&proofs).filter_map(|(file, proof)| {
+            let (path, proof) = (file.with_extension("lksp"), proof.as_ref()?);
+            Some((create(&path, proof), path, proof))
+        });
+        for (is_new, path, proof) in Vec::from_par_iter(created) {
+            if !is_new? {
+                check_existing(&path, proof, &client).await?;
             }
         }
         let all = files.into_iter().zip(held).zip(proofs);
@@ -123,11 +130,16 @@ fn read(path: &Path, known: &Committees) -> Result<Preconfirmation> {
 }
 
 /// It replaces nothing. Nor does it sync, as the pre-confirmation stays and gives the proof again.
-async fn write(path: &Path, proof: &SettlementProof, client: &Client) -> Result {
+fn create(path: &Path, proof: &SettlementProof) -> Result<bool> {
     match File::create_new(path).and_then(|mut file| file.write_all(&proof.to_bytes())) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-        written => return Ok(written.with_context(|| format!("cannot write {}", path.display()))?),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+        written => Ok(written
+            .map(|()| true)
+            .with_context(|| format!("cannot write {}", path.display()))?),
     }
+}
+
+async fn check_existing(path: &Path, proof: &SettlementProof, client: &Client) -> Result {
     if let Ok(old) = SettlementProof::from_bytes(user::read(path)?)
         && (old == *proof
             || (old.id == proof.id

@@ -9,6 +9,8 @@ use std::{
 
 /// The largest is a receipt for 128 KiB of control characters, which takes 0.92 MiB.
 const MAX_MIB: u64 = 1;
+/// Most proofs fit, and then take two reads in place of seven.
+const USUAL_BYTES: usize = 2 << 10;
 
 /// The whole file. It fails if that has more than 1 MiB.
 pub fn read(path: &Path) -> io::Result<Vec<u8>> {
@@ -17,7 +19,7 @@ pub fn read(path: &Path) -> io::Result<Vec<u8>> {
 
 /// The same, with another limit.
 pub fn read_at_most(path: &Path, mib: u64) -> io::Result<Vec<u8>> {
-    let (mut bytes, limit) = (Vec::new(), mib << 20);
+    let (mut bytes, limit) = (Vec::with_capacity(USUAL_BYTES), mib << 20);
     if File::open(path)?.take(limit + 1).read_to_end(&mut bytes)? as u64 > limit {
         let message = format!("it has more than {mib} MiB");
         return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
