@@ -15,3 +15,6 @@ and a round that settles no new batch. Every test of the checker now reads its l
 
 **What changes.** The checker also catches a ledger that goes back on a round. It no longer shows that the ledger can still serve, after the faults, what it served before them.
 The ledger serves a reader during the load, as it would in production.
+
+**Measured** on an eight-core machine, in one run of 31 members at 500,000 a second: it had checked all 7.5 million transactions 2.5 s after the round that settled the last, and was never more than 4.6 s behind a round.
+We have not yet run 25 million.

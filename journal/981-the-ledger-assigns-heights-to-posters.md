@@ -26,3 +26,18 @@ The writer's gain is within the noise. The last row misses the rate. It kills te
 We did not separate that from the suspension of members that were killed in mid-post. Nor did we trace the remaining copies, though every run begins and ends under G15.
 
 **A wrong guess.** One open assignment for each member seemed enough. In the unit test, 21 members that took 250 ms to deliver then carried only 70 batches a second, and did not clear the backlog in time. They now have two.
+
+## It collapsed on real machines
+
+At 500,000 a second on 31 machines, the ledger stored about 20 MB/s for 8 s while its network was busy, and fell 12 s behind. The example had hidden that, as its link never fills.
+We had no metrics of that run, and found three causes by reading. Sixty posts that share a full link arrive together, seconds later. Meanwhile the measured rate fell, which ended striping,
+and under G15 copies kept new batches below the rate that starts it. All members seemed late at once. And a post that had arrived gave up after one round, of 2 s, and was uploaded again.
+
+Now repeats count toward the rate, striping outlasts 5 s at a low one, deliveries under way count toward the median, and a post waits for 20 s. The example shows the collapse if it has too few cores:
+
+| `--rate 750000 --seconds 4`: MB/s (copies) | before | after |
+|---|---|---|
+| on 2 cores | 107, 153, 164 (1.8 to 2.6) | 189, 171, 209 (1.14 to 1.15) |
+| on 32, where both keep up | 275, 272, 269 (1.3 to 1.4) | 271, 270, 271 (1.12) |
+
+The four changes were not timed apart.

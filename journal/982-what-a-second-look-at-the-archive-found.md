@@ -10,5 +10,11 @@ The audit, and a reading of the code, found four faults. None had lost data.
 | One archive that was named twice counted as two copies. | The node refuses to start. | |
 
 **On S3.** `tools/archive-faults.py` has members, the ledger and a follower prune by SeaweedFS under load, through a proxy that is down, forgets, loses, rots or garbles objects.
-Its first run failed. The proxy had rotted repaired objects just after the follower had read them back, and the follower pruned them. The ledger had not. No reader can see a loss that comes after its read, so the proxy now strikes
-before it acknowledges a repair. The run still showed a limit: a follower never looks at a pruned chunk again, so such a loss holds up the ledger's pruning until an operator repairs it.
+Its first three runs failed, though no batch was lost by all nodes. Once the proxy had deleted `head`, which is only a hint. Twice it had served a repaired object intact, and rotted it a moment later. In one of those the follower read it in between and pruned it,
+and in the other the ledger and the members did. No reader can see a loss that comes after its read, so each fault is now atomic. **A store that flaps like that could deceive every node in turn, and only a second archive helps.**
+Also, a follower never looks at a pruned chunk again, so such a loss holds up the ledger's pruning until an operator repairs it.
+
+The fourth run passed, at 10,000 a second for nine minutes. The ledger then lost both directories and a member its disk, and both came back under the load. All 5.4 million transactions were confirmed, and settled in place.
+
+**Settlement proofs.** In a release build `larkspur settle` made 21,000 to 23,000 a second, and 17,600 on a busy machine. Four fifths of its time was in the kernel, mostly to create files.
+With reads and writes on four cores it makes 28,000 to 34,000, for about 2.4 times the CPU.
