@@ -29,6 +29,7 @@ The runbook tripped a new operator in four more places. `show` did not call the 
 | Real processes at 500 a second, by the operators' commands: 16 changes in 150 s. At the plan or the close, a member was killed or wiped, all were killed, the ledger was, or a member slept through two more epochs | Every change completed, and all that was confirmed or forced settled. 622 of 75,000 were refused, near the moments when all were killed. |
 | The same with a real Byzantine member in every committee: 15 changes in 130 s, 7 attacks | All 65,000 confirmed and settled. The longest gap was 1,081 ms. |
 | An upgrade between two binaries, of four members at 5,000 a second on 3 cores, in a development build | A gap of 619 ms, and nothing refused. With the ledger down, 2,623 ms, and 7,643 refused. Nothing went unanswered. |
+| The same after 50 s at 15,000 a second on 2 cores, in a release build | A gap of 1,223 ms, and 2,877 of 900,000 refused. None went unanswered. |
 
 The second binary is a copy of the first with its version raised by one byte, as a second build would cost the checks minutes. So no test changes a message or a stored format at an epoch's end.
 
