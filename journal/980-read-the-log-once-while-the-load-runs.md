@@ -17,4 +17,4 @@ and a round that settles no new batch. Every test of the checker now reads its l
 The ledger serves a reader during the load, as it would in production.
 
 **Measured** on an eight-core machine, in one run of 31 members at 500,000 a second: it had checked all 7.5 million transactions 2.5 s after the round that settled the last, and was never more than 4.6 s behind a round.
-We have not yet run 25 million.
+In a run of 45 s at that rate it was up to 9.3 s behind, and all 22.5 million were judged 18 s after the load. For the first 12 of those it was waiting for the ledger. We have not run 25 s at a million.

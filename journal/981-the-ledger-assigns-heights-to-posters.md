@@ -41,3 +41,7 @@ Now repeats count toward the rate, striping outlasts 5 s at a low one, deliverie
 | on 32, where both keep up | 275, 272, 269 (1.3 to 1.4) | 271, 270, 271 (1.12) |
 
 The four changes were not timed apart.
+
+**The target of 10 s is still missed.** In one run of 45 s at 500,000 a second on 31 machines, the ledger took about 400,000 a second, and ended 12 s behind. Its eight cores lost a quarter to two fifths of their time to their host,
+and it also sent the whole log to the checker. Its writes came in bursts, with seconds of almost none between, which suggests that one late post holds up the window. We did not trace that.
+A follower that archived to a directory ended 14 s behind, of which 13 were in following and not in archiving. We have no profile of it.
