@@ -277,6 +277,7 @@ These twenty decisions still shape the design. The sections after this one list 
 
 ## The repository
 
+- [922](922-the-servers-parsers-and-small-files.md) h2's limits cannot replace the server's parsers, and small files share one module.
 - [113](113-checks-in-a-justfile-under-nextest.md) The checks are in a justfile, and Rust tests run under nextest.
 - [120](120-split-the-core-by-who-owns-which-state.md) The protocol is split into `chain`, `safety` and `protocol`, by who owns which state.
 - [1070](1070-packages-from-one-repository.md) The SDKs install from packages and git URLs, for which npm needs a manifest at the root.
