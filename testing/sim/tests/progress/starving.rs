@@ -11,6 +11,11 @@ fn false_blocks_do_not_keep_a_member_from_checking_a_committed_one() {
     play(&busy(7, 22, &[BusyChecker]));
 }
 
+#[test]
+fn nor_do_false_blocks_of_the_largest_size() {
+    play(&busy(7, 22, &[LargestFalseBlocks]));
+}
+
 /// The victim is never 100 ms without a new QC (T1).
 #[test]
 fn a_leader_that_drips_old_qcs_to_one_member_does_not_delay_certificates_for_its_term() {
