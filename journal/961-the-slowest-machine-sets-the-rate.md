@@ -57,3 +57,22 @@ Members had default settings. This build also had cheaper blocks and striped pos
 | 600,000, ten down | 115,000 a second were confirmed | the rest, within 631 ms at p99 |
 
 Members that returned at 250,000 a second fetched about 630,000 a second. Of the two that we traced, each voted 5 to 6 s after it returned, and the others' median rose by 30 to 170 ms meanwhile.
+
+## Jitter passed for a queue
+
+In the last row the machines were 70% idle. A queue of 700 ms on cold connections had closed the window to 15,000 transactions. The slowest survivor's jitter then read as a queue of 15 to 25 ms, so the window grew by 5% in a quarter of a second.
+The second design doubles the target under a high load, and creeps toward five round trips of the rate while the queue is under three quarters of the target. In the model, with 28 ms of jitter, it carries all of 500,000 a second after 1.5 s, against 315,000.
+
+These runs are of a later sitting. The brackets have the worst machine's steal in percent, **which differs as much as the results do**, so the pairs show neither a gain nor a loss.
+
+| load | first design | second design |
+|---|---|---|
+| 600,000, ten down: confirmed a second from the third on | 88,000 to 202,000 (51) | 425,000 to 506,000 (22) |
+| 250,000, ten frozen: the worst 5 s | **324**/913 (33) | **782/1,761** (45) |
+| 250,000, ten killed: the same | | 244/541 (36) |
+| 350,000, ten killed: the same | | **311**/733 (31) |
+| 500,000, no fault: the first 5 s, and the worst after them | **377/1,835**, 215/303, in 15 s | **360/1,458**, 245/367, in 45 s |
+| 1,000,000, no fault: confirmed a second from the fourth on | | 674,000 to 747,000 |
+| The burst: its second | | 811/**1,212** |
+
+Only the first and the sixth rows had refusals. With the second design the SDK waited 333 ms for room, and not 500. Refusals still took 606 and 815 ms at p99, and we did not trace the rest, so the SDK is unchanged.
