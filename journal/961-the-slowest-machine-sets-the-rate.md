@@ -76,3 +76,5 @@ These runs are of a later sitting. The brackets have the worst machine's steal i
 | The burst: its second | | 811/**1,212** |
 
 Only the first and the sixth rows had refusals. With the second design the SDK waited 333 ms for room, and not 500. Refusals still took 606 and 815 ms at p99, and we did not trace the rest, so the SDK is unchanged.
+
+We played both pairs once more. With ten down, the second design confirmed 312,000 a second against 224,000, over the whole run. With ten frozen it gave 230/578 against 256/709. So it won three pairs of four, and we kept it.

@@ -33,6 +33,12 @@ const PROVEN_MOST: u64 = 2 * cost(Load::BASE_BLOCK);
 /// The standing queue that a busy committee keeps: a tenth of the median latency that is promised
 /// (P3), which is about one block.
 pub const QUEUE_MS: u64 = 300 / 10;
+/// The same under a high load (E7). Each stage then takes a good part of a block's interval, and on
+/// machines that are half idle the readings already come to 20 or 30 ms.
+const HIGH_LOAD_QUEUE_MS: u64 = 2 * QUEUE_MS;
+/// While the queue is short of its target, the window probes toward what is certified in this many round
+/// trips. With f members down, a certificate takes almost four.
+const PROBED_ROUND_TRIPS: u64 = 5;
 /// A bundle, a proposal, a vote, an order vote and a share.
 const CERTIFICATE_DELAYS: u64 = 5;
 /// After this long without a queue, the overload is over, and the capacity may have changed.
@@ -189,12 +195,13 @@ impl Window {
         let ms = self.samples.iter().map(|it| it.ms).sum::<u64>();
         let mean = |of: fn(&Sample) -> u64| self.samples.iter().map(of).sum::<u64>() / ms;
         let (per_ms, queue_ms) = (mean(|it| it.certified), mean(|it| it.queue));
+        let target_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS };
         // By Little's law, the load that is not queued is the rate times the delay without load.
         let uncertified = mean(|it| it.uncertified).max(1);
         let unqueued = uncertified.saturating_sub(per_ms.saturating_mul(queue_ms));
         // A full window shows here as less than its size, since some of it is always on its way.
         let used_percent = (100 * uncertified / mean(|it| it.size)).clamp(50, 100);
-        let ideal = (unqueued + per_ms * QUEUE_MS) * 100 / used_percent;
+        let ideal = (unqueued + per_ms * target_ms) * 100 / used_percent;
         // That is too low while a long queue drains, but a certificate always takes two round trips.
         let ideal = ideal.max(per_ms * 2 * round_trip_ms).max(LEAST);
         // A member that pauses now and then shows a queue at any load. The rate would then follow
@@ -203,16 +210,22 @@ impl Window {
         let proven = self.proven_per_ms * PROVEN_MS;
         let ideal = ideal.max(if self.is_load_high { proven } else { proven.min(PROVEN_MOST) });
         let newest = self.samples[0];
-        self.quiet_ms = if 2 * queue_ms > QUEUE_MS { 0 } else { self.quiet_ms + newest.ms };
-        let is_queueing = newest.queue > QUEUE_MS * newest.ms;
+        self.quiet_ms = if 2 * queue_ms > target_ms { 0 } else { self.quiet_ms + newest.ms };
+        let is_queueing = newest.queue > target_ms * newest.ms;
         self.queued_ms = if self.is_busy() { self.queued_ms } else { 0 };
-        let has_queue = 2 * newest.queue > QUEUE_MS * newest.ms;
+        let has_queue = 2 * newest.queue > target_ms * newest.ms;
         self.queued_ms += if has_queue { newest.ms } else { 0 };
         let has_passed = self.is_load_high && self.queued_ms < TRANSIENT_MS && !has_queue;
         let size = if is_queueing {
             ideal.min(self.size)
         } else if self.is_busy() && !has_passed {
-            ideal.max(self.size)
+            // Jitter can pass for most of the target, and `ideal` would then grow very slowly.
+            let probed = if 4 * queue_ms < 3 * target_ms {
+                per_ms * PROBED_ROUND_TRIPS * round_trip_ms
+            } else {
+                0
+            };
+            ideal.max(probed.clamp(self.size, self.size + self.size / 32))
         } else {
             let open = OPEN.max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
             let open = open.clamp(self.size - self.size / 32, self.size + self.size / 8);
