@@ -36,6 +36,19 @@ So **blocks stay 32 ms apart**, and every limit that counts blocks stays as it w
 
 Running counts showed no gain here, and 2 µs in entry 740.
 
+## All of them together
+
+| | `df182bc1` | now | CPU a transaction, µs |
+|---|---|---|---|
+| 31 machines at 40,000 a second, one run each | 167/244 | 149/208 | 24.4; 23.1 |
+| the same with `block_ms = 20` | | 150/196 | 26.7 |
+| the same with ten down, from region 1 and region 2 | not run | 224/428, 219/445 | 21.8, 23.5 |
+| one machine, alternately: 22 members at 16,000 | 155/202, 158/213, 155/222 | 152/204, 149/200, 144/195 | 53 to 55; 48 to 50 |
+| 31 with ten down, at 20,000 | 204/265, 196/272, 190/273 | 203/280, 181/241, 188/253 | 47 to 48; 45 to 47 |
+| 31 at 40,000, which overloads that machine | 553/1,525, 587/1,315, 495/1,242 | 479/696, 649/1,856, 414/660 | 19; 19 |
+
+The targets of 115/150, and of 160/220 with ten down, are missed.
+
 ## Why the tests failed
 
 With blocks every 32 ms, five of the simulator's older tests failed. One was a real regression.
@@ -53,4 +66,5 @@ We had guessed that weak recovery on slow links was the cause. None of those tes
 ## Not kept, or not built
 
 - **One vector of acknowledgements** was not put back. It changes how the window reads queues, and showed no gain of its own.
+- **Splitting small checks over threads**, in parts of 96 signatures, cut the wait for verdicts from 6.6 to 4.5 ms. On one machine it cost 4% more CPU, and clients waited 2 to 4 ms longer, in three runs.
 - **Pairings on another thread.** A pairing of 1.4 ms in each 32 delays other work by 0.03 ms on average, and by 0.3 on a machine that is three times slower (reasoned). Waking a thread costs more than that there ([942](942-the-slowest-member-is-not-running.md)).

@@ -27,9 +27,20 @@ A real member can freeze between two writes of one bundle, which a simulated one
 
 In the simulator, `outages` with region 1 frozen went from a p99 of 518 (entry 740) or 339 to 416 (entry 783) to 361, and 316 for region 2. Those runs differ in length, so they compare poorly.
 
+The p99 of runs of 5 s, for 31 members at 4,000 a second on one machine, alternately. The last row is the worst 5 s of one run on separate machines at 40,000 a second, some of them short of CPU.
+
+| the leader and nine more | `df182bc1` | now |
+|---|---|---|
+| frozen | 563, 631, 548 | **347, 375, 388** |
+| cut off | 630, 707, 676 | 501, 458, 476 |
+| frozen; cut off, on 31 machines | 672; 733, in another sitting | 483; 680 |
+
+A member that is cut off sends its clients heartbeats for another 100 ms, so they leave it that much later. With 50 ms, the same runs gave 372, 436 and 461.
+We did not keep that: under a light load, healthy peers are quiet for longer, and clients would leave healthy members.
+
 **What it costs.** A leader that stalls for 100 ms loses its view on one continent, as it already did in one data centre.
 
 **What is left.** Each further frozen leader in a row costs 45 ms, and with ten frozen the next is so in three cases of ten. The first block after a TC gets no early share until it commits (C7), which costs 50 ms.
 Both are safety rules, and we left them. So the target is met only when the next leader is up and no needed member is short of CPU.
 
-**Wrong guess.** We suspected the SDK's failover. In the runs with CPU to spare, p99 was no later than the first certificate.
+**Wrong guess.** We suspected the SDK's failover from frozen members. In the runs with CPU to spare, p99 was no later than the first certificate.

@@ -22,3 +22,5 @@ That also takes its clients, its bundles and its early certificates off a slow m
 - Comparing with the fastest member would send everything to one. The median spares at least half in each period.
 - The penalty is less than the distance between regions, and 500 transactions in flight outweigh it. So it does not cost capacity.
 - A client that sends a member under 32 transactions a second does not judge it.
+
+**Its gain is not shown.** On 31 machines with all up, one run gave 149/208 with it, and one gave 153/210 without. Their worst 5 s had a p99 of 211 and 225. That is within the noise.
