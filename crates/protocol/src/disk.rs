@@ -50,11 +50,13 @@ fn log_wait_ms(cx: &Context, writes: &WriteBuffer) -> Option<u64> {
 }
 
 /// An order vote waits for its block's early share, and a final share for the next block's vote.
+/// The tick says how long work may wait, so a share does not wait for a block that is much rarer.
 fn wait_ms(cx: &Context, message: Waiting) -> u64 {
     match message {
         Waiting::OrderVote if cx.is_streaming() => cx.linger_ms(),
         Waiting::Share if cx.is_streaming() && !cx.final_demand.exists(cx.clock.now_ms) => {
-            cx.block_ms() + cx.linger_ms()
+            let next_vote_ms = cx.block_ms() + cx.linger_ms();
+            if next_vote_ms <= 2 * cx.tick_ms() { next_vote_ms } else { 0 }
         }
         _ => 0,
     }

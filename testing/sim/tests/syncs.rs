@@ -89,3 +89,16 @@ fn final_certificates_come_sooner_for_clients_that_wait_for_them() {
     });
     assert!(asked_ms + 2 < unasked_ms, "{asked_ms} and {unasked_ms} ms");
 }
+
+/// Its wait would be longer than the liveness bound allows for (Q4).
+#[test]
+fn a_final_share_does_not_wait_for_a_block_that_is_several_ticks_away() {
+    let [unasked_ms, asked_ms] = [false, true].map(|wants_final| {
+        mean_latency_ms(|seed| {
+            let mut scenario = Scenario { wants_final, ..Scenario::continent(seed, 4, 3) };
+            (scenario.traffic.gap_ms, scenario.tuning.block_ms) = (3, 100);
+            Scenario { delays_ms: vec![vec![1]], ..scenario }
+        })
+    });
+    assert!(unasked_ms < asked_ms + 10, "{asked_ms} and {unasked_ms} ms");
+}
