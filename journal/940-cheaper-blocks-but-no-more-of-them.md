@@ -40,14 +40,16 @@ Running counts showed no gain here, and 2 µs in entry 740.
 
 | | `df182bc1` | now | CPU a transaction, µs |
 |---|---|---|---|
-| 31 machines at 40,000 a second, one run each | 167/244 | 149/208 | 24.4; 23.1 |
+| 31 four-core machines at 40,000 a second, alternately | 151/198, 152/203, 153/242 | **141/188, 139/186, 136/178** | 21.9; 19.8 |
+| the same with ten down, from region 1 | 182/300, 181/301, 175/280 | 172/403, 186/315, 167/265 | 20.4; 18.9 |
+| 31 eight-core machines that were shorter of CPU, one run each | 167/244 | 149/208 | 24.4; 23.1 |
 | the same with `block_ms = 20` | | 150/196 | 26.7 |
 | the same with ten down, from region 1 and region 2 | not run | 224/428, 219/445 | 21.8, 23.5 |
 | one machine, alternately: 22 members at 16,000 | 155/202, 158/213, 155/222 | 152/204, 149/200, 144/195 | 53 to 55; 48 to 50 |
 | 31 with ten down, at 20,000 | 204/265, 196/272, 190/273 | 203/280, 181/241, 188/253 | 47 to 48; 45 to 47 |
 | 31 at 40,000, which overloads that machine | 553/1,525, 587/1,315, 495/1,242 | 479/696, 649/1,856, 414/660 | 19; 19 |
 
-The targets of 115/150, and of 160/220 with ten down, are missed.
+The first two rows include other changes of the same time. The targets of 115/150, and of 160/220 with ten down, are missed.
 
 ## Why the tests failed
 
@@ -62,6 +64,9 @@ With blocks every 32 ms, five of the simulator's older tests failed. One was a r
 | `known_issue_a_faulty_source_can_delay_a_member_...` | None of its 21 seeds showed the bug. The 23rd does. | It searches further. |
 
 We had guessed that weak recovery on slow links was the cause. None of those tests failed this time, but a late lane had meanwhile been made to stop filling.
+
+**A sample of 2,100 seeds missed a second regression.** The whole campaigns found seeds 4000000877 and 4000001030 over the liveness bound, at 322 ms of 280 and 288 of 276.
+Both have blocks every 60 ms and a tick of 14 ms or less. Each final share waited 55 ms for the next vote, while the bound counts waits in ticks. A share now waits only if that takes at most two ticks, and they take 178 and 191 ms.
 
 ## Not kept, or not built
 

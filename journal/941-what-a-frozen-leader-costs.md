@@ -27,16 +27,19 @@ A real member can freeze between two writes of one bundle, which a simulated one
 
 In the simulator, `outages` with region 1 frozen went from a p99 of 518 (entry 740) or 339 to 416 (entry 783) to 361, and 316 for region 2. Those runs differ in length, so they compare poorly.
 
-The p99 of runs of 5 s, for 31 members at 4,000 a second on one machine, alternately. The last row is the worst 5 s of one run on separate machines at 40,000 a second, some of them short of CPU.
+The p99 of runs of 5 s, for 31 members at 4,000 a second on one machine, alternately. The last rows are the worst 5 s of single runs on separate machines at 40,000 a second, some of them short of CPU.
 
 | the leader and nine more | `df182bc1` | now |
 |---|---|---|
 | frozen | 563, 631, 548 | **347, 375, 388** |
 | cut off | 630, 707, 676 | 501, 458, 476 |
-| frozen; cut off, on 31 machines | 672; 733, in another sitting | 483; 680 |
+| frozen, on 31 machines | 594 | 434, and 483 in another sitting |
+| cut off, on 31 machines | 733, in another sitting | **709**, and 680 in another sitting |
+| killed, on 31 machines | 358, in another sitting | 307 |
 
 A member that is cut off sends its clients heartbeats for another 100 ms, so they leave it that much later. With 50 ms, the same runs gave 372, 436 and 461.
 We did not keep that: under a light load, healthy peers are quiet for longer, and clients would leave healthy members.
+On 31 machines, confirmations paused for only 250 to 310 ms when ten were cut off. So their p99 is probably that of clients which leave late, but we did not trace it.
 
 **What it costs.** A leader that stalls for 100 ms loses its view on one continent, as it already did in one data centre.
 
