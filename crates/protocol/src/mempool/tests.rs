@@ -390,3 +390,19 @@ fn at_most_128_bundles_wait_to_be_verified() {
         assert_eq!(mempool.has_unverified(), count < 128);
     }
 }
+
+/// It may have failed before that bundle had gone to every voter (L8).
+#[test]
+fn a_leader_is_not_optimistic_about_the_bundle_of_a_member_that_has_gone_quiet() {
+    for (quiet_ms, is_proposed) in [(100, true), (101, false)] {
+        let leader = &mut Member::leader_of(1);
+        leader.set_time(500);
+        let name = receive(leader, (2, 0), true);
+        leader.cx.peers.hear(name.lane, 500);
+        leader.set_time(500 + quiet_ms);
+        let Member { cx, safety, mempool, .. } = leader;
+        mempool.verify(cx, safety);
+        mempool.review_window(cx, safety, 0, 0);
+        assert_eq!(leader.propose().iter().any(|it| it.bundles == [name]), is_proposed);
+    }
+}
