@@ -1,7 +1,7 @@
 //! Members that restart together under load, and are needed soon after, and members that only say so.
 
 use larkspur_proof::MemberId;
-use larkspur_sim::{Answer, Attack, Fault, Flood, LastWrite, Outcome, Scenario};
+use larkspur_sim::{Answer, Attack, Fault, Flood, Kind, LastWrite, Outcome, Scenario};
 
 use crate::play;
 
@@ -151,4 +151,18 @@ fn a_start_during_a_handover_costs_no_early_certificates() {
         all += answers.len();
     }
     assert!(all > 1_000 && 200 * late < all, "{late} of {all}");
+}
+
+/// The log waits for its oldest run, which is asked of another peer only after a second (R10).
+#[test]
+#[should_panic(expected = "one late run held up the committee")]
+fn known_issue_one_late_run_of_batches_keeps_a_needed_member_behind_for_a_second() {
+    let mut scenario = swapping(0);
+    scenario.faults[1].at_ms = 2_800;
+    let prompt_ms = longest_gap_ms(&scenario);
+    assert!(prompt_ms < 400, "with prompt sources, the gap was {prompt_ms} ms");
+    let source = scenario.leaders([9]);
+    let gap_ms =
+        longest_gap_ms(&scenario.with(2_000, 800, &source, Fault::Mute(Some(Kind::Fetched))));
+    assert!(gap_ms < 400, "one late run held up the committee for {gap_ms} ms");
 }
