@@ -42,9 +42,21 @@ The hypervisor took 43%, 21%, 16% and 15% of those runs' time, so the comparison
 Two recoveries are slow, though nothing is lost. With the default lifetime, a wiped member fetches five minutes of log (R18), which took 25 to 75 s at 12,000 a second.
 And the episode that empties one directory of every running node took 5 s at first, and 61 s once the ledger had about 600 MB.
 
+## After the fixes, at `b233dd94`
+
+These had fresh seeds, their standard rates, and five or six cores. None lost anything or gave a wrong answer.
+
+| run | seed | episodes | confirmed | slow windows |
+|---|---|---|---|---|
+| `upgrade` | 1045723457 | 2 | 1,061,851 | 0 of 42 |
+| `ethereum` | 943550270 | 18 | 551,417 | 0 of 45 |
+| `archive` | 642342792 | 17 | 549,972 | 0 of 43 |
+| `epochs` | 449697433 | 15 | 1,173,321 | 12 of 47, all while the run before was checking its falsified records on the same cores |
+
 ## What went wrong in the check
 
 - `archive_loses_chunks` first deleted the archive's newest chunks. After an outage those were 40 s old, and the follower and the ledger had already verified them, so three checks failed through no fault of the ledger.
   It now stalls the ledger, and deletes chunks that are not yet due.
 - That episode of 61 s cut the power just as the recorder ended, so its last probes found nobody. The recorder now outlasts the last episode.
+- The player's wallet skipped transactions of over 4 KiB, so one run with larger payloads forced nothing. A falsified record that passed showed it. It now sends them.
 - In a first trial, every node lacked an event of a finalized round for good, after anvil had been reorganised while it mined. We suspect anvil, and could not repeat it. The episode now stops mining first, and fails if a finalized event changes.

@@ -27,7 +27,7 @@ CHAIN_ID, RPC_PORT = 31337, BASE_PORT + 3
 BLOCK_SECONDS = 1
 # Two epochs make a block final.
 EPOCH_BLOCKS = 2
-FORCE_GAS = 1_000_000
+FORCE_GAS, GAS_A_BYTE = 1_000_000, 100
 FORCE_PAUSE_SECONDS = 0.2
 NO_DIGEST = "0" * 64
 
@@ -140,14 +140,11 @@ class EthereumCluster(Cluster):
             time.sleep(FORCE_PAUSE_SECONDS)
             if newest:
                 serial, waiting_id, data = newest.pop().split()
-                # More bytes would need more gas.
-                if len(data) < 8192:
-                    waiting[int(serial)] = waiting_id
-                    data = word(32) + word(len(data) // 2) + data + "0" * (-len(data) % 64)
-                    call = {"to": self.contract, "data": self.selectors["force"] + data}
-                    self.rpc(
-                        "eth_sendTransaction", {**call, "from": account, "gas": hex(FORCE_GAS)}
-                    )
+                waiting[int(serial)] = waiting_id
+                gas = hex(FORCE_GAS + GAS_A_BYTE * len(data) // 2)
+                data = word(32) + word(len(data) // 2) + data + "0" * (-len(data) % 64)
+                call = {"to": self.contract, "data": self.selectors["force"] + data}
+                self.rpc("eth_sendTransaction", {**call, "from": account, "gas": gas})
             self._collect_slots(waiting)
 
     def _collect_slots(self, waiting: dict[int, str]) -> None:
