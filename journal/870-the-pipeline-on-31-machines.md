@@ -149,3 +149,8 @@ The performance page had these, from other sittings, with loads of 10 to 25 s.
 
 With all up, a transaction took 19.4 µs of each member's CPU on four cores, and 21.6 µs on eight.
 On one machine at 40,000 a second the members queue for its cores, so that row does not predict a real committee.
+
+## A sixth sitting
+
+One machine cannot carry these at 40,000 a second either. Does replacing ten of 31 members, or rotating every key, keep the promise, with no gap over 750 ms? And what is the latency of 100 members?
+Each member needs a machine of four cores.
