@@ -154,3 +154,14 @@ On one machine at 40,000 a second the members queue for its cores, so that row d
 
 One machine cannot carry these at 40,000 a second either. Does replacing ten of 31 members, or rotating every key, keep the promise, with no gap over 750 ms? And what is the latency of 100 members?
 Each member needs a machine of four cores.
+
+These are all the runs, of `6d8984fa` on machines with IFMA. Nothing was refused or unknown, and all settled in place.
+
+| run | seconds | whole run | worst 5 s | longest gap, ms | steal, % |
+|---|---|---|---|---|---|
+| ten of 31 replaced | 25 | 138/365, 137/366 | 144/573, 144/598 | 284, 300 | 25, 39 |
+| every key rotated | 20 | 135/349, 144/359 | 144/528, 161/496 | 227, 317 | 42, 47 |
+| 100 members | 15 | 203/285, 226/340 | 214/303, 264/363 | 97, 103 | 56, 57 |
+
+So changes of committee meet their targets. Joiners ran on the leavers' machines, and had only 10 s of log to fetch. A hundred members keep the promise, and miss the target of 170/250.
+Their median rose with each 5 s in both runs, so a longer run is needed.
