@@ -238,6 +238,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [941](941-what-a-frozen-leader-costs.md) A frozen member's half-sent bundle held up the next view. Leaders now send heartbeats too.
 - [942](942-the-slowest-member-is-not-running.md) The slowest voter is short of CPU in everything that it does, and the SDK now avoids such members.
 - [870](870-the-pipeline-on-31-machines.md) What 31 machines showed of cheap blocks and of the pipeline.
+- [1180](1180-the-release-on-separate-machines.md) The targets, attacks, a power cut and a full backlog, with a machine for each member.
 
 ## Testing
 
