@@ -109,9 +109,11 @@ impl Block {
         Rank { view: self.view, height: self.parent.height.next() }
     }
 
-    /// The lanes that it takes bundles from. Call this only on a valid block.
+    /// The lanes that it takes bundles from. An invalid block may name some that no committee has,
+    /// which are left out.
     pub fn lanes(&self) -> MemberSet {
-        self.bundles.iter().map(|bundle| bundle.lane).collect()
+        let named = self.bundles.iter().map(|bundle| bundle.lane);
+        named.filter(|lane| lane.index() < Committee::MAX_SIZE).collect()
     }
 
     /// How much its bundles hold.

@@ -30,10 +30,10 @@ impl Safety {
         }
     }
 
-    /// The lanes of a linked block whose clients' signatures are not known to be good or bad.
-    /// It may panic for any other block.
+    /// The lanes of a block whose clients' signatures are not known to be good or bad. The block must
+    /// be in the tree, and need not be valid.
     pub fn undecided_lanes(&self, id: BlockId) -> MemberSet {
-        self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is linked"))
+        self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is in the tree"))
     }
 
     /// Gives an early share to each batch ahead of the log that may have one (C7, C8).
