@@ -19,6 +19,11 @@ const START_BYTES_PER_S: f64 = 48e6;
 const STOP_BYTES_PER_S: f64 = 24e6;
 /// Striping goes on for this long at a lower rate. Posts that share a full link all arrive at once.
 const STOP_DELAY: Duration = Duration::from_secs(5);
+/// Striping is reviewed each time that it has been on for this long, in one spell or in several.
+const REVIEW_AFTER: Duration = Duration::from_secs(20);
+/// If it has stored less than [`STOP_BYTES_PER_S`] in that time, it stays off for this long. So a faulty
+/// member that keeps it on with repeats cannot keep honest ones from taking turns (G14).
+const PAUSE: Duration = Duration::from_secs(120);
 /// Batches may suddenly be larger than those before, so no assignment has more.
 const MAX_BATCHES: usize = 8;
 /// The most that one member has yet to deliver. With one, its link would idle for a round trip.
@@ -37,6 +42,9 @@ pub(super) struct Assignments {
     bytes_per_s: f64,
     measured_at: Option<Instant>,
     active_until: Option<Instant>,
+    /// Since the last review: for how long striping has been on, and the new bytes stored meanwhile.
+    unreviewed: (Duration, usize),
+    paused_until: Option<Instant>,
     /// See [`Service::always_assigning`](super::Service::always_assigning).
     pub(super) ignores_rate: bool,
     /// The mean size of the batches in the last post.
@@ -60,16 +68,39 @@ struct Assignment {
 impl Assignments {
     /// Whether members should post only what they are assigned.
     pub(super) fn is_active(&mut self, now: Instant) -> bool {
-        let elapsed = now - self.measured_at.replace(now).unwrap_or(now);
-        self.bytes_per_s *= (-elapsed.as_secs_f64()).exp();
+        let before = self.measured_at.replace(now).unwrap_or(now);
+        self.bytes_per_s *= (-(now - before).as_secs_f64()).exp();
+        self.review(before, now);
         let was_active = self.active_until > Some(now);
-        if self.bytes_per_s >= if was_active { STOP_BYTES_PER_S } else { START_BYTES_PER_S } {
+        let threshold = if was_active { STOP_BYTES_PER_S } else { START_BYTES_PER_S };
+        if self.bytes_per_s >= threshold && self.paused_until <= Some(now) {
             self.active_until = Some(now + STOP_DELAY);
         } else if !was_active && !self.ignores_rate {
             self.open.clear();
             return false;
         }
         true
+    }
+
+    /// Pauses striping if it has stored less than one poster would have carried, whatever the cause.
+    fn review(&mut self, before: Instant, now: Instant) {
+        let ended = self.active_until.unwrap_or(before).min(now);
+        self.unreviewed.0 += ended.saturating_duration_since(before);
+        if self.unreviewed.0 < REVIEW_AFTER {
+            return;
+        }
+        let (time, stored_bytes) = std::mem::take(&mut self.unreviewed);
+        if (stored_bytes as f64) < STOP_BYTES_PER_S * time.as_secs_f64() {
+            tracing::warn!(stored_bytes, "pausing striped posting, which has stored too little");
+            (self.active_until, self.paused_until) = (None, Some(now + PAUSE));
+        }
+    }
+
+    /// Counts batches that were new, and are now on disk.
+    pub(super) fn note_stored(&mut self, bytes: usize, now: Instant) {
+        if self.is_active(now) {
+            self.unreviewed.1 += bytes;
+        }
     }
 
     /// Counts a member's post. Repeats count too, as rivals' copies can crowd out all that is new.
@@ -218,6 +249,7 @@ mod tests {
                 if post.start > posted {
                     posted = post.start;
                     table.note_post(1, BATCH_BYTES, now);
+                    table.note_stored(BATCH_BYTES, now);
                 }
             }
             assert!(table.open.len() <= WINDOW);
@@ -252,6 +284,79 @@ mod tests {
         table.note_post(13, 13 * BATCH_BYTES, began);
         let active = [0, 4, 6].map(|seconds| table.is_active(began + Duration::from_secs(seconds)));
         assert_eq!(active, [true, true, false]);
+    }
+
+    /// In which of 600 seconds striping is on, if so many megabytes of repeats and of new batches come.
+    fn active_seconds(megabytes: impl Fn(u64) -> (usize, usize)) -> Vec<bool> {
+        let (mut table, began) = (Assignments::default(), Instant::now());
+        Vec::from_iter((0..600).map(|second| {
+            let (now, (repeats, new)) = (began + Duration::from_secs(second), megabytes(second));
+            table.note_post(1, (repeats + new) * 1_000_000, now);
+            table.note_stored(new * 1_000_000, now);
+            table.is_active(now)
+        }))
+    }
+
+    #[test]
+    fn repeats_cannot_keep_striping_on_while_it_stores_little() {
+        let stalled = active_seconds(|_| (64, 0));
+        let trickling = active_seconds(|_| (64, 20));
+        let in_short_spells = active_seconds(|second| (if second % 6 == 0 { 49 } else { 0 }, 0));
+        for seconds in [stalled, trickling, in_short_spells] {
+            let count = |span: &[bool]| span.iter().filter(|&&is_on| is_on).count();
+            assert_eq!(seconds.windows(140).map(count).max(), Some(20));
+        }
+    }
+
+    #[test]
+    fn striping_stays_on_while_it_stores_enough_and_through_a_stall_of_half_a_review() {
+        assert!(!active_seconds(|_| (64, 30)).contains(&false));
+        let stalling = |second| if second % 30 < 20 { (0, 190) } else { (190, 0) };
+        assert!(!active_seconds(stalling).contains(&false));
+    }
+
+    /// Posts are refused when they overtake the one that closes an epoch, and are lost in a restart. They
+    /// still count as under way, so the timeout grows twice as fast as their age.
+    #[test]
+    #[should_panic(expected = "nobody was asked again")]
+    fn known_issue_assignments_are_not_taken_over_if_half_of_the_members_lose_a_post() {
+        let (committee, began) = (Fixture::new(4).committee, Instant::now());
+        let mut table = Assignments::default();
+        table.note_post(26, 26 * BATCH_BYTES, began);
+        let mut ask =
+            |member, now| table.assign(&committee, (MemberId(member), Height(2)), Height(0), now);
+        assert!(ask(0, began).is_some() && ask(1, began).is_some());
+        assert!(ask(2, began + Duration::from_secs(4)).is_some(), "nobody was asked again");
+    }
+
+    /// The member pads a repeat, so that an assignment is one batch, and delivers just in time.
+    #[test]
+    #[should_panic(expected = "the ledger fell behind")]
+    fn known_issue_a_faulty_member_can_slow_posting_until_striping_is_paused() {
+        let (committee, began) = (Fixture::new(4).committee, Instant::now());
+        let (mut table, mut posted, mut under_way) = (Assignments::default(), Height(0), vec![]);
+        for ms in 0..19_000 {
+            let (now, newest) = (began + Duration::from_millis(ms), Height(ms / BATCH_MS));
+            if ms % 100 == 0 {
+                table.note_post(1, 8_000_000, now);
+            }
+            for member in committee.ids().filter(|it| it.0 == 0 || ms % 8 == 7) {
+                let heights = table.assign(&committee, (member, newest), posted, now);
+                let due_ms = ms + if member.0 == 0 { 330 } else { 70 };
+                under_way.extend(heights.map(|heights| (due_ms, member, heights)));
+            }
+            for (_, member, heights) in under_way.extract_if(.., |it| it.0 <= ms) {
+                table.arrive(heights, Some(member), now);
+            }
+            while let Some(post) =
+                table.arrived.iter().find(|it| it.start <= posted.next()).cloned()
+            {
+                table.depart(&post);
+                posted = posted.max(post.start);
+            }
+            assert!((newest.0 - posted.0) * BATCH_MS < 5_000, "the ledger fell behind");
+            assert!(ms < 4_000 || posted > Height(0), "striping never began");
+        }
     }
 
     #[test]

@@ -70,7 +70,8 @@ impl Ledger {
             let message = format!("a post holds at most {MAX_POST_BATCHES} batches");
             return Err(Refusal::new(Code::Oversized, message));
         }
-        let (count, bytes) = (encodings.len(), encodings.iter().map(Bytes::len).sum::<usize>());
+        let sizes = Vec::from_iter(encodings.iter().map(Bytes::len));
+        let (count, bytes) = (sizes.len(), sizes.iter().sum::<usize>());
         self.metrics.post_bytes.inc_by(bytes as u64);
         let batches = self.blocking(connection, |ledger| ledger.check(encodings)).await?;
         if member(connection.party).is_some() {
@@ -79,6 +80,8 @@ impl Ledger {
         let repeats =
             length(count - batches.len()) + self.enqueue(connection.party, batches).await?;
         self.metrics.repeated_batches.inc_by(repeats.into());
+        let new_bytes = sizes.iter().skip(repeats as usize).sum();
+        self.assignments().note_stored(new_bytes, Instant::now());
         Ok(repeats)
     }
 
