@@ -176,7 +176,7 @@ impl StandIn {
     }
 
     /// Asks which of the heights up to `newest` this member should post now (G15a). There may be none.
-    pub(crate) async fn ask_for_assignment(
+    pub async fn ask_for_assignment(
         &self,
         newest: Height,
     ) -> Result<(Status, Range<Height>), Refusal> {

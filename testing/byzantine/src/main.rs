@@ -4,10 +4,13 @@
 mod engine;
 mod floods;
 mod names;
+mod poster;
 
 use std::{fs, path::PathBuf, sync::LazyLock};
 
 use clap::Parser;
+use larkspur_base::Backend;
+use larkspur_ledger::StandInBackend;
 use larkspur_member::{Config, Keys, RunError};
 use larkspur_proof::{MemberId, MemberSet, SecretKey, Transaction, TransactionDraft};
 use larkspur_protocol::{Halt, Now, Replica, Setup};
@@ -24,7 +27,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(after_long_help = names::help())]
 struct Args {
     /// Print the attacks' names, one a line, and exit
-    #[arg(long, exclusive = true)]
+    #[arg(long)]
     list: bool,
     /// The attacks to run together, as in slow-leader,censor-lanes
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = names::parse)]
@@ -44,11 +47,11 @@ struct Args {
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     victims: Option<u8>,
     /// The numbers of all Byzantine members, this one included
-    #[arg(long, value_delimiter = ',', required = true)]
+    #[arg(long, value_delimiter = ',', required_unless_present = "list")]
     #[arg(value_parser = clap::value_parser!(u8).range(..100))]
     attackers: Vec<u8>,
     /// The member's configuration file
-    #[arg(long, value_name = "FILE", required = true)]
+    #[arg(long, value_name = "FILE", required_unless_present = "list", conflicts_with = "list")]
     config: Option<PathBuf>,
 }
 
@@ -70,6 +73,7 @@ fn start(args: &Args, keys: &Keys, setup: Setup, now: Now) -> Result<ByzantineEn
             Named::Protocol(attack) => attacks.push(attack),
             Named::Clients(attack) => client_attack = Some(attack),
             Named::Flood(kind) => flood = Some(kind),
+            Named::Poster(_) => {}
         }
     }
     let flooder =
@@ -90,6 +94,15 @@ fn start(args: &Args, keys: &Keys, setup: Setup, now: Now) -> Result<ByzantineEn
     Ok(ByzantineEngine::new(replica, peers, attacker, flooder, client_attack, args.head_start))
 }
 
+fn backend(args: &Args) -> &dyn Backend {
+    for named in &args.attack {
+        if let Named::Poster(attack) = named {
+            return attack;
+        }
+    }
+    &StandInBackend
+}
+
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let Some(config) = &args.config else {
@@ -100,12 +113,9 @@ fn main() -> anyhow::Result<()> {
     let (_, settings) = tokio::sync::watch::channel(config.clone());
     let (keys, never) = (Keys::load(&config.key)?, CancellationToken::new());
     loop {
-        match larkspur_member::run_with(
-            &settings,
-            &larkspur_ledger::StandInBackend,
-            &never,
-            |setup, now| start(&args, &keys, setup, now),
-        ) {
+        match larkspur_member::run_with(&settings, backend(&args), &never, |setup, now| {
+            start(&args, &keys, setup, now)
+        }) {
             // A replica believes its own lane, so the log of a member that forges diverges.
             Err(RunError::Halt(_)) => fs::remove_dir_all(&config.data)?,
             ended => return Ok(ended?),

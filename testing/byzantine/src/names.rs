@@ -3,7 +3,7 @@
 use clap::ValueEnum;
 use larkspur_sim::Attack;
 
-use crate::{engine::ClientAttack, floods::Flood};
+use crate::{engine::ClientAttack, floods::Flood, poster::PosterAttack};
 
 /// One value of `--attack`.
 #[derive(Clone, Copy)]
@@ -11,11 +11,12 @@ pub enum Named {
     Protocol(Attack),
     Clients(ClientAttack),
     Flood(Flood),
+    Poster(PosterAttack),
 }
 
 /// Each attack with its name and its description.
 pub fn all() -> impl Iterator<Item = (String, String, Named)> {
-    of(Named::Protocol).chain(of(Named::Clients)).chain(of(Named::Flood))
+    of(Named::Protocol).chain(of(Named::Clients)).chain(of(Named::Flood)).chain(of(Named::Poster))
 }
 
 fn of<T: ValueEnum + 'static>(

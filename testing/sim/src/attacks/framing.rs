@@ -32,6 +32,14 @@ pub struct FrameLanes {
     last_block: Option<(Arc<Block>, Progress)>,
     /// The last view in which it made the attack.
     attacked: View,
+    /// Whether its forged bundles fill a block of the largest valid size (E7).
+    has_largest_block: bool,
+}
+
+impl FrameLanes {
+    pub fn with_largest_block() -> Self {
+        Self { has_largest_block: true, ..Self::default() }
+    }
 }
 
 /// An empty block on `parent`, in the view that `last` opens. Blocks with different `delay_ms` are
@@ -50,19 +58,24 @@ fn emptied(block: &Block) -> Block {
     Block { views_ended, round, bundles, recovery_nonces, ..block.clone() }
 }
 
-/// A bundle for each honest lane, as slow to check as a block allows, and a small one to send last.
-fn forged_bundles(context: &mut Context) -> Vec<Arc<Bundle>> {
+/// Bundles of each honest lane, as slow to check as a block allows, and a small one to send last.
+fn forged_bundles(context: &mut Context, has_largest_block: bool) -> Vec<Arc<Bundle>> {
     let mut bytes = context.transaction().to_bytes();
     let scalar_at = bytes.len() - 32;
     bytes[scalar_at] ^= 1;
     let forged = Transaction::from_bytes(bytes).expect("only its signature has changed");
-    let count = (Load::BASE_BLOCK.transactions - 1) / context.honest.len();
-    let mut many = vec![context.transaction(); count.min(Load::BUNDLE_LIMIT.transactions)];
+    let block = if has_largest_block { Load::BLOCK_LIMIT } else { Load::BASE_BLOCK };
+    let count = (block.transactions - 1) / context.honest.len();
+    let most = Load::BUNDLE_LIMIT.transactions;
+    let bundles = if has_largest_block { count.div_ceil(most) } else { 1 };
+    let mut many = vec![context.transaction(); most.min(count / bundles)];
     many[0] = forged;
-    let cursor = Cursor { incarnation: u64::MAX, sequence: 0 };
-    let bundle = |lane, all| Arc::new(Bundle::new(lane, cursor, all, |it| context.sign(it)));
-    let large = context.honest.iter().map(|lane| bundle(lane, &many));
-    large.chain([bundle(context.me, &many[..1])]).collect()
+    let bundle = |(lane, sequence), all| {
+        let cursor = Cursor { incarnation: u64::MAX, sequence };
+        Arc::new(Bundle::new(lane, cursor, all, |it| context.sign(it)))
+    };
+    let places = context.honest.iter().flat_map(|it| (0..bundles as u64).map(move |nth| (it, nth)));
+    places.map(|it| bundle(it, &many)).chain([bundle((context.me, 0), &many[..1])]).collect()
 }
 
 /// Each part of the attack, with the pause before it. `qc` is for `last`, and so ends the view.
@@ -70,8 +83,8 @@ fn script(
     context: &mut Context,
     (last, opening): (Arc<Block>, Progress),
     qc: Arc<Qc>,
+    mut bundles: Vec<Arc<Bundle>>,
 ) -> [(u64, Vec<Message>); 6] {
-    let mut bundles = forged_bundles(context);
     let names = Vec::from_iter(bundles.iter().map(|bundle| *bundle.name()));
     let names = interleave(&context.committee, last.id().height, &names);
     let view = opening.qc.view_after();
@@ -108,8 +121,8 @@ impl Behavior for FrameLanes {
         if let Some(qc) = qc.cloned()
             && let Some(last_block) = self.last_block.take()
         {
-            let mut delay_ms = 0;
-            for (pause_ms, messages) in script(context, last_block, qc) {
+            let (bundles, mut delay_ms) = (forged_bundles(context, self.has_largest_block), 0);
+            for (pause_ms, messages) in script(context, last_block, qc, bundles) {
                 delay_ms += pause_ms;
                 for to in context.honest.iter() {
                     messages.iter().for_each(|it| context.send_after(delay_ms, to, it.clone()));

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_protocol::{
-    Block, BlockId, Bundle, Cursor, Event, Message, Progress, Qc, Rank, Tc, View, interleave,
+    Block, BlockId, Bundle, BundleRef, Cursor, Event, Message, Progress, Qc, Rank, Status, Tc,
+    View, interleave,
 };
 
 use super::{Behavior, Context};
@@ -148,6 +149,25 @@ impl Behavior for InvalidBlocks {
     }
 }
 
+/// Now and then its block names a lane that no committee has, and it says at once that it has checked it.
+pub struct UnknownLane;
+
+impl Behavior for UnknownLane {
+    fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
+        /// Enough true blocks come first for blocks to be streaming (Q1).
+        const ONE_IN: u64 = 16;
+        match sent {
+            Message::Proposal(block, progress) if block.rank().height.0.is_multiple_of(ONE_IN) => {
+                let bundles = vec![BundleRef { lane: MemberId(u8::MAX), ..BundleRef::default() }];
+                let forgery = Arc::new(Block { bundles, ..Block::clone(&block) });
+                context.messages.push((to, Message::Proposal(forgery.clone(), progress)));
+                Some(Message::Checked(forgery.id(), MemberSet(u128::MAX)))
+            }
+            _ => Some(sent),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct FutureLogTime {
     forgeries: Forgeries,
@@ -197,6 +217,31 @@ pub struct MuteLeader;
 impl Behavior for MuteLeader {
     fn on_send(&mut self, _: &mut Context, _: MemberId, message: Message) -> Option<Message> {
         (!matches!(message, Message::Proposal(..) | Message::Timeout(..))).then_some(message)
+    }
+}
+
+/// Proposes until a block has bundles, so that voters expect heartbeats (T9), and then sends only those.
+#[derive(Default)]
+pub struct EmptyHeartbeats {
+    last_shown: Option<Rank>,
+}
+
+impl Behavior for EmptyHeartbeats {
+    fn on_send(&mut self, _: &mut Context, _: MemberId, sent: Message) -> Option<Message> {
+        let Message::Proposal(block, _) = &sent else {
+            return (!matches!(sent, Message::Timeout(..))).then_some(sent);
+        };
+        self.last_shown.take_if(|last| last.view < block.view);
+        if !block.bundles.is_empty() {
+            self.last_shown.get_or_insert(block.rank());
+        }
+        self.last_shown.is_none_or(|last| block.rank() <= last).then_some(sent)
+    }
+
+    fn on_tick(&mut self, context: &mut Context, status: Status) {
+        if status.leader == context.me {
+            context.broadcast(&Message::Pong);
+        }
     }
 }
 

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_proof::{MemberId, MemberSet};
+use larkspur_proof::{Height, MemberId, MemberSet};
 use larkspur_protocol::{BundleRef, Cursor, Event, Load, Message, Qc, Status};
 
 use super::{Behavior, Context, LARGE_BYTES, keep_lanes};
 
 /// The attackers save up for the first half of this time, and release all at once.
-const CYCLE_MS: u64 = 3_000;
+pub const CYCLE_MS: u64 = 3_000;
 
 /// Sends a large bundle to the first `count` honest members other than the leader.
 fn send_past_leader(context: &mut Context, leader: MemberId, count: usize, cursor: Cursor) {
@@ -24,6 +24,16 @@ pub struct Stockpile {
     /// While it saves up: where its lane goes on.
     next: Option<Cursor>,
     saved: BTreeSet<BundleRef>,
+    /// How many more bundles than one it sends in a tick, while they are within a lane's limit.
+    extra_bundles: usize,
+}
+
+impl Stockpile {
+    /// Saves up as much faster as the largest blocks are larger (E7).
+    pub fn for_largest_blocks() -> Self {
+        let extra_bundles = Load::BLOCK_LIMIT.bytes / Load::BASE_BLOCK.bytes - 1;
+        Self { extra_bundles, ..Self::default() }
+    }
 }
 
 impl Behavior for Stockpile {
@@ -46,9 +56,13 @@ impl Behavior for Stockpile {
 
     fn on_tick(&mut self, context: &mut Context, status: Status) {
         if context.unix_ms % CYCLE_MS < CYCLE_MS / 2 {
-            let cursor = self.next.unwrap_or_else(|| context.new_incarnation(0));
-            self.next = Some(cursor.next());
-            send_past_leader(context, status.leader, context.short_of_quorum().len(), cursor);
+            let mut cursor = self.next.unwrap_or_else(|| context.new_incarnation(0));
+            let most = Load::lane_limit(&context.committee).bytes / LARGE_BYTES;
+            for _ in 0..=self.extra_bundles.min(most.saturating_sub(cursor.sequence as usize)) {
+                send_past_leader(context, status.leader, context.short_of_quorum().len(), cursor);
+                cursor = cursor.next();
+            }
+            self.next = Some(cursor);
         } else if !self.saved.is_empty() {
             self.next = None;
             context.broadcast(&Context::vouch_for(
@@ -116,6 +130,24 @@ impl Behavior for GreedyRequests {
                 .messages
                 .push((to, Message::ContentsRequest(Qc::GENESIS.ballot.block, names, false)));
         }
+    }
+}
+
+/// Asks every honest member for a run of recent batches in each tick, which takes all that it may be
+/// served (F4). That is too seldom to be throttled (F3).
+pub struct FalseCatchUp;
+
+impl Behavior for FalseCatchUp {
+    fn on_tick(&mut self, context: &mut Context, status: Status) {
+        const RUN_BATCHES: u8 = 16;
+        let from = Height(status.certified.0.saturating_sub(2 * u64::from(RUN_BATCHES))).next();
+        let ask = |to| (to, Message::BatchesRequest(from, RUN_BATCHES));
+        context.messages.extend(context.honest.iter().map(ask));
+    }
+
+    /// Its replica would throttle the senders of batches that it has not asked for.
+    fn on_event(&mut self, _: &mut Context, event: &Event) -> bool {
+        !matches!(event, Event::Message(_, Message::Batch(_)))
     }
 }
 

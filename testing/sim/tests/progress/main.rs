@@ -5,6 +5,7 @@ mod acknowledgements;
 mod backoff;
 mod fetching;
 mod found;
+mod high_load;
 mod idling;
 mod load;
 mod recovery;
