@@ -171,6 +171,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [1041](1041-a-payment-has-a-key.md) A wallet knows a payment by its key, and writes each attempt once, with no lock.
 - [1042](1042-a-feed-of-chosen-senders.md) A feed of chosen senders has an excerpt of every batch, with one proof for all its entries.
 - [1043](1043-time-each-call-through-each-interface.md) HTTP takes many transactions in a call, and Node checks a committee's keys together.
+- [1160](1160-a-trial-from-the-documents-alone.md) A newcomer pays from the guides alone, through frozen members and crashes, and the pages are checked against the code.
 - [611](611-a-stream-goes-back-and-never-skips.md) A stream sends all that is unconfirmed again, and breaks rather than skip a transaction.
 - [612](612-pending-was-said-of-new-transactions.md) The SDKs said `pending` of transactions that no member had taken.
 
