@@ -17,7 +17,7 @@ Each SDK was installed outside the checkout as its guide says. Each program paid
 | | Python | TypeScript | Rust, unoptimised |
 |---|---|---|---|
 | Install or first build, all three at once | 39 s | 58 s | 195 s |
-| Lines of the guide's program, with blank lines and comments | 26 | 21 | 26 |
+| Lines of the guide's program, with blank lines and comments | 24 | 20 | 25 |
 | Lines of the trial's program, which does not wait for settlement | 19 | 11 | 20 |
 | The whole process, with each member frozen in turn; 8 payments | 0.32 to 0.57 s | 0.82 to 1.36 s | 0.13 to 0.56 s |
 | Of 12 payments killed and run again, those killed before the proof was saved | 9 | 12 | 10 |
