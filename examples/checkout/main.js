@@ -37,17 +37,22 @@ async function deposit() {
   await payments.result(transaction.id);
 }
 
+/** Returns the pre-confirmation's file. A wallet has none if the ledger's proof came first. */
+async function pay(wallet, key, payload) {
+  const paid = await wallet.pay(key, payload);
+  const { preconfirmation } = paid.preconfirmation ? paid : await client.submit(paid.transaction);
+  return preconfirmation.bytes;
+}
+
 async function payAndCheat() {
   const [adasOrder, evesOrder, submitted] = [till.ringUp(450), till.ringUp(450), performance.now()];
-  const adasFile = (await ada.pay(adasOrder.reference, adasOrder.payload)).proof;
+  const adasFile = await pay(ada, adasOrder.reference, adasOrder.payload);
   await handOver("Ada pays 4.50 for a coffee.", adasOrder, adasFile);
   console.log(`  ${Math.round(performance.now() - submitted)} ms from submission to the result`);
 
   await handOver("Eve copies Ada's file, and asks for that coffee again.", adasOrder, adasFile);
   await handOver("Eve orders her own, and shows Ada's file.", evesOrder, adasFile);
-  const short = Buffer.from(
-    (await eve.pay("too little", evesOrder.payload.replace("450", "100"))).proof,
-  );
+  const short = Buffer.from(await pay(eve, "too little", evesOrder.payload.replace("450", "100")));
   await handOver("Eve pays only 1.00.", evesOrder, short);
   short.write("pay 450", short.lastIndexOf("pay 100"));
   await handOver("Eve changes the amount in her file.", evesOrder, short);
@@ -56,7 +61,7 @@ async function payAndCheat() {
 async function spendTwice() {
   const order = till.ringUp(450);
   await eve.pay("for a friend", `pay 500 ${new Sender().publicKey}`);
-  const file = (await eve.pay(order.reference, order.payload)).proof;
+  const file = await pay(eve, order.reference, order.payload);
   await handOver("Eve sends her last 5.00 to a friend, and spends it here too.", order, file);
 }
 

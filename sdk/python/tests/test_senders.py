@@ -40,9 +40,17 @@ async def send(client, count):
     )
 
 
-async def test_it_gives_just_their_entries_with_proofs_whichever_follower_freezes(dev, followers):
-    client = Client(dev.committee, Options(follower_urls=list(followers)))
+async def newest_height(dev, follower_url):
+    client = Client(dev.committee, Options(follower_urls=[follower_url]))
     async with client, aclosing(client.follow_senders(CHOSEN)) as feed:
+        return (await anext(feed)).certified.header.height
+
+
+async def test_it_gives_just_their_entries_with_proofs_whichever_follower_freezes(dev, followers):
+    # Each begins its log where the ledger is when it first asks, so one may lack the other's start.
+    start = max([await newest_height(dev, url) for url in followers])
+    client = Client(dev.committee, Options(follower_urls=list(followers)))
+    async with client, aclosing(client.follow_senders(CHOSEN, start)) as feed:
         await anext(feed)
         for frozen in followers.values():
             frozen.send_signal(signal.SIGSTOP)

@@ -210,7 +210,9 @@ async def test_a_transaction_and_its_names_are_synced_before_it_is_sent(it, monk
         assert synced >= {path.stat().st_ino for path in (*written, it.dir, it.dir.parent)}
 
 
-async def test_a_till_takes_only_the_payment_that_it_expects(it):
+async def test_a_till_takes_only_the_payment_that_it_expects(it, monkeypatch):
+    # The ledger's proof must not come first, as only a pre-confirmation shows its transaction.
+    monkeypatch.setattr(it.client, "wait_fate", lambda _: asyncio.Future())
     paid, other = await asyncio.gather(it.wallet.pay("a", b"pay 5"), it.wallet.pay("b", b"pay 5"))
 
     def check(proof, **change):

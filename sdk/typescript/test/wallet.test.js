@@ -235,7 +235,9 @@ test("a proof is kept although a later one contradicts it", async () => {
 });
 
 test("a till takes only the payment that it expects", async () => {
-  const wallet = new Wallet(client, sender, join(network.scratch, "till"));
+  // The ledger's proof must not come first, as only a pre-confirmation shows its transaction.
+  const options = { ledger: { waitFate: silent } };
+  const wallet = new Wallet(client, sender, join(network.scratch, "till"), options);
   const [paid, other] = await Promise.all([wallet.pay("a", "pay 5"), wallet.pay("b", "pay 5")]);
   const expected = { sender: sender.publicKey, payload: "pay 5" };
   const check = (proof, change) => verifyPayment(committee, proof, { ...expected, ...change });

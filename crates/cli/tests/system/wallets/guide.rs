@@ -18,8 +18,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     // The merchant, who is handed the two files. The check needs no network.
     let sale = order.verify(&client.committees(), &paid.proof, Some(paid.transaction.bytes()))?;
     println!("confirmed at {}", sale.position);
-    if let Ok(promise) = Preconfirmation::from_bytes(sale.proof) {
-        println!("settled at {}", client.wait_honoured(&promise).await?.position());
+    match Preconfirmation::from_bytes(sale.proof) {
+        Ok(promise) => println!("settled at {}", client.wait_honoured(&promise).await?.position()),
+        Err(_) => println!("settled at {}", sale.position), // The ledger's proof came first.
     }
     Ok(())
 }
