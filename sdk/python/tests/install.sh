@@ -8,7 +8,8 @@ trap 'rm -rf "$venv"' EXIT
 
 python3 -m venv "$venv"
 sed -nE '/^dependencies/,/^]/s/^ +"([^>]+)>=([^,"]+).*/\1==\2/p' pyproject.toml >"$venv/oldest"
-"$venv/bin/pip" install --quiet --disable-pip-version-check --requirement "$venv/oldest" dist/*.whl
+cut -d= -f1 "$venv/oldest" | grep -vFf - ../../tools/constraints.txt >"$venv/others"
+PIP_CONSTRAINT=$venv/others "$venv/bin/pip" install --quiet --disable-pip-version-check --requirement "$venv/oldest" dist/*.whl
 "$venv/bin/python" - <<'SCRIPT'
 import json, platform
 from larkspur import Committee, SenderKey, Transaction, Verifier
