@@ -34,7 +34,7 @@ use crate::{Target, sample::SAMPLE};
 /// Nothing listens there.
 const NOWHERE: &str = "http://127.0.0.1:1";
 
-/// A feed never ends, so an answer is taken as whole once it pauses for this long.
+/// A feed never ends, so an answer with no length is taken as whole once it pauses for this long.
 const PAUSE: Duration = Duration::from_millis(3);
 
 /// Each request goes to a member's admin port, and to the ledger's.
@@ -54,7 +54,7 @@ pub fn ask(server: SocketAddr, request: &[u8]) -> Option<u16> {
     ask_for_body(server, request, &mut Vec::new())
 }
 
-/// The same, which also appends to `answer` as much of the body as comes promptly.
+/// The same, which also appends the body to `answer`.
 fn ask_for_body(server: SocketAddr, request: &[u8], answer: &mut Vec<u8>) -> Option<u16> {
     let (line, body) = request.split_at(request.iter().position(|&byte| byte == b'\n')?);
     let body = &body[1..];
@@ -73,8 +73,9 @@ fn ask_for_body(server: SocketAddr, request: &[u8], answer: &mut Vec<u8>) -> Opt
     let mut reader = BufReader::new(&socket);
     let lines = reader.by_ref().lines().map_while(Result::ok);
     let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-    socket.set_read_timeout(Some(PAUSE)).ok()?;
-    _ = reader.read_to_end(answer);
+    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    socket.set_read_timeout(length.is_none().then_some(PAUSE)).ok()?;
+    _ = reader.take(length.unwrap_or(u64::MAX)).read_to_end(answer);
     if head.iter().any(|line| line.starts_with("grpc-status")) {
         return Some(400);
     }
