@@ -228,6 +228,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [980](980-read-the-log-once-while-the-load-runs.md) One more machine checks the settled log while the load runs, in place of every load machine afterwards.
 - [981](981-the-ledger-assigns-heights-to-posters.md) At high rates the ledger tells each member which heights to post. That doubled what it takes.
 - [982](982-what-a-second-look-at-the-archive-found.md) A follower denies nothing while it is behind the ledger, and three more faults around the archive.
+- [1140](1140-attacks-on-the-rules-for-high-loads.md) A review of those rules found that one member could crash the others, or stop settlement. Striping that stores too little is now paused.
 - [780](780-quick-refusals-filled-slow-links-with-copies.md) Quick refusals attracted most requests, and copies filled the link. A retry now waits for as long as runs queue.
 - [692](692-give-up-a-view-without-voters.md) Giving up a view that lacks voters at once saves a deadline, with no new message. That attempt is not in.
 - [781](781-views-after-a-restart.md) A view without voters is given up at once, and a leader hands over when a restarted member's nonce is in the log.
