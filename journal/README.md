@@ -231,6 +231,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [1140](1140-attacks-on-the-rules-for-high-loads.md) A review of those rules found that one member could crash the others, or stop settlement. Striping that stores too little is now paused.
 - [780](780-quick-refusals-filled-slow-links-with-copies.md) Quick refusals attracted most requests, and copies filled the link. A retry now waits for as long as runs queue.
 - [692](692-give-up-a-view-without-voters.md) Giving up a view that lacks voters at once saves a deadline, with no new message. That attempt is not in.
+- [1130](1130-three-waits-of-a-member-that-rejoins.md) Why restarted members were still behind after 3 s. An attempt, whose early retry filled slow links with copies.
 - [781](781-views-after-a-restart.md) A view without voters is given up at once, and a leader hands over when a restarted member's nonce is in the log.
 - [782](782-hold-a-start-until-its-nonce-is-in-the-log.md) Members delay their answer to a start, and not their early shares.
 - [783](783-a-quorum-suspects-a-frozen-leader.md) A leader is suspected by its round trips. Acting on f+1 such suspicions let attackers depose it, so it takes a quorum.
