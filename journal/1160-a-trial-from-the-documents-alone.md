@@ -45,7 +45,7 @@ None of these was a bug in the code.
 
 ## The other pages
 
-A script compared the pages' flags, identifiers, file names and log messages with the source and `--help`. The tuning numbers of `timing.md` were read against the constants, and none differed. That missed one use of them: the advance of F3 grows with the full block, which the rule did not say.
+A script compared the pages' flags, identifiers, file names and log messages with the source and `--help`. The tuning numbers of `timing.md` were read against the constants, and none differed.
 The flags and public signatures of 0.1.0 were compared with these, to find steps that the changelog lacked. These were false or missing:
 
 - `./test.sh` also needs `micromamba`.

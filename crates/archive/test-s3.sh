@@ -19,11 +19,17 @@ fi
 
 [[ ${1:-} != --install ]] || exit 0
 
-# Eight free ports. The server cannot be asked to choose its own.
-read -r -a ports < <(python3 -c '
-import socket
-sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(8)]
-print(*(it.getsockname()[1] for it in sockets))')
+# Eight free ports, as the server cannot be asked to choose its own. They stay bound until this script
+# ends, so the system gives them to nobody else. SO_REUSEADDR lets the server listen there all the same.
+coproc reserved { exec python3 -c '
+import socket, sys
+sockets = [socket.socket() for _ in range(8)]
+for it in sockets:
+    it.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    it.bind(("127.0.0.1", 0))
+print(*(it.getsockname()[1] for it in sockets), flush=True)
+sys.stdin.read()'; }
+read -r -a ports <&"${reserved[0]}"
 export AWS_ENDPOINT_URL=http://127.0.0.1:${ports[0]}
 export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=not-a-secret
 unset AWS_ENDPOINT_URL_S3 AWS_SESSION_TOKEN AWS_SKIP_SIGNATURE

@@ -128,6 +128,8 @@ async fn the_ledger_prunes_by_the_archive_and_is_restored_from_it_with_any_backu
     let mut ledger = start_pruning(&stage);
     let first = fill_files(&stage).await;
     let _load = stage.till.keep_paying();
+    // Forcing is tried only once, and the ledger may still be starting.
+    stage.round_once("the ledger settles again", |it| it.settled_height > first).await;
     let forced = stage.till.sign(1, 100).remove(0);
     stage.till.note(stage.client.force(&forced).await.unwrap().position(), *forced.id());
     assert_pruned_and_not_denied(&stage, &old).await;
@@ -170,7 +172,12 @@ async fn the_ledger_prunes_by_the_archive_and_is_restored_from_it_with_any_backu
         let mut rounds = stage.client.rounds(before.round);
         let again = within("it serves its rounds", futures::StreamExt::next(&mut rounds)).await;
         assert_eq!(again.unwrap().round.header, before);
-        stage.round_once("it settles more", |it| it.settled_height > before.settled_height).await;
+        let settles_more = |it: &RoundHeader| it.settled_height > before.settled_height;
+        let later = stage.round_once("it settles more", settles_more).await.round;
+        // It may close two rounds at once. If it lost its disks before any member had the first, a
+        // client could show it the second, and it would wait for an operator (G22f).
+        until("members have that round", async || newest_witnessed(&stage).await.round >= later)
+            .await;
     }
     stage.finish().await;
 }

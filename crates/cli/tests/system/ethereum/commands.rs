@@ -18,7 +18,18 @@ use crate::stage::{BINARY, larkspur, seats, until, within};
 
 /// What a command printed last. It must exit with `code`.
 async fn run(dir: &Path, code: i32, arguments: &str) -> Value {
-    let (exit, mut lines) = within(arguments, larkspur(dir, arguments)).await;
+    // A follower that has fallen 2.5 s behind denies nothing, and tells its caller to ask again.
+    let is_put_off =
+        |line: &Value| line["error"] == "catching_up: This follower is behind the ledger.";
+    let answered = async {
+        loop {
+            let (exit, lines) = larkspur(dir, arguments).await;
+            if arguments.contains("--wait") || !lines.iter().any(is_put_off) {
+                return (exit, lines);
+            }
+        }
+    };
+    let (exit, mut lines) = within(arguments, answered).await;
     assert_eq!(exit, code, "{arguments}: {lines:?}");
     lines.pop().unwrap()
 }
@@ -91,7 +102,8 @@ async fn dev_takes_a_payment_to_its_settlement_proof_and_a_forced_transaction_to
     with_node(7, &format!("fate never.lktx --wait --own-follower {follower}")).await;
     with_node(5, "fate never.lktx").await;
     assert_says(&with_node(4, &format!("{force} --again never.lktx")).await, "expired");
-    with_node(0, "status").await;
+    let status = format!("status --ethereum-url {url}");
+    until("a quorum is ready", async || larkspur(dir, &status).await.0 == 0).await;
     until("the archive has a settled batch", async || {
         let (exit, lines) =
             larkspur(dir, &format!("archive verify ledger/archive --ethereum-url {url}")).await;

@@ -1,12 +1,12 @@
 //! Changes of committee, which the contract must follow.
 
-use larkspur_client::EthereumNode;
+use larkspur_client::{EthereumNode, MemberStatus};
 use larkspur_ethereum::{Error, Ethereum};
 use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
 };
-use larkspur_proof::{Round, fixtures::Fixture};
+use larkspur_proof::{MemberId, Round, fixtures::Fixture};
 
 use super::{bare::Bare, on_ethereum};
 use crate::stage::{Stage, larkspur, within};
@@ -52,6 +52,10 @@ async fn payments_settle_while_members_are_replaced_and_rotate_their_keys() {
         assert_eq!(proof.header.epoch, epoch);
     }
     drop(paying);
+    // The command reads the epochs from the member's disk, and the quorum may have gone on without it.
+    let is_in_epoch_3 =
+        |it: &MemberStatus| it.certified.as_ref().is_some_and(|it| it.header.epoch == 3);
+    stage.status_once(MemberId(0), "begins the last epoch", is_in_epoch_3).await;
     let retire = "epoch retire-keys --config member-0/member.toml";
     let (code, printed) = larkspur(stage.cluster.layout().dir(), retire).await;
     assert_eq!(code, 0, "{printed:?}");

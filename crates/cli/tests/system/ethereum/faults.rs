@@ -2,7 +2,7 @@
 
 use std::{process::Stdio, time::Duration};
 
-use larkspur_client::{Code, Error, EthereumNode, Inclusion, Key, Route};
+use larkspur_client::{Code, Error, EthereumNode, Inclusion, Key, MemberStatus, Route};
 use larkspur_ethereum::{Account, Ethereum};
 use larkspur_harness::{cluster::Anvil, faults::Action};
 use larkspur_proof::{
@@ -13,7 +13,7 @@ use tokio::process::Command;
 
 use super::{
     ANVIL,
-    node::{Node, quantity},
+    node::{Miner, Node, quantity},
     on_ethereum,
 };
 use crate::stage::{BINARY, Stage, metric, until, within};
@@ -112,28 +112,37 @@ async fn forcing_needs_no_member_or_watcher_and_moves_nothing_that_was_certified
     stage.finish().await;
 }
 
-/// Replaces the newest blocks, none of them final, until that has undone a transaction of `account`.
-async fn reorganise_away(stage: &Stage, account: &Account) {
-    let mut seen = included(stage, account).await;
-    until("a reorganisation undoes a transaction", async || {
-        let before = included(stage, account).await;
-        if std::mem::replace(&mut seen, before) < before {
-            call(stage, "anvil_reorg", json!([10, []])).await;
-        }
-        included(stage, account).await < before
+/// Waits for the next transaction of `account` to be in a block, and then replaces the newest blocks,
+/// none of them final.
+async fn reorganise_away(stage: &Stage, miner: &Miner, account: &Account) {
+    let before = included(stage, account).await;
+    until("a block has a new transaction", async || {
+        miner.mine().await;
+        included(stage, account).await > before
     })
     .await;
+    // So that the sender and the members can see it there.
+    for _ in 0..5 {
+        miner.mine().await;
+    }
+    call(stage, "anvil_reorg", json!([10, []])).await;
+    assert!(included(stage, account).await <= before, "the transaction was not undone");
 }
 
 #[tokio::test]
 async fn posts_and_forced_transactions_that_are_reorganised_away_are_sent_again() {
     // A block is final under 20 others.
     let stage = Stage::start(on_ethereum(4)).await;
+    let (miner, _mining) = Miner::take_over(chain(&stage)).await;
     let paying = stage.till.keep_paying();
     settle_a_payment(&stage).await;
-    reorganise_away(&stage, &poster(&stage)).await;
-    let (exit, account) = (ledger_only(&stage), forcer(&stage));
-    tokio::join!(reorganise_away(&stage, &account), force(&stage, &exit));
+    let (exit, account, miner) = (ledger_only(&stage), forcer(&stage), miner.lock().await);
+    reorganise_away(&stage, &miner, &poster(&stage)).await;
+    let reorganising = async {
+        reorganise_away(&stage, &miner, &account).await;
+        drop(miner);
+    };
+    tokio::join!(reorganising, force(&stage, &exit));
     drop(paying);
     assert_eq!(watcher_metric(&stage, "alarms").await, Some(0));
     stage.finish().await;
@@ -259,6 +268,12 @@ async fn a_member_whose_node_lies_fools_no_client_and_stops_serving_until_its_no
     let mut stage = Stage::start(on_ethereum(1)).await;
     let (nodes, paying) = (own_nodes(&mut stage).await, stage.till.keep_paying());
     settle_a_payment(&stage).await;
+    // The member compares only the last round of its log with its node. If that were round 1, it
+    // would find the lie below at once, and show no false round to a client.
+    let is_past_round_1 = |it: &MemberStatus| {
+        it.certified.as_ref().is_some_and(|certified| certified.header.round() > Round(1))
+    };
+    stage.status_once(MemberId(3), "absorbs a second round", is_past_round_1).await;
     // True rounds stop, so that false ones can overtake them.
     stage.cluster.kill_ledger().await;
 

@@ -1,18 +1,26 @@
 //! An Ethereum node that can be told to fail. It passes calls on to an anvil.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use alloy::transports::http::reqwest::{self, StatusCode};
 use axum::{Json, Router, extract::State};
 use larkspur_harness::cluster::Anvil;
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    sync::{Mutex as AsyncMutex, RwLock},
+    time::sleep,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Like a provider's node, it refuses to search more blocks than this for events.
 const MAX_BLOCKS: u64 = 3;
+const BLOCK_TIME: Duration = Duration::from_millis(200);
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 enum Behaviour {
     Down,
     /// With the number of the last block that it takes for final, if that does not move.
@@ -26,6 +34,8 @@ struct Record {
     calls: usize,
     sent_transactions: usize,
     refused_transactions: usize,
+    /// Each call holds it for reading while anvil has the call.
+    passage: Arc<RwLock<()>>,
 }
 
 type Shared = (Arc<Mutex<Behaviour>>, Arc<Mutex<Record>>, reqwest::Client);
@@ -65,6 +75,13 @@ impl Node {
         self.record.lock().unwrap().oldest_block = block;
     }
 
+    /// Mines between two calls. While anvil mines, it shows the new state under the last block's hash.
+    pub async fn mine(&self, chain: &Anvil) {
+        let passage = self.record.lock().unwrap().passage.clone();
+        let _closed = passage.write().await;
+        chain.call("evm_mine", json!([])).await.unwrap();
+    }
+
     pub fn go_down(&self) {
         *self.behaviour.lock().unwrap() = Behaviour::Down;
     }
@@ -80,6 +97,33 @@ impl Node {
     }
 }
 
+/// Makes an anvil's blocks, at anvil's own pace. Whoever locks it decides when the next one comes.
+pub struct Miner {
+    url: String,
+    client: reqwest::Client,
+}
+
+impl Miner {
+    /// It mines whenever it is not locked, until the handle is dropped.
+    pub async fn take_over(chain: &Anvil) -> (Arc<AsyncMutex<Self>>, AbortOnDropHandle<()>) {
+        chain.call("evm_setIntervalMining", json!([0])).await.unwrap();
+        let miner = Arc::new(AsyncMutex::new(Self { url: chain.url(), client: http() }));
+        let shared = miner.clone();
+        let mining = tokio::spawn(async move {
+            loop {
+                shared.lock().await.mine().await;
+            }
+        });
+        (miner, AbortOnDropHandle::new(mining))
+    }
+
+    pub async fn mine(&self) {
+        sleep(BLOCK_TIME).await;
+        let call = json!({ "jsonrpc": "2.0", "id": 1, "method": "evm_mine", "params": [] });
+        self.client.post(&self.url).json(&call).send().await.unwrap().bytes().await.unwrap();
+    }
+}
+
 pub fn http() -> reqwest::Client {
     reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
 }
@@ -92,7 +136,8 @@ async fn answer(
     State((behaviour, record, client)): State<Shared>,
     Json(mut call): Json<Value>,
 ) -> Result<Json<Value>, StatusCode> {
-    let Behaviour::Shows(url, finalized) = behaviour.lock().unwrap().clone() else {
+    let at_first = behaviour.lock().unwrap().clone();
+    let Behaviour::Shows(url, finalized) = at_first.clone() else {
         return Err(StatusCode::BAD_GATEWAY);
     };
     record.lock().unwrap().calls += 1;
@@ -115,6 +160,8 @@ async fn answer(
     if let Some(number) = finalized.filter(|_| first == "finalized") {
         call["params"][0] = number;
     }
+    let passage = record.lock().unwrap().passage.clone();
+    let _open = passage.read().await;
     let answer = async { client.post(url).json(&call).send().await?.json().await };
     let mut answer: Value = answer.await.map_err(|_| StatusCode::BAD_GATEWAY)?;
     if call["method"] == "eth_sendRawTransaction" {
@@ -125,6 +172,10 @@ async fn answer(
             // Each kind of node has its own words. These are Nethermind's for an offer that is too low.
             *error = json!({ "code": -32010, "message": "FeeTooLowToCompete" });
         }
+    }
+    // Otherwise a slow call could show a block that became final after finality had stopped.
+    if *behaviour.lock().unwrap() != at_first {
+        return Err(StatusCode::BAD_GATEWAY);
     }
     Ok(Json(answer))
 }

@@ -72,7 +72,7 @@ async fn a_sender_outbids_what_an_earlier_run_left_in_the_pool_whatever_the_node
             let asked = proxy.calls();
             until("the sender looks again", async || proxy.calls() > asked).await;
             for _ in 0..3 {
-                call("evm_mine", json!([])).await;
+                proxy.mine(chain).await;
                 let block = call("eth_getBlockByNumber", json!(["latest", true])).await;
                 included.extend_from_slice(block["transactions"].as_array().unwrap());
             }
