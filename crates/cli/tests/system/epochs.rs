@@ -146,7 +146,10 @@ async fn hit_everyone_at_each_moment_of_a_change(fault: Action, options: Options
     let _paying = stage.till.keep_paying();
     let moments = ["is_submitted=false", "is_submitted=true", "an epoch has closed"];
     for (moment, epoch) in moments.into_iter().zip(2..) {
-        let count = |stage: &Stage| stage.log(MemberId(0)).matches(moment).count();
+        // A quorum can close the epoch before any one member has been given the plan.
+        let count = |stage: &Stage| -> usize {
+            stage.everyone().iter().map(|member| stage.log(member).matches(moment).count()).sum()
+        };
         let before = count(&stage);
         stage.hit_all(Action::Rotate).await;
         crate::stage::until(moment, async || count(&stage) > before).await;

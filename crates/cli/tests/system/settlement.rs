@@ -197,12 +197,15 @@ async fn a_ledger_that_is_killed_under_load_keeps_its_rounds_and_its_receipts() 
 
 #[tokio::test]
 async fn retention_yields_to_a_filling_disk_also_on_a_member_that_alone_cannot_reach_the_ledger() {
-    let options = Options { cuttable: true, settings: Vec::new(), ..forgetful(10_000) };
-    let mut stage = Stage::start(options).await;
     let [cut_off, filling, roomy] = [0, 1, 2].map(MemberId);
-    let disk = rustix::fs::statvfs(stage.cluster.layout().dir()).unwrap();
-    let free_mib = (disk.f_bavail * disk.f_frsize) >> 20;
+    // Where the host allows, these get file systems of their own, whose free space no other writer changes.
+    let may_lose_power = MemberSet::from_iter([cut_off, filling]);
+    let options =
+        Options { cuttable: true, may_lose_power, settings: Vec::new(), ..forgetful(10_000) };
+    let mut stage = Stage::start(options).await;
     for member in [cut_off, filling] {
+        let disk = rustix::fs::statvfs(stage.cluster.layout().member(member)).unwrap();
+        let free_mib = (disk.f_bavail * disk.f_frsize) >> 20;
         stage.hit(Action::Kill, member).await;
         stage.configure(member, |config| config.min_free_disk_mib = free_mib * 3 / 4);
         stage.hit(Action::Restart, member).await;
