@@ -87,6 +87,18 @@ fn an_idle_committee_with_terms_of_one_block_stays_idle() {
     assert!(height.0 <= most, "{height} batches in {ended_ms} ms");
 }
 
+/// Pings are counted too. With real processes, their number depends on how late the machine runs them.
+#[test]
+fn an_idle_committee_sends_each_peer_at_most_eight_messages_a_batch() {
+    for delay_ms in [1, 5, 20] {
+        let calm = Scenario::calm(0, 4);
+        let mut idle = Scenario { delays_ms: vec![vec![delay_ms]], healed_ms: 20_000, ..calm };
+        (idle.traffic.clients, idle.tuning.timeout_ms) = (0, 600_000);
+        let Outcome { height, work, .. } = played(&idle);
+        assert!(work.messages <= 4 * 3 * 8 * height.0, "{} for {height} batches", work.messages);
+    }
+}
+
 /// All say that they cannot lead, and no block gets a QC.
 #[test]
 fn after_a_rotation_of_failed_views_each_takes_a_timeout() {

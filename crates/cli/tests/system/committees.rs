@@ -94,10 +94,13 @@ async fn a_leader_that_is_told_to_stop_hands_over_and_no_view_fails() {
 
 #[tokio::test]
 async fn an_idle_committee_sends_a_few_messages_for_each_empty_batch_and_no_more() {
-    /// A proposal, a vote, an order vote and a share, and as many again to spare.
+    /// A batch takes two votes, two shares, a notice of its commit and its leader's proposal. Members
+    /// also ask each other the time every second.
     const MESSAGES_A_PEER: f64 = 8.0;
-    // A busy machine must not make views fail, which would be work.
-    let settings = vec![Setting::new("tuning.timeout_ms", 600_000)];
+    // A busy machine must not make views fail or get late members pinged, which would be work. The
+    // simulator holds a committee that does ping to the same limit.
+    let slow = |key| Setting::new(&format!("tuning.{key}"), 600_000);
+    let settings = ["timeout_ms", "silence_ms"].map(slow).into();
     let stage = Stage::start(Options { settings, ..committee_of(4) }).await;
     let past = async |height| {
         let is_past = |status: &larkspur_client::MemberStatus| {
