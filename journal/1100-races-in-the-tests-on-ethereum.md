@@ -22,8 +22,8 @@ In about half of the runs, a script kept pausing a random process for up to 8 s:
 |---|---|---|
 | A follower that is 2.5 s behind says `catching_up`, and the test of commands asked only once. | It failed once, under load. No other test failed in the first 200 runs. | The test asks again after just that refusal, unless the command has `--wait`. |
 | The test of restores wiped the ledger just after it had closed two rounds in 60 ms. The restored ledger then waited for the first. By our reading nobody had it, and a client had shown the second. | It failed once, later. We have not reproduced it. | The test waits until members have the round. G22f names this case. |
-| `status --wait` gave up on that refusal, and on `stalled`. | By reading, after that failure. It then failed on purpose. | Not fixed yet. |
-| While anvil 1.7.1 mines, it shows the new state under the last block's hash. | We polled a nonce by block hash, with blocks of 20 ms. 128 of 1,251 hashes gave two answers. | The test that counts a sender's transactions mines between calls. Closing a round can still fail with `NotDue`. |
+| `status --wait` gave up on that refusal, and on `stalled`. | By reading, after that failure. A new step of a test fails without the fix. | It waits. |
+| While anvil 1.7.1 mines, it shows the new state under the last block's hash. | We polled a nonce by block hash, with blocks of 20 ms. 128 of 1,251 hashes gave two answers. | Closing a round goes on after `NotDue`. The test that counts a sender's transactions mines between calls. |
 | The test of reorganisations missed the undoing if the sender was quick, and would then wait for ever. It also reorganised while anvil mined, which [has lost a finalized event once](1061-an-outside-check-of-archives-and-ethereum.md). | By reading | It makes the blocks itself, and asserts the undoing. |
 | The S3 server's eight ports were free for seconds before it bound them. | By reading. It passed 21 of 21 runs. | They stay reserved. |
 | Three calls were made once, to a ledger that might still be starting, a member that might lag, and a committee that might be stalled. | By reading | Each waits for its precondition. |

@@ -55,7 +55,11 @@ pub async fn run(args: Args, output: Output) -> Result {
         return run.list_attacks(output);
     }
     let (trace, seed) = args.load.open()?;
+    let anvil = args.ledger.anvil();
     let faults = match args.random_faults {
+        true if anvil.is_some() => {
+            faults::random_on_ethereum(seed, members.into(), trace.duration())
+        }
         true => faults::random(seed, members.into(), trace.duration()),
         false => run.faults(members)?,
     };
@@ -67,7 +71,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         topology: Topology::named(&args.topology)?,
         dir: cluster::Options::fresh_dir_in(&args.dir.unwrap_or_else(env::temp_dir)),
         keep: run.keep,
-        anvil: args.ledger.anvil(),
+        anvil,
         ..cluster::Options::new(run.binary()?, members)
     };
     let (down, down_region, ahead_mib) = (run.down, run.down_region, args.load.ahead_mib);

@@ -54,12 +54,8 @@ pub async fn run(args: Args, output: Output) -> Result {
         .collect::<Result<Vec<_>>>()?;
     let total = files.len();
     loop {
-        let proofs = match client.settle(&held).await {
-            Err(error) if args.wait && error.code().is_some_and(is_transient) => {
-                vec![None; held.len()]
-            }
-            proofs => proofs.map_err(user::explain)?,
-        };
+        let mut proofs = Vec::new();
+        let outcome = client.settle_into(&held, &mut proofs).await;
         let created = files.par_iter().zip(&proofs).filter_map(|(file, proof)| {
             let (path, proof) = (file.with_extension("lksp"), proof.as_ref()?);
             Some((create(&path, proof), path, proof))
@@ -68,6 +64,10 @@ pub async fn run(args: Args, output: Output) -> Result {
             if !is_new? {
                 check_existing(&path, proof, &client).await?;
             }
+        }
+        match outcome {
+            Err(error) if args.wait && error.code().is_some_and(is_transient) => {}
+            outcome => outcome.map_err(user::explain)?,
         }
         let all = files.into_iter().zip(held).zip(proofs);
         (files, held) = all.filter_map(|(it, proof)| proof.is_none().then_some(it)).unzip();

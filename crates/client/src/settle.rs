@@ -19,11 +19,23 @@ impl Client {
         &self,
         held: &[Preconfirmation],
     ) -> Result<Vec<Option<SettlementProof>>, Error> {
+        let mut proofs = Vec::new();
+        self.settle_into(held, &mut proofs).await.map(|()| proofs)
+    }
+
+    /// As [`Self::settle`], but `proofs` keeps what was verified before any failure. The failure then
+    /// applies to each `None`: a follower that cannot reach the ledger, for one, still proves what it
+    /// has, and fails as `stalled` because it cannot tell whether the rest is settled.
+    pub async fn settle_into(
+        &self,
+        held: &[Preconfirmation],
+        proofs: &mut Vec<Option<SettlementProof>>,
+    ) -> Result<(), Error> {
         let mut by_height = BTreeMap::<Height, Vec<usize>>::new();
         for (number, preconfirmation) in held.iter().enumerate() {
             by_height.entry(preconfirmation.header().height).or_default().push(number);
         }
-        let mut proofs = vec![None; held.len()];
+        *proofs = vec![None; held.len()];
         while !by_height.is_empty() {
             let heights = by_height.keys().take(MAX_SETTLE_HEIGHTS).map(|it| it.0).collect();
             let Some((round, paths)) = self.header_paths(heights).await? else { break };
@@ -45,7 +57,7 @@ impl Client {
                 }
             }
         }
-        Ok(proofs)
+        Ok(())
     }
 
     /// A verified round, and at least one path that is not. `None` if the first height is not settled.

@@ -99,7 +99,11 @@ impl Ethereum {
         let open = self.call(head, Settlement::openRoundCall).await?;
         let overdue_seconds = head.unix_seconds.saturating_sub(open.dueSeconds.saturating_to());
         if open.round == round.0 && overdue_seconds > self.round_length().as_secs() / 4 {
-            sender.offer(head, self.address(), Settlement::closeCall.abi_encode()).await?;
+            match sender.offer(head, self.address(), Settlement::closeCall.abi_encode()).await {
+                // The estimate of gas may have seen a later state, in which another has closed the round.
+                Ok(_) | Err(Error::Reverted("NotDue")) => {}
+                Err(error) => return Err(error),
+            }
         }
         Ok(self.digest_at(self.finalized().await?, round).await?.map(drop))
     }

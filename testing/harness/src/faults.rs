@@ -5,7 +5,7 @@ mod random;
 use std::{fmt, fs::File, io::Read, path::Path};
 
 use larkspur_proof::{MemberId, MemberSet};
-pub use random::random;
+pub use random::{random, random_on_ethereum};
 
 use crate::{Error, error::Doing, table::Table};
 

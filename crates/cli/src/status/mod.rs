@@ -3,7 +3,7 @@ mod network;
 use std::{convert::Infallible, path::PathBuf, str::FromStr};
 
 use anyhow::anyhow;
-use larkspur_client::{Fate, Inclusion, Key, Options};
+use larkspur_client::{Code, Fate, Inclusion, Key, Options};
 use larkspur_proof::{Transaction, codec::Codec};
 
 use crate::{
@@ -59,9 +59,11 @@ pub async fn run(args: Args, output: Output) -> Result {
         promise.check(inclusion)?;
         args.show(inclusion, output)
     };
-    let look_up = async |key| match client.inclusion(key).await.map_err(user::explain)? {
-        Some(inclusion) => show(&inclusion),
-        None => args.wait_for_unknown(output).map(|()| true),
+    let look_up = async |key| match client.inclusion(key).await {
+        Ok(Some(inclusion)) => show(&inclusion),
+        Ok(None) => args.wait_for_unknown(output).map(|()| true),
+        Err(error) if args.wait && is_behind(&error) => Ok(true),
+        Err(error) => Err(user::explain(error)),
     };
     let held = match &args.subject {
         None if args.out.is_given() => {
@@ -85,7 +87,13 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         Some(Subject::File(path)) => match user::read_proof(path, &client).await? {
             Inclusion::Certified(preconfirmation) => {
-                let inclusion = client.check(&preconfirmation).await.map_err(user::explain)?;
+                let inclusion = match client.check(&preconfirmation).await {
+                    // A follower that is behind has no answer yet. The wait makes the same check.
+                    Err(error) if args.wait && is_behind(&error) => {
+                        Inclusion::Certified(preconfirmation.clone())
+                    }
+                    checked => checked.map_err(user::explain)?,
+                };
                 if args.show(&inclusion, output)? {
                     let proof = client.wait_honoured(&preconfirmation).await;
                     args.show(&Inclusion::Settled(proof.map_err(user::explain)?), output)?;
@@ -103,6 +111,10 @@ pub async fn run(args: Args, output: Output) -> Result {
         Fate::Dead(proof) => Err(user::dead(&proof)),
         Fate::Unknown => Err(held.unknown()),
     }
+}
+
+fn is_behind(error: &larkspur_client::Error) -> bool {
+    matches!(error.code(), Some(Code::CatchingUp | Code::Stalled))
 }
 
 impl Args {

@@ -82,6 +82,10 @@ async fn it_proves_what_is_settled_in_any_epoch_and_still_does_after_a_restart_w
         let denial = if has_ledger { Ok(()) } else { Err(Some(Code::Stalled)) };
         let mixed = client.settle(&[unsettled.clone(), held[0].clone()]).await;
         let proof = client.wait_settled(Key::Id(held[0].id)).await.unwrap();
+        let mut kept = Vec::new();
+        let outcome = client.settle_into(&[unsettled.clone(), held[0].clone()], &mut kept).await;
+        assert_eq!(outcome.map_err(|it| it.code()), denial);
+        assert_eq!(kept, [None, Some(proof.clone())]);
         assert_eq!(mixed.map_err(|it| it.code()), denial.map(|()| vec![None, Some(proof)]));
         for key in [Key::Id(unsettled.id), Key::Position(unsettled.position())] {
             let found = client.ledger_inclusion(key).await;

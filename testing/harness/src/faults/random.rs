@@ -59,6 +59,16 @@ pub fn random(seed: u64, members: usize, duration: Duration) -> Vec<Fault> {
     }
 }
 
+/// The same for a contract, which cannot be told to stall. Its only poster is paused instead.
+pub fn random_on_ethereum(seed: u64, members: usize, duration: Duration) -> Vec<Fault> {
+    let of_poster = |fault: Fault| match fault.action {
+        Action::LedgerStall => Fault { action: Action::Pause, target: Target::Ledger, ..fault },
+        Action::LedgerResume => Fault { action: Action::Resume, target: Target::Ledger, ..fault },
+        _ => fault,
+    };
+    random(seed, members, duration).into_iter().map(of_poster).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -74,6 +84,15 @@ mod tests {
             });
             assert!((1..=3).contains(&losers.fold(0, |all, set| all | set).count_ones()));
         }
+    }
+
+    #[test]
+    fn on_ethereum_each_stall_of_the_ledger_becomes_a_pause_of_the_poster() {
+        let [usual, faults] =
+            [random, random_on_ethereum].map(|it| it(7, 4, Duration::from_secs(300)));
+        let stalls = usual.iter().filter(|it| it.action.is_of_ledger()).count();
+        assert!(stalls > 0 && !faults.iter().any(|it| it.action.is_of_ledger()));
+        assert_eq!(faults.iter().filter(|it| it.target == Target::Ledger).count(), stalls);
     }
 
     #[test]

@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use alloy::transports::http::reqwest::{self, StatusCode};
+use alloy::{
+    primitives::{Selector, keccak256},
+    transports::http::reqwest::{self, StatusCode},
+};
 use axum::{Json, Router, extract::State};
 use larkspur_harness::cluster::Anvil;
 use serde_json::{Value, json};
@@ -34,6 +37,8 @@ struct Record {
     calls: usize,
     sent_transactions: usize,
     refused_transactions: usize,
+    /// The contract's error with which the next estimate of gas fails.
+    revert: Option<&'static str>,
     /// Each call holds it for reading while anvil has the call.
     passage: Arc<RwLock<()>>,
 }
@@ -73,6 +78,14 @@ impl Node {
 
     pub fn drop_events_before(&self, block: u64) {
         self.record.lock().unwrap().oldest_block = block;
+    }
+
+    pub fn revert_next_estimate(&self, error: &'static str) {
+        self.record.lock().unwrap().revert = Some(error);
+    }
+
+    pub fn has_reverted(&self) -> bool {
+        self.record.lock().unwrap().revert.is_none()
     }
 
     /// Mines between two calls. While anvil mines, it shows the new state under the last block's hash.
@@ -155,6 +168,12 @@ async fn answer(
     };
     if let Some(message) = refusal {
         let error = json!({ "code": -32005, "message": message });
+        return Ok(Json(json!({ "jsonrpc": "2.0", "id": call["id"], "error": error })));
+    }
+    let revert = record.lock().unwrap().revert.take_if(|_| call["method"] == "eth_estimateGas");
+    if let Some(error) = revert {
+        let selector = Selector::from_slice(&keccak256(error)[..4]);
+        let error = json!({ "code": 3, "message": "execution reverted", "data": selector });
         return Ok(Json(json!({ "jsonrpc": "2.0", "id": call["id"], "error": error })));
     }
     if let Some(number) = finalized.filter(|_| first == "finalized") {

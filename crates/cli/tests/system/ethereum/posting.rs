@@ -6,7 +6,7 @@ use larkspur_client::EthereumNode;
 use larkspur_ethereum::Ethereum;
 use larkspur_member::Keys;
 use larkspur_proof::{
-    Batch, CertifiedHeader, Digest, Header, Preconfirmation, Voucher,
+    Batch, CertifiedHeader, Digest, Header, Preconfirmation, Round, Voucher,
     codec::Codec,
     fixtures::Fixture,
     merkle::{Tree, header_leaf},
@@ -23,7 +23,7 @@ use super::{
     node::{Node, http, quantity},
     on_ethereum,
 };
-use crate::stage::{BINARY, Stage, metric, until, within};
+use crate::stage::{BINARY, Stage, larkspur, metric, until, within};
 
 /// Anyone who has the log can rewrite it like this, so one faulty source could.
 #[tokio::test]
@@ -87,6 +87,17 @@ async fn a_sender_outbids_what_an_earlier_run_left_in_the_pool_whatever_the_node
     assert!((4 * GWEI..8 * GWEI).contains(&quantity(&replacement["maxFeePerGas"])));
 }
 
+#[tokio::test]
+async fn closing_a_round_outlasts_an_estimate_that_finds_it_closed_already() {
+    let Bare { chain, first, account, .. } = &Bare::deploy().await;
+    let proxy = Node::of(chain).await;
+    proxy.revert_next_estimate("NotDue()");
+    let node = Ethereum::new(&proxy.url, first.committee.clone()).unwrap();
+    let node = node.paying_from(account.clone());
+    assert_eq!(within("the round is final", node.close(Round(1))).await, Ok(()));
+    assert!(proxy.has_reverted() && node.digest(Round(1)).await.unwrap().is_some());
+}
+
 /// A watcher in place of the cluster's own, and the URL of its API.
 async fn replace_watcher(stage: &mut Stage, node_url: &str) -> (Child, String) {
     stage.cluster.kill_ledger().await;
@@ -94,6 +105,8 @@ async fn replace_watcher(stage: &mut Stage, node_url: &str) -> (Child, String) {
     let mut command = Command::new(BINARY);
     command.args(flags.split(' ')).args(["--ethereum-url", node_url, "--ethereum-key"]);
     command.arg(stage.cluster.layout().ledger_key()).current_dir(stage.cluster.layout().dir());
+    let ledger_url = &stage.cluster.committee().file().ledger.url;
+    command.args(["--ledger-listen", ledger_url.trim_start_matches("http://")]);
     let mut watcher = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let line = BufReader::new(watcher.stdout.as_mut().unwrap()).lines().next_line().await;
     let urls: Value = serde_json::from_str(&line.unwrap().expect("it starts")).unwrap();
@@ -111,7 +124,26 @@ async fn a_watcher_posts_again_when_its_node_is_back_and_after_it_is_shown_a_for
     node.go_down();
     until("the poster reports its node", async || shows("poster_failing").await == Some(1)).await;
     let paid = stage.till.confirm(1).await.remove(0);
+
+    // It cannot tell whether that has settled, which must not end a client's wait.
+    let dir = stage.cluster.layout().dir();
+    fs::write(dir.join("paid.lkpc"), paid.to_bytes()).unwrap();
+    let status = format!(
+        "status paid.lkpc --committee committee.json --ethereum-url {}",
+        chain(&stage).url()
+    );
+    until("it says that it is stalled", async || {
+        let (_, lines) = larkspur(dir, &status).await;
+        lines[0]["error"].as_str().is_some_and(|error| error.starts_with("stalled"))
+    })
+    .await;
+    let mut waiting = Command::new(BINARY);
+    waiting.args(status.split(' ')).arg("--wait").current_dir(dir);
+    let mut waiting = waiting.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(waiting.stdout.take().unwrap()).lines();
+    within("the client has asked", lines.next_line()).await.unwrap().expect("it has given up");
     node.show(chain(&stage));
+    assert!(within("the client has its proof", waiting.wait()).await.unwrap().success());
     settle_a_payment(&stage).await;
 
     let key_of = |member| Keys::load(&stage.config(member).key).unwrap().certifying();
