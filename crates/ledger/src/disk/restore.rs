@@ -115,15 +115,19 @@ pub(super) fn open_stores(
 /// copied a directory may give up the original as soon as the ledger answers.
 fn fill_holes(stores: &Stores, headers: &Mirror) -> Result<(), DiskError> {
     stores.0.iter().for_each(|copy| copy.reader.find_holes());
+    let mut group = Vec::new();
     for (height, source) in stores.repairable() {
         // A batch that cannot be read must not stop the start. The scrubber tries it again.
         if let Ok(Some(batch)) = source.batch(height)
             && HeaderRecord::at(headers, height).is_ok_and(|it| it.header == *batch.header())
         {
-            stores.repair(&batch)?;
+            group.push(batch);
+        }
+        if stores::is_full_group(&group) {
+            stores.repair(&std::mem::take(&mut group))?;
         }
     }
-    Ok(())
+    stores.repair(&group)
 }
 
 /// Appends the batches after `height` until `source` lacks one, and returns the height reached.

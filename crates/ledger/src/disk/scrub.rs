@@ -19,7 +19,7 @@ use larkspur_proof::Height;
 use super::{
     Batches, DiskError, SmallFiles,
     mirror::{FRAME_BYTES, Mirror},
-    stores::Stores,
+    stores::{Stores, is_full_group},
 };
 use crate::poster::Source as _;
 
@@ -126,23 +126,30 @@ fn read_back(stores: &Stores, read_back_to: &mut [Height; 2]) {
 
 /// What neither store has is left to the posters (G17).
 fn repair_each_other(batches: &Batches, stopped: &Receiver<()>) -> ControlFlow<()> {
-    for (height, source) in batches.stores.repairable() {
-        let repair = || match source.batch(height)? {
-            Some(batch) if *batch.header() == batches.header(height)? => {
-                batches.stores.repair(&batch)
+    let (mut repairable, mut group) = (batches.stores.repairable().peekable(), Vec::new());
+    while let Some((height, source)) = repairable.next() {
+        let read = || match source.batch(height)? {
+            Some(batch) if *batch.header() != batches.header(height)? => {
+                Err(DiskError::Damaged(format!("a store has another batch {height}")))
             }
-            // It is pruned there, and soon will be here.
-            None => Ok(()),
-            _ => Err(DiskError::Damaged(format!("a store has another batch {height}"))),
+            // If it is pruned there, it soon will be here.
+            batch => Ok(batch),
         };
-        let rest = match repair() {
+        let mut rest = Duration::ZERO;
+        match read() {
+            Ok(batch) => group.extend(batch),
             // The source has now marked it too.
-            Ok(()) | Err(DiskError::Store(larkspur_store::Error::Damaged(_))) => Duration::ZERO,
+            Err(DiskError::Store(larkspur_store::Error::Damaged(_))) => {}
             Err(error) => {
                 tracing::error!(%error, %height, "cannot repair a batch from the other directory");
-                FAILURE_PAUSE
+                rest = FAILURE_PAUSE;
             }
-        };
+        }
+        let is_due = is_full_group(&group) || !rest.is_zero() || repairable.peek().is_none();
+        if is_due && let Err(error) = batches.stores.repair(&std::mem::take(&mut group)) {
+            tracing::error!(%error, "cannot repair a batch from the other directory");
+            rest = FAILURE_PAUSE;
+        }
         pause(rest, stopped)?;
     }
     ControlFlow::Continue(())

@@ -9,6 +9,10 @@ use larkspur_store::{Error, Ids, Reader, Repairer, Store, Writer};
 
 use super::{CommitPoint, DiskError};
 
+/// The most batches, and about the most bytes, that are repaired at once. Each batch takes a thread.
+const REPAIR_BATCHES: usize = 32;
+const REPAIR_BYTES: usize = 16 << 20;
+
 /// The reading side of one store.
 #[derive(Clone)]
 pub(super) struct StoreCopy {
@@ -96,10 +100,9 @@ impl Stores {
         self.0.iter().all(|copy| copy.repairer.is_scrubbed())
     }
 
-    /// Gives `batch` to each store that wants it. Its header must be the one in `headers`.
-    pub(crate) fn repair(&self, batch: &Batch) -> Result<(), DiskError> {
-        let digest = batch.header().digest();
-        let [first, second] = self.0.each_ref().map(|copy| copy.repairer.repair_as(batch, digest));
+    /// Gives each store those of `batches` that it wants. Their headers must be the ones in `headers`.
+    pub(crate) fn repair(&self, batches: &[Batch]) -> Result<(), DiskError> {
+        let [first, second] = self.0.each_ref().map(|copy| copy.repairer.repair_all(batches));
         Ok(first.and(second).map(drop)?)
     }
 
@@ -111,6 +114,12 @@ impl Stores {
             lacking.repairer.wanted_unlike(&other.repairer).map(|height| (height, &other.reader))
         })
     }
+}
+
+/// Whether so many batches have been gathered for [`Stores::repair`] that they should be written.
+pub(super) fn is_full_group(batches: &[Batch]) -> bool {
+    batches.len() >= REPAIR_BATCHES
+        || batches.iter().map(Batch::data_bytes).sum::<usize>() >= REPAIR_BYTES
 }
 
 /// What makes a store append `batches` and save `point`. Their ids must be in its index.

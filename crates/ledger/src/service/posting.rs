@@ -117,7 +117,7 @@ impl Ledger {
             }
             if is_posted {
                 // Repair (G17): a damaged or lost batch is replaced by a copy from anyone.
-                self.batches.stores.repair(&batch)?;
+                self.batches.stores.repair(std::slice::from_ref(&batch))?;
             } else {
                 batches.push(batch);
             }

@@ -139,6 +139,28 @@ async fn a_running_ledger_restores_any_copy_that_is_deleted_moved_or_emptied() {
     }
 }
 
+/// Repairs are written in groups, and these are two full ones and a part of a third.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_long_run_of_lost_batches_is_restored_by_a_running_ledger_and_by_a_start() {
+    let (mut stage, [dir, other], newest) = (Stage::new().await, DIRS, 70);
+    while stage.posted.len() < newest - 2 {
+        stage.post().await;
+    }
+    stage.play_round().await;
+    fs::remove_file(stage.ledger.file(dir).join(LOG_FILE)).unwrap();
+    for height in 1..=newest {
+        stage.await_replacement(dir, height as u64).await;
+    }
+    stage.ledger.stop();
+    for height in 1..newest {
+        fs::remove_file(stage.ledger.file(&format!("{dir}/batches/{height:012}.batch"))).unwrap();
+    }
+    stage.ledger.start().unwrap();
+    stage.remove(other);
+    stage.ledger.start().unwrap();
+    stage.assert_nothing_is_lost().await;
+}
+
 /// `cp` keeps each file's inode, and the length of a log file. Clients go on reading the newest round.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_running_ledger_restores_copies_that_are_overwritten_by_older_ones() {

@@ -86,6 +86,27 @@ fn whatever_is_lost_it_denies_no_id_and_takes_the_next_batch() {
     }
 }
 
+#[test]
+fn of_a_group_of_repairs_it_takes_each_wanted_batch_once_although_one_fails() {
+    let (disk, batches) = (Disk::new(), &CHAIN[..10]);
+    let store = open(&disk, batches);
+    let repairer = store.writer.repairer();
+    assert_eq!(repairer.repair_all(&[&batches[..3], &batches[1..4]].concat()).unwrap(), 4);
+    let obstacle = disk.file("000000000007.batch.next");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(repairer.repair_all(batches).is_err());
+    assert_eq!((repairer.missing_batches(), repairer.wants(Height(7))), (1, true));
+    fs::remove_dir(obstacle).unwrap();
+    assert_eq!(repairer.repair_all(&CHAIN).unwrap(), 1);
+    drop((store, repairer));
+
+    let store = open(&disk, batches);
+    for batch in batches {
+        assert_eq!(store.reader.batch(batch.header().height).unwrap().as_ref(), Some(batch));
+        ids_of(batch).for_each(|(id, index)| assert_eq!(store.ids.get(id).unwrap(), Some(index)));
+    }
+}
+
 /// Returns the store once it has done so, and a transaction of that batch.
 fn rebuild_runs_without_first_batch(disk: &Disk) -> (Store, &'static Transaction) {
     let lost = &CHAIN[0].entries.transactions()[0];
