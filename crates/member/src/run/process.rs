@@ -174,6 +174,7 @@ impl Process<'_> {
             let (epoch, seat) = (known.newest().epoch(), self.plans.seat_in(known.newest()));
             let me = seat.as_ref().map(|seat| seat.me);
             self.status.send_modify(|status| status.enter(known.newest().clone(), me));
+            self.gateway.set_lane_limit(Load::lane_limit(known.newest()));
             for committee in &known.all()[std::mem::replace(&mut told_ledger, known.all().len())..]
             {
                 let seat = self.plans.keys.lock().seat_in(committee);

@@ -1,9 +1,10 @@
-//! What a member says of itself between two epochs.
+//! A member's gateway from one epoch to the next.
 
 use std::sync::Arc;
 
-use larkspur_api::v1::StatusRequest;
+use larkspur_api::{Code, v1::StatusRequest};
 use larkspur_proof::{ClosingProof, MemberId, MemberSet};
+use larkspur_protocol::Load;
 
 use crate::rig::Rig;
 
@@ -24,4 +25,24 @@ async fn a_status_has_the_seat_and_the_peers_of_the_epoch_that_it_names() {
     let next = rig.committees.borrow().newest().clone();
     rig.status.send_modify(|status| status.enter(next, None));
     assert_eq!(status().await, (2, 0, "behind".into(), false, 0, vec![]));
+}
+
+#[tokio::test]
+async fn a_client_may_have_as_much_in_flight_as_the_lane_of_the_present_committee_holds() {
+    let mut rig = Rig::new();
+    let limit = |transactions| Load { transactions, bytes: 1 << 20 };
+    let (mut client, sent) = (rig.stream().await, rig.transactions(40));
+    rig.gateway.set_lane_limit(limit(10));
+    client.send(&sent[..20]).await;
+    assert_eq!(rig.take(10).await, sent[..10]);
+    rig.gateway.set_lane_limit(limit(25));
+    client.send(&sent[20..]).await;
+    assert_eq!(rig.take(15).await, sent[20..35]);
+
+    // What was admitted is answered, however far the limit falls.
+    rig.gateway.set_lane_limit(limit(1));
+    rig.certify(&[&sent[..10], &sent[20..35]].concat());
+    let refusals = Vec::from_iter(client.outcomes().await.into_iter().map(Result::err));
+    let full = Some(Code::Overloaded);
+    assert_eq!(refusals, [&[None; 10][..], &[full; 10], &[None; 15], &[full; 5]].concat());
 }
