@@ -33,9 +33,13 @@ use crate::{
     gateway::Routes,
     input::Input,
     keys::{KeyRing, Seat},
+    readiness,
     status::Standby,
     upgrade,
 };
+
+#[cfg(test)]
+mod tests;
 
 /// The largest committee file, and two signatures from each member.
 const MAX_REQUEST_BYTES: usize = 128 << 10;
@@ -120,6 +124,11 @@ impl Plans {
     fn submit(&self, plan: Plan) -> Result<(), Refusal> {
         let current = self.epochs.known().newest().clone();
         let next = Arc::new(plan.verify(&current, now_ms()).map_err(refusal)?);
+        if !readiness::has_quorum_with_safety_states(&plan, &next) {
+            return Err(refusal(
+                "fewer than a quorum of the next committee have accepted it with their safety states",
+            ));
+        }
         let _changing = self.changing.lock();
         plan.next(self.epochs.known().newest()).map_err(refusal)?;
         let order = |it: &Plan| (it.expiry_ms, it.digest(), it.acceptances.len());

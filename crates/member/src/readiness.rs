@@ -1,5 +1,5 @@
 //! Whether a planned committee could begin to work (N14). A closed epoch cannot be opened again, so
-//! whoever submits a plan asks first.
+//! whoever submits a plan asks first, and members check what the plan itself shows.
 
 use std::time::Duration;
 
@@ -11,6 +11,11 @@ use tokio::time::timeout;
 use crate::epochs::dial;
 
 const ANSWER_TIME: Duration = Duration::from_secs(3);
+
+/// Whether a quorum of `next` had their safety states when they accepted this verified plan.
+pub fn has_quorum_with_safety_states(plan: &Plan, next: &Committee) -> bool {
+    plan.acceptances.iter().filter(|it| it.nonce != 0).count() >= next.quorum()
+}
 
 /// One sentence for each member of `next` that would count toward f from the start.
 pub async fn unready_members(plan: &Plan, next: &Committee) -> Vec<String> {
