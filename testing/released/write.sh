@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # write.sh LARKSPUR ARCHIVE: has a released binary write a small network's directories, and packs them.
 #
-# Four members with mirrors, the ledger and a follower run until some transactions have settled. The
-# ledger is killed, 300 more batches are confirmed, and the rest are killed. `confirmed` lists every
-# transaction's id and position. `member-0/data-early` is a copy from before the ledger was killed.
+# Four members with mirrors, the ledger and a follower with an archive run through a change of
+# committee, until 43 transactions have settled. The ledger is killed, 20 more are confirmed, and the
+# rest are killed. `confirmed` lists every transaction's id and position.
 set -euo pipefail
 larkspur=$(realpath "$1") archive=$(realpath -m "$2") port=${PORT:-21000} pids=()
 dir=$(mktemp -d)
@@ -15,24 +15,38 @@ export LARKSPUR_COMMITTEE=committee.json
 
 start() { "$larkspur" "$@" 2>> ../log & pids+=($!); }
 wait_for() { until grep -q "$3" < <(curl -sf "127.0.0.1:$1$2"); do sleep 0.1; done; }
-confirm() { "$larkspur" --json "$@" --out ../proof --overwrite | jq -r '"\(.id) \(.position)"' >> confirmed; }
+run() { "$larkspur" --json "$@" 2>> ../log; }
+confirm() { run "${@:2}" --out "$1" --overwrite | jq -r '"\(.id) \(.position)"' >> confirmed; }
+newest() { echo "/v1/transactions/$(tail -1 confirmed | cut -d' ' -f1)"; }
 
 start ledger --key ledger/ledger.key --data ledger/data --mirror ledger/data-mirror \
   --listen "127.0.0.1:$port" --admin-listen "127.0.0.1:$((port + 1))" --round-seconds 1
 for member in 0 1 2 3; do start member --config "member-$member/member.toml"; done
-start follower --data follower --listen "127.0.0.1:$((port + 50))" --admin-listen "127.0.0.1:$((port + 51))"
+start follower --data follower --archive archive \
+  --listen "127.0.0.1:$((port + 50))" --admin-listen "127.0.0.1:$((port + 51))"
 for member in 0 1 2 3; do wait_for $((port + 300 + member)) /readyz .; done
 
-confirm force "forced"
-for number in {1..5}; do confirm submit "settled $number"; done
-wait_for "$port" "/v1/transactions/$(tail -1 confirmed | cut -d' ' -f1)" '"settled"'
-sleep 2
-kill -STOP "${pids[1]}"
-cp -a member-0/data member-0/data-early
-kill -CONT "${pids[1]}"
+confirm forced.lkfr force "forced"
+wait_for $((port + 50)) "$(newest)" '"position"'
+run sender-key ../sender.key
+confirm first.lkpc submit "first" --key ../sender.key
+
+run epoch new-keys --config member-1/member.toml --out ../entry.json
+digest=$(run epoch plan --rotate ../entry.json --max-payload-bytes 70000 | jq -r .digest)
+for member in 0 1 2 3; do run epoch sign plan.lkpl --config "member-$member/member.toml" --digest "$digest"; done
+run epoch submit plan.lkpl
+run epoch fetch --out epochs.lkcp
+
+confirm ordered.lkpc submit "ordered" --key ../sender.key --after first.lkpc
+for number in {1..40}; do confirm ../proof submit "settled $number"; done
+wait_for "$port" "$(newest)" '"settled"'
+run settle ordered.lkpc
+run receipt ordered.lkpc --out receipt.json
+until run archive verify archive | jq -e '.transactions == 43 and .settled_height == .last_height'; do sleep 1; done
+
 kill -9 "${pids[0]}"
-for number in {1..300}; do confirm submit "not posted $number"; done
-# Long enough for the mirrors to copy the last batch.
+for number in {1..20}; do confirm ../proof submit "not posted $number"; done
+# Long enough for every node to write the last batch.
 sleep 3
 kill -9 "${pids[@]:1}"
 wait 2> /dev/null
