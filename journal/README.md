@@ -95,6 +95,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [096](096-charge-a-source-for-its-time.md) A member that catches up asks the peers that have kept it waiting least.
 - [600](600-the-mirror-holds-the-logs-own-frames.md) A member's mirror holds the log's own frames, and an old one is imported. It replaces the formats and thresholds of 321 to 592.
 - [601](601-notice-a-missing-copy.md) A running node polls the name and length of its files, and restores a copy that is missing.
+- [1150](1150-two-slow-recoveries.md) The ledger refills a directory in groups of batches. A wiped member's long return is by design.
 - [680](680-an-outside-test-of-the-mirror.md) An outside test of the mirror. An older copy that was put back under a running node went unnoticed.
 - [620](620-one-bound-for-the-history-that-a-member-needs.md) One bound, by log time, says where an empty log starts and pruning stops. Damage to older batches holds nobody up.
 - [710](710-a-review-of-the-history-bound-and-the-changed-tests.md) A review: that bound held, but runs with a short retention had stopped pruning. A member that started midway can still be named.
@@ -140,6 +141,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [821](821-signers-answer-for-256-headers.md) Signers answer for only 256 earlier headers, so evidence cannot name a member for a history that it never saw.
 - [1000](1000-signers-answer-only-for-what-they-must-keep.md) Members and verifiers share one look-back, which is none under a short lifetime.
 - [1001](1001-a-review-of-epochs-and-restarts.md) A review of epochs and restarts: the rules held, but an operator's mistake could stop the network for good.
+- [1151](1151-members-refuse-a-plan-without-a-sound-quorum.md) Members refuse a plan that too many joiners accepted without their disks. Admission follows the committee's size.
 - [1002](1002-the-search-for-a-start-leaves-safety.md) The replica and standby share the search for a log's start, and `Safety` only bounds it.
 
 ## The base ledger
