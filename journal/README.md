@@ -281,6 +281,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [720](720-a-review-of-the-contract-epochs-and-archive.md) A review of the contract, epochs and the archive: `archive verify` now takes closing proofs, and a false ledger can delay a client.
 - [1020](1020-what-could-stop-settlement-on-ethereum.md) A second review of Ethereum: the contract held, but one faulty member, any fork, or retired keys could stop settlement.
 - [1100](1100-races-in-the-tests-on-ethereum.md) Races in the tests on Ethereum. A member found a lie too soon for its test, and anvil shows two states for one block.
+- [1110](1110-margins-of-the-tests-with-real-processes.md) Margins of the tests with real processes. An idle committee on a busy machine passed its limit on messages.
 - [693](693-script-the-vote-before-its-sync.md) A scripted power loss at a handover finds a vote that leaves before its sync. Campaigns seldom did.
 
 ## The repository
