@@ -240,6 +240,9 @@ class Cluster:
         statuses = (self.status(it) for it in self.members if it.ready)
         return self.members[next((it["leader"] for it in statuses if it), 0)]
 
+    def having(self, fault):
+        return [it for it in self.nodes if fault in it.faults]
+
     def wait_ready(self, nodes, seconds):
         """Returns the honest ones that are still not ready."""
         end = time.time() + seconds
@@ -330,6 +333,11 @@ class Cluster:
             node.faults.discard("frozen")
 
         self.play("resume", nodes, resume)
+
+    def end_outages(self):
+        self.restart(self.having("dead"))
+        self.resume(self.having("frozen"))
+        self.heal()
 
     def skew(self, nodes, ms):
         def skew(node):

@@ -6,15 +6,12 @@ import os
 import shutil
 import struct
 import subprocess
-import threading
 import time
 from pathlib import Path
 
 from system import sh
 
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
-# Two mounts at once may pick the same loop device.
-MOUNTING = threading.Lock()
 
 
 class Disk:
@@ -34,8 +31,8 @@ class Disk:
         self.mount()
 
     def mount(self):
-        with MOUNTING:
-            sh("mount", "-o", "loop,discard", self.image, self.root)
+        # Two mounts at once may pick the same loop device, also if they belong to different runs.
+        sh("flock", __file__, "mount", "-o", "loop,discard", self.image, self.root)
 
     def unmount(self):
         for _ in range(100):

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 
 from archive import CHUNK_BATCHES
 from cluster import Cluster
@@ -107,6 +108,16 @@ def start_recorder(cluster, args, number, until):
     return recorder
 
 
+def play_episode(cluster, episodes, name):
+    """An episode that cannot finish has failed, and is the last. The record is still checked."""
+    try:
+        getattr(episodes, name)()
+    except Exception:
+        episodes.failures.append(traceback.format_exc())
+        episodes.ends_run = True
+        cluster.end_outages()
+
+
 def play(cluster, args, episodes, until):
     """Plays episodes until the time is up or a node is stuck, and returns what came of each."""
     played, queue = [], []
@@ -120,7 +131,7 @@ def play(cluster, args, episodes, until):
             name = "calm"
         cluster.write("faults.csv", f"# {name}")
         episodes.detail, episodes.failures = "", []
-        getattr(episodes, name)()
+        play_episode(cluster, episodes, name)
         ended_ms = now_ms()
         late = cluster.wait_ready([*cluster.members, cluster.ledger], 5 if episodes.ends_run else 90)
         failures = episodes.failures + [f"{it.name} is stuck: {http(f'{it.admin}/readyz')[1].strip()}" for it in late]
