@@ -111,9 +111,15 @@ class EthereumCluster(Cluster):
             f"--listen=0.0.0.0:{BASE_PORT + 2}",
         ]
 
+    def _finalized_block(self) -> Any:
+        """After a reorganisation anvil may lack a block. We then wait for the next."""
+        while not (block := self.rpc("eth_getBlockByNumber", "finalized", False)):
+            time.sleep(0.1)
+        return block
+
     def _read(self, function: str, argument: str) -> str:
         call = {"to": self.contract, "data": self.selectors[function] + argument}
-        return str(self.rpc("eth_call", call, "finalized")[2:])
+        return str(self.rpc("eth_call", call, self._finalized_block()["number"])[2:])
 
     def _watch_rounds(self) -> None:
         number, absent_ms = 1, now_ms()
@@ -148,7 +154,7 @@ class EthereumCluster(Cluster):
             self._collect_slots(waiting)
 
     def _collect_slots(self, waiting: dict[int, str]) -> None:
-        block = self.rpc("eth_getBlockByNumber", "finalized", False)
+        block = self._finalized_block()
         if block["hash"] == self.collected_at:
             return
         self.collected_at = block["hash"]
@@ -184,6 +190,7 @@ class EthereumEpisodes(ArchiveEpisodes):
         for _ in range(3):
             rpc("evm_setIntervalMining", 0)
             time.sleep(0.3)
+            rpc("evm_mine")  # This waits for a block that is still being mined.
             final = {"fromBlock": "0x0", "toBlock": "finalized"}
             events = rpc("eth_getLogs", final)
             rpc("anvil_reorg", self.random.randrange(1, 2 * EPOCH_BLOCKS), [])
