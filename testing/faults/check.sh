@@ -38,6 +38,8 @@ upgrade="--members 4 --mirrors --seconds 250 --rate 4000 --recorders 1 --away-se
 byzantine="--rate 2000 --recorders 1 --term-ms 2000 --gap-seconds 0"
 archived="--members 4 --rate 2000 --payload-bytes 1500 --recorders 1 --flood 1 --prune-by-archive --fault-seconds 4
           --gap-seconds 1 --away-seconds 30 --retention-seconds 1 --lifetime-ms 8000 --init=--max-lifetime-ms=12000"
+customers="--members 4 --seconds 270 --rate 1000 --recorders 1 --flood 1 --round-seconds 1
+           --sdk-python ${SDK_PYTHON:-$here/../../sdk/python/.venv/bin/python}"
 anvil=$(echo "$here"/../../contracts/node_modules/@foundry-rs/anvil-*/bin/anvil)
 declare -A runs=(
   # Disks that acknowledge syncs and do nothing. The check must find that confirmations were lost.
@@ -98,6 +100,12 @@ declare -A runs=(
              archive_down,ledger_restore_from_nothing,archive_loses_chunks,archive_power_all,away,ledger_restore_from_a_backup,archive_feeds_a_wiped_member,chaos,power_ledger,ledger_restore_from_nothing,rollback,archive_power_all"
   [ethereum]="$archived --seconds 270 --round-seconds 3 --anvil ${ANVIL:-$anvil} --falsify ethereum --episodes
               chain_reorg,ledger_kill,chain_stall,cut_from_ledger,silence,archive_power_all,chain_freeze,wipe,away,rollback,power_ledger,chain_reorg,hunt_leaders,follower_wipe,archive_down"
+
+  # Wallets, streams, a feed of senders and auditors' receipts. They need sdk/python/build.sh.
+  [customers]="$customers $brisk --episodes
+               silence,hunt_leaders,power_all,cut,follower_wipe,split,ledger_kill,wipe,kill_all,pause,chaos,mute,rolling_restart"
+  [customers-in-epochs]="$customers --spares 1 --fault-seconds 3 --gap-seconds 1 --episodes
+                         epoch_replace,epoch_rotate,epoch_replace_by_a_newcomer,epoch_add,epoch_rotate_all,epoch_remove"
 
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
   [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"

@@ -24,6 +24,7 @@ class Node:
     config: Path
     entry: Path
     command: list[str]
+    url: str
 
     def __init__(self, cluster, index, name, disks):
         self.cluster, self.index, self.name, self.disks = cluster, index, name, disks

@@ -15,6 +15,7 @@ import traceback
 
 from archive import CHUNK_BATCHES
 from cluster import Cluster
+from customers import Customers
 from episodes import SHUFFLED
 from ethereum import EthereumCluster, EthereumEpisodes
 from summary import PROMISE_BROKEN, summarise
@@ -37,6 +38,7 @@ def parse_arguments():
     flag("--byzantine", type=path, help="larkspur-byzantine, which --attacks needs")
     flag("--released", type=path, help="the larkspur that starts the network, for the episodes `long_upgrade...`")
     flag("--anvil", type=path, help="settles on a local Ethereum chain, for the episodes `chain_...`; one recorder")
+    flag("--sdk-python", help="an interpreter that has the Python SDK, to run customers with")
     flag("--falsify", help="the test of testing/audit/tests/mutated to run on the record, as a check of the check")
     flag("--seed", type=int, default=random.randrange(1 << 30), help="repeats the faults, though not the timing")
     flag("--seconds", type=int, default=600, help="of load")
@@ -214,12 +216,15 @@ def run(cluster, args):
     until = int(time.time()) + args.seconds
     os.mkdir(f"{cluster.work}/playing")
     clients = [start_recorder(cluster, args, number, until) for number in range(args.recorders)]
+    customers = args.sdk_python and Customers(cluster)
     time.sleep(6)
     episodes = EthereumEpisodes(cluster, args, random.Random(args.seed))
     if args.sdk_rate:
         steady = episodes.start_load(f"--rate={args.sdk_rate}", f"--seconds={int(until - time.time()) - 20}")
     played = play(cluster, args, episodes, until)
     os.rmdir(f"{cluster.work}/playing")
+    if customers:
+        customers.stop_sending()
     if args.sdk_rate:
         steady.wait()
     assert all(client.wait() == 0 for client in clients), "a recorder failed"
@@ -238,6 +243,9 @@ def run(cluster, args):
         json.dump(facts, file)
     say(cluster, "checking")
     check(cluster, args, episodes.histories)
+    if customers:
+        with open(f"{args.out}/customers.json", "w") as file:
+            json.dump(customers.check(), file)
     if args.falsify:
         falsify(cluster, args)
 

@@ -63,6 +63,8 @@ class Run:
         if self.args.get("falsify"):
             output = (self.directory / "falsified").read_text()
             yield "falsified", [output[-1000:]] * (" 1 passed" not in output)
+        for verdicts in self.read_all("customers.json"):
+            yield from verdicts
         for load in self.loads:
             yield "sdk_load", [it for it in load["violations"] if not it.startswith("P3")]
         for event in map(json.loads, (self.directory / "events").read_text().splitlines()):

@@ -1,0 +1,108 @@
+"""One user of the Python SDK. It prints all that it is told, and runs until it is killed.
+
+usage: customer.py payer|trader|reader COMMITTEE WALLET FOLLOWER_URL
+"""
+
+import asyncio
+import functools
+import itertools
+import json
+import random
+import sys
+import time
+from typing import Any
+
+from larkspur import (
+    Cancelled,
+    Client,
+    Committee,
+    Confirmed,
+    Options,
+    Paid,
+    Refusal,
+    SenderKey,
+    Verifier,
+    Wallet,
+)
+
+KEY = SenderKey(bytes([7] * 32))
+# Shorter than an outage, so that wallets must prove transactions dead, and streams break.
+LIFETIME_MS = 5000
+ORDERS_A_SECOND = 5
+CALLS_A_SECOND = 10
+TRADES_A_SECOND = 200
+
+
+def report(what: str, payload: bytes = b"", position: object = "") -> None:
+    line = {"what": what, "payload": payload.decode(), "position": str(position)}
+    print(json.dumps(line) + "\n", end="", flush=True)
+
+
+async def pay(client: Client, directory: str) -> None:
+    """Pays, forces and cancels orders that are numbered by the clock, so that payers compete."""
+    wallet = Wallet(client, KEY, directory, lifetime_ms=LIFETIME_MS)
+    merchant = Verifier(client.committees)
+
+    async def call(order: str) -> None:
+        payload, choice = order.encode(), random.random()
+        if choice < 0.2:
+            outcome = await wallet.cancel(order)
+        else:
+            outcome = await (wallet.force if choice < 0.3 else wallet.pay)(order, payload)
+        if isinstance(outcome, Paid):
+            sale = merchant.payment(
+                outcome.proof.encoded,
+                transaction=outcome.transaction.encoded,
+                sender=KEY.public,
+                payload=payload,
+            )
+            report(type(sale.proof).__name__, payload, sale.position)
+        elif isinstance(outcome, Cancelled):
+            report("cancelled", payload)
+
+    async with asyncio.TaskGroup() as calls:
+        while True:
+            placed = time.time() - random.uniform(0, random.choice([0.3, 30]))
+            calls.create_task(call(f"order {int(placed * ORDERS_A_SECOND)}"))
+            await asyncio.sleep(1 / CALLS_A_SECOND)
+
+
+async def trade(client: Client) -> None:
+    """Sends numbered payloads through a stream, and opens another whenever that breaks."""
+
+    def on_outcome(payload: bytes, future: "asyncio.Future[Any]") -> None:
+        if isinstance(outcome := future.result(), Confirmed):
+            report("traded", payload, outcome.preconfirmation.position)
+
+    for name in itertools.count():
+        stream, numbers = client.stream(KEY, lifetime_ms=LIFETIME_MS), itertools.count()
+        while not stream.is_broken:
+            payload = b"trade %d %d" % (name, next(numbers))
+            future = await stream.send(stream.sign(payload))
+            future.add_done_callback(functools.partial(on_outcome, payload))
+            await asyncio.sleep(1 / TRADES_A_SECOND)
+
+
+async def read(client: Client) -> None:
+    """Follows the others' entries, and goes on from where it was if the feed gives up."""
+    height = 1
+    while True:
+        try:
+            async for excerpt in client.follow_senders([KEY.public], height):
+                for position, transaction in excerpt.entries:
+                    report("read", transaction.payload, position)
+                height += 1
+        except Refusal as refusal:
+            print(f"the feed gave up at {height}: {refusal}", file=sys.stderr)
+            await asyncio.sleep(1)
+
+
+async def main(role: str, committee: str, wallet: str, follower: str) -> None:
+    async with Client(Committee.load(committee), Options(follower_urls=[follower])) as client:
+        if role == "payer":
+            await pay(client, wallet)
+        else:
+            await (trade if role == "trader" else read)(client)
+
+
+asyncio.run(main(*sys.argv[1:]))

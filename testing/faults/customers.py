@@ -1,0 +1,175 @@
+"""Runs users of the Python SDK beside the recorders (--sdk-python), and judges what they were told.
+
+Two payers share a wallet, and are killed every few seconds. A trader uses ordered streams, and a
+reader follows them all at the follower. The settled log is read with `larkspur follow`.
+"""
+
+# The rest of the player has no annotations.
+# mypy: allow-untyped-calls
+
+import base64
+import json
+import subprocess
+import threading
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
+from typing import Any, NamedTuple
+
+from cluster import Cluster
+from system import DIES_WITH_US
+from upgrade import DONE, CommandLine
+
+PAYERS = ["payer-0", "payer-1"]
+RECEIPTS = 20
+# The proofs of a payment that name its exact position. A `ForcedProof` names its latest.
+EXACT = ("Preconfirmation", "SettlementProof")
+# A check's name, and what it found wrong.
+Verdict = tuple[str, list[str]]
+
+
+class Line(NamedTuple):
+    what: str
+    payload: str
+    position: str
+
+
+def place(position: str) -> list[int]:
+    return [int(it) for it in position.split(":")]
+
+
+def judge(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:
+    positions, trades = defaultdict(list), Counter[str]()
+    for entry in settled:
+        positions[entry.payload].append(entry.position)
+        if entry.payload.startswith("order"):
+            yield "wallet_once", [f"{entry} again"] * (len(positions[entry.payload]) > 1)
+        else:
+            _, stream, number = entry.payload.split()
+            yield "sdk_stream", [f"{entry} is out of turn"] * (int(number) != trades[stream])
+            trades[stream] = int(number) + 1
+    for line in told:
+        found = positions[line.payload]
+        problem = [f"{line} settled at {found}"]
+        if line.what == "cancelled":
+            yield "wallet_cancelled", problem * bool(found)
+        elif line.what == "ForcedProof":
+            yield "wallet_paid", problem * (not found or place(found[0]) > place(line.position))
+        elif line.what != "read":
+            name = "sdk_stream" if line.what == "traded" else "wallet_paid"
+            yield name, problem * (found != [line.position])
+    read = [it for it in told if it.what == "read"]
+    yield "senders_feed", [f"{len(read)} of {len(settled)} entries"] * (len(read) != len(settled))
+    for line, entry in zip(read, settled, strict=False):
+        yield "senders_feed", [f"{line} for {entry}"] * (line[1:] != entry[1:])
+
+
+def falsify(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:
+    """Each check must find more wrong in a copy that is falsified for it."""
+
+    def failures(name: str, told: list[Line], settled: list[Line]) -> int:
+        return sum(bool(problems) for it, problems in judge(told, settled) if it == name)
+
+    paid = next(it for it in told if it.what in EXACT)
+    trade = next(it for it in settled if it.payload.startswith("trade"))
+    for name, false_told, false_settled in [
+        ("wallet_once", told, [*settled, paid]),
+        ("wallet_paid", [*told, paid._replace(position="0:9999999")], settled),
+        ("wallet_cancelled", [*told, paid._replace(what="cancelled")], settled),
+        ("sdk_stream", told, settled[::-1]),
+        ("senders_feed", [it for it in told if it[1:] != trade[1:]], settled),
+    ]:
+        is_caught = failures(name, false_told, false_settled) > failures(name, told, settled)
+        yield "falsified", [f"not caught by {name}"] * (not is_caught)
+
+
+class Customers:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.random = cluster, Random(cluster.args.seed)
+        self.directory = Path(cluster.work, "customers")
+        self.wallet = self.directory / "wallet"
+        self.wallet.mkdir(parents=True)
+        self.larkspur = CommandLine(cluster, cluster.args.larkspur, self.directory)
+        self.verdicts: list[Verdict] = []
+        self.processes = {it: self._start(it) for it in [*PAYERS, "trader", "reader"]}
+        self.is_over = threading.Event()
+        self.crashes = threading.Thread(target=self._crash_payers, daemon=True)
+        self.crashes.start()
+
+    def _start(self, name: str) -> Any:
+        c = self.cluster
+        program = [c.args.sdk_python, Path(__file__).with_name("customer.py"), name.split("-")[0]]
+        command = [*DIES_WITH_US, *program, c.committee, self.wallet, c.follower.url]
+        with (
+            open(f"{c.out}/{name}.told", "ab") as told,
+            open(f"{c.out}/logs/{name}.log", "ab") as log,
+        ):
+            return c.spawn(command, stdout=told, stderr=log)
+
+    def _kill(self, name: str) -> None:
+        process = self.processes.pop(name)
+        self.verdicts.append(("sdk_no_crash", [f"{name} ended"] * (process.poll() is not None)))
+        process.kill()
+        process.wait()
+
+    def _crash_payers(self) -> None:
+        while not self.is_over.wait(self.random.uniform(1, 10)):
+            self._kill(name := self.random.choice(PAYERS))
+            self.processes[name] = self._start(name)
+
+    def stop_sending(self) -> None:
+        self.is_over.set()
+        self.crashes.join()
+        for name in [*PAYERS, "trader"]:
+            self._kill(name)
+
+    def check(self) -> list[Verdict]:
+        """All that they sent must have expired, and been absorbed if it was forced."""
+        settled = list(self._settled())
+        self._kill("reader")
+        files = Path(self.cluster.out).glob("*.told")
+        told = [Line(**json.loads(it)) for file in files for it in file.read_text().splitlines()]
+        # So that a report shows how often a wallet got as far as a second attempt.
+        self.verdicts += [("wallet_second_attempts", []) for _ in self.wallet.glob("*.1.lktx")]
+        receipts = self._check_receipts(settled)
+        return [*self.verdicts, *judge(told, settled), *falsify(told, settled), *receipts]
+
+    def _settled(self) -> Iterator[Line]:
+        """The customers' entries, up to one last transaction of our own."""
+        last = self.larkspur.must("submit", "--out=last.lkpc", "the end")["id"]
+        follow = [self.larkspur.binary, "--json", "follow", "--settled", "--from-height=1"]
+        command = [*DIES_WITH_US, "timeout", "60", *follow, f"--committee={self.cluster.committee}"]
+        with self.cluster.spawn(command, stdout=subprocess.PIPE) as feed:
+            for entry in map(json.loads, feed.stdout):
+                if entry.get("id") == last:
+                    feed.terminate()
+                    return
+                payload = base64.b64decode(entry.get("payload_base64", ""))
+                if payload.startswith((b"order ", b"trade ")):
+                    yield Line("settled", payload.decode(), entry["position"])
+        raise AssertionError("the settled log did not reach the last transaction")
+
+    def _check_receipts(self, settled: list[Line]) -> Iterator[Verdict]:
+        """A receipt names the settled position, and verifies only until a field is changed."""
+        entries = {(it.payload, it.position) for it in settled}
+        file = self.directory / "receipt.json"
+        for proof in self.random.sample(sorted(self.wallet.glob("*.proof")), RECEIPTS):
+            transaction = str(proof.with_suffix(".lktx"))
+            self.larkspur.must("receipt", "--wait", "--overwrite", f"--out={file}", transaction)
+            receipt = json.loads(file.read_text())
+            is_true = (receipt["payload_text"], receipt["position"]) in entries
+            yield "auditors_receipts", [f"{receipt} is false"] * (not is_true)
+            for change in [
+                {},
+                {"position": "0:9999999"},
+                {"payload_text": "order 0"},
+                {"sender": receipt["network"]},
+                {"sequenced_at": "1999" + receipt["sequenced_at"][4:]},
+                {"settled_by": "1999" + receipt["settled_by"][4:]},
+                {"settled_by_round": str(int(receipt["settled_by_round"]) - 1)},
+            ]:
+                file.write_text(json.dumps({**receipt, **change}))
+                is_valid = self.larkspur("verify", str(file))[0] == DONE
+                problem = [f"{receipt} with {change}: valid is {is_valid}"]
+                yield "auditors_receipts", problem * (is_valid == bool(change))
