@@ -11,9 +11,11 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 
 from archive import CHUNK_BATCHES
 from cluster import Cluster
+from customers import Customers
 from episodes import SHUFFLED
 from ethereum import EthereumCluster, EthereumEpisodes
 from summary import PROMISE_BROKEN, summarise
@@ -36,6 +38,7 @@ def parse_arguments():
     flag("--byzantine", type=path, help="larkspur-byzantine, which --attacks needs")
     flag("--released", type=path, help="the larkspur that starts the network, for the episodes `long_upgrade...`")
     flag("--anvil", type=path, help="settles on a local Ethereum chain, for the episodes `chain_...`; one recorder")
+    flag("--sdk-python", help="an interpreter that has the Python SDK, to run customers with")
     flag("--falsify", help="the test of testing/audit/tests/mutated to run on the record, as a check of the check")
     flag("--seed", type=int, default=random.randrange(1 << 30), help="repeats the faults, though not the timing")
     flag("--seconds", type=int, default=600, help="of load")
@@ -107,6 +110,16 @@ def start_recorder(cluster, args, number, until):
     return recorder
 
 
+def play_episode(cluster, episodes, name):
+    """An episode that cannot finish has failed, and is the last. The record is still checked."""
+    try:
+        getattr(episodes, name)()
+    except Exception:
+        episodes.failures.append(traceback.format_exc())
+        episodes.ends_run = True
+        cluster.end_outages()
+
+
 def play(cluster, args, episodes, until):
     """Plays episodes until the time is up or a node is stuck, and returns what came of each."""
     played, queue = [], []
@@ -120,7 +133,7 @@ def play(cluster, args, episodes, until):
             name = "calm"
         cluster.write("faults.csv", f"# {name}")
         episodes.detail, episodes.failures = "", []
-        getattr(episodes, name)()
+        play_episode(cluster, episodes, name)
         ended_ms = now_ms()
         late = cluster.wait_ready([*cluster.members, cluster.ledger], 5 if episodes.ends_run else 90)
         failures = episodes.failures + [f"{it.name} is stuck: {http(f'{it.admin}/readyz')[1].strip()}" for it in late]
@@ -203,12 +216,15 @@ def run(cluster, args):
     until = int(time.time()) + args.seconds
     os.mkdir(f"{cluster.work}/playing")
     clients = [start_recorder(cluster, args, number, until) for number in range(args.recorders)]
+    customers = args.sdk_python and Customers(cluster)
     time.sleep(6)
     episodes = EthereumEpisodes(cluster, args, random.Random(args.seed))
     if args.sdk_rate:
         steady = episodes.start_load(f"--rate={args.sdk_rate}", f"--seconds={int(until - time.time()) - 20}")
     played = play(cluster, args, episodes, until)
     os.rmdir(f"{cluster.work}/playing")
+    if customers:
+        customers.stop_sending()
     if args.sdk_rate:
         steady.wait()
     assert all(client.wait() == 0 for client in clients), "a recorder failed"
@@ -227,6 +243,9 @@ def run(cluster, args):
         json.dump(facts, file)
     say(cluster, "checking")
     check(cluster, args, episodes.histories)
+    if customers:
+        with open(f"{args.out}/customers.json", "w") as file:
+            json.dump(customers.check(), file)
     if args.falsify:
         falsify(cluster, args)
 
