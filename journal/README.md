@@ -278,6 +278,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [900](900-an-outside-check-of-epochs.md) An outside check of 14 changes of committee and of the upgrade. Nothing was lost, a leaver's status mixes two epochs, and six tests had been eased.
 - [1060](1060-earlier-checks-of-the-promises.md) The results of earlier checks of the promises, moved from their page.
 - [1061](1061-an-outside-check-of-archives-and-ethereum.md) An outside check of archives, restores and Ethereum. Nothing was lost, and two answers were wrong.
+- [1170](1170-the-check-of-0-2-0.md) The outside check of 0.2.0, with wallets and streams. A restored ledger halted, and nothing was seen to be lost.
 - [720](720-a-review-of-the-contract-epochs-and-archive.md) A review of the contract, epochs and the archive: `archive verify` now takes closing proofs, and a false ledger can delay a client.
 - [1020](1020-what-could-stop-settlement-on-ethereum.md) A second review of Ethereum: the contract held, but one faulty member, any fork, or retired keys could stop settlement.
 - [1100](1100-races-in-the-tests-on-ethereum.md) Races in the tests on Ethereum. A member found a lie too soon for its test, and anvil shows two states for one block.
