@@ -19,9 +19,9 @@ All but two of those 22 had a second with under 15% idle. Those two are unexplai
 `SEED=63907917 testing/faults/check.sh archive` restored the ledger four times. The fourth came a second after the archive's return from an outage of 31 s.
 
 1. The ledger had settled batch 2,795 in round 169 when it lost both directories.
-2. Restoring took 34 s, with its interruptions, and ended at batch 2,208 and round 133.
+2. Restoring took 34 s, and ended at batch 2,208 and round 133.
 3. Meanwhile the follower filled the archive, and members pruned by it. The two that we looked at ended with nothing below 2,384 and 2,542.
-4. A ledger that is catching up takes batches only from posts (G22f). It stayed at 2,208 for the remaining five minutes, and logged no reason. The archive that it was given reached 4,000, and verified.
+4. A ledger that is catching up takes batches only from posts (G22f). It stayed at 2,208 for the remaining five minutes, and logged no reason. The archive that it was given reached 4,000, and verified as far as we asked, which was 3,786.
 
 We read this from logs and metrics, and have not reproduced it. The manual's remedy is to restore again, which the player does not try. The run's members keep about 12 s of log, so a longer retention makes it rarer.
 The fix would be to catch up from the archives too. **It is not fixed, and has no test.**
