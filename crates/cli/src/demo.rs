@@ -70,6 +70,8 @@ async fn show(output: Output) -> Result {
     }
     let position = payer.client.wait_settled(Key::Id(*forced.id())).await?.position();
     say(output, format!("   {:16} settled at {position}", "Ed withdraws 40"))?;
+    // A quorum hides a member that has crashed or is stuck.
+    cluster.wait_until_ready().await.map_err(|error| Failure::new(Exit::Violation, error))?;
     say(output, "\nEvery promise was kept. For a committee of your own to play with: larkspur dev")
 }
 

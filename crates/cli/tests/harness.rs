@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
+    os::unix::fs::PermissionsExt,
     path::Path,
     process::{Child, Command, Stdio},
     thread::sleep,
@@ -105,6 +106,78 @@ fn bench_plays_every_kind_of_row_and_every_fault_and_no_promise_is_broken() {
     assert_eq!(report["faults"].as_array().unwrap().len(), 11);
     assert_eq!(report["unexpected_exits"], json!([]));
     assert_eq!(files_in(dir.path()), 3, "only the two inputs and the report are left");
+}
+
+/// The other three members are a quorum, so no client notices.
+#[test]
+fn bench_fails_if_a_member_ends_by_itself() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = dir.path().join("noting");
+    let noting = format!("#!/bin/sh\n[ $1 = member ] && echo $$ >> pids\nexec {BINARY} \"$@\"\n");
+    fs::write(&script, noting).unwrap();
+    fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
+    let arguments = "bench --members 4 --rate 20 --seconds 10 --round-seconds 1 --binary";
+    let mut bench = Command::new(BINARY);
+    bench.args(arguments.split(' ')).arg(script).current_dir(&dir).env("TMPDIR", dir.path());
+    let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.starts_with("Playing")));
+    let mut kill = Command::new("sh");
+    kill.args(["-c", "kill -s KILL $(head -n 1 pids)"]).current_dir(&dir);
+    assert!(kill.status().unwrap().success());
+
+    let output = bench.wait_with_output().unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(6), "{printed}{:?}", Vec::from_iter(progress));
+    assert!(printed.contains("BROKEN  D58 running") && !printed.contains("was kept"), "{printed}");
+}
+
+#[tokio::test]
+async fn check_judges_exits_and_stuck_members_by_the_event_logs() {
+    let cluster = Cluster::start(&Options::new(BINARY, 4)).await.unwrap();
+    let dir = cluster.layout().dir();
+    finish(start(dir, "load --committee committee.json --rate 5 --seconds 1 --history h"), 0);
+    let report = finish(start(dir, "check --committee committee.json h --tally tally"), 0);
+    let start_ms = report["start_unix_ms"].as_u64().unwrap();
+    let event = |ms: u64, node: Value, mut what: Value| {
+        (what["at_ms"], what["node"]) = (json!(start_ms + ms), node);
+        format!("{what}\n")
+    };
+    // Member 1's disk is full from the first second to the third.
+    let plan = json!({
+        "event": "plan", "start_unix_ms": start_ms, "members": 4, "quorum": 3, "down": [],
+        "attackers": [], "faults": ["1000,fill_disk,1,", "3000,free_disk,1,"],
+    });
+    let mut log = event(1000, json!(1), json!({ "event": "down", "why": "fill_disk" }));
+    for node in [json!(0), json!(1), json!(2), json!(3), json!("ledger")] {
+        let played = |row| json!({ "event": "played", "row": row, "hit": node == 1, "took_ms": 1 });
+        let up = json!({ "event": "up" });
+        let all = [(0, plan.clone()), (1000, played(0)), (3000, played(1)), (3001, up)];
+        log.extend(all.map(|(ms, what)| event(ms, node.clone(), what)));
+    }
+    let exit = |ms, node, status| {
+        event(ms, node, json!({ "event": "exit", "status": status, "report": "" }))
+    };
+    let stuck =
+        |ms| event(ms, json!(2), json!({ "event": "stop", "max_rss_kib": 1, "stuck": "no vote" }));
+    let restart = event(4000, json!(1), json!({ "event": "start" }));
+    let kill = |member| event(4000, json!(member), json!({ "event": "down", "why": "kill" }));
+    for (more, broken) in [
+        (exit(2000, json!(1), 1), None),
+        (exit(3100, json!(1), 1), None),
+        (exit(2000, json!(1), -6), Some("D58 running")),
+        (exit(2000, json!(2), 1), Some("D58 running")),
+        (exit(2000, json!("ledger"), 0), Some("D58 running")),
+        (restart + &exit(5000, json!(1), 1), Some("D58 running")),
+        (stuck(33_000), Some("B14 recovered")),
+        (stuck(32_000), None),
+        (kill(0) + &kill(3) + &stuck(60_000), None),
+    ] {
+        fs::write(dir.join("events"), log.clone() + &more).unwrap();
+        let code = if broken.is_some() { 6 } else { 0 };
+        let report = finish(start(dir, "check --merge tally --events events"), code);
+        assert!(broken.is_none_or(|it| report["violations"].to_string().contains(it)), "{more}");
+    }
 }
 
 /// The proxy never delays by less than it is asked, so these bounds hold however busy the machine is.

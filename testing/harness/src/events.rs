@@ -7,7 +7,7 @@ use std::{
     fs::{self, File},
     io::Write,
     path::{Path, PathBuf},
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use larkspur_proof::MemberId;
@@ -17,6 +17,8 @@ use crate::{Error, error::Doing};
 
 /// The one histogram among [`Measured::counters`]. The names of all its series start with this.
 pub(crate) const STAGE_METRIC: &str = "larkspur_stage_seconds";
+/// A process that is not ready this long after the last fault is stuck.
+pub(crate) const RECOVERY_TIME: Duration = Duration::from_secs(30);
 
 /// One of a network's processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod latencies;
+mod processes;
 mod stages;
 mod tally;
 mod text;
@@ -58,6 +59,9 @@ pub struct Report {
     /// The same promises, for programs that link this crate.
     #[serde(skip)]
     pub broken: Vec<Promise>,
+    /// Whether event logs have shown of every process that it ran and recovered, or that it did not.
+    #[serde(skip)]
+    pub are_processes_judged: bool,
     /// The median latency from due to verified.
     pub p50_ms: Option<f64>,
     /// Its 99th percentile.
@@ -178,6 +182,7 @@ impl Report {
             forced_max_rounds_to_head: all_behind_head.then_some(forced.max_rounds_to_head),
             violations: tally.violations.lines(),
             broken: tally.violations.promises(),
+            are_processes_judged: false,
             p50_ms,
             p99_ms,
             max_gap_ms: gap_ms.end - gap_ms.start,
@@ -210,13 +215,15 @@ impl Report {
     }
 
     /// The same, with what the event logs of all the run's nodes add.
-    pub fn with_events(tally: Tally, events: &[Event]) -> Result<Self, Error> {
+    pub fn with_events(mut tally: Tally, events: &[Event]) -> Result<Self, Error> {
         let events = Events::of_run(events, tally.run.start_unix_us / 1000)?;
         let cluster = Some(events.report(&tally.timeline));
+        let are_processes_judged = events.judge(&mut tally.violations);
         let report = Self::new(tally, &events.beyond_f_ms());
         let cpu_us = events.mean_cpu_us().filter(|_| report.counts.confirmed > 0);
         let (stages_ms, stages_mean_ms) = stages::medians_and_means(events.counters()).unzip();
         Ok(Self {
+            are_processes_judged,
             stages_ms,
             stages_mean_ms,
             cpu_us_per_tx: cpu_us.map(|us| us / report.counts.confirmed as f64),

@@ -11,12 +11,14 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Cluster, Usage, admin, disk, server::Health};
 use crate::{
     Error,
-    events::{Node, What},
+    events::{Node, RECOVERY_TIME, What},
 };
 
 const POLL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const READYZ_TIMEOUT: Duration = Duration::from_millis(200);
+/// A host asks a process that is ready again after this long.
+const READYZ_INTERVAL: Duration = Duration::from_secs(1);
 /// A host starts a process that has ended by itself again after this long, as a service manager
 /// would.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -101,14 +103,15 @@ impl Cluster {
         }
     }
 
-    /// Logs the end of a run. An honest process that has not been ready since its last fault ended
-    /// is logged as stuck.
+    /// Logs the end of a run. An honest process that has not been ready since its last fault ended,
+    /// or within [`RECOVERY_TIME`], is logged as stuck.
     pub(crate) fn note_stop_of_host(&mut self) {
         for node in self.nodes() {
             let is_honest = node.member().is_none_or(|id| !self.attackers.contains(id));
-            let is_stuck = is_honest
-                && !self.is_under_fault(node)
-                && self.servers[&node].health != Health::Ready;
+            let server = &self.servers[&node];
+            let serves = server.health == Health::Ready
+                && server.served_at.is_some_and(|at| at.elapsed() < RECOVERY_TIME);
+            let is_stuck = is_honest && !self.is_under_fault(node) && !serves;
             self.note_stop(node, is_stuck.then(|| format!("{node} is not ready")));
         }
     }
@@ -179,9 +182,14 @@ impl Cluster {
             }
             let server = self.server(node);
             let readyz = timeout(READYZ_TIMEOUT, admin::is_serving(server.admin));
-            if server.health == Health::Up && readyz.await == Ok(true) {
-                server.health = Health::Ready;
-                self.log.note(node, What::Ready);
+            let is_news = server.health == Health::Up;
+            let is_due = server.health == Health::Ready
+                && server.served_at.is_none_or(|at| at.elapsed() > READYZ_INTERVAL);
+            if (is_news || is_due) && readyz.await == Ok(true) {
+                (server.health, server.served_at) = (Health::Ready, Some(Instant::now().into()));
+                if is_news {
+                    self.log.note(node, What::Ready);
+                }
             }
         }
         Ok(())

@@ -30,6 +30,8 @@ pub(super) struct Server {
     pub recovering: bool,
     /// When it ended by itself, unless it has been started or killed since.
     pub exited_at: Option<Instant>,
+    /// On a host: when its `/readyz` last said that it serves.
+    pub served_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -134,6 +136,7 @@ impl Server {
             health: Health::Down,
             recovering: false,
             exited_at: None,
+            served_at: None,
         }
     }
 }

@@ -9,6 +9,7 @@ use larkspur_proof::MemberId;
 use serde::Serialize;
 
 use super::{
+    Violations, processes,
     threads::{self, ThreadLoad},
     timeline::Timeline,
 };
@@ -101,6 +102,12 @@ impl<'a> Events<'a> {
 
     fn run_ms(&self, event: &Event) -> u64 {
         event.at_ms.saturating_sub(self.plan.start_unix_ms)
+    }
+
+    /// Adds the promises that processes broke, and returns whether all could be judged.
+    pub(super) fn judge(&self, violations: &mut Violations) -> bool {
+        processes::judge_exits(self.plan, &self.events, violations);
+        processes::judge_recovery(self.plan, &self.events, violations)
     }
 
     /// When no quorum was up, from the start of the load.

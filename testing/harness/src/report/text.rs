@@ -65,6 +65,13 @@ impl Display for Report {
         if let Some(cluster) = &self.cluster {
             cluster.fmt(f)?;
         }
+        if self.violations.is_empty() && !self.are_processes_judged {
+            let missing = match self.cluster {
+                Some(_) => "The event logs do not show whether every process recovers",
+                None => "Only --events can show a process that crashed or is stuck",
+            };
+            return write!(f, "\nClients saw no promise broken. {missing}.");
+        }
         if self.violations.is_empty() {
             return write!(f, "\nEvery promise was kept.");
         }

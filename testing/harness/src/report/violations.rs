@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Cases beyond this many are only counted.
 const MAX_EXAMPLES: usize = 3;
 
-/// The eight promises, P1 to P8.
+/// The eight promises, P1 to P8, and two that only the event logs can show broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// No position has two transactions, and no transaction two positions.
@@ -26,12 +26,21 @@ pub enum Promise {
     Accountable,
     /// What is sent straight to the ledger settles within two rounds.
     Forced,
+    /// No process ends by itself, unless a write fails.
+    Running,
+    /// When the faults have ended, every node serves again.
+    Recovered,
 }
 
 impl Promise {
     /// Its number and its word, such as `P1 unique`.
     pub fn name(self) -> String {
-        format!("P{} {}", self as u8 + 1, format!("{self:?}").to_lowercase())
+        let number = match self {
+            Self::Running => "D58".to_owned(),
+            Self::Recovered => "B14".to_owned(),
+            _ => format!("P{}", self as u8 + 1),
+        };
+        format!("{number} {}", format!("{self:?}").to_lowercase())
     }
 }
 
