@@ -124,6 +124,9 @@ fn read(path: &Path, known: &Committees) -> Result<Preconfirmation> {
         if held.header().network != known.pinned().network() {
             held.header().check(known.pinned())?;
         }
+        if held.transaction.as_ref().is_some_and(|it| *it.id() != held.id) {
+            return Err(larkspur_proof::Error::Mismatch("the transaction"));
+        }
         held.header().check_entry(&held.id, held.entry, &held.path).map(|()| held)
     });
     decoded.map_err(|error| user::invalid(path, &error))

@@ -2,7 +2,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use larkspur_client::{Client, Inclusion, Options};
-use larkspur_proof::{AbsenceProof, Committees, Digest, Error, Evidence, codec::Codec};
+use larkspur_proof::{
+    AbsenceProof, ClosingProof, Committees, Digest, Error, Evidence, codec::Codec,
+};
 use serde_json::json;
 use tokio::sync::OnceCell;
 
@@ -17,7 +19,7 @@ use crate::{
 /// It reads the files and the committee file, and connects to nobody. A proof from a later epoch
 /// than that file's also needs --closing-proofs. A valid absence proof exits with 7, because it shows that its transaction is dead.
 ///
-/// It checks every file, and exits with 0 only if all are valid.
+/// It checks every file, and exits with 0 only if all are valid. If one is of a transaction, all must be.
 ///
 /// On Ethereum, a proof that rests on a round also needs --ethereum-url, or else --round-digest.
 #[derive(clap::Args)]
@@ -46,18 +48,33 @@ pub async fn run(args: Args, output: Output) -> Result {
     }
     let verifier = Verifier { args: &args, known, client: OnceCell::new(), output };
     if let [path] = &args.files[..] {
-        return verifier.verify(path).await;
+        return verifier.verify(path).await.map(drop);
     }
-    let mut exits = Vec::new();
+    let (mut exits, mut has_transaction, mut other) = (Vec::new(), false, None);
     for path in &args.files {
-        if let Err(failure) = verifier.verify(path).await {
-            exits.push(failure.exit());
-            failure.context(path.display().to_string()).report(output, &Stderr::Direct);
+        match verifier.verify(path).await {
+            Ok(Subject::Transaction) => has_transaction = true,
+            Ok(Subject::Committee) => other = Some(path),
+            Err(failure) => {
+                exits.push(failure.exit());
+                failure.context(path.display().to_string()).report(output, &Stderr::Direct);
+            }
         }
     }
-    let Some(&first) = exits.first() else { return Ok(()) };
+    let Some(&first) = exits.first() else {
+        // Exit code 0 would say that all are paid.
+        let Some(path) = other.filter(|_| has_transaction) else { return Ok(()) };
+        return Err(anyhow!("{} is of no transaction, unlike other files", path.display()))
+            .advise("verify evidence and closing proofs apart from payments");
+    };
     let exit = if exits.contains(&Exit::Invalid) { Exit::Invalid } else { first };
     Err(Failure::new(exit, anyhow!("{} of {} files did not verify", exits.len(), args.files.len())))
+}
+
+/// What a valid file is about.
+enum Subject {
+    Transaction,
+    Committee,
 }
 
 struct Verifier<'a> {
@@ -68,7 +85,7 @@ struct Verifier<'a> {
 }
 
 impl Verifier<'_> {
-    async fn verify(&self, path: &Path) -> Result {
+    async fn verify(&self, path: &Path) -> Result<Subject> {
         let (invalid, output) = (|error| user::invalid(path, &error), self.output);
         let is_alone = self.args.files.len() == 1;
         let bytes = match Document::read(path)? {
@@ -77,27 +94,41 @@ impl Verifier<'_> {
                 let settlement = receipt.decode(path)?;
                 self.check(path, &Inclusion::Settled(settlement.proof.clone())).await?;
                 settlement.check(path, self.client().await?).await?;
-                return settlement.print("valid: ", path, output);
+                return settlement.print("valid: ", path, output).map(|()| Subject::Transaction);
             }
         };
+        let is_named_as_paid =
+            ["lkpc", "lkfr", "lkfp", "lksp"].iter().any(|it| path.extension() == Some(it.as_ref()));
         match bytes.first_chunk() {
-            Some(b"LKCP") => {
+            Some(b"LKCP") if !is_named_as_paid => {
                 let mut known = self.known.clone();
+                // Those from before the pinned epoch cannot be checked, and are passed over.
+                let proofs = ClosingProof::all_from_bytes(bytes.clone()).map_err(invalid)?;
+                if let Some(last) =
+                    proofs.iter().map(ClosingProof::header).max_by_key(|it| it.epoch)
+                    && last.epoch < known.pinned().epoch()
+                {
+                    last.check(known.pinned()).map_err(invalid)?;
+                }
                 user::learn(path, bytes, &mut known)?;
                 let listing = Listing::of(&known);
-                output.print(&listing, format_args!("valid:\n{listing}"))
+                output
+                    .print(&listing, format_args!("valid:\n{listing}"))
+                    .map(|()| Subject::Committee)
             }
-            Some(b"LKEV") => {
+            Some(b"LKEV") if !is_named_as_paid => {
                 let evidence = Evidence::from_bytes(bytes).map_err(invalid)?;
                 let committee = self.known.nearest(evidence.first.certified.header().epoch);
                 let verdict = evidence.verify(committee).map_err(invalid)?;
                 let accusation = Accusation::of(&verdict, committee, path);
-                output.print(&accusation, format_args!("valid: {accusation}"))
+                output
+                    .print(&accusation, format_args!("valid: {accusation}"))
+                    .map(|()| Subject::Committee)
             }
             // No exit code would be safe: 0 says that all are paid, and 7 allows paying again.
             Some(b"LKAP") if !is_alone => Err(anyhow!("it is an absence proof"))
                 .advise("verify it by itself, as its exit code is its verdict"),
-            Some(b"LKAP") => {
+            Some(b"LKAP") if !is_named_as_paid => {
                 let proof = AbsenceProof::from_bytes(bytes).map_err(invalid)?;
                 proof.verify(self.known.newest()).map_err(invalid)?;
                 Err(user::dead(&proof))
@@ -107,7 +138,9 @@ impl Verifier<'_> {
                 self.check(path, &inclusion).await?;
                 let mut summary = Summary::of(&inclusion);
                 summary.file = (!is_alone).then(|| path.to_owned());
-                output.print(&summary, format_args!("valid: {summary}"))
+                output
+                    .print(&summary, format_args!("valid: {summary}"))
+                    .map(|()| Subject::Transaction)
             }
         }
     }

@@ -609,6 +609,80 @@ fn verify_reads_the_json_of_the_http_api_as_editors_save_it() {
     }
 }
 
+#[test]
+fn no_field_of_the_apis_json_passes_unless_its_proof_gives_it() {
+    let shop = Shop::new();
+    let (fixture, (held, settled)) = (&shop.fixture, shop.settle("a", b"pay"));
+    let (unsent, network) = (fixture.transaction(0, 9), fixture.committee.network());
+    let absence = AbsenceProof::sign(settled.round.clone(), unsent.clone(), &fixture.ledger);
+    let closing = fixture.log().close(2, &fixture.successor(4..8, |_| {}));
+    let slot = ForcedReceipt::sign(network, held.id, held.position(), &fixture.ledger);
+    let closing = base64(&ClosingProof::of(&closing).unwrap());
+    let standing =
+        |stage, proof| json!({ "stage": stage, "proof": proof, "id": held.id, "position": "0:0" });
+    let confirmation = json!({
+        "preconfirmation": base64(&held), "id": held.id, "position": "0:0", "height": 1,
+        "log_time_ms": held.header().log_time_ms, "certificate": "final", "signers": [0, 1, 2],
+    });
+    let verdict = |command: &str, answer: &Value| {
+        shop.write("answer", answer.to_string().into());
+        shop.run(&format!("{command} answer")).0
+    };
+    let lies = json!({
+        "id": fixture.transaction(1, 9).id(), "position": "7:7", "height": 7, "log_time_ms": 7,
+        "certificate": "early", "signers": [0, 1, 2, 3], "stage": "settled_ahead",
+        "payload_text": "pay 900", "ID": unsent.id(),
+    });
+    for (answer, code) in [
+        (confirmation.clone(), 0),
+        (standing("posted", base64(&held)), 0),
+        (standing("accepted", base64(&slot)), 0),
+        (standing("settled", base64(&settled)), 0),
+        (json!({ "closing_proofs": closing }), 0),
+        (json!({ "proof": base64(&absence), "id": unsent.id() }), 7),
+    ] {
+        assert_eq!(verdict("verify", &answer), code, "{answer}");
+        for (field, lie) in lies.as_object().unwrap() {
+            let mut changed = answer.clone();
+            changed[field] = lie.clone();
+            assert_eq!(verdict("verify", &changed), 3, "{field} in {changed}");
+            if answer == confirmation {
+                let others = ["verify a.lkpc", "receipt --proof a.lksp"];
+                assert_eq!(others.map(|it| verdict(it, &changed)), [3, 3], "{field}");
+            }
+        }
+    }
+    for proof in [closing.clone(), base64(&absence), base64(&slot)] {
+        assert_eq!(verdict("verify", &json!({ "preconfirmation": proof })), 3);
+    }
+    assert_eq!(verdict("verify", &json!({ "proof": closing })), 3);
+    assert_eq!(verdict("verify", &standing("settled", base64(&held))), 3);
+}
+
+#[test]
+fn a_closing_proof_passes_for_no_payment_and_is_valid_only_if_it_was_checked() {
+    let shop = Shop::new();
+    shop.settle("a", b"pay");
+    let next = shop.fixture.successor(4..8, |_| {});
+    let closing = ClosingProof::of(&shop.fixture.log().close(2, &next)).unwrap().to_bytes();
+    shop.write("b.lkpc", closing.clone());
+    shop.write("b", closing);
+    let files = ["b", "b b", "b.lkpc", "a.lkpc b", "b a.lksp"];
+    assert_eq!(files.map(|it| shop.run(&format!("verify {it}")).0), [0, 0, 3, 1, 1]);
+    shop.write("next.json", next.json().into());
+    shop.assert_fails("verify b --committee next.json", 3, "epoch");
+}
+
+#[test]
+fn no_command_believes_a_transaction_that_is_in_the_preconfirmation_of_another() {
+    let shop = Shop::new();
+    let ((held, _), other) = (shop.settle("a", b"pay"), shop.fixture.transaction(0, 9));
+    shop.write("b.lkpc", Preconfirmation { transaction: Some(other), ..held }.to_bytes());
+    for command in ["verify", "fate", "status", "settle", "receipt", "upgrade"] {
+        assert_eq!(shop.run(&format!("{command} b.lkpc")).0, 3, "{command}");
+    }
+}
+
 /// As Windows PowerShell writes a command's output to a file.
 fn utf16(text: &str) -> Vec<u8> {
     format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect()

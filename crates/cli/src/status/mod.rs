@@ -108,7 +108,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     }
     match held.fate(&client, true).await? {
         Fate::Settled(inclusion) => show(&inclusion).map(drop),
-        Fate::Dead(proof) => Err(user::dead(&proof)),
+        Fate::Dead(proof) => promise.check_absence(&proof).and(Err(user::dead(&proof))),
         Fate::Unknown => Err(held.unknown()),
     }
 }

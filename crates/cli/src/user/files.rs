@@ -143,9 +143,10 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
         .advise("check that the path names a file that you can read")
 }
 
-/// The signed transaction in its own file, or in a pre-confirmation.
+/// The signed transaction in its own file, or in a pre-confirmation that is of that transaction.
 pub fn transaction_in(bytes: &[u8]) -> Option<Transaction> {
-    let inside = Preconfirmation::from_bytes(bytes.to_vec()).ok().and_then(|it| it.transaction);
+    let held = Preconfirmation::from_bytes(bytes.to_vec()).ok();
+    let inside = held.and_then(|held| held.transaction.filter(|it| *it.id() == held.id));
     inside.or_else(|| Transaction::from_bytes(bytes.to_vec()).ok())
 }
 
