@@ -2,6 +2,7 @@
 
 use std::{
     net::{SocketAddr, TcpListener},
+    num::NonZero,
     path::PathBuf,
     thread::{self, JoinHandle},
     time::{Duration, SystemTime},
@@ -13,7 +14,8 @@ use larkspur_api::{
     Channel, Code, Refusal, ledger_client,
     v1::{self, force_response::Outcome, ledger_client::LedgerClient, lookup_request::By},
 };
-use larkspur_ledger::{Config, Directories, Service, ServiceError, StandIn};
+use larkspur_archive::Archives;
+use larkspur_ledger::{Config, Directories, Pruning, Service, ServiceError, StandIn};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -45,6 +47,7 @@ pub struct TestLedger {
     pub disowned_through: Round,
     pub min_free_disk_bytes: u64,
     pub always_assigns: bool,
+    pub archives: Archives,
     pub dirs: Directories,
     dir: tempfile::TempDir,
     /// Kept across restarts, so that nobody else can take the ports.
@@ -73,6 +76,7 @@ impl TestLedger {
             disowned_through: Round(0),
             min_free_disk_bytes: 0,
             always_assigns: false,
+            archives: Archives::from_iter([]),
             dirs,
             dir,
             listeners,
@@ -82,8 +86,8 @@ impl TestLedger {
         ledger
     }
 
-    pub fn open(&self) -> Result<Service, ServiceError> {
-        Service::open(Config {
+    pub fn config(&self) -> Config {
+        Config {
             committee: self.fixture.committee.clone(),
             key: self.fixture.ledger.clone(),
             dirs: self.dirs.clone(),
@@ -92,7 +96,12 @@ impl TestLedger {
             disowned_through: self.disowned_through,
             min_free_disk_bytes: self.min_free_disk_bytes,
             tls: None,
-        })
+        }
+    }
+
+    pub fn open(&self) -> Result<Service, ServiceError> {
+        let pruning = Pruning { copies: NonZero::<usize>::MIN, retention_seconds: 1 };
+        Ok(Service::open(self.config())?.with_archives(self.archives.clone(), pruning))
     }
 
     pub fn start(&mut self) -> Result<(), ServiceError> {
