@@ -63,7 +63,7 @@ impl Ledger {
             settled_digest: batches.last().map(|last| last.header().digest()).unwrap_or_default(),
             settled_log_time_ms: batches.last().map_or(0, |last| last.header().log_time_ms),
         };
-        (header.sign(&self.fixture.ledger), tree)
+        (self.fixture.finalize(header), tree)
     }
 }
 

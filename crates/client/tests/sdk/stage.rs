@@ -178,7 +178,7 @@ pub async fn eventually<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(50), future).await.expect("it never happened")
 }
 
-async fn serve(routes: Routes) -> String {
+pub async fn serve(routes: Routes) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let (router, forever) = (routes.into_axum_router(), std::future::pending());
