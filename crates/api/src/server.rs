@@ -138,7 +138,7 @@ pub struct Usage {
     pub buffered_bytes: usize,
 }
 
-/// A server, which can report its usage while it runs.
+/// A server, which can report its usage while it runs. Clones share its limits, on whichever ports they serve.
 #[derive(Clone)]
 pub struct Server(Arc<Shared>);
 

@@ -29,7 +29,7 @@ mod slots;
 use std::{convert::Infallible, sync::Arc};
 
 use futures::future::{self, FutureExt};
-use larkspur_api::server;
+use larkspur_api::server::{self, Server};
 use larkspur_base::{Backend, refetch};
 use larkspur_chain::Validator;
 use larkspur_proof::Header;
@@ -49,6 +49,8 @@ pub struct Follower {
     writer: Writer,
     ids: Ids,
     validator: Validator,
+    /// Both public ports share it, so that its limits hold for the process.
+    server: Server,
 }
 
 impl Follower {
@@ -66,7 +68,8 @@ impl Follower {
         let shared = Arc::new(Shared::new(config, known, backend, reader, ids.clone(), tip)?);
         shared.note_stored_log()?;
         shared.load_settled_closing();
-        Ok(Self { shared, writer, ids, validator })
+        let server = Server::new(shared.config.server.clone());
+        Ok(Self { shared, writer, ids, validator, server })
     }
 
     /// The alarms so far, those of earlier runs included.
@@ -85,14 +88,13 @@ impl Follower {
         &self,
         listener: TcpListener,
     ) -> impl Future<Output = Result<Infallible, Error>> + use<> {
-        settled::run(self.shared.clone(), listener)
+        settled::run(self.shared.clone(), self.server.clone(), listener)
     }
 
     /// Runs until it is dropped, or its disk fails. No member, ledger or client can stop it.
     pub async fn run(self, listener: TcpListener) -> Result<Infallible, Error> {
-        let Self { shared, writer, ids, validator } = self;
-        let (router, options) = (http::router(&shared), shared.config.server.clone());
-        let serve = server::serve(listener, router, options, future::pending());
+        let Self { shared, writer, ids, validator, server } = self;
+        let serve = server.serve(listener, http::router(&shared), future::pending());
         let ask_sources = |from, _| chain::batches_for_repair(&shared, from);
         let (known, batches) = (|| shared.known(), shared.batches.clone());
         let repair = refetch::run(known, batches, writer.repairer(), ask_sources);

@@ -7,6 +7,7 @@ use larkspur_proof::codec::Codec;
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
+    net::TcpSocket,
     process::{Child, Command},
 };
 
@@ -20,9 +21,13 @@ pub async fn start_follower(stage: &Stage, arguments: &str) -> (Child, String) {
     command.args(fixed.split_whitespace()).args(arguments.split_whitespace());
     command.current_dir(stage.cluster.layout().dir()).stdin(Stdio::null()).stdout(Stdio::piped());
     let mut follower = command.kill_on_drop(true).spawn().unwrap();
-    let line = BufReader::new(follower.stdout.as_mut().unwrap()).lines().next_line().await;
-    let urls: Value = serde_json::from_str(&line.unwrap().expect("it starts")).unwrap();
+    let urls = urls_of(&mut follower).await;
     (follower, urls["ledger_url"].as_str().unwrap().to_owned())
+}
+
+async fn urls_of(follower: &mut Child) -> Value {
+    let line = BufReader::new(follower.stdout.as_mut().unwrap()).lines().next_line().await;
+    serde_json::from_str(&line.unwrap().expect("it starts")).unwrap()
 }
 
 #[tokio::test]
@@ -64,4 +69,39 @@ async fn check_and_settle_pass_against_a_follower() {
     assert_eq!((settle("").await.0, settle("committee.json").await.0), (1, 3));
     assert_eq!(fs::read(dir.join("paid/7.lksp")).unwrap(), b"notes");
     stage.finish().await;
+}
+
+/// The limit on open files is the least that the manual allows.
+#[tokio::test]
+async fn idle_connections_at_both_ports_leave_a_follower_the_descriptors_for_its_disk() {
+    const CONNECTIONS: usize = 2_304;
+    let stage = Stage::start(committee_of(4)).await;
+    let script = format!(
+        "ulimit -n {} && exec \"$0\" --json follower --committee committee.json --data crowded \
+         --max-connections {CONNECTIONS} --listen 127.0.0.1:0 --ledger-listen 127.0.0.1:0",
+        CONNECTIONS + 1_792
+    );
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, BINARY]).current_dir(stage.cluster.layout().dir());
+    let mut follower = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let urls = urls_of(&mut follower).await;
+    let urls = ["url", "ledger_url"].map(|name| urls[name].as_str().unwrap().to_owned());
+    let mut idle = Vec::new();
+    for url in urls.iter().cycle().take(2 * CONNECTIONS) {
+        let address = url.trim_start_matches("http://").parse().unwrap();
+        // No other test takes ports of this address.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 54, 1], 0).into()).unwrap();
+        idle.push(within("it connects", socket.connect(address)).await.unwrap());
+    }
+
+    // It must store a new round to prove this.
+    let held = stage.till.confirm(1).await;
+    let options = Options { ledger_url: Some(urls[1].clone()), ..Options::default() };
+    let client = Client::new(stage.cluster.committee().clone(), options).unwrap();
+    crate::stage::until("it proves a new payment", async || {
+        assert_eq!(follower.try_wait().unwrap(), None, "the follower has stopped");
+        client.settle(&held).await.is_ok_and(|proofs| proofs[0].is_some())
+    })
+    .await;
 }

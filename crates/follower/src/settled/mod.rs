@@ -19,7 +19,7 @@ mod rounds;
 use std::{convert::Infallible, sync::Arc};
 
 use futures::future::{self, FutureExt};
-use larkspur_api::{Code, Refusal, server};
+use larkspur_api::{Code, Refusal, server::Server};
 use larkspur_archive::{Access, Archive, Archives, Location};
 use larkspur_logserver::Host;
 use larkspur_proof::{FinalRound, RoundHeader};
@@ -47,16 +47,19 @@ struct Newest {
     round_ms: u64,
 }
 
-pub async fn run(shared: Arc<Shared>, listener: TcpListener) -> Result<Infallible, Error> {
+pub async fn run(
+    shared: Arc<Shared>,
+    server: Server,
+    listener: TcpListener,
+) -> Result<Infallible, Error> {
     let config = &shared.config;
     let directory = Location::Directory(config.data.join("settled"));
     let own = Archive::new(directory.open(Access::Write, |_| None)?, config.committee.clone());
     let archives: Archives = config.archive.iter().chain(&config.read_archive).cloned().collect();
-    let options = config.server.clone();
     let rounds = Rounds::new(own, archives.clone());
     let (newest, freshness) = Default::default();
     let settled = Arc::new(Settled { shared, rounds, archives, newest, freshness });
-    let serve = server::serve(listener, api::router(&settled), options, future::pending());
+    let serve = server.serve(listener, api::router(&settled), future::pending());
     tokio::select! {
         failed = settled.keep_rounds() => failed,
         never = settled.compare_with_ledger() => match never {},
