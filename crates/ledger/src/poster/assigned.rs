@@ -1,11 +1,11 @@
 //! Striped posting (G15a): a member posts the heights that the ledger assigns to it.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
 use larkspur_api::Refusal;
 use larkspur_proof::{Batch, Height};
 use tokio::{
-    task::JoinSet,
+    task::{self, JoinSet},
     time::{Instant, sleep},
 };
 
@@ -14,21 +14,22 @@ use crate::StandIn;
 
 /// A member pauses for n times this between asks, so the ledger gets at most 500 a second.
 const ASK_SPACING: Duration = Duration::from_millis(2);
+/// Four times a member's share of the ledger's window. Each holds one post in memory at a time.
+const MAX_UNFINISHED: usize = 8;
 
 impl<S: Source> Poster<S> {
     /// Returns when the ledger no longer assigns. Once a `cycle` it also makes repairs, as a poll does.
     pub(super) async fn post_as_assigned(&mut self, cycle: Duration) -> Result<(), Refusal> {
         let pause = ASK_SPACING * self.ledger.committee().size() as u32;
-        let (mut posts, mut repaired) = (JoinSet::new(), Instant::now());
+        let (mut unfinished, mut repaired) = (Unfinished::default(), Instant::now());
         while self.status.is_assigning {
+            let offered = unfinished.highest_acceptable().min(self.source.newest());
             let heights;
-            (self.status, heights) = self.ledger.ask_for_assignment(self.source.newest()).await?;
+            (self.status, heights) = self.ledger.ask_for_assignment(offered).await?;
+            let heights = heights.start.max(Height(1))..heights.end.min(offered.next());
             if !heights.is_empty() {
-                posts.spawn(post(self.ledger.clone(), self.source.clone(), heights));
-            }
-            while let Some(Ok(posted)) = posts.try_join_next() {
-                // The ledger assigns those heights to another member.
-                _ = posted.inspect_err(|refusal| tracing::debug!(%refusal, "cannot post"));
+                let first = heights.start;
+                unfinished.start(first, post(self.ledger.clone(), self.source.clone(), heights));
             }
             if repaired.elapsed() >= cycle {
                 self.repost_damaged().await?;
@@ -36,8 +37,41 @@ impl<S: Source> Poster<S> {
             }
             sleep(pause).await;
         }
-        while posts.join_next().await.is_some() {}
+        while unfinished.tasks.join_next().await.is_some() {}
         Ok(())
+    }
+}
+
+/// The assignments that a member is delivering. Nobody signs the ledger's answers, so their number
+/// is bounded here too.
+#[derive(Default)]
+struct Unfinished {
+    tasks: JoinSet<Result<(), Refusal>>,
+    first_heights: HashMap<task::Id, Height>,
+}
+
+impl Unfinished {
+    /// No height above this may be taken on now. The last place is kept for heights below all the
+    /// others, as those wait at the ledger until somebody has taken over a late member's.
+    fn highest_acceptable(&mut self) -> Height {
+        while let Some(Ok((task, posted))) = self.tasks.try_join_next_with_id() {
+            self.first_heights.remove(&task);
+            // The ledger assigns those heights to another member.
+            _ = posted.inspect_err(|refusal| tracing::debug!(%refusal, "cannot post"));
+        }
+        match (MAX_UNFINISHED - self.tasks.len(), self.first_heights.values().min()) {
+            (0, _) => Height(0),
+            (1, Some(lowest)) => Height(lowest.0 - 1),
+            _ => Height(u64::MAX),
+        }
+    }
+
+    fn start(
+        &mut self,
+        first: Height,
+        delivery: impl Future<Output = Result<(), Refusal>> + Send + 'static,
+    ) {
+        self.first_heights.insert(self.tasks.spawn(delivery).id(), first);
     }
 }
 

@@ -12,11 +12,13 @@ use std::{
 
 use axum::{Router, body::to_bytes, extract::Request};
 use bytes::Bytes;
+use larkspur_api::{server, v1};
 use larkspur_ledger::{
     StandIn,
     poster::{self, Role, Source},
 };
 use larkspur_proof::{codec::Codec, fixtures::*, *};
+use prost::Message;
 use tokio::{
     net::TcpListener,
     runtime::Handle,
@@ -265,6 +267,55 @@ async fn members_post_only_what_is_assigned_and_take_over_from_ten_that_never_de
     let copies = backlog.copies(&ledger).await;
     let delivered = ledger.metric("assigned_batches_total").await - 10;
     assert!(copies * BATCHES as f64 <= delivered as f64, "{copies} copies of {delivered} batches");
+}
+
+/// What stands at the ledger's URL assigns heights at each ask, and answers no post.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_holds_few_posts_however_many_it_is_assigned() {
+    const ASKS: u64 = 200;
+    let (ledger, certified) = (TestLedger::new(), Certified::default());
+    let mut log = ledger.fixture.log();
+    (0..ASKS).for_each(|_| certified.grow(&ledger, &mut log, 0));
+    let orders: [fn(u64) -> u64; 3] = [|_| 1, |ask| 1 + ask % ASKS, |ask| ASKS - ask % ASKS];
+    for height_for in orders {
+        let [asks, posts] = [(); 2].map(|()| Arc::new(AtomicU64::new(0)));
+        let counts = (asks.clone(), posts.clone());
+        let hoarder = Router::new().fallback(async move |request: Request| {
+            let status = v1::LedgerStatus { round_ms: 300, assigning: true, ..Default::default() };
+            if request.uri().path().ends_with("/Status") {
+                return grpc_answer(&status);
+            }
+            let body = to_bytes(request.into_body(), usize::MAX).await.unwrap();
+            if !v1::PostRequest::decode(&body[5..]).unwrap().batches.is_empty() {
+                counts.1.fetch_add(1, SeqCst);
+                std::future::pending::<()>().await;
+            }
+            grpc_answer(&v1::PostResponse {
+                status: Some(status),
+                assigned_from: height_for(counts.0.fetch_add(1, SeqCst)),
+                assigned_count: u32::MAX,
+                ..Default::default()
+            })
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let base = StandIn::new(&url, ledger.fixture.committee.clone()).unwrap();
+        let serving = server::serve(listener, hoarder, Default::default(), std::future::pending());
+        tokio::select! {
+            () = serving => unreachable!(),
+            never = poster::run(base, certified.clone(), Role::Member(MemberId(0))) => match never {},
+            () = eventually("it goes on asking", async || asks.load(SeqCst) >= ASKS) => {}
+        }
+        let posts = posts.load(SeqCst);
+        assert!((1..=8).contains(&posts), "{posts} posts are unanswered");
+    }
+}
+
+/// A client takes a status among the headers as it does one in trailers.
+fn grpc_answer(message: &impl Message) -> ([(&'static str, &'static str); 2], Vec<u8>) {
+    let length = (message.encoded_len() as u32).to_be_bytes();
+    let body = [&[0][..], &length, &message.encode_to_vec()].concat();
+    ([("content-type", "application/grpc"), ("grpc-status", "0")], body)
 }
 
 #[tokio::test]
