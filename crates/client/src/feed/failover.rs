@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, future::pending, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream};
-use larkspur_api::{Code, Refusal, stripes::Message};
+use larkspur_api::stripes::Message;
 use larkspur_proof::Height;
 use tokio::{
     task::JoinSet,
@@ -32,6 +32,9 @@ const POLL_IN_SILENCE_EVERY: Duration = Duration::from_millis(125);
 const RIVAL_PAUSE: Duration = Duration::from_millis(200);
 /// To win without a whole batch, a rival must send this many times the source's bytes.
 const OUTPACE_FACTOR: u64 = 4;
+
+/// A rival has won. It is no [`Error`], as a server's refusal can equal any of those that we make.
+pub struct Overtaken;
 
 pub struct Failover<T> {
     lag: Lag,
@@ -95,12 +98,12 @@ impl<T: Item> Failover<T> {
         Some(self.trial.take()?.rival?.into_opened())
     }
 
-    /// The next message of `opened`. It fails with [`overtaken`] if a rival has won.
+    /// The next message of `opened`, or its failure, unless a rival wins first.
     pub async fn next(
         &mut self,
         opened: &mut Opened<T>,
         cursor: &Cursor,
-    ) -> Result<Message<Verifying<T>>, Error> {
+    ) -> Result<Result<Message<Verifying<T>>, Error>, Overtaken> {
         let next = cursor.next_height();
         loop {
             let is_owed = self.is_owed(cursor);
@@ -110,7 +113,7 @@ impl<T: Item> Failover<T> {
             let asked_at = Instant::now();
             let message = tokio::select! {
                 message = opened.next() => Some(message),
-                () = overtakes(&mut self.trial, next) => return Err(overtaken()),
+                () = overtakes(&mut self.trial, next) => return Err(Overtaken),
                 () = sleep(TICK) => None,
             };
             self.lag.charge(asked_at.elapsed(), is_owed);
@@ -119,18 +122,18 @@ impl<T: Item> Failover<T> {
                 self.trial.iter_mut().for_each(|trial| trial.source_bytes += bytes);
             }
             if let Some(message) = message {
-                return message;
+                return Ok(message);
             }
         }
     }
 
     /// Keeps a trial going for as long as the source is overdue. Fails if a rival has outpaced it.
-    fn review_trial(&mut self, opened: &Opened<T>, cursor: &Cursor) -> Result<(), Error> {
+    fn review_trial(&mut self, opened: &Opened<T>, cursor: &Cursor) -> Result<(), Overtaken> {
         if let Some(trial) = self.trial.as_mut().filter(|it| it.ends_at <= Instant::now()) {
             let lead = if self.lag.is_stalled() { 0 } else { PIECE_BYTES };
             let rival_bytes = trial.rival.as_mut().map_or(0, |it| it.opened.new_bytes());
             if rival_bytes > OUTPACE_FACTOR * trial.source_bytes + lead {
-                return Err(overtaken());
+                return Err(Overtaken);
             }
             if trial.source_bytes > 0 && !self.lag.is_stalled() {
                 self.lag.rest();
@@ -196,10 +199,6 @@ impl<T: Item> Failover<T> {
                 .spawn(async move { (server, client.poll(server).await.unwrap_or_default()) });
         }
     }
-}
-
-pub fn overtaken() -> Error {
-    Refusal::new(Code::Stalled, "another source is faster").into()
 }
 
 /// Ends once the trial's rival has the batch at `next`, verified.
