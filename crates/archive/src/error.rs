@@ -25,6 +25,9 @@ pub enum Fault {
     /// The store says that there is no such object.
     #[error("is missing")]
     Missing,
+    /// The store has it in a storage class that cannot be read until its owner restores it.
+    #[error("is in cold storage")]
+    Cold,
     /// It is not what any writer stored under this name. A writer replaces it.
     #[error("is damaged: {0}")]
     Damaged(String),
@@ -42,6 +45,7 @@ impl Fault {
         match self {
             Self::Unavailable(_) => "unavailable",
             Self::Missing => "missing",
+            Self::Cold => "cold",
             Self::Damaged(_) => "damaged",
             Self::Foreign(_) => "foreign",
             Self::Rival(_) => "rival",
@@ -70,9 +74,17 @@ impl From<object_store::Error> for Fault {
     fn from(error: object_store::Error) -> Self {
         match error {
             object_store::Error::NotFound { .. } => Self::Missing,
+            error if has_s3_code(&error, "InvalidObjectState") => Self::Cold,
             error => Self::Unavailable(error.into()),
         }
     }
+}
+
+/// Whether an S3 server answered with this error code.
+fn has_s3_code(error: &(dyn std::error::Error + 'static), code: &str) -> bool {
+    let mut causes = std::iter::successors(Some(error), |it| it.source());
+    let body = causes.find_map(|it| it.downcast_ref::<object_store::RetryError>()?.body());
+    body.is_some_and(|it| it.contains(&format!("<Code>{code}</Code>")))
 }
 
 /// Names the object that a result is about.

@@ -22,6 +22,8 @@ pub enum Behaviour {
     Honest,
     /// Every request fails.
     Down,
+    /// Every write fails, so nothing is repaired.
+    ReadOnly,
     /// It takes this many more writes, and is then down. To the store, that is a killed writer.
     DownAfterWrites(usize),
     /// It acknowledges each write, and stores nothing.
@@ -67,6 +69,9 @@ impl FaultyStore {
         match &mut *behaviour {
             Behaviour::Down | Behaviour::DownAfterWrites(0) => {
                 return Err(Error::Generic { store: "test", source: "the store is down".into() });
+            }
+            Behaviour::ReadOnly if is_write => {
+                return Err(Error::Generic { store: "test", source: "it is read-only".into() });
             }
             Behaviour::DownAfterWrites(left) => *left -= usize::from(is_write),
             _ => {}

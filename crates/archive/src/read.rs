@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream, stream::BoxStream};
 use larkspur_api::{Code, Refusal};
 use larkspur_base::Batches;
 use larkspur_proof::{Batch, CertifiedHeader, ClosingProof, Height, Round, codec::Codec};
@@ -17,6 +17,8 @@ use crate::{
 
 /// How many chunks a reader fetches and checks at once.
 pub(crate) const CHUNKS_AHEAD: usize = 4;
+/// A search reaches 2^30 objects ahead, which is twenty years of chunks.
+const SEARCH_BITS: u32 = 30;
 
 impl Archive {
     /// How far the archive says that it reaches. The header's certificate is verified.
@@ -29,6 +31,46 @@ impl Archive {
             return Err(Fault::foreign("its header has not absorbed its round").of(Object::Head));
         }
         Ok(head)
+    }
+
+    /// Whether the store has anything under this name.
+    pub async fn has(&self, object: Object) -> Result<bool, Error> {
+        match self.store.head(&object.path()).await.about(object) {
+            Err(Error { fault: Fault::Missing, .. }) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
+    /// The last chunk that has headers, since the head may be old or missing. It is at least `known`.
+    /// It fails if those headers are another network's.
+    pub async fn last_chunk(&self, known: Option<Chunk>) -> Result<Option<Chunk>, Error> {
+        let from = known.map_or(0, |it| it.next().0);
+        let found = self.search(from, |it| Object::Headers(Chunk(it))).await?.map(Chunk);
+        let Some(last) = found else { return Ok(known) };
+        match self.rows(last).await {
+            Err(error) if !error.fault.is_repairable() => Err(error),
+            _ => Ok(found),
+        }
+    }
+
+    /// The last round that has an object. It is at least `known`.
+    pub async fn last_round(&self, known: Round) -> Result<Round, Error> {
+        Ok(self.search(known.next().0, |it| Object::Round(Round(it))).await?.map_or(known, Round))
+    }
+
+    /// The highest number from `from` on whose object it finds. It probes at doubling distances, and
+    /// goes on from the furthest hit, so a gap does not end the search.
+    async fn search(&self, mut from: u64, name: fn(u64) -> Object) -> Result<Option<u64>, Error> {
+        let mut last = None;
+        // That is enough for any honest store.
+        for _ in 0..SEARCH_BITS {
+            let distances = (0..4).chain((2..SEARCH_BITS).map(|bit| 1 << bit));
+            let numbers = Vec::from_iter(distances.map(|it| from.saturating_add(it)));
+            let hits = try_join_all(numbers.iter().map(|&it| self.has(name(it)))).await?;
+            let Some(furthest) = hits.iter().rposition(|&hit| hit) else { break };
+            (last, from) = (Some(numbers[furthest]), numbers[furthest].saturating_add(1));
+        }
+        Ok(last)
     }
 
     /// `count` batches from `from` on, or those before the first that cannot be read and then why.
@@ -93,8 +135,8 @@ impl Archive {
         self.off_thread(learn).await.map_err(Fault::foreign).about(Object::Epoch(epoch))
     }
 
-    /// It is not verified.
-    pub(crate) async fn closing_proof(&self, epoch: u64) -> Result<ClosingProof, Error> {
+    /// The closing proof of `epoch`. **It is not verified.**
+    pub async fn closing_proof(&self, epoch: u64) -> Result<ClosingProof, Error> {
         let object = Object::Epoch(epoch);
         let proof = ClosingProof::from_bytes(self.contents(object).await?);
         let proof = proof.map_err(Fault::foreign).about(object)?;
@@ -162,6 +204,7 @@ impl From<Error> for Refusal {
                 return Self::new(Code::Internal, "the archive cannot be reached");
             }
             Fault::Missing => Code::NotFound,
+            Fault::Cold => Code::Internal,
             Fault::Damaged(_) | Fault::Foreign(_) | Fault::Rival(_) => Code::BadData,
         };
         Self::new(code, format!("the archive's {error}"))

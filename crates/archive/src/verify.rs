@@ -89,7 +89,7 @@ impl Archive {
     }
 
     /// Checks all that needs no other chunk. Each batch comes with the length of its data.
-    pub(crate) async fn verified_chunk(&self, chunk: Chunk) -> Result<Vec<(Batch, u32)>, Error> {
+    pub async fn verified_chunk(&self, chunk: Chunk) -> Result<Vec<(Batch, u32)>, Error> {
         let (rows, object) = (self.rows(chunk).await?, Object::Batches(chunk));
         let epochs = rows.iter().filter_map(|row| row.certified.header.epoch_of_child());
         self.learn_committee(epochs.map(|(epoch, _)| epoch).max().unwrap_or(0)).await?;

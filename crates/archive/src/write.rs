@@ -127,6 +127,23 @@ impl Archive {
     /// Stores a round, once the archive has the batch that absorbs it (X5). `before` is the tree of
     /// the headers that earlier rounds settled. Returns that tree for the next round.
     pub async fn write_round(&self, inbox: Inbox, before: History) -> Result<History, Error> {
+        let (framed, after) = self.encode_round(inbox, before).await?;
+        self.create(&framed).await?;
+        self.confirm(&framed, || self.compare(&framed)).await?;
+        Ok(after)
+    }
+
+    /// Reads a round back, after writing it again if it is missing or damaged.
+    pub async fn confirm_round(&self, inbox: Inbox, before: History) -> Result<(), Error> {
+        let (framed, _) = self.encode_round(inbox, before).await?;
+        self.confirm(&framed, || self.compare(&framed)).await
+    }
+
+    async fn encode_round(
+        &self,
+        inbox: Inbox,
+        before: History,
+    ) -> Result<(Framed, History), Error> {
         let header = inbox.round.header.clone();
         let object = Object::Round(header.round);
         let (after, digests) = self.extend(before.clone(), header.settled_height).await?;
@@ -134,28 +151,29 @@ impl Archive {
             return Err(Fault::foreign("it settles other headers than the archive has").of(object));
         }
         let contents = SettlingRound { inbox, before, digests }.to_bytes();
-        let framed = Framed::new(object, header.network, vec![contents.into()]);
-        self.create(&framed).await?;
-        self.confirm(&framed, || self.compare(&framed)).await?;
-        Ok(after)
+        Ok((Framed::new(object, header.network, vec![contents.into()]), after))
     }
 
     /// Where a writer resumes if the head names `round`: the last intact round up to that, and the
     /// tree of the headers that it settles.
     pub async fn resume_rounds(&self, mut round: Round) -> Result<(Round, History), Error> {
-        while round > Round(0) {
-            match self.round(round).await {
-                Ok(stored) => {
-                    let settled = stored.header().settled_height;
-                    let mut history = stored.before;
-                    stored.digests.iter().for_each(|digest| history.push(digest));
-                    return Ok((round, self.extend(history, settled).await?.0));
-                }
+        loop {
+            match self.history_after(round).await {
                 Err(error) if error.fault.is_repairable() => round = Round(round.0 - 1),
-                Err(error) => return Err(error),
+                history => return Ok((round, history?)),
             }
         }
-        Ok((round, History::default()))
+    }
+
+    /// The tree of the headers that `round` settles. It cannot fail for round 0.
+    pub async fn history_after(&self, round: Round) -> Result<History, Error> {
+        if round == Round(0) {
+            return Ok(History::default());
+        }
+        let stored = self.round(round).await?;
+        let (settled, mut history) = (stored.header().settled_height, stored.before);
+        stored.digests.iter().for_each(|digest| history.push(digest));
+        Ok(self.extend(history, settled).await?.0)
     }
 
     /// Overwrites a round. It is for a node's private copy: a shared archive takes [`Self::write_round`].

@@ -14,6 +14,7 @@ use larkspur_proof::{Committee, Round, SecretKey, TransactionDraft, Via, fixture
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::Value;
 use tokio::{
+    io::{AsyncBufReadExt, BufReader},
     process::{Child, Command},
     time::{sleep, timeout},
 };
@@ -78,6 +79,13 @@ impl Place {
 async fn failure(mut command: Command) -> (i32, String) {
     let output = timeout(Duration::from_secs(120), command.output()).await.unwrap().unwrap();
     (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+}
+
+/// Its stderr must be piped.
+async fn until_logged(process: &mut Child, words: &str) {
+    let mut lines = BufReader::new(process.stderr.as_mut().unwrap()).lines();
+    let logged = async { while !lines.next_line().await.unwrap().unwrap().contains(words) {} };
+    timeout(Duration::from_secs(120), logged).await.expect(words);
 }
 
 fn write_committee(dir: &Path, committee: &Committee) -> std::path::PathBuf {
@@ -180,6 +188,16 @@ async fn s3_outlasts_killed_writers_and_is_repaired() {
     )
     .await;
     assert!(code == 1 && error.contains("403"), "{error}");
+}
+
+#[tokio::test]
+async fn a_follower_that_nobody_gives_its_next_batch_says_so() {
+    let dir = tempfile::tempdir().unwrap();
+    let committee = write_committee(dir.path(), &Fixture::new(4).committee);
+    let place = Place { url: format!("{}/archive", dir.path().display()), variables: Vec::new() };
+    let mut follower = place.follower(&committee, &dir.path().join("data"));
+    let mut follower = follower.stderr(Stdio::piped()).spawn().unwrap();
+    until_logged(&mut follower, "the log stands still").await;
 }
 
 #[tokio::test]

@@ -1,49 +1,179 @@
 //! Reading the log from an archive, which is trusted no more than any other source.
 
-use std::{future, pin::pin, sync::Arc};
+use std::{convert::Infallible, future, pin::pin, sync::Arc, time::Duration};
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{
+    FutureExt, Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use larkspur_api::{Code, Refusal};
+use larkspur_archive::{Archive, Chunk, Fault, Object};
 use larkspur_base::Batches;
-use larkspur_proof::{Batch, ClosingProof, Committee, Height};
-use tokio::{task::spawn_blocking, time::sleep};
+use larkspur_proof::{Batch, ClosingProof, Committee, Height, Round};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
-use crate::shared::Shared;
+use crate::{archiving::supply, config::Upstream, shared::Shared};
 
 /// How many certificates are checked at once.
 const CHECKS_AT_ONCE: usize = 8;
-/// The upstream may be silent for this many poll intervals before the archive is asked again.
+/// How many chunks are checked at once.
+const CHUNKS_AT_ONCE: usize = 4;
+/// The upstream may be silent for this many poll intervals before `read_archive` is asked again.
 const SILENT_POLLS: u32 = 10;
+/// The same for the follower's own archive. That may hold the losing side of a fork, so it comes last.
+const STALL: Duration = Duration::from_secs(10);
+/// The pause between two warnings of one stall.
+const WARNING_PAUSE: Duration = Duration::from_secs(60);
 
 /// The archive's batches from `from` on, verified, up to the first that it lacks or has wrong.
-pub fn batches(shared: &Shared, from: Height) -> impl Stream<Item = Batch> + use<> {
-    let read = verified(shared, from, u32::MAX).inspect_err(move |refusal| match refusal.code {
-        Code::NotFound => tracing::info!(%refusal, "the archive has no more"),
-        _ => tracing::warn!(%refusal, "cannot read the archive, and turns to the upstream"),
-    });
+pub fn batches(
+    shared: &Shared,
+    archive: &Archive,
+    from: Height,
+) -> impl Stream<Item = Batch> + use<> {
+    let read =
+        archived(shared, archive, from, u32::MAX).inspect_err(|refusal| match refusal.code {
+            Code::NotFound => tracing::info!(%refusal, "the archive has no more"),
+            _ => tracing::warn!(%refusal, "cannot read the archive, and turns to the upstream"),
+        });
     read.scan((), |(), batch| future::ready(batch.ok()))
 }
 
-/// Resolves if, after a while, the archive has the next batch. Drop it when the upstream gives one.
-pub async fn until_archive_has(shared: &Shared, next: Height) {
+/// Resolves if, after a while, an archive has the next batch, and warns until then. Drop it when the
+/// upstream gives one.
+pub async fn until_archive_has(shared: &Shared, next: Height) -> &Archive {
+    let config = &shared.config;
+    // An archive's newest batches need not be settled.
+    let own = config.archive.as_ref().filter(|_| config.upstream != Upstream::Ledger);
+    let (other, silence) = (config.read_archive.as_ref(), config.poll_interval * SILENT_POLLS);
+    tokio::select! {
+        archive = poll(shared, other, next, silence) => archive,
+        archive = poll(shared, own, next, STALL) => archive,
+        never = warn_of_stall(shared, next) => match never {},
+    }
+}
+
+async fn poll<'a>(
+    shared: &Shared,
+    archive: Option<&'a Archive>,
+    next: Height,
+    pause: Duration,
+) -> &'a Archive {
+    let Some(archive) = archive else { return future::pending().await };
     loop {
-        sleep(shared.config.poll_interval * SILENT_POLLS).await;
-        if let Some(Ok(_)) = pin!(verified(shared, next, 1)).next().await {
+        sleep(pause).await;
+        match archived(shared, archive, next, 1).next().await {
+            Some(Ok(_)) => return archive,
+            Some(Err(refusal)) if refusal.code != Code::NotFound => {
+                tracing::warn!(%refusal, "an archive does not give the next batch");
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn warn_of_stall(shared: &Shared, next: Height) -> Infallible {
+    sleep(STALL).await;
+    loop {
+        // The settled log stands still for a whole round.
+        let settled = shared.final_round.read().as_ref().map(|it| it.header.settled_height);
+        if shared.config.upstream != Upstream::Ledger || settled.is_none_or(|it| it >= next) {
+            let config = &shared.config;
+            tracing::warn!(
+                height = next.0,
+                sources = shared.sources.read().urls.join(" "),
+                ledger = config.committee.file().ledger.url,
+                archives = config.archive.iter().chain(&config.read_archive).count(),
+                "the log stands still: no source, ledger or archive has given the next batch"
+            );
+        }
+        sleep(WARNING_PAUSE).await;
+    }
+}
+
+/// Where an empty log begins if it is to be whole. A follower that has an archive goes back from its
+/// end only as far as it would keep batches, and can get them. `None` if the archive does not answer.
+pub async fn first_height(shared: &Shared) -> Option<Height> {
+    let Some(archive) = &shared.config.archive else { return Some(Height(1)) };
+    let head = unless_unavailable(timeout(STALL, archive.head()).await.ok()?)?;
+    let in_head = head.as_ref().map(|it| Chunk::of(it.certified.header.height));
+    let Some(end) = archive.last_chunk(in_head).await.ok()? else { return Some(Height(1)) };
+    let round = archive.last_round(head.map_or(Round(0), |it| it.round)).await.ok()?;
+    let round = unless_unavailable(archive.round(round).await)?;
+    let settled = round.map_or(Height(0), |it| it.header().settled_height);
+
+    tracing::info!("the log is empty: checking how far back its archive can supply it");
+    let read = |chunk| archive.verified_chunk(chunk).map(move |read| (chunk, read));
+    let chunks = stream::iter((0..=end.0).rev()).map(Chunk).map(read).buffered(CHUNKS_AT_ONCE);
+    let (mut chunks, mut needed_from_ms) = (pin!(chunks), None);
+    while let Some((chunk, read)) = chunks.next().await {
+        let Ok(batches) = read else {
+            let supplied = supply::batches(shared, chunk.first(), Chunk::LEN as usize).await;
+            let Err(failure) = supplied else { continue };
+            // A store that is down has lost nothing.
+            archive.has(Object::Head).await.ok()?;
+            tracing::warn!(%failure, "the log begins after a chunk that the archive has lost");
+            return Some(chunk.next().first());
+        };
+        let last = batches.last().expect("no chunk is empty").0.header();
+        // Ids that expire within the retention may be up to a lifetime older.
+        let lifetime_ms = shared.known().newest().parameters().max_lifetime_ms.into();
+        let from_ms = shared.retained_from_ms(last).saturating_sub(lifetime_ms);
+        if last.log_time_ms < *needed_from_ms.get_or_insert(from_ms) && last.height < settled {
+            return Some(chunk.next().first());
+        }
+    }
+    Some(Height(1))
+}
+
+/// Resolves when it is worth calling [`first_height`] again.
+pub async fn until_archive_answers(shared: &Shared) {
+    let Some(archive) = &shared.config.archive else { return future::pending().await };
+    loop {
+        sleep(STALL).await;
+        if archive.has(Object::Head).await.is_ok() {
             return;
         }
     }
 }
 
-fn verified(
+/// `None` if the store failed, and `Some(None)` if the object is at fault.
+fn unless_unavailable<T>(read: Result<T, larkspur_archive::Error>) -> Option<Option<T>> {
+    match read {
+        Err(error) if matches!(error.fault, Fault::Unavailable(_)) => None,
+        read => Some(read.ok()),
+    }
+}
+
+/// At most `count` of the archive's batches from `from` on, verified.
+pub fn archived(
     shared: &Shared,
+    archive: &Archive,
     from: Height,
     count: u32,
-) -> impl Stream<Item = Result<Batch, Refusal>> + use<> {
+) -> BoxStream<'static, Result<Batch, Refusal>> {
+    verified(shared, archive.read(from, count), Some(archive.clone()))
+}
+
+/// Checks the certificates of `batches`. `archive` supplies the closing proofs of earlier epochs.
+pub fn verified(
+    shared: &Shared,
+    batches: BoxStream<'static, Result<Batch, Refusal>>,
+    archive: Option<Archive>,
+) -> BoxStream<'static, Result<Batch, Refusal>> {
     let client = shared.client.clone();
     // One batch at a time, as those after a closing one need its committee.
     let find_committee = move |batch: Batch| {
-        let client = client.clone();
+        let (client, archive) = (client.clone(), archive.clone());
         async move {
+            if let Some(archive) = archive {
+                for epoch in client.committees().newest().epoch()..batch.header().epoch {
+                    client.learn(archive.closing_proof(epoch).await?).await?;
+                }
+            }
             if let Some(proof) = ClosingProof::of(&batch) {
                 client.learn(proof).await?;
             }
@@ -58,7 +188,6 @@ fn verified(
         });
         async { check.await.map_err(|_| Code::Internal)? }
     };
-    let unverified = shared.config.read_archive.as_ref().map(|archive| archive.read(from, count));
     // `try_buffered` would pass a failure on ahead of the good batches before it.
-    stream::iter(unverified).flatten().and_then(find_committee).map(verify).buffered(CHECKS_AT_ONCE)
+    batches.and_then(find_committee).map(verify).buffered(CHECKS_AT_ONCE).boxed()
 }

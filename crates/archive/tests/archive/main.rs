@@ -1,5 +1,6 @@
 //! The archive's writer and readers, on a store that misbehaves.
 
+mod cold;
 mod epochs;
 mod layout;
 mod reading;

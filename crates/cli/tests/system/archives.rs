@@ -1,6 +1,11 @@
 //! Members and the ledger prune by an archive, read from it, and are restored from it.
 
-use std::{cmp::Reverse, fs, time::Duration};
+use std::{
+    cmp::Reverse,
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use larkspur_archive::{Chunk, Object};
 use larkspur_client::{Code, Fate, Inclusion, Key};
@@ -27,6 +32,17 @@ async fn until_pruned(stage: &Stage, members: impl IntoIterator<Item = u8>, heig
     }
 }
 
+/// Makes `view`, which shows the archive `written` but for one object. Its writer cannot repair that.
+fn view_without_first_batches(dir: &Path) -> PathBuf {
+    let view = dir.join("view");
+    fs::create_dir_all(view.join("batches/00000000")).unwrap();
+    let batches = (1..10_000).map(|it| Object::Batches(Chunk(it)).to_string());
+    for name in batches.chain(["head", "headers", "rounds"].map(String::from)) {
+        std::os::unix::fs::symlink(dir.join("written").join(&name), view.join(name)).unwrap();
+    }
+    view
+}
+
 #[tokio::test]
 async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_the_ledger() {
     let mut stage = with_archive().await;
@@ -36,10 +52,10 @@ async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_th
     stage.cluster.cut_from_ledger(MemberSet::from_iter([MemberId(2), away])).unwrap();
     let first = fill_files(&stage).await;
     let _load = stage.till.keep_paying();
-    let object = dir.join(format!("written/{}", Object::Batches(Chunk(0))));
     until("the first chunk is archived", async || dir.join("written/head").exists()).await;
-    let good = fs::read(&object).unwrap();
-    fs::remove_file(&object).unwrap();
+    let name = Object::Batches(Chunk(0)).to_string();
+    let good = fs::read(dir.join("written").join(&name)).unwrap();
+    let object = view_without_first_batches(&dir).join(name);
 
     let refuses = async |member: u8, fault: &str| {
         let (member, fault) = (MemberId(member), &format!("/00000000/0000 {fault}"));
@@ -54,7 +70,7 @@ async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_th
         assert_eq!(stage.status(member).await.oldest_height, Height(1));
     };
     refuses(1, "is missing").await;
-    std::os::unix::fs::symlink("written", dir.join("archive")).unwrap();
+    std::os::unix::fs::symlink("view", dir.join("archive")).unwrap();
     fs::write(&object, &good[1..]).unwrap();
     refuses(1, "is damaged: its length").await;
     // Only the member whose turn it is reads the bytes.

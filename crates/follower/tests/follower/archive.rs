@@ -21,11 +21,11 @@ pub async fn archiving() -> (Stage, Chain, Arc<FaultyStore>) {
     (stage, chain, store)
 }
 
-fn archive(stage: &Stage) -> &Archive {
+pub fn archive(stage: &Stage) -> &Archive {
     stage.config.archive.as_ref().unwrap()
 }
 
-fn grow(chain: &mut Chain, to: u64) -> &mut Chain {
+pub fn grow(chain: &mut Chain, to: u64) -> &mut Chain {
     (chain.log.last.height.0..to).fold(chain, |chain, height| chain.add(height..height + 1))
 }
 
@@ -61,7 +61,7 @@ pub async fn settle_and_absorb(stage: &Stage, chain: &mut Chain) {
     stage.until_status("checked_round", json!(chain.log.last.round().0)).await;
 }
 
-async fn until_metric(stage: &Stage, name: &str, least: u64) {
+pub async fn until_metric(stage: &Stage, name: &str, least: u64) {
     eventually(name, async || (stage.metric(name).await >= least).then_some(())).await;
 }
 
@@ -215,7 +215,7 @@ async fn an_archive_of_the_other_side_of_a_fork_raises_an_alarm_and_is_not_added
 }
 
 /// Writes the whole chunks of `chain`, with no head and no round.
-async fn fill(archive: &Archive, chain: &Chain) {
+pub async fn fill(archive: &Archive, chain: &Chain) {
     for (number, batches) in (0..).zip(chain.batches.chunks_exact(Chunk::LEN as usize)) {
         let batches = batches.iter().map(|batch| batch.to_bytes().into()).collect();
         archive.write_chunk(&EncodedChunk::new(Chunk(number), batches).unwrap()).await.unwrap();

@@ -2,6 +2,7 @@
 
 mod applications;
 mod archive;
+mod archive_recovery;
 mod committee;
 mod epochs;
 mod ledger;

@@ -270,7 +270,7 @@ async fn what_it_has_pruned_comes_from_the_archive_and_is_never_denied() {
     let (first, object) = (Key::Position(held[0].position()), Object::Batches(Chunk(0)));
     store.behave(Behaviour::Down);
     assert_eq!(refusal(first).await, Code::Internal);
-    store.behave(Behaviour::Honest);
+    store.behave(Behaviour::ReadOnly);
     store.poke(object, Some(vec![0; 40 << 20].into())).await;
     assert_eq!(refusal(first).await, Code::Internal);
     store.poke(object, None).await;

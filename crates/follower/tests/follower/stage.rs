@@ -316,7 +316,7 @@ impl Stage {
 
     pub async fn metric(&self, name: &str) -> u64 {
         let metrics = String::from_utf8(self.http("GET /metrics", b"").await.1).unwrap();
-        let name = format!("larkspur_watcher_{name} ");
+        let name = format!("larkspur_{}_{name} ", self.config.role.name());
         metrics.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
     }
 

@@ -7,6 +7,7 @@ use larkspur_client::{Client, EthereumNode, Key, Options};
 use larkspur_ethereum::Ethereum;
 use larkspur_proof::{Inbox, Round, merkle::History};
 use object_store::memory::InMemory;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::{
@@ -83,7 +84,8 @@ async fn what_an_archive_acknowledged_and_then_lost_or_changed_under_load_is_wri
     let (paying, node) = (stage.till.keep_paying(), chain(&stage).url());
     let dir = &stage.cluster.layout().dir().to_owned();
     let flags = format!("--data own --archive second --retention-seconds 1 --ethereum-url {node}");
-    let _follower = start_follower(&stage, &flags).await;
+    let follower = start_follower(&stage, &flags).await.0;
+    let pid = Pid::from_raw(follower.id().unwrap().cast_signed()).unwrap();
 
     // While nothing settles, the follower cannot prune these chunks.
     stage.cluster.kill_ledger().await;
@@ -97,12 +99,15 @@ async fn what_an_archive_acknowledged_and_then_lost_or_changed_under_load_is_wri
     until("they are archived", async || verified("last_height").await >= Some(later.last().0))
         .await;
     let path = |chunk| dir.join(format!("second/{}", Object::Batches(chunk)));
+    // Its scrub must not repair them before they are seen to be wrong.
+    kill_process(pid, Signal::STOP).unwrap();
     fs::remove_file(path(lost)).unwrap();
     let mut bytes = fs::read(path(changed)).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
     fs::write(path(changed), bytes).unwrap();
     assert_eq!(verified("last_height").await, None);
+    kill_process(pid, Signal::CONT).unwrap();
 
     stage.cluster.heal_all().await.unwrap();
     let is_whole = async || verified("settled_height").await >= Some(later.last().0);

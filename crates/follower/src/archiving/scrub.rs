@@ -1,0 +1,133 @@
+//! The scrub: reading the whole archive again and again, and repairing it from any other copy (X12).
+
+use std::{
+    convert::Infallible,
+    hash::{BuildHasher, RandomState},
+    time::Duration,
+};
+
+use larkspur_archive::{Chunk, Fault, Object};
+use larkspur_proof::Round;
+use tokio::time::{sleep, timeout};
+
+use super::{Archiver, Failure, chunks::is_rival};
+
+/// What the scrub reads in one poll interval, which is a second.
+const BYTES_PER_POLL: u64 = 8 << 20;
+/// A smaller chunk, or a round, counts as this much, as stores also charge for each request.
+const LEAST_BYTES: u64 = 1 << 20;
+/// The pause before each pass, in poll intervals.
+const PAUSE_POLLS: u32 = 10;
+/// The most losses that are remembered. Others are logged, and tried again, once in each pass.
+const MAX_LOST: usize = 1_000;
+/// A ledger that is down must not hold up the repair of chunks for longer.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// What is checked and repaired as a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Item {
+    Chunk(Chunk),
+    Round(Round),
+}
+
+impl Archiver {
+    pub(super) async fn scrub(&self) -> Infallible {
+        loop {
+            sleep(self.shared.config.poll_interval * PAUSE_POLLS).await;
+            let progress = self.archiving.progress.borrow().clone();
+            let Some(newest) = &progress.newest else { continue };
+            let chunks = Chunk::of(newest.header.height).next().0;
+            let items = chunks + progress.round.0;
+            // From a random place, or a follower that restarts often would never reach the end.
+            let first = RandomState::new().hash_one(items) % items;
+            for number in (first..items).chain(0..first) {
+                match number.checked_sub(chunks) {
+                    Some(before) => self.scrub_one(Item::Round(Round(before).next())).await,
+                    None if progress.awaits_backfill(Chunk(number)) => {}
+                    None => self.scrub_one(Item::Chunk(Chunk(number))).await,
+                }
+            }
+        }
+    }
+
+    /// A copy may come back long before the scrub does.
+    pub(super) async fn retry_lost(&self) -> Infallible {
+        loop {
+            sleep(self.shared.config.poll_interval * PAUSE_POLLS).await;
+            let lost = self.archiving.lost.lock().clone();
+            for item in lost {
+                self.scrub_one(item).await;
+                sleep(self.shared.config.poll_interval).await;
+            }
+        }
+    }
+
+    /// Checks it, repairs it if it can, and then pauses in proportion to its size.
+    async fn scrub_one(&self, item: Item) {
+        let attempt = || async {
+            match self.check_and_repair(item).await {
+                Ok(bytes) => {
+                    self.archiving.lost.lock().remove(&item);
+                    Ok(bytes)
+                }
+                Err(failure) if is_rival(&failure) => Err(failure),
+                Err(failure) => {
+                    // This fails if the whole store is down, which says nothing of the item.
+                    self.archive().has(Object::Head).await?;
+                    self.note_lost(item, &failure);
+                    Ok(0)
+                }
+            }
+        };
+        let bytes = self.until_done(attempt).await.max(LEAST_BYTES);
+        sleep(self.shared.config.poll_interval.mul_f64(bytes as f64 / BYTES_PER_POLL as f64)).await;
+    }
+
+    /// Returns the length of the batches that were good.
+    async fn check_and_repair(&self, item: Item) -> Result<u64, Failure> {
+        let checked = match item {
+            Item::Chunk(chunk) => {
+                let batches = self.archive().verified_chunk(chunk).await;
+                batches.map(|it| it.iter().map(|&(_, bytes)| u64::from(bytes)).sum())
+            }
+            Item::Round(round) => self.archive().round(round).await.map(|_| 0),
+        };
+        match checked {
+            Err(error) if error.fault.is_repairable() => {}
+            checked => return Ok(checked?),
+        }
+        match item {
+            Item::Chunk(chunk) => {
+                let _alone = self.repairing.write().await;
+                self.confirm(chunk).await?;
+            }
+            Item::Round(round) => {
+                let repaired = timeout(ROUND_TIMEOUT, self.repair_round(round)).await;
+                repaired.map_err(|_| Failure::NoRound(round))??;
+            }
+        }
+        Ok(0)
+    }
+
+    pub(super) fn note_lost(&self, item: Item, failure: &Failure) {
+        let mut lost = self.archiving.lost.lock();
+        // The bucket's owner chose that, and nothing is lost.
+        if matches!(failure, Failure::Archive(error) if matches!(error.fault, Fault::Cold))
+            && matches!(item, Item::Chunk(_))
+        {
+            lost.remove(&item);
+            return;
+        }
+        if lost.contains(&item) {
+            return;
+        }
+        if lost.len() < MAX_LOST {
+            lost.insert(item);
+        }
+        let object = match item {
+            Item::Chunk(chunk) => Object::Batches(chunk),
+            Item::Round(round) => Object::Round(round),
+        };
+        tracing::error!(%object, %failure, "cannot repair the archive, and goes on with the rest");
+    }
+}

@@ -1,0 +1,179 @@
+//! A follower goes on with its archive after either of them has lost data.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use larkspur_archive::{Archive, Chunk, Object, fixtures::FaultyStore};
+use larkspur_follower::Role;
+use larkspur_proof::{Height, Round};
+
+use crate::{
+    archive::{
+        archive, archiving, fill, grow, grow_large, settle_and_absorb, until_metric, until_pruned,
+        until_whole,
+    },
+    member::Script,
+    stage::{Chain, Stage, eventually},
+};
+
+fn wipe(stage: &mut Stage) {
+    stage.stop();
+    fs::remove_dir_all(&stage.config.data).unwrap();
+}
+
+/// Adds empty batches up to the end of the next chunk, and returns that height.
+fn add_chunk(chain: &mut Chain) -> u64 {
+    let whole = Chunk::of(chain.log.last.height).next().last();
+    while chain.log.last.height < whole {
+        chain.add(0..0);
+    }
+    whole.0
+}
+
+#[tokio::test]
+async fn a_wiped_follower_reads_its_own_archive_if_nobody_else_serves_the_log() {
+    let (mut stage, mut chain, _) = archiving().await;
+    stage.silence_ledger();
+    stage.serve(0..4, grow(&mut chain, 70));
+    stage.start();
+    until_whole(&stage, 64).await;
+    wipe(&mut stage);
+    stage.show(0..4, grow(&mut chain, 100));
+    stage.start();
+    stage.until_height(Height(64)).await;
+    // It is stuck there, and its lag goes by what the members show.
+    until_metric(&stage, "archive_lag_seconds", 36).await;
+}
+
+#[tokio::test]
+async fn without_a_head_new_chunks_do_not_wait_for_an_old_one_that_nobody_supplies() {
+    let (mut stage, mut chain, store) = pruned().await;
+    stage.stop();
+    let relayed_round = stage.ledger.status().await.unwrap().final_round;
+    stage.silence_ledger();
+    store.poke(Object::Batches(Chunk(0)), None).await;
+    store.poke(Object::Head, None).await;
+    let whole = add_chunk(&mut chain);
+    let chain = chain.batches;
+    stage.script(0..4, Script { chain, pruned: 64, relayed_round, ..Script::default() });
+    stage.start();
+    until_metric(&stage, "archive_height", whole).await;
+    assert!(store.peek(Object::Headers(Chunk::of(Height(whole)))).await.is_some());
+}
+
+#[tokio::test]
+async fn a_wiped_follower_begins_after_the_last_chunk_that_nobody_supplies() {
+    let (mut stage, mut chain, store) = archiving().await;
+    // It does not post, so the ledger has no batch.
+    (stage.config.role, stage.config.retention) = (Role::Follower, None);
+    stage.serve(0..4, grow(&mut chain, 130));
+    stage.start();
+    until_whole(&stage, 128).await;
+    wipe(&mut stage);
+    let object = Object::Batches(Chunk(1));
+    let zeros = vec![0; store.peek(object).await.unwrap().len()];
+    store.poke(object, Some(zeros.into())).await;
+    let chain = chain.batches;
+    stage.script(0..4, Script { chain, pruned: 128, withholds: true, ..Script::default() });
+    stage.start();
+    stage.until_height(Height(128)).await;
+    assert_eq!(stage.status().await["oldest_height"], 65);
+}
+
+#[tokio::test]
+async fn a_wiped_follower_does_not_fetch_what_it_would_prune_at_once() {
+    let (mut stage, mut chain, _) = archiving().await;
+    stage.config.retention = Some(Duration::from_secs(1));
+    let lifetime_ms = u64::from(stage.committee.parameters().max_lifetime_ms);
+    let add_empty = |chain: &mut Chain, after_ms| {
+        chain.batches.push(chain.log.append(chain.log.last.log_time_ms + after_ms, Vec::new()));
+    };
+    add_empty(grow(&mut chain, 70), 2 * lifetime_ms);
+    stage.start();
+    settle_and_absorb(&stage, &mut chain).await;
+    (0..Chunk::LEN).for_each(|_| add_empty(&mut chain, 1));
+    stage.serve(0..4, &chain);
+    until_whole(&stage, chain.log.last.height.0 / Chunk::LEN * Chunk::LEN).await;
+    wipe(&mut stage);
+    stage.start();
+    stage.until_height(chain.log.last.height).await;
+    assert_eq!(stage.status().await["oldest_height"], 65);
+}
+
+/// The follower has read the first two chunks back and pruned the first.
+async fn pruned() -> (Stage, Chain, Arc<FaultyStore>) {
+    let (mut stage, mut chain, store) = archiving().await;
+    stage.start();
+    settle_and_absorb(&stage, grow_large(&mut chain, 70)).await;
+    until_pruned(&stage).await;
+    until_metric(&stage, "archive_confirmed_height", 64).await;
+    let whole = add_chunk(&mut chain);
+    stage.serve(0..4, &chain);
+    until_whole(&stage, whole).await;
+    (stage, chain, store)
+}
+
+/// Takes each object away or spoils it, and waits until all are as they were.
+async fn assert_repaired(store: &FaultyStore, faults: &[(Object, Option<&'static str>)]) {
+    let mut good = Vec::new();
+    for &(object, bytes) in faults {
+        good.push((object, store.peek(object).await.unwrap()));
+        store.poke(object, bytes.map(Into::into)).await;
+    }
+    for (object, bytes) in good {
+        let is_back = async || store.peek(object).await.filter(|it| *it == bytes);
+        eventually(&format!("{object} is repaired"), is_back).await;
+    }
+}
+
+#[tokio::test]
+async fn what_is_lost_after_it_was_read_back_and_pruned_is_repaired_from_the_ledger() {
+    let (stage, _, store) = pruned().await;
+    let faults = [
+        (Object::Batches(Chunk(0)), Some("rotten")),
+        (Object::Headers(Chunk(1)), None),
+        (Object::Round(Round(1)), None),
+    ];
+    assert_repaired(&store, &faults).await;
+    until_metric(&stage, "archive_repairs_total", 3).await;
+}
+
+/// A follower whose log begins at height 65, and whose first two chunks nobody has. Also gives a whole
+/// copy of its archive.
+async fn with_lost_chunks() -> (Stage, Chain, Archive) {
+    let (mut stage, mut chain, store) = archiving().await;
+    (stage.config.role, stage.config.retention) = (Role::Follower, None);
+    let copy = Archive::new(FaultyStore::new(), stage.committee.clone());
+    fill(&copy, grow(&mut chain, 100)).await;
+    fill(archive(&stage), &chain).await;
+    store.poke(Object::Batches(Chunk(0)), None).await;
+    store.poke(Object::Headers(Chunk(1)), Some("rotten".into())).await;
+    let batches = chain.batches.clone();
+    stage.script(0..4, Script { chain: batches, pruned: 96, withholds: true, ..Script::default() });
+    stage.start();
+    until_metric(&stage, "archive_unrepaired", 2).await;
+    let head = async || archive(&stage).head().await.ok();
+    assert_eq!(eventually("the head passes them", head).await.certified.header.height, Height(96));
+    (stage, chain, copy)
+}
+
+async fn until_all_repaired(stage: &Stage) {
+    let is_done = async || (stage.metric("archive_unrepaired").await == 0).then_some(());
+    until_metric(stage, "archive_repairs_total", 2).await;
+    eventually("nothing is reported as lost", is_done).await;
+    until_whole(stage, 96).await;
+}
+
+#[tokio::test]
+async fn lost_chunks_are_reported_until_one_member_comes_back_with_them() {
+    let (stage, chain, _) = with_lost_chunks().await;
+    stage.serve(2..3, &chain);
+    until_all_repaired(&stage).await;
+}
+
+#[tokio::test]
+async fn lost_chunks_are_repaired_from_another_archive() {
+    let (mut stage, _, copy) = with_lost_chunks().await;
+    stage.config.read_archive = Some(copy);
+    stage.start();
+    until_all_repaired(&stage).await;
+}
