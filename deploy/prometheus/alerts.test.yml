@@ -379,6 +379,44 @@ tests:
               runbook: runbook.md#an-archive
   - interval: 1m
     input_series:
+      - { series: 'larkspur_follower_archive_lag_rounds{instance="bad"}', values: 1x60 }
+      - { series: 'larkspur_follower_archive_lag_rounds{instance="good"}', values: 1x60 }
+      - { series: 'larkspur_follower_archive_round{instance="bad"}', values: 7x60 }
+      - { series: 'larkspur_follower_archive_round{instance="good"}', values: 0+1x60 }
+    alert_rule_test:
+      - alertname: LarkspurArchiveRoundsBehind
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The archive lacks rounds that its batches have absorbed.
+              runbook: runbook.md#an-archive
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_follower_archive_unrepaired{instance="bad"}', values: 1x60 }
+      - { series: 'larkspur_follower_archive_unrepaired{instance="good"}', values: 0x25 1x5 0x30 }
+    alert_rule_test:
+      - alertname: LarkspurArchiveUnrepaired
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: The archive lacks objects that the follower cannot get from anyone.
+              runbook: runbook.md#an-archive
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_follower_height{instance="bad"}', values: 0x60 }
+      - { series: 'larkspur_follower_height{instance="good"}', values: 0+60x60 }
+    alert_rule_test:
+      - alertname: LarkspurFollowerStalled
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The follower's log has stopped growing.
+              runbook: runbook.md#an-archive
+  - interval: 1m
+    input_series:
       - { series: 'larkspur_watcher_poster_balance_gwei{instance="bad"}', values: 400000000x30 }
       - { series: 'larkspur_watcher_poster_balance_gwei{instance="good"}', values: 600000000x30 }
     alert_rule_test:

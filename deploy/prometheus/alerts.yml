@@ -212,6 +212,27 @@ groups:
         annotations:
           summary: The archive lost or damaged an object, which the follower has written again.
           runbook: runbook.md#an-archive
+      - alert: LarkspurArchiveRoundsBehind
+        expr: larkspur_follower_archive_lag_rounds > 0 and changes(larkspur_follower_archive_round[5m]) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The archive lacks rounds that its batches have absorbed.
+          runbook: runbook.md#an-archive
+      - alert: LarkspurArchiveUnrepaired
+        expr: larkspur_follower_archive_unrepaired > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: The archive lacks objects that the follower cannot get from anyone.
+          runbook: runbook.md#an-archive
+      - alert: LarkspurFollowerStalled
+        expr: changes(larkspur_follower_height[20m]) == 0
+        for: 20m
+        labels: { severity: warning }
+        annotations:
+          summary: The follower's log has stopped growing.
+          runbook: runbook.md#an-archive
   - name: larkspur-ethereum
     rules:
       - alert: LarkspurPosterBalanceLow
