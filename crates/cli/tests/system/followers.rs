@@ -86,12 +86,13 @@ async fn idle_connections_at_both_ports_leave_a_follower_the_descriptors_for_its
     let mut follower = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let urls = urls_of(&mut follower).await;
     let urls = ["url", "ledger_url"].map(|name| urls[name].as_str().unwrap().to_owned());
-    let mut idle = Vec::new();
+    // Binding is slow at an address that has used many ports lately, so each run has its own.
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let (stranger, mut idle) = ([127, 54, high, low], Vec::new());
     for url in urls.iter().cycle().take(2 * CONNECTIONS) {
         let address = url.trim_start_matches("http://").parse().unwrap();
-        // No other test takes ports of this address.
         let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 54, 1], 0).into()).unwrap();
+        socket.bind((stranger, 0).into()).unwrap();
         idle.push(within("it connects", socket.connect(address)).await.unwrap());
     }
 
